@@ -1,0 +1,66 @@
+//! Blocks. A block says only how far each arrival log reaches; it never names a request's position.
+
+use qcx_protocol::hash::HashDomain;
+use qcx_protocol::signature::{SignatureDomain, Statement};
+use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId};
+use qcx_sequencer::{Cut, Segment};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+const BLOCK_DOMAIN: HashDomain = HashDomain::new("qcx/1/block");
+
+pub type View = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    pub view: View,
+    pub digest: Digest,
+}
+
+impl BlockId {
+    pub const GENESIS: Self = Self { view: 0, digest: Digest::ZERO };
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub view: View,
+    pub author: OperatorId,
+    pub parent: BlockId,
+    /// For each operator's log, the segments that follow the parent's cut.
+    pub extensions: [Vec<Arc<Segment>>; OPERATOR_COUNT],
+}
+
+impl Block {
+    pub fn compute_id(&self) -> BlockId {
+        let segment_digests = (self.extensions.each_ref())
+            .map(|segments| segments.iter().map(|segment| segment.digest()).collect::<Vec<_>>());
+        let content = (self.view, self.author, self.parent, segment_digests);
+        BlockId { view: self.view, digest: BLOCK_DOMAIN.hash_value(&content) }
+    }
+
+    pub fn compute_cut(&self, parent_cut: &Cut) -> Cut {
+        std::array::from_fn(|index| {
+            let segments = self.extensions[index].iter();
+            segments.fold(parent_cut[index], |tip, segment| tip.append_segment(segment))
+        })
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.extensions.iter().flatten()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.segments().next().is_none()
+    }
+}
+
+/// What a leader signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposalStatement {
+    pub group: GroupId,
+    pub block: BlockId,
+}
+
+impl Statement for ProposalStatement {
+    const DOMAIN: SignatureDomain = SignatureDomain::Proposal;
+}

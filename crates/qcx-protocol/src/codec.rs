@@ -1,0 +1,87 @@
+//! The binary encoding of every message, record and signed statement: postcard 1.
+//!
+//! The encoder is deterministic. Hashes and signatures cover either the encoder's output or bytes
+//! that are forwarded unchanged, so an alternative encoding of a value never verifies.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("malformed encoding: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("malformed encoding: {0} trailing bytes")]
+    TrailingBytes(usize),
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut buffer = Vec::with_capacity(192);
+    encode_into(value, &mut buffer);
+    buffer
+}
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("protocol types always encode into a Vec");
+}
+
+/// Decodes one value that spans all of `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
+    }
+}
+
+/// Defines a fixed-size byte string: length-prefixed in postcard, hexadecimal in JSON and TOML.
+macro_rules! define_byte_array {
+    ($(#[$doc:meta])* $name:ident, $size:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $size]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(formatter, "{self:.12}")
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $size];
+                hex::decode_to_slice(text, &mut bytes).map(|()| Self(bytes))
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_bytes(&self.0)
+                }
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+                use serde::de::Error;
+                if source.is_human_readable() {
+                    String::deserialize(source)?.parse().map_err(|error| {
+                        Error::custom(format!("expected {} hexadecimal digits: {error}", 2 * $size))
+                    })
+                } else {
+                    <&[u8]>::deserialize(source)?.try_into().map(Self).map_err(Error::custom)
+                }
+            }
+        }
+    };
+}
+pub(crate) use define_byte_array;

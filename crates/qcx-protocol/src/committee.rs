@@ -1,0 +1,124 @@
+//! The four operators of an epoch, and the quorum rule that every certificate shares.
+
+use crate::signature::{SignatureDomain, Statement};
+use crate::*;
+use serde::{Deserialize, Serialize};
+
+/// An operator's public identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operator {
+    pub name: String,
+    pub signing_key: PublicKey,
+    /// The Ed25519 key that the operator's nodes present in TLS handshakes.
+    pub tls_key: PublicKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorSignature {
+    pub operator: OperatorId,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    #[error("certificate has {0} signers; {QUORUM} are required")]
+    TooFewSigners(usize),
+    #[error("operator {0} occurs more than once in the certificate")]
+    RepeatedSigner(OperatorId),
+    #[error("the signature of operator {0} is invalid")]
+    InvalidSignature(OperatorId),
+    #[error("statement has epoch {actual}; expected {expected}")]
+    WrongEpoch { expected: Epoch, actual: Epoch },
+    #[error("the new operator reuses a key of the current committee")]
+    ReusedKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committee {
+    pub cluster_id: Digest,
+    pub epoch: Epoch,
+    pub operators: [Operator; OPERATOR_COUNT],
+}
+
+/// Gives one seat to another operator, or to new keys of the same operator, from `epoch` on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitteeChange {
+    pub epoch: Epoch,
+    pub seat: OperatorId,
+    pub operator: Operator,
+}
+
+impl Statement for CommitteeChange {
+    const DOMAIN: SignatureDomain = SignatureDomain::CommitteeChange;
+}
+
+/// A change signed by a quorum of the preceding committee.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedCommitteeChange {
+    pub change: CommitteeChange,
+    pub signatures: Vec<OperatorSignature>,
+}
+
+/// Checks that `signers` are distinct and form a quorum.
+pub fn check_quorum(signers: impl IntoIterator<Item = OperatorId>) -> Result<(), CertificateError> {
+    let mut has_signed = [false; OPERATOR_COUNT];
+    let mut signer_count = 0;
+    for signer in signers {
+        if std::mem::replace(&mut has_signed[signer.index()], true) {
+            return Err(CertificateError::RepeatedSigner(signer));
+        }
+        signer_count += 1;
+    }
+    if signer_count < QUORUM { Err(CertificateError::TooFewSigners(signer_count)) } else { Ok(()) }
+}
+
+impl Committee {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let operators = genesis.operators.clone();
+        Self { cluster_id: genesis.compute_cluster_id(), epoch: 0, operators }
+    }
+
+    pub fn verify_signature<S: Statement>(
+        &self,
+        operator: OperatorId,
+        statement: &S,
+        signature: &Signature,
+    ) -> Result<(), CertificateError> {
+        let key = &self.operators[operator.index()].signing_key;
+        let is_valid = key.verify(&self.cluster_id, statement, signature);
+        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature(operator))
+    }
+
+    /// Checks that a quorum of distinct operators signed `statement` and no signature is invalid.
+    pub fn verify_quorum<S: Statement>(
+        &self,
+        statement: &S,
+        signatures: &[OperatorSignature],
+    ) -> Result<(), CertificateError> {
+        check_quorum(signatures.iter().map(|share| share.operator))?;
+        signatures.iter().try_for_each(|share| {
+            self.verify_signature(share.operator, statement, &share.signature)
+        })
+    }
+
+    /// Verifies `certified` and returns the committee of the next epoch.
+    pub fn apply_change(
+        &self,
+        certified: &CertifiedCommitteeChange,
+    ) -> Result<Self, CertificateError> {
+        let CommitteeChange { epoch, seat, operator } = &certified.change;
+        if *epoch != self.epoch + 1 {
+            return Err(CertificateError::WrongEpoch { expected: self.epoch + 1, actual: *epoch });
+        }
+        let mut keys =
+            self.operators.iter().flat_map(|member| [member.signing_key, member.tls_key]);
+        if keys.any(|key| key == operator.signing_key || key == operator.tls_key) {
+            return Err(CertificateError::ReusedKey);
+        }
+        self.verify_quorum(&certified.change, &certified.signatures)?;
+        let mut next = Self { epoch: *epoch, ..self.clone() };
+        next.operators[seat.index()] = operator.clone();
+        Ok(next)
+    }
+}

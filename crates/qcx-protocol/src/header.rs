@@ -1,0 +1,56 @@
+//! The statement that replicas sign after executing a committed block.
+
+use crate::committee::{CertificateError, OperatorSignature};
+use crate::hash::HashDomain;
+use crate::signature::{SignatureDomain, Statement};
+use crate::*;
+use serde::{Deserialize, Serialize};
+
+const HEADER_DOMAIN: HashDomain = HashDomain::new("qcx/1/header");
+
+/// The result of one batch, for all shards of a group. Honest replicas compute equal headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    pub epoch: Epoch,
+    pub group: GroupId,
+    pub height: Height,
+    /// Digest of the header at `height - 1`; `Digest::ZERO` at height 1.
+    pub parent: Digest,
+    /// Digest of the committed block, which covers the arrival logs.
+    pub block: Digest,
+    /// Consensus time. No request with an earlier `expires_at` executes in a later batch.
+    pub time: Timestamp,
+    /// Merkle root over the batch's encoded `Leaf` values.
+    pub outcomes_root: Digest,
+    /// Merkle root over the state roots of the group's shards: books, balances and markets.
+    pub state_root: Digest,
+}
+
+impl Statement for Header {
+    const DOMAIN: SignatureDomain = SignatureDomain::Header;
+}
+
+impl Header {
+    pub fn compute_digest(&self) -> Digest {
+        HEADER_DOMAIN.hash_value(self)
+    }
+}
+
+/// A header with the signatures known so far. With a quorum of them, it is a certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedHeader {
+    pub header: Header,
+    pub signatures: Vec<OperatorSignature>,
+}
+
+impl SignedHeader {
+    pub fn verify_quorum(&self, committee: &Committee) -> Result<(), CertificateError> {
+        if self.header.epoch != committee.epoch {
+            let (expected, actual) = (committee.epoch, self.header.epoch);
+            return Err(CertificateError::WrongEpoch { expected, actual });
+        }
+        committee.verify_quorum(&self.header, &self.signatures)
+    }
+}

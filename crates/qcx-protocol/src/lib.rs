@@ -1,0 +1,31 @@
+//! Everything that a client and a replica must agree on: wire types, their encoding, hashes,
+//! signatures, Merkle proofs and receipt verification. No I/O, clock or thread.
+
+pub mod amount;
+pub mod codec;
+pub mod committee;
+pub mod event;
+pub mod genesis;
+pub mod hash;
+pub mod header;
+pub mod ids;
+pub mod market_data;
+pub mod merkle;
+pub mod message;
+pub mod outcome;
+pub mod query;
+pub mod receipt;
+pub mod request;
+pub mod signature;
+pub mod testing;
+pub mod time;
+pub mod topology;
+
+pub use amount::Amount;
+pub use committee::Committee;
+pub use genesis::Genesis;
+pub use hash::Digest;
+pub use ids::*;
+pub use request::SignedRequest;
+pub use signature::{PublicKey, SecretKey, Signature};
+pub use time::Timestamp;

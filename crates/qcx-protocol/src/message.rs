@@ -1,0 +1,153 @@
+//! Frames between a client and a node. A frame is a 4-byte little-endian length and one encoded
+//! message, inside TLS 1.3. Variants are encoded by position: only append.
+
+use crate::committee::CertifiedCommitteeChange;
+use crate::event::Authorizer;
+use crate::header::SignedHeader;
+use crate::merkle::MerkleProof;
+use crate::query::{Read, ReadAnswer};
+use crate::signature::{SignatureDomain, Statement};
+use crate::*;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+pub const MAX_CLIENT_FRAME_BYTES: usize = 64 * 1024;
+pub const MAX_NODE_FRAME_BYTES: usize = 64 * 1024 * 1024;
+
+/// Chosen by the client and echoed in the reply.
+pub type CallId = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    Submit(SignedRequest),
+    /// Proves possession of `key`. The connection then receives the results of the requests that
+    /// `key` signs, and the feed of every account that `key` may read.
+    Login {
+        key: PublicKey,
+        signature: Signature,
+    },
+    Ping {
+        call: CallId,
+    },
+    Read {
+        call: CallId,
+        read: Read,
+    },
+    Lookup {
+        call: CallId,
+        lookup: Lookup,
+    },
+    /// Starts or stops the delivery of the shard's `Leaf::Market` values.
+    SubscribeMarket {
+        shard: ShardId,
+        is_enabled: bool,
+    },
+}
+
+/// Binds a login to one connection to one operator, so that no operator can replay it to another.
+#[derive(Serialize)]
+pub struct LoginStatement {
+    pub operator: OperatorId,
+    pub challenge: Digest,
+}
+
+impl Statement for LoginStatement {
+    const DOMAIN: SignatureDomain = SignatureDomain::Login;
+}
+
+/// A search of certified history. `key` must be logged in and authorized for `account`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lookup {
+    /// The update that holds the outcome of one event.
+    Outcome {
+        shard: ShardId,
+        account: AccountId,
+        key: PublicKey,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    },
+    /// Consecutive account updates from `first_index`, as many as fit in one reply.
+    AccountFeed { shard: ShardId, account: AccountId, key: PublicKey, first_index: u64 },
+    /// Consecutive market updates from `first_index`, as many as fit in one reply.
+    MarketFeed { shard: ShardId, first_index: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeMessage {
+    /// The first frame of every connection.
+    Welcome {
+        protocol_version: u32,
+        cluster_id: Digest,
+        challenge: Digest,
+        time: Timestamp,
+        committee_changes: Vec<CertifiedCommitteeChange>,
+    },
+    /// The connection's leaves of a batch that was just executed, with this operator's signature.
+    Batch(ProvenLeaves),
+    /// This node did not admit the request. Another node may have, so this is not an outcome.
+    Refused {
+        request: Digest,
+        cause: RefusalCause,
+    },
+    /// `time` is the node's arrival-log clock, from which clients derive `expires_at`.
+    Pong {
+        call: CallId,
+        time: Timestamp,
+    },
+    ReadReply {
+        call: CallId,
+        answer: Box<ReadAnswer>,
+        signature: Signature,
+    },
+    /// Each header has a quorum of signatures. An empty list means that this replica's history is
+    /// complete and holds no match.
+    LookupReply {
+        call: CallId,
+        batches: Vec<ProvenLeaves>,
+    },
+    CallRefused {
+        call: CallId,
+        cause: RefusalCause,
+    },
+    /// The last frame before the node closes the connection.
+    Error {
+        description: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvenLeaves {
+    pub header: SignedHeader,
+    pub leaves: Vec<ProvenLeaf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvenLeaf {
+    /// An encoded `Leaf`.
+    pub bytes: Bytes,
+    pub proof: MerkleProof,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalCause {
+    #[error("the signature is invalid")]
+    InvalidSignature,
+    #[error("this node does not host the shard")]
+    UnknownShard,
+    #[error("expires_at is in the past")]
+    Expired,
+    #[error("expires_at or min_time is more than 10 s ahead")]
+    TooFarAhead,
+    #[error("the rate limit is exceeded")]
+    RateLimited,
+    #[error("the replica is overloaded")]
+    Overloaded,
+    #[error("the replica is catching up, or its history has a gap")]
+    Unavailable,
+    #[error("the replica's disk is nearly full")]
+    DiskFull,
+    #[error("the key is not logged in, or not authorized for the account")]
+    Unauthorized,
+}

@@ -1,0 +1,143 @@
+//! A client's signed batch of events for one account and shard.
+
+use crate::codec::{self, DecodeError};
+use crate::event::Event;
+use crate::hash::HashDomain;
+use crate::signature::{SignatureDomain, SignedBytes, Statement};
+use crate::*;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const MAX_EVENTS_PER_REQUEST: usize = 256;
+pub const MAX_REQUEST_BYTES: usize = 32 * 1024;
+/// How far `expires_at` may be ahead of a replica's clock at intake.
+pub const MAX_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+const REQUEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/request");
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub shard: ShardId,
+    pub account: AccountId,
+    /// Signs this request. Execution decides whether it may act for `account`.
+    pub key: PublicKey,
+    /// The request waits until this number is used, in the number space of its first event.
+    pub after: Option<OrderNumber>,
+    /// The request never executes after a batch whose time exceeds this value.
+    pub expires_at: Timestamp,
+    pub events: Vec<Event>,
+    /// Signatures over `ApprovalStatement`, for events that the account cannot authorize.
+    pub approvals: Vec<Approval>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Approval {
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+/// What custodians and administrators sign. It has no expiry, so it survives resubmission.
+#[derive(Serialize)]
+pub struct ApprovalStatement<'a> {
+    pub shard: ShardId,
+    pub account: AccountId,
+    pub events: &'a [Event],
+}
+
+impl Statement for ApprovalStatement<'_> {
+    const DOMAIN: SignatureDomain = SignatureDomain::Approval;
+}
+
+impl ApprovalStatement<'_> {
+    pub fn sign(&self, cluster_id: &Digest, key: &SecretKey) -> Approval {
+        Approval { key: key.public_key(), signature: key.sign(cluster_id, self) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("request has {0} bytes; the range is 64 to {MAX_REQUEST_BYTES}")]
+    InvalidSize(usize),
+    #[error("request has {0} events; the range is 1 to {MAX_EVENTS_PER_REQUEST}")]
+    InvalidEventCount(usize),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+/// A well-formed request with a signature that is not necessarily valid. Cloning is cheap.
+///
+/// Its bytes are `signature ‖ encoded request`, and its digest covers both.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedRequest(Arc<ParsedRequest>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct ParsedRequest {
+    digest: Digest,
+    request: Request,
+    bytes: Box<[u8]>,
+}
+
+impl SignedRequest {
+    pub fn sign(
+        request: Request,
+        cluster_id: &Digest,
+        key: &SecretKey,
+    ) -> Result<Self, RequestError> {
+        let message = codec::encode(&request);
+        let signature = key.sign_bytes(SignatureDomain::Request, cluster_id, &message);
+        Self::new(request, [&signature.0[..], &message].concat().into())
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, RequestError> {
+        check_size(bytes)?;
+        Self::new(codec::decode(&bytes[size_of::<Signature>()..])?, bytes.into())
+    }
+
+    fn new(request: Request, bytes: Box<[u8]>) -> Result<Self, RequestError> {
+        if !(1..=MAX_EVENTS_PER_REQUEST).contains(&request.events.len()) {
+            return Err(RequestError::InvalidEventCount(request.events.len()));
+        }
+        check_size(&bytes)?;
+        let digest = REQUEST_DOMAIN.hash_bytes(&bytes);
+        Ok(Self(Arc::new(ParsedRequest { digest, request, bytes })))
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.0.digest
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0.bytes
+    }
+
+    /// The input of signature verification under `SignatureDomain::Request`.
+    pub fn as_signed_bytes(&self) -> SignedBytes<'_> {
+        let (signature, message) = self.0.bytes.split_first_chunk().expect("size was checked");
+        SignedBytes { key: self.key, message, signature: Signature(*signature) }
+    }
+}
+
+fn check_size(bytes: &[u8]) -> Result<(), RequestError> {
+    let is_valid = (size_of::<Signature>()..=MAX_REQUEST_BYTES).contains(&bytes.len());
+    is_valid.then_some(()).ok_or(RequestError::InvalidSize(bytes.len()))
+}
+
+impl std::ops::Deref for SignedRequest {
+    type Target = Request;
+
+    fn deref(&self) -> &Request {
+        &self.0.request
+    }
+}
+
+impl Serialize for SignedRequest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.as_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for SignedRequest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,53 @@
+//! What the execution stage exchanges with the other stages.
+
+use crate::ConnectionId;
+use crate::ordering::{CertifiedBlock, CommittedBlock};
+use bytes::Bytes;
+use qcx_protocol::header::SignedHeader;
+use qcx_protocol::message::{CallId, Lookup};
+use qcx_protocol::query::Read;
+use qcx_protocol::{Height, OperatorId};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Debug)]
+pub enum ExecutionInput {
+    /// From ordering. A height that an installed checkpoint covers is ignored.
+    Execute(CommittedBlock),
+    /// From ordering: whether the replica is caught up once the preceding blocks have executed.
+    /// Until then, it does not answer clients.
+    SetReady(bool),
+    Peer(OperatorId, ExecutionMessage),
+    /// From a frontend, which has checked the login.
+    Read {
+        connection: ConnectionId,
+        call: CallId,
+        read: Read,
+    },
+    /// From a frontend, which has checked the login. Forwarded to history if authorized.
+    Lookup {
+        connection: ConnectionId,
+        call: CallId,
+        lookup: Lookup,
+    },
+    /// From checkpoints. Ignored unless it is above the executed height.
+    Install(Box<ExecutionSnapshot>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ExecutionMessage {}
+
+/// A block with its results and a quorum of header signatures: the unit of history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertifiedBatch {
+    pub certificate: SignedHeader,
+    pub block: Arc<CertifiedBlock>,
+    /// The encoded leaves under `outcomes_root`, in tree order.
+    pub leaves: Vec<Bytes>,
+}
+
+/// All replicated state of the execution stage, as a copy-on-write view.
+#[derive(Clone, Debug)]
+pub struct ExecutionSnapshot {
+    pub height: Height,
+}

@@ -1,0 +1,5 @@
+//! Executes committed blocks, signs and certifies their headers, and answers reads.
+
+mod interface;
+
+pub use interface::*;

@@ -1,0 +1,22 @@
+//! One operator's replica of a shard group, as a pipeline of sans-IO stages.
+//!
+//! ```text
+//! client → frontend → ordering → execution → frontend → client
+//!                        ↕           ↓    ↘
+//!                   log_writer    history  checkpoints
+//! ```
+//!
+//! A stage has no socket, clock or thread of its own. The node runs each stage on a thread, and
+//! the simulator runs the same stages in one event loop. See `stage` for the contract.
+
+pub mod checkpoints;
+pub mod context;
+pub mod execution;
+pub mod frontend;
+pub mod history;
+pub mod log_writer;
+pub mod ordering;
+pub mod stage;
+
+pub use context::ReplicaContext;
+pub use stage::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};

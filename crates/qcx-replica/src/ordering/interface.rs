@@ -1,0 +1,76 @@
+//! What the ordering stage exchanges with the other stages.
+
+use qcx_consensus::{Block, QuorumCertificate};
+use qcx_protocol::{Height, OperatorId, SignedRequest, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Debug)]
+pub enum OrderingInput {
+    /// From a frontend: requests whose signatures it verified.
+    Admit(Vec<AdmittedRequest>),
+    /// From the driver, before each `poll`: every admitted request with a `received_at` up to this
+    /// time has been delivered. With idle frontends, it is the current time.
+    IntakeWatermark(Timestamp),
+    Peer(OperatorId, OrderingMessage),
+    /// From the driver: the connection to a peer opened or closed. Only a hint.
+    PeerLink {
+        peer: OperatorId,
+        is_connected: bool,
+    },
+    /// From execution, at start and after each run of blocks. `deadline` is the earliest consensus
+    /// time for which the engines or a read are waiting.
+    Executed {
+        height: Height,
+        certified_height: Height,
+        deadline: Option<Timestamp>,
+    },
+    /// From history: the blocks from the latest local checkpoint up to `height` are durable there.
+    Archived {
+        height: Height,
+    },
+    /// From history, in answer to `HistoryInput::ReadChain` by this replica. Empty if absent.
+    LocalChain(Vec<Arc<CertifiedBlock>>),
+    /// From checkpoints: a verified checkpoint is durable locally, and execution has been sent its
+    /// part. Ignored unless it is above the height delivered to execution.
+    Install(Box<OrderingSnapshot>),
+}
+
+#[derive(Clone, Debug)]
+pub struct AdmittedRequest {
+    pub request: SignedRequest,
+    /// When the request's last byte was read, by the local clock.
+    pub received_at: Timestamp,
+}
+
+/// A block with its QC, as history stores it and catch-up transfers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertifiedBlock {
+    pub block: Arc<Block>,
+    pub certificate: QuorumCertificate,
+    /// The requests that committing the block releases, in execution order.
+    pub requests: Vec<SignedRequest>,
+}
+
+/// The output of ordering: one for each height, in order.
+#[derive(Clone, Debug)]
+pub struct CommittedBlock {
+    pub height: Height,
+    /// The sequencer's horizon after this block.
+    pub time: Timestamp,
+    pub certified: Arc<CertifiedBlock>,
+    /// Present at checkpoint heights, which are equal on all replicas.
+    pub snapshot: Option<Box<OrderingSnapshot>>,
+}
+
+/// All replicated state of the ordering stage. Its encoding is equal on all replicas.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OrderingSnapshot {
+    pub height: Height,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OrderingMessage {
+    /// Consecutive certified blocks from `first_height`. Empty if the sender does not hold them.
+    Chain { first_height: Height, blocks: Vec<Arc<CertifiedBlock>> },
+}

@@ -1,0 +1,86 @@
+//! The contract between the stages and their driver.
+//!
+//! - `now` is the local clock: wall time at process start plus monotonic time.
+//! - Inputs from one stage to another arrive in order and are never dropped. Their senders bound
+//!   the queues with progress reports.
+//! - Peer and client messages may be lost, duplicated or reordered. The transport authenticates
+//!   the sending operator, and nothing else about a peer message is trusted.
+
+use crate::checkpoints::{CheckpointInput, CheckpointMessage};
+use crate::execution::{ExecutionInput, ExecutionMessage};
+use crate::frontend::FrontendNotice;
+use crate::history::{HistoryInput, HistoryMessage};
+use crate::log_writer::LogInput;
+use crate::ordering::{OrderingInput, OrderingMessage};
+use qcx_protocol::message::NodeMessage;
+use qcx_protocol::{GroupId, OperatorId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_PEER_FRAME_BYTES: usize = 256 * 1024 * 1024;
+
+pub trait Stage: Send {
+    type Input;
+
+    fn handle(&mut self, input: Self::Input, now: Timestamp, outbox: &mut Outbox);
+
+    /// Does batched and timed work. The driver calls it at start, after each run of `handle` calls
+    /// and at the returned deadline, and dispatches the outbox after each call.
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp>;
+}
+
+pub type Outbox = Vec<Effect>;
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Delivers an input to a stage of this node's replica of the group.
+    Deliver(GroupId, ReplicaInput),
+    /// Delivers a notice to every frontend of this node.
+    NotifyFrontends(GroupId, FrontendNotice),
+    SendToPeer(GroupId, OperatorId, PeerMessage),
+    /// Sends a message to the three other replicas of the group.
+    Broadcast(GroupId, PeerMessage),
+    SendToClient(ConnectionId, NodeMessage),
+    /// Closes the connection after its queued frames.
+    DisconnectClient(ConnectionId),
+    /// Stops the node with this error message, as after a failed fsync.
+    Halt(String),
+}
+
+#[derive(Debug)]
+pub enum ReplicaInput {
+    Ordering(OrderingInput),
+    Log(LogInput),
+    Execution(ExecutionInput),
+    History(HistoryInput),
+    Checkpoint(CheckpointInput),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Ordering(OrderingMessage),
+    Execution(ExecutionMessage),
+    History(HistoryMessage),
+    Checkpoint(CheckpointMessage),
+}
+
+impl PeerMessage {
+    pub fn into_input(self, sender: OperatorId) -> ReplicaInput {
+        match self {
+            Self::Ordering(message) => ReplicaInput::Ordering(OrderingInput::Peer(sender, message)),
+            Self::Execution(message) => {
+                ReplicaInput::Execution(ExecutionInput::Peer(sender, message))
+            }
+            Self::History(message) => ReplicaInput::History(HistoryInput::Peer(sender, message)),
+            Self::Checkpoint(message) => {
+                ReplicaInput::Checkpoint(CheckpointInput::Peer(sender, message))
+            }
+        }
+    }
+}
+
+/// A client connection. Never reused while the node runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId {
+    pub frontend_index: u16,
+    pub serial: u64,
+}

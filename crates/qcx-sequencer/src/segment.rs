@@ -1,0 +1,113 @@
+//! An arrival log is a hash chain of segments. A signature on a tip covers the whole chain.
+
+use qcx_protocol::hash::HashDomain;
+use qcx_protocol::signature::{SignatureDomain, Statement};
+use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::sync::OnceLock;
+
+const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
+const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
+
+/// Identifies a request in the logs. A false `expires_at` makes a different key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestKey {
+    pub digest: Digest,
+    pub expires_at: Timestamp,
+}
+
+impl From<&SignedRequest> for RequestKey {
+    fn from(request: &SignedRequest) -> Self {
+        Self { digest: request.digest(), expires_at: request.expires_at }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: RequestKey,
+    /// When the log's author received the request, by its log clock.
+    pub timestamp: Timestamp,
+}
+
+/// Immutable, so that its digest can be cached.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Segment {
+    incarnation: u64,
+    entries: Vec<Entry>,
+    watermark: Timestamp,
+    complaint: Option<OperatorId>,
+    #[serde(skip)]
+    digest: OnceLock<Digest>,
+}
+
+impl Segment {
+    pub fn new(
+        incarnation: u64,
+        entries: Vec<Entry>,
+        watermark: Timestamp,
+        complaint: Option<OperatorId>,
+    ) -> Self {
+        Self { incarnation, entries, watermark, complaint, digest: OnceLock::new() }
+    }
+
+    /// Changes whenever the author abandons its uncommitted segments, as after a restart.
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// Every entry of a later segment has a larger timestamp.
+    pub fn watermark(&self) -> Timestamp {
+        self.watermark
+    }
+
+    /// The operator that the author currently asks to exclude from the leader rotation.
+    pub fn complaint(&self) -> Option<OperatorId> {
+        self.complaint
+    }
+
+    pub fn digest(&self) -> Digest {
+        *self.digest.get_or_init(|| SEGMENT_DOMAIN.hash_value(self))
+    }
+}
+
+/// The end of a log's prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogTip {
+    pub segment_count: u64,
+    pub digest: Digest,
+    pub incarnation: u64,
+    pub complaint: Option<OperatorId>,
+}
+
+/// How far each operator's log reaches, indexed by operator.
+pub type Cut = [LogTip; OPERATOR_COUNT];
+
+impl LogTip {
+    pub const EMPTY: Self =
+        Self { segment_count: 0, digest: Digest::ZERO, incarnation: 0, complaint: None };
+
+    #[must_use]
+    pub fn append_segment(&self, segment: &Segment) -> Self {
+        Self {
+            segment_count: self.segment_count.saturating_add(1),
+            digest: LOG_DOMAIN.hash_bytes([self.digest.0, segment.digest().0].as_flattened()),
+            incarnation: segment.incarnation,
+            complaint: segment.complaint,
+        }
+    }
+}
+
+/// What a log's author signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TipStatement {
+    pub group: GroupId,
+    pub tip: LogTip,
+}
+
+impl Statement for TipStatement {
+    const DOMAIN: SignatureDomain = SignatureDomain::Segment;
+}
