@@ -44,6 +44,13 @@ pub enum Effect {
     DisconnectClient(ConnectionId),
     /// Stops the node with this error message, as after a failed fsync.
     Halt(String),
+    /// Replaces the stage's previous report, for metrics and status pages.
+    Report(GroupId, StageReport),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StageReport {
+    Ordering(Box<crate::ordering::OrderingStatus>),
 }
 
 #[derive(Debug)]

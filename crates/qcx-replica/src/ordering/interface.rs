@@ -1,7 +1,7 @@
 //! What the ordering stage exchanges with the other stages.
 
-use qcx_consensus::{Block, QuorumCertificate};
-use qcx_protocol::{Height, OperatorId, SignedRequest, Timestamp};
+use qcx_consensus::{Block, QuorumCertificate, View};
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -73,4 +73,29 @@ pub struct OrderingSnapshot {
 pub enum OrderingMessage {
     /// Consecutive certified blocks from `first_height`. Empty if the sender does not hold them.
     Chain { first_height: Height, blocks: Vec<Arc<CertifiedBlock>> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderingStatus {
+    /// Whether the replica has caught up and votes.
+    pub is_voting: bool,
+    pub view: View,
+    pub committed_height: Height,
+    pub view_timeout_count: u64,
+    pub pending_request_count: u64,
+    pub relayed_request_count: u64,
+    /// The operator that is out of the leader rotation.
+    pub excluded: Option<OperatorId>,
+    pub operators: [OperatorStatus; OPERATOR_COUNT],
+}
+
+/// One operator as this replica sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorStatus {
+    pub is_responsive: bool,
+    pub committed_height: Height,
+    /// Smoothed duration of the views that it leads, including the age of its cuts.
+    pub leader_delay_us: u64,
+    /// Number of committed logs that currently complain about it.
+    pub complaint_count: u8,
 }
