@@ -7,6 +7,13 @@ use crate::*;
 use serde::{Deserialize, Serialize};
 
 const HEADER_DOMAIN: HashDomain = HashDomain::new("qcx/1/header");
+const REQUESTS_DOMAIN: HashDomain = HashDomain::new("qcx/1/batch-requests");
+
+/// Returns `Header::requests_digest` for the requests of a batch, in execution order.
+pub fn compute_requests_digest(requests: &[SignedRequest]) -> Digest {
+    let digests: Vec<[u8; 32]> = requests.iter().map(|request| request.digest().0).collect();
+    REQUESTS_DOMAIN.hash_bytes(digests.as_flattened())
+}
 
 /// The result of one batch, for all shards of a group. Honest replicas compute equal headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +26,8 @@ pub struct Header {
     pub parent: Digest,
     /// Digest of the committed block, which covers the arrival logs.
     pub block: Digest,
+    /// Hash of the concatenated digests of the requests that the block released, in order.
+    pub requests_digest: Digest,
     /// Consensus time. No request with an earlier `expires_at` executes in a later batch.
     pub time: Timestamp,
     /// Merkle root over the batch's encoded `Leaf` values.
