@@ -1,0 +1,133 @@
+//! A `Disk` on the local file system.
+
+use super::{Disk, FileReader, FileWriter};
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// Writes bypass the page cache where the file system allows it, so that no file accumulates dirty
+/// pages whose flush would delay the write-ahead log.
+#[derive(Debug)]
+pub struct DirectoryDisk {
+    path: PathBuf,
+    directory: File,
+}
+
+impl DirectoryDisk {
+    /// Creates the directory if it is missing, and locks it until the value is dropped.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        create_directory(&path).map_err(add_context("create", &path))?;
+        let disk = Self::open_unlocked(&path)?;
+        match disk.directory.try_lock() {
+            Ok(()) => Ok(disk),
+            Err(fs::TryLockError::WouldBlock) => Err(io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!("data directory {} is locked by another process", path.display()),
+            )),
+            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
+        }
+    }
+
+    /// Opens an existing directory that a running node may be using, in order to read it.
+    pub fn open_unlocked(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref();
+        let directory = File::open(path).map_err(add_context("open", path))?;
+        Ok(Self { path: path.to_owned(), directory })
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all().map_err(add_context("fsync", &self.path))
+    }
+}
+
+/// Like `fs::create_dir_all`, but makes each new directory entry durable.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.is_dir()).count();
+    fs::create_dir_all(path)?;
+    let mut parents = path.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+fn add_context(operation: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| {
+        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+    }
+}
+
+impl Disk for DirectoryDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(add_context("list", &self.path))? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn FileReader>> {
+        let path = self.path.join(name);
+        let file = File::open(&path).map_err(add_context("open", &path))?;
+        Ok(Box::new(OpenFile { file, path }))
+    }
+
+    fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+        let path = self.path.join(name);
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path);
+        let file = file.map_err(add_context("open", &path))?;
+        #[cfg(target_os = "linux")]
+        if let Err(error) = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+            tracing::debug!(?path, %error, "O_DIRECT is not supported; writes are buffered");
+        }
+        self.sync_directory()?;
+        Ok(Box::new(OpenFile { file, path }))
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let path = self.path.join(old_name);
+        fs::rename(&path, self.path.join(new_name)).map_err(add_context("rename", &path))?;
+        self.sync_directory()
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        match fs::remove_file(&path) {
+            Ok(()) => self.sync_directory(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(add_context("remove", &path)(error)),
+        }
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+struct OpenFile {
+    file: File,
+    path: PathBuf,
+}
+
+impl FileReader for OpenFile {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(add_context("stat", &self.path))?.len())
+    }
+
+    fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; size];
+        self.file.read_exact_at(&mut bytes, offset).map_err(add_context("read", &self.path))?;
+        Ok(bytes)
+    }
+}
+
+impl FileWriter for OpenFile {
+    fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(pages, offset).map_err(add_context("write", &self.path))
+    }
+
+    fn sync_data(&mut self) -> io::Result<()> {
+        self.file.sync_data().map_err(add_context("fsync", &self.path))
+    }
+}

@@ -1,0 +1,55 @@
+//! A flat directory of files that are written in whole pages.
+
+mod directory;
+mod memory;
+mod page_buffer;
+
+pub use directory::DirectoryDisk;
+pub use memory::MemoryDisk;
+pub use page_buffer::PageBuffer;
+
+use std::io;
+
+/// The unit and the alignment of every write.
+pub const PAGE_SIZE: usize = 4096;
+
+/// One replica's directory. Creating, renaming and removing a file are atomic, and durable on
+/// return. File contents are durable only after `FileWriter::sync_data`.
+pub trait Disk: Send + Sync + std::fmt::Debug {
+    /// Returns the file names in ascending order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    fn open_reader(&self, name: &str) -> io::Result<Box<dyn FileReader>>;
+
+    /// Creates the file if it does not exist, and keeps its contents otherwise.
+    fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>>;
+
+    /// Replaces `new_name` if it exists.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    /// Succeeds if the file does not exist. Open readers keep their contents.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    fn get_available_bytes(&self) -> io::Result<u64>;
+
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        let reader = self.open_reader(name)?;
+        reader.read_range(0, reader.get_size()? as usize)
+    }
+}
+
+pub trait FileReader: Send + Sync {
+    fn get_size(&self) -> io::Result<u64>;
+
+    /// Fails with `UnexpectedEof` if the range exceeds the file.
+    fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>>;
+}
+
+pub trait FileWriter: Send {
+    /// `offset`, and the length and address of `pages`, are multiples of `PAGE_SIZE`; see
+    /// `PageBuffer`. A power loss before the next sync may keep any subset of the sectors.
+    fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()>;
+
+    /// After a failure, the unsynced writes are in an unknown state even if a retry succeeds.
+    fn sync_data(&mut self) -> io::Result<()>;
+}

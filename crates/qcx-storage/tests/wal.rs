@@ -1,0 +1,146 @@
+//! Crash and corruption tests of the write-ahead log.
+
+use qcx_storage::disk::PAGE_SIZE;
+use qcx_storage::wal::LOG_FILE_NAME;
+use qcx_storage::{DirectoryDisk, Disk, LogError, MemoryDisk, WriteAheadLog};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::sync::Arc;
+
+type Records = Vec<(u64, Vec<u8>)>;
+
+fn open_log(disk: &MemoryDisk) -> Result<(WriteAheadLog, Records), LogError> {
+    let (log, records) = WriteAheadLog::open(Arc::new(disk.clone()))?;
+    Ok((log, records.into_iter().map(|(sequence, bytes)| (sequence, bytes.to_vec())).collect()))
+}
+
+fn write_records(log: &mut WriteAheadLog, records: &[(u64, Vec<u8>)]) -> Result<(), LogError> {
+    log.write_group(&Vec::from_iter(records.iter().map(|(sequence, bytes)| (*sequence, &**bytes))))
+}
+
+fn create_record(sequence: u64, size: usize) -> (u64, Vec<u8>) {
+    (sequence, (0..size).map(|index| (index as u64 % 251 + sequence) as u8).collect())
+}
+
+#[test]
+fn damage_before_the_last_group_is_never_taken_for_the_end() {
+    let disk = MemoryDisk::new();
+    let (mut log, _) = open_log(&disk).unwrap();
+    let expected = vec![create_record(1, 5000), create_record(2, 0), create_record(7, 100)];
+    expected.chunks(1).for_each(|group| write_records(&mut log, group).unwrap());
+    let last_group = 3 * PAGE_SIZE as u64..4 * PAGE_SIZE as u64;
+    let mut corrupt_count = 0;
+    for offset in 0..log.get_file_size() {
+        let copy = disk.copy_contents();
+        copy.corrupt_byte(LOG_FILE_NAME, offset);
+        match open_log(&copy) {
+            Ok((_, records)) if records == expected => {}
+            Ok((_, records)) => assert!(last_group.contains(&offset) && records == expected[..2]),
+            Err(LogError::Corrupt(_)) if offset < last_group.start => corrupt_count += 1,
+            Err(error) => panic!("offset {offset}: {error}"),
+        }
+    }
+    assert!(corrupt_count > 5000);
+}
+
+#[test]
+fn a_tail_cut_at_any_byte_is_truncated_and_a_shorter_file_is_corrupt() {
+    let disk = MemoryDisk::new();
+    let (mut log, _) = open_log(&disk).unwrap();
+    let expected = [create_record(1, 100), create_record(2, 5000)];
+    write_records(&mut log, &expected[..1]).unwrap();
+    let old_contents = disk.read_file(LOG_FILE_NAME).unwrap();
+    write_records(&mut log, &expected[1..]).unwrap();
+    let new_contents = disk.read_file(LOG_FILE_NAME).unwrap();
+    for cut in PAGE_SIZE..=new_contents.len() {
+        let old_suffix = old_contents.get(cut..).unwrap_or_default();
+        disk.replace_file(LOG_FILE_NAME, [&new_contents[..cut], old_suffix].concat());
+        let (mut log, mut records) = open_log(&disk).unwrap();
+        assert!(records == expected || (cut < 3 * PAGE_SIZE && records == expected[..1]));
+        records.push(create_record(3, 10));
+        write_records(&mut log, &records[records.len() - 1..]).unwrap();
+        assert_eq!(open_log(&disk).unwrap().1, records);
+    }
+    disk.replace_file(LOG_FILE_NAME, new_contents[..PAGE_SIZE + 100].to_vec());
+    assert!(matches!(open_log(&disk), Err(LogError::Corrupt(_))));
+    WriteAheadLog::reset(Arc::new(disk.clone())).unwrap();
+    assert_eq!(open_log(&disk).unwrap().1, []);
+}
+
+#[test]
+fn repeated_power_loss_keeps_every_confirmed_record() {
+    for seed in 0..200 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let disk = MemoryDisk::new();
+        let (mut log, mut confirmed) = open_log(&disk).unwrap();
+        let mut first_required_index = 0;
+        for sequence in (0..200).step_by(2) {
+            let group = [0, 1].map(|i| create_record(sequence + i, rng.random_range(0..6000)));
+            if rng.random_bool(0.3) && !confirmed.is_empty() {
+                first_required_index = rng.random_range(first_required_index..confirmed.len());
+                log.discard_before(confirmed[first_required_index].0);
+            }
+            if rng.random_bool(0.6) {
+                write_records(&mut log, &group).unwrap();
+                confirmed.extend(group);
+                continue;
+            }
+            disk.fail_syncs_after(0);
+            write_records(&mut log, &group).unwrap_err();
+            disk.lose_power(rng.random());
+            // A second power loss interrupts the recovery.
+            disk.fail_syncs_after(1);
+            assert!(matches!(open_log(&disk), Err(LogError::Io(_))));
+            disk.lose_power(rng.random());
+            let records;
+            (log, records) = open_log(&disk).unwrap();
+            if records.ends_with(&group) {
+                confirmed.extend(group);
+            }
+            assert!(confirmed.ends_with(&records), "seed {seed}");
+            assert!(records.ends_with(&confirmed[first_required_index..]), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_failed_fsync_or_a_full_disk_poisons_the_log() {
+    let faults: [fn(&MemoryDisk); 2] =
+        [|disk| disk.fail_syncs_after(0), |disk| disk.set_capacity(Some(0))];
+    for inject_fault in faults {
+        let disk = MemoryDisk::new();
+        let (mut log, _) = open_log(&disk).unwrap();
+        inject_fault(&disk);
+        assert!(matches!(log.write_group(&[(1, b"vote")]), Err(LogError::Io(_))));
+        disk.clear_faults();
+        assert!(matches!(log.write_group(&[(1, b"vote")]), Err(LogError::Poisoned)));
+        assert!(matches!(log.write_group(&[]), Err(LogError::Poisoned)));
+    }
+}
+
+#[test]
+fn discarding_bounds_the_file_and_keeps_the_latest_record() {
+    let disk = MemoryDisk::new();
+    let (mut log, _) = open_log(&disk).unwrap();
+    for sequence in 0..1000 {
+        write_records(&mut log, &[create_record(sequence, 10_000)]).unwrap();
+        log.discard_before(u64::MAX);
+    }
+    assert!(disk.get_used_bytes() < 100_000);
+    let (mut log, records) = open_log(&disk).unwrap();
+    assert_eq!(records.last(), Some(&create_record(999, 10_000)));
+    let result = log.write_group(&[(999, b"")]);
+    assert!(matches!(result, Err(LogError::SequenceNotIncreasing { previous: 999, .. })));
+}
+
+#[test]
+fn a_directory_stores_large_records_and_has_one_owner() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node/group-0");
+    let disk = Arc::new(DirectoryDisk::open(&path).unwrap());
+    assert!(DirectoryDisk::open(&path).unwrap_err().to_string().contains("locked"));
+    let expected = [create_record(1, 10), create_record(2, 20 << 20)];
+    write_records(&mut WriteAheadLog::open(disk.clone()).unwrap().0, &expected).unwrap();
+    let (_, records) = WriteAheadLog::open(disk).unwrap();
+    assert!(records == expected.map(|(sequence, bytes)| (sequence, bytes.into())));
+}
