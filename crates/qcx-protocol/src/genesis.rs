@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
+pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 4_000_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,8 @@ const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 pub struct Genesis {
     pub format_version: u32,
     pub name: String,
+    /// Approximate number of events between two checkpoints of a group.
+    pub checkpoint_interval: u64,
     /// The group of each shard, indexed by `ShardId`. Groups are numbered from 0 without gaps.
     pub shard_groups: Vec<GroupId>,
     /// Asset names, indexed by `AssetId`.

@@ -34,6 +34,7 @@ pub fn create_test_genesis(shard_count: u16, group_count: u16) -> Genesis {
     Genesis {
         format_version: GENESIS_FORMAT_VERSION,
         name: "test".to_owned(),
+        checkpoint_interval: genesis::DEFAULT_CHECKPOINT_INTERVAL,
         shard_groups: (0..shard_count).map(|index| GroupId(index % group_count)).collect(),
         assets: std::iter::once("USD".to_owned()).chain(base_assets).collect(),
         operators: std::array::from_fn(|index| Operator {
