@@ -1,0 +1,158 @@
+//! Assembles a shard's certified history from the accounts' feeds.
+
+use super::report::{CheckReport, ExecutedEvent, Trade, report_violation};
+use crate::log::{CompletedRead, EventId, ReceivedUpdate, ShardLog, get_event_id};
+use foldhash::HashMap;
+use qcx_protocol::outcome::{AccountUpdate, Outcome, Record, SkipCause};
+use qcx_protocol::*;
+
+/// A certified `MakerFill` or `OrderRemoved`.
+pub struct Notification {
+    pub sequence: Sequence,
+    pub account: AccountId,
+    pub record: Record,
+    pub received_at: Timestamp,
+}
+
+#[derive(Default)]
+pub struct History {
+    /// In sequence order, one per sequence number.
+    pub events: Vec<ExecutedEvent>,
+    /// In sequence order, then in account order, then in feed order.
+    pub notifications: Vec<Notification>,
+    /// In the order of the answers' sequence numbers and heights.
+    pub reads: Vec<CompletedRead>,
+    /// The events that were skipped as duplicates, with the height of the skip.
+    pub duplicates: Vec<(EventId, Height)>,
+    /// The height of each update in each account's feed.
+    pub feed_heights: HashMap<AccountId, Vec<Height>>,
+}
+
+impl History {
+    pub fn assemble(log: &ShardLog, report: &mut CheckReport) -> Self {
+        let mut history = Self { reads: log.reads.iter().collect(), ..Self::default() };
+        let mut updates_by_account = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for received in log.updates.iter() {
+            updates_by_account.entry(received.update.account).or_default().push(received);
+        }
+        for (account, updates) in updates_by_account {
+            history.add_feed(account, updates, report);
+        }
+        history.reads.sort_by_key(|read| (read.answer.sequence, read.answer.height));
+        history.notifications.sort_by_cached_key(|notification| notification.sequence);
+        history.events.sort_by_cached_key(|executed| executed.sequence);
+        history.events.dedup_by(|next, previous| {
+            if next.sequence == previous.sequence || next.height < previous.height {
+                report_violation!(report, SequenceConflict, "{next:?} follows {previous:?}");
+            }
+            next.sequence == previous.sequence
+        });
+        history
+    }
+
+    fn add_feed(
+        &mut self,
+        account: AccountId,
+        mut updates: Vec<ReceivedUpdate>,
+        report: &mut CheckReport,
+    ) {
+        updates.sort_by_key(|received| (received.update.feed_index, received.received_at));
+        updates.dedup_by(|next, first| {
+            let feed_index = first.update.feed_index;
+            let is_repeat = feed_index.is_some() && feed_index == next.update.feed_index;
+            if is_repeat && (next.height, &next.update) != (first.height, &first.update) {
+                report_violation!(report, BrokenFeed, "{next:?} differs from {first:?}");
+            }
+            is_repeat
+        });
+        let mut heights = Vec::new();
+        let (mut latest_index, mut latest_sequence) = (0, 0);
+        for received in updates {
+            let sequences = || received.update.records.iter().map(get_sequence);
+            let is_valid = match received.update.feed_index {
+                None => sequences().all(|sequence| sequence.is_none()),
+                Some(index) => {
+                    index == latest_index + 1
+                        && heights.last().is_none_or(|height| *height <= received.height)
+                        && std::iter::once(Some(latest_sequence)).chain(sequences()).is_sorted()
+                }
+            };
+            if !is_valid {
+                report_violation!(
+                    report,
+                    BrokenFeed,
+                    "feed_index {latest_index} at sequence {latest_sequence} precedes {received:?}"
+                );
+            }
+            if let Some(index) = received.update.feed_index {
+                latest_index = index;
+                latest_sequence = sequences().flatten().next_back().unwrap_or(latest_sequence);
+                heights.push(received.height);
+            }
+            self.add_records(received);
+        }
+        self.feed_heights.insert(account, heights);
+    }
+
+    fn add_records(&mut self, received: ReceivedUpdate) {
+        let ReceivedUpdate { received_at, height, update, .. } = received;
+        let AccountUpdate { shard, account, records, .. } = update;
+        for record in records {
+            match record {
+                Record::Executed { sequence, event, outcome } => self.events.push(ExecutedEvent {
+                    shard,
+                    sequence,
+                    height,
+                    account,
+                    event,
+                    outcome,
+                    received_at,
+                }),
+                Record::MakerFill { sequence, .. } | Record::OrderRemoved { sequence, .. } => {
+                    let notification = Notification { sequence, account, record, received_at };
+                    self.notifications.push(notification);
+                }
+                Record::Skipped { event, cause: SkipCause::Duplicate } => {
+                    self.duplicates.push((get_event_id(account, &event), height));
+                }
+                Record::Skipped { .. } => {}
+            }
+        }
+    }
+
+    /// Joins each maker's fill with the taker's fill at the same sequence and `fill_index`.
+    pub fn join_trades(&self) -> Vec<Trade> {
+        let join_fill = |notification: &Notification| {
+            let Record::MakerFill { sequence, fill_index, pair, order, .. } = notification.record
+            else {
+                return None;
+            };
+            let index = self.events.binary_search_by_key(&sequence, |event| event.sequence).ok()?;
+            let taker = &self.events[index];
+            let Outcome::Placed { fills, .. } = &taker.outcome else { return None };
+            let fill = fills.get(fill_index as usize)?;
+            let trade = Trade {
+                shard: taker.shard,
+                pair,
+                taker: (taker.account, taker.event.number),
+                maker: (notification.account, order),
+                price: fill.price,
+                quantity: fill.quantity,
+                maker_received_at: notification.received_at,
+            };
+            Some(((sequence, fill_index), trade))
+        };
+        let mut trades: Vec<_> = self.notifications.iter().filter_map(join_fill).collect();
+        trades.sort_by_key(|(position, _)| *position);
+        trades.into_iter().map(|(_, trade)| trade).collect()
+    }
+}
+
+fn get_sequence(record: &Record) -> Option<Sequence> {
+    match record {
+        Record::Executed { sequence, .. }
+        | Record::MakerFill { sequence, .. }
+        | Record::OrderRemoved { sequence, .. } => Some(*sequence),
+        Record::Skipped { .. } => None,
+    }
+}

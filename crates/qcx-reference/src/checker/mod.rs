@@ -1,0 +1,82 @@
+//! Checks a [`ClientLog`] against the invariants that clients can observe.
+//!
+//! The log must be complete: it starts at genesis, includes registrations and deposits, and holds
+//! every account's feed up to the last event.
+
+mod history;
+mod order;
+mod reads;
+mod replay;
+mod report;
+
+pub use report::{CheckReport, ExecutedEvent, Trade, Violation, ViolationKind};
+
+use crate::ReferenceShard;
+use crate::log::{ClientLog, ShardLog};
+use history::History;
+use qcx_protocol::header::Header;
+use qcx_protocol::*;
+use rayon::prelude::*;
+use report::report_violation;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CheckOptions {
+    /// An event must execute before every event that is sent more than this much later. With
+    /// `None`, overtakes are counted but are not violations.
+    pub fair_order_window: Option<Duration>,
+    /// The largest difference between the clocks that recorded the log.
+    pub clock_tolerance: Duration,
+    pub collect_trades: bool,
+    pub collect_events: bool,
+    /// Checks the shards on all cores instead of on the calling thread.
+    pub is_parallel: bool,
+}
+
+pub fn check_log(genesis: &Genesis, log: &ClientLog, options: &CheckOptions) -> CheckReport {
+    let check = |(index, log)| check_shard(genesis, ShardId(index as u16), log, options);
+    let shard_reports: Vec<_> = match options.is_parallel {
+        true => log.shards.par_iter().enumerate().with_max_len(1).map(check).collect(),
+        false => log.shards.iter().enumerate().map(check).collect(),
+    };
+    let mut report = CheckReport::default();
+    check_headers(log.headers.iter().collect(), &mut report);
+    for (index, shard_report) in shard_reports.into_iter().enumerate() {
+        report.merge_shard(ShardId(index as u16), shard_report);
+    }
+    report
+}
+
+fn check_shard(
+    genesis: &Genesis,
+    shard: ShardId,
+    log: &ShardLog,
+    options: &CheckOptions,
+) -> CheckReport {
+    let mut report = CheckReport::default();
+    let history = History::assemble(log, &mut report);
+    order::check_submissions(log, &history, options, &mut report);
+    reads::check_monotonicity(log, &history.reads, &mut report);
+    replay::replay_history(ReferenceShard::new(genesis, shard), &history, &mut report);
+    if options.collect_trades {
+        report.trades = history.join_trades();
+    }
+    if options.collect_events {
+        report.events = history.events;
+    }
+    report
+}
+
+/// Checks agreement. `headers` are distinct.
+fn check_headers(mut headers: Vec<&Header>, report: &mut CheckReport) {
+    report.header_count = headers.len() as u64;
+    headers.sort_by_key(|header| (header.group, header.height));
+    for [previous, next] in headers.array_windows() {
+        let is_consistent = previous.height < next.height
+            && previous.time <= next.time
+            && (previous.height + 1 < next.height || next.parent == previous.compute_digest());
+        if previous.group == next.group && !is_consistent {
+            report_violation!(report, Fork, "{next:?} does not extend {previous:?}");
+        }
+    }
+}
