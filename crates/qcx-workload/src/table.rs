@@ -1,0 +1,238 @@
+//! CSV tables with columns found by header name, as editors and spreadsheets save them.
+
+use csv::{ByteRecord, ReaderBuilder};
+use qcx_protocol::Amount;
+use std::cell::Cell;
+use std::fmt::Display;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// The header must end within this many bytes from the start of the file.
+const HEADER_SEARCH_BYTES: u64 = 64 * 1024;
+const MAX_VALUE_BYTES: usize = 80;
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkloadError {
+    #[error("cannot read {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{path}: {cause}")]
+    InvalidHeader { path: PathBuf, cause: String },
+    #[error("{path}, line {line}: {cause}")]
+    InvalidRow { path: PathBuf, line: u64, cause: String },
+    #[error("{path} has no data row; at least one market is required")]
+    NoMarkets { path: PathBuf },
+}
+
+/// Calls `parse_row` with the fields of `columns` for each non-empty row below the header.
+/// The header must hold the first `required_count` columns; other absent columns are empty.
+pub(crate) fn read_table<const N: usize>(
+    path: &Path,
+    columns: [&'static str; N],
+    required_count: usize,
+    mut parse_row: impl FnMut([Field<'_>; N]) -> Result<(), String>,
+) -> Result<(), WorkloadError> {
+    let to_io_error = |cause| WorkloadError::Io { path: path.to_owned(), cause };
+    let mut input = encoding_rs_io::DecodeReaderBytes::new(File::open(path).map_err(to_io_error)?);
+    let mut prefix = Vec::new();
+    input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix).map_err(to_io_error)?;
+    let header = Header::find(&prefix, &columns, required_count)
+        .map_err(|cause| WorkloadError::InvalidHeader { path: path.to_owned(), cause })?;
+    let field_indices = columns.map(|column| header.names.iter().position(|name| name == column));
+
+    // The parser counts LF bytes. It consumes a record's LF, but stops between CR and LF.
+    let line_offset = u64::from(!prefix.contains(&b'\r'));
+    let mut reader = create_reader(prefix.chain(input).chain(&b"\n"[..]), header.separator);
+    let mut record = ByteRecord::new();
+    let decimal_mark = Cell::new(None);
+    while reader.read_byte_record(&mut record).map_err(|error| to_io_error(error.into()))? {
+        let position = reader.position();
+        if position.record() <= header.record_count || record.iter().all(is_blank) {
+            continue;
+        }
+        let result = check_record(&record, header.names.len()).and_then(|()| {
+            parse_row(std::array::from_fn(|index| {
+                let bytes = field_indices[index].and_then(|field_index| record.get(field_index));
+                let bytes = bytes.unwrap_or_default().trim_ascii();
+                Field { column: columns[index], bytes, decimal_mark: &decimal_mark }
+            }))
+        });
+        if let Err(cause) = result {
+            let line = (position.line() - line_offset).max(position.record());
+            return Err(WorkloadError::InvalidRow { path: path.to_owned(), line, cause });
+        }
+    }
+    Ok(())
+}
+
+fn create_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {
+    let mut builder = ReaderBuilder::new();
+    builder.delimiter(separator).has_headers(false).flexible(true).buffer_capacity(1 << 18);
+    builder.from_reader(input)
+}
+
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.trim_ascii().is_empty()
+}
+
+fn check_record(record: &ByteRecord, column_count: usize) -> Result<(), String> {
+    if record.len() > column_count && !record.iter().skip(column_count).all(is_blank) {
+        return Err(format!(
+            "the row has {} fields but the header has {column_count}; quote values that contain \
+             the separator",
+            record.len()
+        ));
+    }
+    // An unclosed quote in an ignored column would otherwise hide all the following rows.
+    let line_break_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
+    if line_break_count > 0 && record.as_slice().ends_with(b"\n") {
+        return Err(format!(
+            "a quote opened within the last {line_break_count} lines is not closed"
+        ));
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct Header {
+    separator: u8,
+    /// Number of records up to and including the header.
+    record_count: u64,
+    names: Vec<String>,
+}
+
+impl Header {
+    /// Finds the first record that names the most `columns`, under any separator.
+    fn find(prefix: &[u8], columns: &[&str], required_count: usize) -> Result<Self, String> {
+        let (mut header, mut best_match_count) = (Self::default(), 0);
+        for separator in SEPARATORS {
+            let records = create_reader(prefix, separator).into_byte_records().flatten();
+            for (record, record_count) in records.zip(1..) {
+                let names: Vec<_> = record.iter().map(|name| match_column(name, columns)).collect();
+                let match_count = names.iter().filter(|name| columns.contains(&&name[..])).count();
+                if match_count > best_match_count {
+                    (header, best_match_count) =
+                        (Self { separator, record_count, names }, match_count);
+                }
+            }
+        }
+        while header.names.pop_if(|name| name.is_empty()).is_some() {}
+        for (index, column) in columns.iter().enumerate() {
+            match header.names.iter().filter(|name| name == column).count() {
+                0 if index < required_count => {
+                    let expected = columns[..required_count].join(",");
+                    return Err(format!(
+                        "the header has no column {column:?}; expected {expected}"
+                    ));
+                }
+                2.. => return Err(format!("the header has the column {column:?} more than once")),
+                _ => {}
+            }
+        }
+        Ok(header)
+    }
+}
+
+/// Returns the element of `columns` that `name` spells, or `name` itself.
+fn match_column(name: &[u8], columns: &[&str]) -> String {
+    match columns.iter().find(|column| matches_keyword(name.trim_ascii(), column)) {
+        Some(column) => (*column).to_owned(),
+        None => String::from_utf8_lossy(name.trim_ascii()).into_owned(),
+    }
+}
+
+/// Compares `text` with a snake_case `keyword`, ignoring letter case and word separators.
+fn matches_keyword(text: &[u8], keyword: &str) -> bool {
+    let is_significant = |byte: &u8| !b" _-".contains(byte);
+    (text.iter().map(u8::to_ascii_lowercase).filter(is_significant))
+        .eq(keyword.bytes().filter(is_significant))
+}
+
+/// One trimmed value. Its errors name the column, the value and the cause.
+#[derive(Clone, Copy)]
+pub(crate) struct Field<'a> {
+    column: &'static str,
+    pub bytes: &'a [u8],
+    /// The decimal mark that earlier values of the file use.
+    decimal_mark: &'a Cell<Option<u8>>,
+}
+
+impl<'a> Field<'a> {
+    pub fn is_empty(self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    #[cold]
+    pub fn describe_error(self, cause: impl Display) -> String {
+        let value = &self.bytes[..self.bytes.len().min(MAX_VALUE_BYTES)];
+        format!("{} {:?}: {cause}", self.column, String::from_utf8_lossy(value))
+    }
+
+    pub fn require_text(self) -> Result<&'a str, String> {
+        if self.is_empty() {
+            return Err(format!("{} is empty; this row requires a value", self.column));
+        }
+        if self.bytes.len() > MAX_VALUE_BYTES {
+            return Err(self.describe_error(format_args!("exceeds {MAX_VALUE_BYTES} bytes")));
+        }
+        str::from_utf8(self.bytes).map_err(|_| self.describe_error("the value is not UTF-8"))
+    }
+
+    pub fn parse_unsigned(self) -> Result<u64, String> {
+        let text = self.require_text()?;
+        // Data frames write an integer column with empty cells as floats, exact below 2^53.
+        let parse_float = || text.strip_suffix(".0")?.parse().ok().filter(|&value| value < 1 << 53);
+        (text.parse().ok().or_else(parse_float)).ok_or_else(|| {
+            self.describe_error("expected an unsigned 64-bit integer, in digits only")
+        })
+    }
+
+    pub fn parse_keyword<T: Copy>(self, keywords: &[(&str, T)]) -> Result<T, String> {
+        let exact_match = keywords.iter().find(|(keyword, _)| keyword.as_bytes() == self.bytes);
+        let found = exact_match
+            .or_else(|| keywords.iter().find(|(keyword, _)| matches_keyword(self.bytes, keyword)));
+        found.map(|&(_, value)| value).ok_or_else(|| {
+            let names: Vec<_> = keywords.iter().map(|&(keyword, _)| keyword).collect();
+            self.describe_error(format_args!("expected one of {}", names.join(", ")))
+        })
+    }
+
+    /// Parses a positive decimal, with a decimal point or an unambiguous decimal comma.
+    pub fn parse_amount(self) -> Result<Amount, String> {
+        let text = self.require_text()?;
+        let mark = text.bytes().find(|byte| b".,".contains(byte));
+        let parsed = if mark == Some(b',') {
+            self.check_decimal_comma(text)?;
+            text.replace(',', ".").parse::<Amount>()
+        } else {
+            text.parse()
+        };
+        let amount = parsed.map_err(|error| self.describe_error(error))?;
+        if mark.is_some() && self.decimal_mark.replace(mark).is_some_and(|old| Some(old) != mark) {
+            return Err(self.describe_error(
+                "the file has both points and commas in numbers; remove thousands separators",
+            ));
+        }
+        (amount.0 > 0).then_some(amount).ok_or_else(|| self.describe_error("must be positive"))
+    }
+
+    fn check_decimal_comma(self, text: &str) -> Result<(), String> {
+        let (integer, fraction) = text.split_once(',').unwrap_or_default();
+        let may_be_grouped =
+            fraction.len() == 3 && (1..=3).contains(&integer.len()) && !integer.starts_with('0');
+        let is_ambiguous = may_be_grouped && self.decimal_mark.get() != Some(b',');
+        if is_ambiguous || fraction.contains(['.', ',']) {
+            return Err(self.describe_error(
+                "the comma may be a thousands separator; use a decimal point and no separators",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Parses a positive decimal and divides it by `step`, which `step_name` names in errors.
+    pub fn parse_steps(self, step: Amount, step_name: &str) -> Result<u64, String> {
+        (self.parse_amount()?.count_steps(step))
+            .map_err(|error| self.describe_error(format_args!("{error} ({step_name})")))
+    }
+}

@@ -1,0 +1,106 @@
+//! Workload files as people save them, and the errors for invalid ones.
+
+use qcx_protocol::event::{Action, Order, Side, TimeInForce};
+use qcx_protocol::*;
+use qcx_workload::{Workload, WorkloadError};
+
+const MARKETS: &str = "pair,base,quote,tick_size,lot_size,shard\nBTC-USD,BTC,USD,0.01,0.0001,1\n";
+const DEPOSITS: &str = "account,shard,asset,amount\n1,1,USD,1000000\n2,1,BTC,5\n";
+const ORDERS: &str = "\
+time_us,account,pair,action,order_id,side,price,quantity,time_in_force,target_id
+-1,2,BTC-USD,place,1,sell,64000.50,0.25,gtc,
+0,1,BTC-USD,place,1,buy,,0.1,ioc,
+120,2,BTC-USD,reduce,2,,,0.05,,1
+250,2,BTC-USD,replace,3,sell,64002.00,0.3,post_only,1
+900,2,BTC-USD,cancel,4,,,,,3
+950,2,BTC-USD,cancel_all,5,,,,,
+";
+
+fn read_modified<T: AsRef<[u8]>>(modify: impl Fn(&str) -> T) -> Result<Workload, WorkloadError> {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, text) in [("markets", MARKETS), ("deposits", DEPOSITS), ("orders", ORDERS)] {
+        std::fs::write(directory.path().join(format!("{name}.csv")), modify(text)).unwrap();
+    }
+    Workload::read(directory.path())
+}
+
+#[test]
+fn converts_every_action_to_its_event() {
+    let workload = read_modified(str::to_owned).unwrap();
+    let (pair, target) = (PairId(0), OrderNumber(1));
+    let create_order = |side, price: Option<u64>, quantity, time_in_force| Order {
+        pair,
+        side,
+        price: price.map(Price),
+        quantity: Quantity(quantity),
+        time_in_force,
+        self_trade: Default::default(),
+    };
+    let order = create_order(Side::Sell, Some(6_400_200), 3000, TimeInForce::PostOnly);
+    let expected = [
+        Action::Place(create_order(Side::Sell, Some(6_400_050), 2500, TimeInForce::Gtc)),
+        Action::Place(create_order(Side::Buy, None, 1000, TimeInForce::Ioc)),
+        Action::Reduce { pair, target, quantity: Quantity(500) },
+        Action::Replace { target, order },
+        Action::Cancel { pair, target: OrderNumber(3) },
+        Action::CancelAll { pair },
+    ];
+    assert_eq!(workload.rows.iter().map(|row| row.to_event().action).collect::<Vec<_>>(), expected);
+    assert_eq!(workload.count_preload_rows(), 1);
+    assert_eq!(workload.listing.compute_shard_loads(), [0, 5]);
+    assert_eq!(workload.deposits[0].asset, workload.listing.markets[0].quote);
+    assert_eq!(workload.deposits[0].amount, Amount::from_integer(1_000_000));
+}
+
+#[test]
+fn reads_saved_variants_like_the_clean_files() {
+    let expected = read_modified(str::to_owned).unwrap();
+    let variants: [fn(&str) -> String; 10] = [
+        |text| format!("\u{feff}{}", text.replace('\n', "\r\n")),
+        |text| text.replace('\n', "\r"),
+        |text| text.replace(',', ";").replace('.', ","),
+        |text| text.replace(',', "\t"),
+        |text| text.replace(',', " , ").trim_end().to_owned(),
+        |text| format!("Export by account, June\n\n{}", text.replace('\n', "\n,,,\n\n")),
+        |text| text.to_uppercase().replace('_', " "),
+        |text| text.replace('\n', ",note\n"),
+        |text| text.replace(",,3\n", ",,3.0\n").replace(",2,BTC-USD", ",2,btc-usd"),
+        |text| {
+            text.lines().map(|line| line.rsplit(',').collect::<Vec<_>>().join(",") + "\n").collect()
+        },
+    ];
+    for (index, variant) in variants.into_iter().enumerate() {
+        assert_eq!(read_modified(variant).unwrap(), expected, "variant {index}");
+    }
+    let encode_utf16 = |text: &str| -> Vec<u8> {
+        format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect()
+    };
+    assert_eq!(read_modified(encode_utf16).unwrap(), expected);
+}
+
+#[test]
+fn errors_name_the_file_line_value_and_cause() {
+    let cases = [
+        ("64000.50", "64000.505", "orders.csv, line 2: price \"64000.505\"", "multiple of 0.01"),
+        ("900,2", "\n\n90,2", "orders.csv, line 8: time_us \"90\"", "previous row's 250"),
+        ("buy", "bid", "orders.csv, line 3: side \"bid\"", "buy, sell"),
+        (",,3\n", ",,\n", "orders.csv, line 6: target_id", "empty"),
+        ("0,1,BTC-USD", "0,1,ETH-USD", "line 3: pair \"ETH-USD\"", "not listed"),
+        ("1000000", "\"1,000\"", "deposits.csv, line 2: amount \"1,000\"", "thousands"),
+        ("1000000", "1,000", "deposits.csv, line 2", "5 fields"),
+        ("2,1,BTC", "2,7,BTC", "deposits.csv, line 3: shard \"7\"", "highest shard"),
+        ("lot_size", "lot", "markets.csv", "no column \"lot_size\""),
+        ("amount", "amount,Amount", "deposits.csv", "more than once"),
+        ("0.0001", "0.00000000000000001", "markets.csv, line 2", "18 decimal places"),
+        ("BTC,USD", "=BTC,USD", "markets.csv, line 2: base \"=BTC\"", "starts with a letter"),
+        ("gtc,", "gtc,\"", "orders.csv", "not closed"),
+    ];
+    for (original, replacement, location, cause) in cases {
+        for line_ending in ["\n", "\r\n"] {
+            let modify =
+                |text: &str| text.replace(original, replacement).replace('\n', line_ending);
+            let message = read_modified(modify).unwrap_err().to_string();
+            assert!(message.contains(location) && message.contains(cause), "{message}");
+        }
+    }
+}
