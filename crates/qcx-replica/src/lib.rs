@@ -17,6 +17,7 @@ pub mod history;
 pub mod log_writer;
 pub mod ordering;
 pub mod stage;
+mod status_reporter;
 
 pub use context::ReplicaContext;
 pub use stage::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};

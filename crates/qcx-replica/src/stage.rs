@@ -51,6 +51,8 @@ pub enum Effect {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StageReport {
     Ordering(Box<crate::ordering::OrderingStatus>),
+    /// Each frontend reports under the first group of its node.
+    Frontend(Box<crate::frontend::FrontendStatus>),
 }
 
 #[derive(Debug)]

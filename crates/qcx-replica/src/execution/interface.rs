@@ -3,10 +3,11 @@
 use crate::ConnectionId;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use bytes::Bytes;
-use qcx_protocol::header::SignedHeader;
+use qcx_protocol::header::{Header, SignedHeader};
+use qcx_protocol::merkle::MerkleTree;
 use qcx_protocol::message::{CallId, Lookup};
 use qcx_protocol::query::Read;
-use qcx_protocol::{Height, OperatorId};
+use qcx_protocol::{Height, OperatorId, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -36,6 +37,22 @@ pub enum ExecutionInput {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ExecutionMessage {}
+
+/// The results of one block. Honest replicas compute equal values.
+#[derive(Debug)]
+pub struct ExecutedBatch {
+    pub header: Header,
+    /// The tree over `leaves`, whose root is `header.outcomes_root`.
+    pub tree: MerkleTree,
+    /// Encoded `Leaf` values, in shard order and then in execution order.
+    pub leaves: Vec<Bytes>,
+    /// Each key that receives an account leaf, with the index of that leaf, in leaf order.
+    pub recipients: Vec<(PublicKey, u32)>,
+    /// The shard and the index of each market leaf, in leaf order.
+    pub market_leaves: Vec<(ShardId, u32)>,
+    /// Number of events in the block's requests.
+    pub event_count: u64,
+}
 
 /// A block with its results and a quorum of header signatures: the unit of history.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,9 +1,24 @@
 //! What a frontend receives.
 
 use crate::ConnectionId;
-use qcx_protocol::message::ClientMessage;
-use qcx_protocol::{GroupId, Timestamp};
+use crate::execution::ExecutedBatch;
+use qcx_protocol::committee::{CertifiedCommitteeChange, OperatorSignature};
+use qcx_protocol::message::{ClientMessage, RefusalCause};
+use qcx_protocol::{AccountId, Digest, Genesis, GroupId, OperatorId, PublicKey, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
+
+/// The identity of the node that a frontend belongs to.
+#[derive(Clone, Debug)]
+pub struct FrontendContext {
+    pub genesis: Arc<Genesis>,
+    pub cluster_id: Digest,
+    pub operator: OperatorId,
+    /// The groups of which the node hosts a replica.
+    pub groups: Vec<GroupId>,
+    pub committee_changes: Vec<CertifiedCommitteeChange>,
+}
 
 #[derive(Debug)]
 pub enum FrontendInput {
@@ -20,6 +35,19 @@ pub enum FrontendNotice {
     Load(OrderingLoad),
     /// From history.
     DiskFull(bool),
+    /// From execution: a batch to deliver, with this operator's signature on its header.
+    Batch(Arc<ExecutedBatch>, OperatorSignature),
+    /// From execution: changes of the group's account keys. If `is_complete`, they replace all
+    /// earlier changes.
+    Keys { changes: Arc<[KeyChange]>, is_complete: bool },
+}
+
+/// In one shard, `key` gained or lost the permission to send events for `account`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyChange {
+    pub account: AccountId,
+    pub key: PublicKey,
+    pub is_added: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,4 +60,31 @@ pub struct OrderingLoad {
     pub clock_offset: Duration,
     /// Committed consensus time. A request that expires before it can never execute.
     pub horizon: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrontendStatus {
+    /// Gauge.
+    pub connection_count: u64,
+    /// Gauge: logged-in keys, summed over connections.
+    pub login_count: u64,
+    pub admitted_request_count: u64,
+    pub admitted_event_count: u64,
+    /// Requests refused for any cause. The next three counters are parts of it.
+    pub refused_request_count: u64,
+    pub overloaded_request_count: u64,
+    pub rate_limited_request_count: u64,
+    pub invalid_signature_count: u64,
+    pub delivered_leaf_count: u64,
+    /// Connections closed for invalid signatures or excess logins.
+    pub evicted_connection_count: u64,
+}
+
+impl FrontendStatus {
+    pub(super) fn count_refusal(&mut self, cause: RefusalCause) {
+        self.refused_request_count += 1;
+        self.overloaded_request_count += u64::from(cause == RefusalCause::Overloaded);
+        self.rate_limited_request_count += u64::from(cause == RefusalCause::RateLimited);
+        self.invalid_signature_count += u64::from(cause == RefusalCause::InvalidSignature);
+    }
 }

@@ -1,6 +1,16 @@
 //! Serves client connections: logins, admission, signature verification and result delivery.
 //! A node runs several frontends, and each serves all of the node's groups.
 
+mod admission;
+mod config;
+mod delivery;
 mod interface;
+mod rate;
+mod sessions;
+mod shedding;
+mod stage;
+mod verifier;
 
+pub use config::{FrontendConfig, RateLimit};
 pub use interface::*;
+pub use stage::Frontend;

@@ -1,0 +1,273 @@
+//! Decides which requests are admitted, before their signatures are verified.
+//!
+//! A request is charged to its account only if its key belongs to that account and is logged in on
+//! the connection. A forged request or a foreign key therefore costs the named account nothing.
+
+use super::rate::{RateEstimator, TokenBucket};
+use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
+use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
+use foldhash::HashMap;
+use qcx_protocol::event::Authorizer;
+use qcx_protocol::message::RefusalCause;
+use qcx_protocol::request::MAX_REQUEST_LIFETIME;
+use qcx_protocol::{AccountId, Genesis, GroupId, PublicKey, ShardId, SignedRequest, Timestamp};
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A request costs at least one event for this many bytes.
+const BYTES_PER_EVENT: usize = 256;
+/// The cost, in events, of a signature that execution verifies.
+const EVENTS_PER_SIGNATURE: usize = 20;
+/// A sender can choose `expires_at` so that its hash is always low. Its admitted rate is then
+/// still bounded by this multiple of the threshold.
+const MAX_THRESHOLD_EXCESS: f64 = 2.0;
+/// Cancellations per second and sender that are admitted while the disk is nearly full.
+const DISK_FULL_CANCELLATION_RATE: f64 = 1_000.0;
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// The state of a sender whose offered rate has decayed below this value is deleted.
+const IDLE_RATE: f64 = 0.001;
+
+/// Who is charged for a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Sender {
+    Account(AccountId),
+    /// Custodians or administrators, acting on this account. Unproven until the request's
+    /// approvals are verified.
+    Approved(AccountId),
+    Anonymous,
+}
+
+impl Sender {
+    fn get_limit(self, config: &FrontendConfig) -> RateLimit {
+        match self {
+            Self::Account(_) => config.account_limit,
+            Self::Approved(_) => config.approved_limit,
+            Self::Anonymous => config.anonymous_limit,
+        }
+    }
+}
+
+/// Orders admitted requests for the case that a frontend cannot verify them all. Lowest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    is_order: bool,
+    /// The bits of a positive float, which sort like its value.
+    score_bits: u64,
+}
+
+#[derive(Default)]
+struct SenderUsage {
+    bucket: TokenBucket,
+    orders: ClassUsage,
+    cancellations: ClassUsage,
+}
+
+#[derive(Default)]
+struct ClassUsage {
+    offered: RateEstimator,
+    /// Counts only events that were admitted during load shedding.
+    admitted: RateEstimator,
+}
+
+#[derive(Default)]
+struct GroupAdmission {
+    load: OrderingLoad,
+    /// The node's backlog as it affects this group. See `Admission::set_load`.
+    effective_backlog: u64,
+    /// Events admitted since `load` arrived, which it cannot include.
+    unreported_event_count: u64,
+    is_disk_full: bool,
+    /// For each account key, the number of the group's shards in which it is valid.
+    key_shard_counts: HashMap<(AccountId, PublicKey), u16>,
+}
+
+pub struct Admission {
+    config: FrontendConfig,
+    genesis: Arc<Genesis>,
+    groups: HashMap<GroupId, GroupAdmission>,
+    senders: HashMap<Sender, SenderUsage>,
+    throughput: RateEstimator,
+    next_cleanup: Timestamp,
+}
+
+impl Admission {
+    pub fn new(context: &FrontendContext, config: FrontendConfig) -> Self {
+        Self {
+            config,
+            genesis: context.genesis.clone(),
+            groups: context.groups.iter().map(|&group| (group, Default::default())).collect(),
+            senders: HashMap::default(),
+            throughput: RateEstimator::default(),
+            next_cleanup: Timestamp::ZERO,
+        }
+    }
+
+    /// Groups share the node's memory and cores, so every group's backlog counts, but only up to
+    /// the size of this group's: a hot or stalled group does not make the others refuse requests.
+    pub fn set_load(&mut self, group: GroupId, load: OrderingLoad) {
+        let other_backlog = (self.groups.iter().filter(|(id, _)| **id != group))
+            .map(|(_, other)| other.load.backlog_event_count.min(load.backlog_event_count))
+            .sum::<u64>();
+        if let Some(state) = self.groups.get_mut(&group) {
+            state.load = load;
+            state.effective_backlog = load.backlog_event_count + other_backlog;
+            state.unreported_event_count = 0;
+        }
+    }
+
+    pub fn set_disk_full(&mut self, group: GroupId, is_disk_full: bool) {
+        if let Some(state) = self.groups.get_mut(&group) {
+            state.is_disk_full = is_disk_full;
+        }
+    }
+
+    pub fn apply_key_changes(&mut self, group: GroupId, changes: &[KeyChange], is_complete: bool) {
+        let Some(state) = self.groups.get_mut(&group) else { return };
+        if is_complete {
+            state.key_shard_counts.clear();
+        }
+        for change in changes {
+            match (state.key_shard_counts.entry((change.account, change.key)), change.is_added) {
+                (entry, true) => *entry.or_default() += 1,
+                (Entry::Occupied(mut entry), false) if *entry.get() > 1 => *entry.get_mut() -= 1,
+                (Entry::Occupied(entry), false) => _ = entry.remove(),
+                (Entry::Vacant(_), false) => {}
+            }
+        }
+    }
+
+    pub fn record_executed_events(&mut self, event_count: u64, now: Timestamp) {
+        self.throughput.record_events(event_count, now);
+    }
+
+    /// Returns the most advanced arrival-log clock of the node's groups.
+    pub fn get_log_time(&self, now: Timestamp) -> Timestamp {
+        now + self.groups.values().map(|state| state.load.clock_offset).max().unwrap_or_default()
+    }
+
+    pub fn find_group(&self, shard: ShardId) -> Result<GroupId, RefusalCause> {
+        let group = self.genesis.get_group(shard).filter(|group| self.groups.contains_key(group));
+        group.ok_or(RefusalCause::UnknownShard)
+    }
+
+    /// Refuses an `expires_at` or `min_time` too far ahead. `group` is a result of `find_group`.
+    pub fn check_upper_time_bound(
+        &self,
+        group: GroupId,
+        time: Timestamp,
+        now: Timestamp,
+    ) -> Result<(), RefusalCause> {
+        let max_time = now + self.groups[&group].load.clock_offset + MAX_REQUEST_LIFETIME;
+        (time <= max_time).then_some(()).ok_or(RefusalCause::TooFarAhead)
+    }
+
+    /// Checks the limits that do not depend on the sender's usage, and identifies the sender.
+    pub fn classify_request(
+        &self,
+        request: &SignedRequest,
+        is_logged_in: bool,
+        now: Timestamp,
+    ) -> Result<(GroupId, Sender), RefusalCause> {
+        let group = self.find_group(request.shard)?;
+        let state = &self.groups[&group];
+        if !state.load.is_accepting {
+            let is_full = state.effective_backlog >= self.config.shedding_backlog_events;
+            return Err(if is_full { RefusalCause::Overloaded } else { RefusalCause::Unavailable });
+        }
+        if request.expires_at < state.load.horizon {
+            return Err(RefusalCause::Expired);
+        }
+        self.check_upper_time_bound(group, request.expires_at, now)?;
+        let account_key = (request.account, request.key);
+        let sender = if self.has_authority_threshold(request) {
+            Sender::Approved(request.account)
+        } else if is_logged_in && state.key_shard_counts.contains_key(&account_key) {
+            Sender::Account(request.account)
+        } else {
+            Sender::Anonymous
+        };
+        Ok((group, sender))
+    }
+
+    /// Whether the approvals name a threshold of distinct keys of the authority and no other key.
+    fn has_authority_threshold(&self, request: &SignedRequest) -> bool {
+        let authority = match request.events.first().map(|event| event.action.authorizer()) {
+            Some(Authorizer::Custodians) => &self.genesis.custodians,
+            Some(Authorizer::Administrators) => &self.genesis.administrators,
+            _ => return false,
+        };
+        let has_approved = |key| request.approvals.iter().any(|approval| approval.key == key);
+        let approver_count = authority.keys.iter().filter(|&&key| has_approved(key)).count();
+        approver_count >= authority.threshold.into() && approver_count == request.approvals.len()
+    }
+
+    /// Applies the rate limit and load shedding, and charges `sender` if the request is admitted.
+    pub fn admit_request(
+        &mut self,
+        request: &SignedRequest,
+        group: GroupId,
+        sender: Sender,
+        now: Timestamp,
+    ) -> Result<Rank, RefusalCause> {
+        let state = self.groups.get_mut(&group).ok_or(RefusalCause::UnknownShard)?;
+        let usage = self.senders.entry(sender).or_default();
+        let cost = compute_cost(request);
+        let is_cancellation = matches!(sender, Sender::Account(_))
+            && request.events.iter().all(|event| event.action.is_cancellation());
+        let class = if is_cancellation { &mut usage.cancellations } else { &mut usage.orders };
+        let offered_rate = class.offered.record_events(cost, now);
+        if state.is_disk_full && !(is_cancellation && offered_rate <= DISK_FULL_CANCELLATION_RATE) {
+            return Err(RefusalCause::DiskFull);
+        }
+        if !usage.bucket.has_tokens(cost, sender.get_limit(&self.config), now) {
+            return Err(RefusalCause::RateLimited);
+        }
+
+        let score = offered_rate * hash_to_unit_interval(request);
+        let throughput = self.throughput.get_rate(now);
+        let backlog = state.effective_backlog + state.unreported_event_count;
+        let thresholds = compute_thresholds(&self.config, backlog, throughput);
+        let threshold = if is_cancellation { thresholds.cancellations } else { thresholds.orders };
+        if threshold.is_finite() {
+            if score.max(class.admitted.get_rate(now) / MAX_THRESHOLD_EXCESS) > threshold {
+                return Err(RefusalCause::Overloaded);
+            }
+            class.admitted.record_events(cost, now);
+        }
+
+        usage.bucket.consume_tokens(cost);
+        state.unreported_event_count += request.events.len() as u64;
+        let is_order = !is_cancellation || score > compute_cancellation_allowance(throughput);
+        Ok(Rank { is_order, score_bits: score.to_bits() })
+    }
+
+    /// Removes an admitted request from the backlog because it will not reach ordering.
+    pub fn revoke_admission(&mut self, request: &SignedRequest, group: GroupId) {
+        if let Some(state) = self.groups.get_mut(&group) {
+            let event_count = request.events.len() as u64;
+            state.unreported_event_count = state.unreported_event_count.saturating_sub(event_count);
+        }
+    }
+
+    pub fn remove_stale_state(&mut self, now: Timestamp) {
+        if now < self.next_cleanup {
+            return;
+        }
+        self.next_cleanup = now + CLEANUP_INTERVAL;
+        self.senders.retain(|sender, usage| {
+            let limit = sender.get_limit(&self.config);
+            usage.orders.offered.get_rate(now) > IDLE_RATE
+                || usage.cancellations.offered.get_rate(now) > IDLE_RATE
+                || !usage.bucket.has_tokens(limit.burst, limit, now)
+        });
+        // Requests that ordering drops as duplicates need not change its load.
+        self.groups.values_mut().for_each(|state| state.unreported_event_count = 0);
+    }
+}
+
+/// Returns the cost of a request in events, including its size and its work in execution.
+fn compute_cost(request: &SignedRequest) -> u64 {
+    let size_cost = request.events.len().max(request.as_bytes().len() / BYTES_PER_EVENT);
+    (size_cost + request.approvals.len() * EVENTS_PER_SIGNATURE) as u64
+}

@@ -1,0 +1,51 @@
+//! The limits of a frontend. `docs/admission.md` gives the reasons for the defaults.
+
+use serde::{Deserialize, Serialize};
+
+/// Every limit applies to each frontend separately.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FrontendConfig {
+    /// Events of one account, signed by its own logged-in keys.
+    pub account_limit: RateLimit,
+    /// Events that custodians or administrators approved for one account.
+    pub approved_limit: RateLimit,
+    /// All other events together: those whose key is unknown or not logged in.
+    pub anonymous_limit: RateLimit,
+    /// Reads and lookups of one connection.
+    pub call_limit: RateLimit,
+    /// The backlog at which load shedding starts.
+    pub shedding_backlog_events: u64,
+    /// The backlog at which every request is refused.
+    pub max_backlog_events: u64,
+    /// Requests verified in one `poll`. The excess is refused, heaviest senders first.
+    pub max_requests_per_poll: usize,
+    /// Logged-in keys, summed over connections.
+    pub max_logins: usize,
+    /// The number of invalid request signatures at which a connection is closed.
+    pub max_invalid_signatures: u32,
+}
+
+/// The parameters of a token bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RateLimit {
+    pub per_second: u64,
+    pub burst: u64,
+}
+
+impl Default for FrontendConfig {
+    fn default() -> Self {
+        Self {
+            account_limit: RateLimit { per_second: 500_000, burst: 2_000_000 },
+            approved_limit: RateLimit { per_second: 20_000, burst: 100_000 },
+            anonymous_limit: RateLimit { per_second: 2_000, burst: 20_000 },
+            call_limit: RateLimit { per_second: 20_000, burst: 50_000 },
+            shedding_backlog_events: 100_000,
+            max_backlog_events: 300_000,
+            max_requests_per_poll: 32_768,
+            max_logins: 1_000_000,
+            max_invalid_signatures: 8,
+        }
+    }
+}

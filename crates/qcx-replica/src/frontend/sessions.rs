@@ -1,0 +1,121 @@
+//! The connections of a frontend, with their logins and subscriptions.
+
+use super::rate::TokenBucket;
+use crate::ConnectionId;
+use foldhash::{HashMap, HashSet};
+use qcx_protocol::{Digest, PublicKey, ShardId};
+use smallvec::SmallVec;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+
+pub struct Session {
+    pub challenge: Digest,
+    pub call_bucket: TokenBucket,
+    pub valid_signature_count: u64,
+    pub invalid_signature_count: u32,
+    /// Whether a key of a registered account has submitted a request on this connection.
+    pub has_account: bool,
+    keys: HashSet<PublicKey>,
+    subscribed_shards: HashSet<ShardId>,
+}
+
+impl Session {
+    pub fn is_logged_in(&self, key: &PublicKey) -> bool {
+        self.keys.contains(key)
+    }
+}
+
+type ConnectionIndex<K> = HashMap<K, SmallVec<[ConnectionId; 1]>>;
+
+fn remove_from_index<K: Eq + Hash>(index: &mut ConnectionIndex<K>, key: K, removed: ConnectionId) {
+    if let Entry::Occupied(mut entry) = index.entry(key) {
+        entry.get_mut().retain(|connection| *connection != removed);
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Sessions {
+    sessions: HashMap<ConnectionId, Session>,
+    connections_by_key: ConnectionIndex<PublicKey>,
+    subscribers_by_shard: ConnectionIndex<ShardId>,
+    login_count: usize,
+}
+
+impl Sessions {
+    pub fn open(&mut self, connection: ConnectionId, challenge: Digest) {
+        let session = Session {
+            challenge,
+            call_bucket: TokenBucket::default(),
+            valid_signature_count: 0,
+            invalid_signature_count: 0,
+            has_account: false,
+            keys: HashSet::default(),
+            subscribed_shards: HashSet::default(),
+        };
+        self.sessions.insert(connection, session);
+    }
+
+    /// Returns whether the connection was open.
+    pub fn close(&mut self, connection: ConnectionId) -> bool {
+        let Some(session) = self.sessions.remove(&connection) else { return false };
+        self.login_count -= session.keys.len();
+        for key in session.keys {
+            remove_from_index(&mut self.connections_by_key, key, connection);
+        }
+        for shard in session.subscribed_shards {
+            remove_from_index(&mut self.subscribers_by_shard, shard, connection);
+        }
+        true
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<&Session> {
+        self.sessions.get(&connection)
+    }
+
+    pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Session> {
+        self.sessions.get_mut(&connection)
+    }
+
+    pub fn add_login(&mut self, connection: ConnectionId, key: PublicKey) {
+        if self.get_mut(connection).is_some_and(|session| session.keys.insert(key)) {
+            self.connections_by_key.entry(key).or_default().push(connection);
+            self.login_count += 1;
+        }
+    }
+
+    pub fn set_subscription(&mut self, connection: ConnectionId, shard: ShardId, is_enabled: bool) {
+        let Some(session) = self.get_mut(connection) else { return };
+        if is_enabled && session.subscribed_shards.insert(shard) {
+            self.subscribers_by_shard.entry(shard).or_default().push(connection);
+        } else if !is_enabled && session.subscribed_shards.remove(&shard) {
+            remove_from_index(&mut self.subscribers_by_shard, shard, connection);
+        }
+    }
+
+    pub fn find_connections(&self, key: &PublicKey) -> &[ConnectionId] {
+        self.connections_by_key.get(key).map_or(&[], |connections| connections)
+    }
+
+    pub fn find_subscribers(&self, shard: ShardId) -> &[ConnectionId] {
+        self.subscribers_by_shard.get(&shard).map_or(&[], |connections| connections)
+    }
+
+    /// Returns the connection to close when logins exceed their limit: the one with the most keys,
+    /// preferring those without an account, because anyone can generate keys.
+    pub fn find_eviction_candidate(&self) -> Option<ConnectionId> {
+        (self.sessions.iter().filter(|(_, session)| !session.keys.is_empty()))
+            .max_by_key(|&(id, session)| (!session.has_account, session.keys.len(), id))
+            .map(|(&connection, _)| connection)
+    }
+
+    pub fn connection_count(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn login_count(&self) -> usize {
+        self.login_count
+    }
+}

@@ -1,0 +1,414 @@
+//! The frontend stage. `handle` queues client messages, and `poll` processes all of them: logins
+//! first, so that a login takes effect before the later messages of its connection.
+
+use super::admission::{Admission, Rank, Sender};
+use super::delivery::deliver_batch;
+use super::sessions::Sessions;
+use super::verifier::Verifier;
+use super::{FrontendConfig, FrontendContext, FrontendInput, FrontendNotice, FrontendStatus};
+use crate::execution::ExecutionInput;
+use crate::ordering::{AdmittedRequest, OrderingInput};
+use crate::stage::StageReport;
+use crate::status_reporter::StatusReporter;
+use crate::{ConnectionId, Effect, Outbox, ReplicaInput, Stage};
+use qcx_protocol::message::{
+    ClientMessage, LoginStatement, Lookup, NodeMessage, PROTOCOL_VERSION, RefusalCause,
+};
+use qcx_protocol::query::{Query, Read};
+use qcx_protocol::request::ApprovalStatement;
+use qcx_protocol::signature::{SignatureDomain, SignedBytes};
+use qcx_protocol::{
+    Digest, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp, codec,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use std::collections::BTreeMap;
+
+pub struct Frontend {
+    context: FrontendContext,
+    config: FrontendConfig,
+    sessions: Sessions,
+    admission: Admission,
+    verifier: Verifier,
+    challenge_rng: ChaCha20Rng,
+    queued_logins: Vec<(ConnectionId, PublicKey, Signature)>,
+    queued_messages: Vec<(ConnectionId, ClientMessage, Timestamp)>,
+    /// Their sessions stay open until their queued messages are processed.
+    closed_connections: Vec<ConnectionId>,
+    status: FrontendStatus,
+    reporter: StatusReporter<FrontendStatus>,
+}
+
+/// A request between its classification and the verification of its signature.
+struct Submission {
+    connection: ConnectionId,
+    request: SignedRequest,
+    received_at: Timestamp,
+    group: GroupId,
+    sender: Sender,
+}
+
+impl Frontend {
+    /// `seed` must be secret and unique: it yields login challenges and batch coefficients.
+    pub fn new(context: FrontendContext, config: FrontendConfig, seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        Self {
+            sessions: Sessions::default(),
+            admission: Admission::new(&context, config.clone()),
+            challenge_rng: ChaCha20Rng::from_rng(&mut rng),
+            verifier: Verifier {
+                cluster_id: context.cluster_id,
+                max_invalid_signatures: config.max_invalid_signatures,
+                rng,
+            },
+            queued_logins: Vec::new(),
+            queued_messages: Vec::new(),
+            closed_connections: Vec::new(),
+            status: FrontendStatus::default(),
+            reporter: StatusReporter::default(),
+            context,
+            config,
+        }
+    }
+
+    pub fn get_status(&self) -> FrontendStatus {
+        FrontendStatus {
+            connection_count: self.sessions.connection_count() as u64,
+            login_count: self.sessions.login_count() as u64,
+            ..self.status
+        }
+    }
+
+    fn open_connection(&mut self, connection: ConnectionId, now: Timestamp, outbox: &mut Outbox) {
+        let challenge = Digest(self.challenge_rng.random());
+        self.sessions.open(connection, challenge);
+        let welcome = NodeMessage::Welcome {
+            protocol_version: PROTOCOL_VERSION,
+            cluster_id: self.context.cluster_id,
+            challenge,
+            time: self.admission.get_log_time(now),
+            committee_changes: self.context.committee_changes.clone(),
+        };
+        outbox.push(Effect::SendToClient(connection, welcome));
+    }
+
+    fn evict_connection(
+        &mut self,
+        connection: ConnectionId,
+        description: String,
+        outbox: &mut Outbox,
+    ) {
+        if self.sessions.close(connection) {
+            self.status.evicted_connection_count += 1;
+            outbox.push(Effect::SendToClient(connection, NodeMessage::Error { description }));
+            outbox.push(Effect::DisconnectClient(connection));
+        }
+    }
+
+    fn handle_notice(
+        &mut self,
+        group: GroupId,
+        notice: FrontendNotice,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) {
+        match notice {
+            FrontendNotice::Load(load) => self.admission.set_load(group, load),
+            FrontendNotice::DiskFull(is_full) => self.admission.set_disk_full(group, is_full),
+            FrontendNotice::Keys { changes, is_complete } => {
+                self.admission.apply_key_changes(group, &changes, is_complete);
+            }
+            FrontendNotice::Batch(batch, signature) => {
+                self.admission.record_executed_events(batch.event_count, now);
+                // A login that arrived before the batch must receive the batch's leaves.
+                self.process_logins(outbox);
+                let leaf_count = deliver_batch(&batch, signature, &self.sessions, outbox);
+                self.status.delivered_leaf_count += leaf_count as u64;
+            }
+        }
+    }
+
+    fn process_logins(&mut self, outbox: &mut Outbox) {
+        let operator = self.context.operator;
+        let logins: Vec<_> = (std::mem::take(&mut self.queued_logins).into_iter())
+            .filter_map(|(connection, key, signature)| {
+                let session = self.sessions.get(connection)?;
+                let statement = LoginStatement { operator, challenge: session.challenge };
+                let is_new = !session.is_logged_in(&key);
+                is_new.then(|| (connection, key, signature, codec::encode(&statement)))
+            })
+            .collect();
+        let items: Vec<_> = (logins.iter())
+            .map(|&(connection, key, signature, ref message)| {
+                (connection, SignedBytes { key, message, signature })
+            })
+            .collect();
+        let verdicts =
+            self.verifier.verify_signatures(SignatureDomain::Login, &items, &mut self.sessions);
+        for ((connection, SignedBytes { key, .. }), is_valid) in items.into_iter().zip(verdicts) {
+            if is_valid {
+                self.sessions.add_login(connection, key);
+            } else {
+                let description = format!("the login signature of key {key} is invalid");
+                self.evict_connection(connection, description, outbox);
+            }
+        }
+        while self.sessions.login_count() > self.config.max_logins
+            && let Some(connection) = self.sessions.find_eviction_candidate()
+        {
+            let description = format!("logins exceed max_logins ({})", self.config.max_logins);
+            self.evict_connection(connection, description, outbox);
+        }
+    }
+
+    /// Answers or forwards the queued calls, and returns the queued requests that pass the limits.
+    fn process_messages(&mut self, now: Timestamp, outbox: &mut Outbox) -> Vec<Submission> {
+        let mut messages = std::mem::take(&mut self.queued_messages);
+        let mut submissions = Vec::with_capacity(messages.len());
+        for (connection, message, received_at) in messages.drain(..) {
+            let Some(session) = self.sessions.get_mut(connection) else { continue };
+            let ClientMessage::Submit(request) = message else {
+                self.process_call(connection, message, now, outbox);
+                continue;
+            };
+            let is_logged_in = session.is_logged_in(&request.key);
+            match self.admission.classify_request(&request, is_logged_in, now) {
+                Ok((group, sender)) => {
+                    session.has_account |= matches!(sender, Sender::Account(_));
+                    submissions.push(Submission {
+                        connection,
+                        request,
+                        received_at,
+                        group,
+                        sender,
+                    });
+                }
+                Err(cause) => self.refuse_request(connection, &request, cause, outbox),
+            }
+        }
+        self.queued_messages = messages;
+        submissions
+    }
+
+    fn process_call(
+        &mut self,
+        connection: ConnectionId,
+        message: ClientMessage,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) {
+        let (call, route, input) = match message {
+            ClientMessage::Read { call, read } => {
+                let route = self.route_read(connection, &read, now);
+                (call, route, ExecutionInput::Read { connection, call, read })
+            }
+            ClientMessage::Lookup { call, lookup } => {
+                let route = self.route_lookup(connection, &lookup, now);
+                (call, route, ExecutionInput::Lookup { connection, call, lookup })
+            }
+            ClientMessage::Ping { call } => {
+                let pong = NodeMessage::Pong { call, time: self.admission.get_log_time(now) };
+                return outbox.push(Effect::SendToClient(connection, pong));
+            }
+            ClientMessage::Submit(_)
+            | ClientMessage::Login { .. }
+            | ClientMessage::SubscribeMarket { .. } => return,
+        };
+        outbox.push(match route {
+            Ok(group) => Effect::Deliver(group, ReplicaInput::Execution(input)),
+            Err(cause) => {
+                Effect::SendToClient(connection, NodeMessage::CallRefused { call, cause })
+            }
+        });
+    }
+
+    fn route_read(
+        &mut self,
+        connection: ConnectionId,
+        read: &Read,
+        now: Timestamp,
+    ) -> Result<GroupId, RefusalCause> {
+        let key = if let Query::Account { key, .. } = &read.query { Some(key) } else { None };
+        let group = self.route_call(connection, read.shard, key, now)?;
+        self.admission.check_upper_time_bound(group, read.min_time, now)?;
+        Ok(group)
+    }
+
+    fn route_lookup(
+        &mut self,
+        connection: ConnectionId,
+        lookup: &Lookup,
+        now: Timestamp,
+    ) -> Result<GroupId, RefusalCause> {
+        match lookup {
+            Lookup::Outcome { shard, key, .. } | Lookup::AccountFeed { shard, key, .. } => {
+                self.route_call(connection, *shard, Some(key), now)
+            }
+            Lookup::MarketFeed { shard, .. } => self.route_call(connection, *shard, None, now),
+        }
+    }
+
+    /// Checks the login of `key` and the connection's call limit, and returns the shard's group.
+    fn route_call(
+        &mut self,
+        connection: ConnectionId,
+        shard: ShardId,
+        key: Option<&PublicKey>,
+        now: Timestamp,
+    ) -> Result<GroupId, RefusalCause> {
+        let group = self.admission.find_group(shard)?;
+        let session = (self.sessions.get_mut(connection))
+            .filter(|session| key.is_none_or(|key| session.is_logged_in(key)))
+            .ok_or(RefusalCause::Unauthorized)?;
+        if !session.call_bucket.has_tokens(1, self.config.call_limit, now) {
+            return Err(RefusalCause::RateLimited);
+        }
+        session.call_bucket.consume_tokens(1);
+        Ok(group)
+    }
+
+    /// Removes the submissions with a forged approval, before they are charged to the authority.
+    fn verify_approvals(&mut self, submissions: &mut Vec<Submission>, outbox: &mut Outbox) {
+        let is_approved =
+            |submission: &Submission| matches!(submission.sender, Sender::Approved(_));
+        let statements: Vec<_> = (submissions.iter().filter(|submission| is_approved(submission)))
+            .map(|submission @ Submission { request, .. }| {
+                let (shard, account, events) = (request.shard, request.account, &request.events);
+                (submission, codec::encode(&ApprovalStatement { shard, account, events }))
+            })
+            .collect();
+        let mut items = Vec::new();
+        for (submission, message) in &statements {
+            items.extend(submission.request.approvals.iter().map(|approval| {
+                let (key, signature) = (approval.key, approval.signature);
+                (submission.connection, SignedBytes { key, message, signature })
+            }));
+        }
+        let verdicts =
+            self.verifier.verify_signatures(SignatureDomain::Approval, &items, &mut self.sessions);
+        let mut verdicts = verdicts.into_iter();
+        submissions.retain(|submission @ Submission { connection, request, .. }| {
+            let approval_count = if is_approved(submission) { request.approvals.len() } else { 0 };
+            let valid_count = verdicts.by_ref().take(approval_count).filter(|&valid| valid).count();
+            if valid_count < approval_count {
+                self.refuse_request(*connection, request, RefusalCause::InvalidSignature, outbox);
+            }
+            valid_count == approval_count
+        });
+    }
+
+    /// Applies rate limits and load shedding, and keeps at most `max_requests_per_poll`.
+    fn shed_load(
+        &mut self,
+        submissions: &mut Vec<Submission>,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) {
+        let mut ranks: Vec<(Rank, usize)> = Vec::with_capacity(submissions.len());
+        submissions.retain(|&Submission { connection, ref request, group, sender, .. }| {
+            let result = self.admission.admit_request(request, group, sender, now);
+            match result {
+                Ok(rank) => ranks.push((rank, ranks.len())),
+                Err(cause) => self.refuse_request(connection, request, cause, outbox),
+            }
+            result.is_ok()
+        });
+        if submissions.len() <= self.config.max_requests_per_poll {
+            return;
+        }
+        let cutoff = *ranks.clone().select_nth_unstable(self.config.max_requests_per_poll).1;
+        let mut ranks = ranks.into_iter();
+        for submission in submissions.extract_if(.., |_| ranks.next() >= Some(cutoff)) {
+            self.revoke_admission(&submission, RefusalCause::Overloaded, outbox);
+        }
+    }
+
+    fn verify_and_forward(&mut self, submissions: Vec<Submission>, outbox: &mut Outbox) {
+        let items: Vec<_> = (submissions.iter())
+            .map(|submission| (submission.connection, submission.request.as_signed_bytes()))
+            .collect();
+        let verdicts =
+            self.verifier.verify_signatures(SignatureDomain::Request, &items, &mut self.sessions);
+        let mut admitted: BTreeMap<GroupId, Vec<AdmittedRequest>> = BTreeMap::new();
+        for (submission, is_valid) in submissions.into_iter().zip(verdicts) {
+            if !is_valid {
+                self.revoke_admission(&submission, RefusalCause::InvalidSignature, outbox);
+                continue;
+            }
+            let Submission { request, received_at, group, .. } = submission;
+            self.status.admitted_request_count += 1;
+            self.status.admitted_event_count += request.events.len() as u64;
+            admitted.entry(group).or_default().push(AdmittedRequest { request, received_at });
+        }
+        outbox.extend(admitted.into_iter().map(|(group, requests)| {
+            Effect::Deliver(group, ReplicaInput::Ordering(OrderingInput::Admit(requests)))
+        }));
+    }
+
+    fn revoke_admission(
+        &mut self,
+        submission: &Submission,
+        cause: RefusalCause,
+        outbox: &mut Outbox,
+    ) {
+        self.admission.revoke_admission(&submission.request, submission.group);
+        self.refuse_request(submission.connection, &submission.request, cause, outbox);
+    }
+
+    fn refuse_request(
+        &mut self,
+        connection: ConnectionId,
+        request: &SignedRequest,
+        cause: RefusalCause,
+        outbox: &mut Outbox,
+    ) {
+        self.status.count_refusal(cause);
+        let Some(session) = self.sessions.get(connection) else { return };
+        let refusal = NodeMessage::Refused { request: request.digest(), cause };
+        outbox.push(Effect::SendToClient(connection, refusal));
+        let invalid_count = session.invalid_signature_count;
+        if self.verifier.is_over_limit(invalid_count) {
+            let description = format!("the connection sent {invalid_count} invalid signatures");
+            self.evict_connection(connection, description, outbox);
+        }
+    }
+}
+
+impl Stage for Frontend {
+    type Input = FrontendInput;
+
+    fn handle(&mut self, input: FrontendInput, now: Timestamp, outbox: &mut Outbox) {
+        match input {
+            FrontendInput::Connected(connection) => self.open_connection(connection, now, outbox),
+            FrontendInput::Disconnected(connection) => self.closed_connections.push(connection),
+            FrontendInput::Notice(group, notice) => self.handle_notice(group, notice, now, outbox),
+            FrontendInput::Message(connection, message) => match message {
+                ClientMessage::Login { key, signature } => {
+                    self.queued_logins.push((connection, key, signature));
+                }
+                ClientMessage::SubscribeMarket { shard, is_enabled } => {
+                    let is_hosted = self.admission.find_group(shard).is_ok();
+                    self.sessions.set_subscription(connection, shard, is_enabled && is_hosted);
+                }
+                message => self.queued_messages.push((connection, message, now)),
+            },
+        }
+    }
+
+    /// On return, every request passed to `handle` has been admitted or refused.
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        self.admission.remove_stale_state(now);
+        self.process_logins(outbox);
+        let mut submissions = self.process_messages(now, outbox);
+        self.verify_approvals(&mut submissions, outbox);
+        self.shed_load(&mut submissions, now, outbox);
+        self.verify_and_forward(submissions, outbox);
+        for connection in self.closed_connections.drain(..) {
+            self.sessions.close(connection);
+        }
+        let group = *self.context.groups.first()?;
+        self.reporter.report_status(self.get_status(), now, |status| {
+            outbox.push(Effect::Report(group, StageReport::Frontend(Box::new(status))));
+        })
+    }
+}
