@@ -1,0 +1,215 @@
+use crate::*;
+use qcx_protocol::event::Event;
+use qcx_protocol::header::Header;
+use qcx_protocol::outcome::{AccountUpdate, Outcome, Record, SkipCause};
+use qcx_protocol::query::*;
+use qcx_protocol::testing::create_test_genesis;
+use qcx_reference::*;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const MILLISECOND: u64 = 1_000_000;
+
+/// A correct record that a test corrupts. Event `i` is sent at `10 × i` ms, executes alone at
+/// height `i` and is certified 5 ms later. A's sell has sequence 7 and B's buy has sequence 8.
+#[derive(Default)]
+struct Scenario {
+    sends: Vec<(Timestamp, AccountId, Event)>,
+    updates: Vec<(Timestamp, Header, AccountUpdate)>,
+    /// One read of the sender's summary after each event.
+    reads: Vec<(Timestamp, ReadAnswer)>,
+}
+
+fn create_header(height: Height, parent: Digest) -> Header {
+    Header {
+        epoch: 0,
+        group: GroupId(0),
+        height,
+        parent,
+        block: Digest::ZERO,
+        requests_digest: Digest::ZERO,
+        time: Timestamp(10 * height * MILLISECOND),
+        outcomes_root: Digest::ZERO,
+        state_root: Digest::ZERO,
+    }
+}
+
+fn read_summary(reference: &ReferenceShard, account: AccountId, feed_index: u64) -> ReadAnswer {
+    let key = derive_test_key("account", account.0).public_key();
+    let query = Query::Account { account, key, query: AccountQuery::Summary };
+    let sequence = reference.get_sequence();
+    ReadAnswer {
+        epoch: 0,
+        read: Read { shard: SHARD, min_height: 0, min_time: Timestamp::ZERO, query },
+        height: sequence,
+        time: Timestamp(10 * sequence * MILLISECOND),
+        sequence,
+        result: Ok(QueryResult::Summary(AccountSummary {
+            balances: reference.list_balances(account),
+            feed_index,
+            highest_number: reference.get_highest_number(account),
+            open_order_count: reference.iter_open_orders(account, OrderNumber(0)).count() as u64,
+        })),
+    }
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let setup =
+            [A, B].map(|account| list_setup_actions(account).map(|action| (account, action)));
+        let orders = [(A, Side::Sell), (B, Side::Buy)]
+            .map(|(account, side)| (account, Action::Place(create_order(side, 5, 100))));
+        let mut reference = ReferenceShard::new(&create_test_genesis(1, 1), SHARD);
+        let (mut scenario, mut parent) = (Self::default(), Digest::ZERO);
+        let mut feed_indexes = BTreeMap::<AccountId, u64>::new();
+        for (sequence, (account, action)) in (1..).zip(setup.into_iter().flatten().chain(orders)) {
+            let event = Event { number: OrderNumber(sequence), action };
+            let header = create_header(sequence, parent);
+            parent = header.compute_digest();
+            let received_at = header.time + Duration::from_millis(5);
+            scenario.sends.push((header.time, account, event.clone()));
+            let execution = reference.execute_event(account, &event).unwrap();
+            let executed = Record::Executed { sequence, event, outcome: execution.outcome };
+            for (account, record) in
+                [(account, executed)].into_iter().chain(execution.notifications)
+            {
+                let index = feed_indexes.entry(account).or_default();
+                *index += 1;
+                let (feed_index, records) = (Some(*index), vec![record]);
+                let update = AccountUpdate { shard: SHARD, account, feed_index, records };
+                scenario.updates.push((received_at, header, update));
+            }
+            let answer = read_summary(&reference, account, feed_indexes[&account]);
+            scenario.reads.push((received_at, answer));
+        }
+        scenario
+    }
+
+    fn check_record(&self) -> CheckReport {
+        let mut log = ClientLog::default();
+        for (time, account, event) in &self.sends {
+            let interval = SendInterval { started_at: *time, completed_at: Some(*time) };
+            log.record_send(interval, SHARD, *account, event);
+        }
+        let mut other_log = ClientLog::default();
+        for (time, header, update) in &self.updates {
+            other_log.record_update(0, *time, header, update);
+        }
+        for (time, answer) in &self.reads {
+            other_log.record_read(0, *time, *time, answer.clone());
+        }
+        log.merge(codec::decode(&codec::encode(&other_log)).unwrap());
+        let options = CheckOptions {
+            fair_order_window: Some(Duration::from_millis(2)),
+            collect_trades: true,
+            ..CheckOptions::default()
+        };
+        check_log(&create_test_genesis(1, 1), &log, &options)
+    }
+
+    /// Returns the fields of the record of B's buy.
+    fn get_buy_mut(&mut self) -> (&mut Sequence, &mut Event, &mut Outcome) {
+        match &mut self.updates[7].2.records[0] {
+            Record::Executed { sequence, event, outcome } => (sequence, event, outcome),
+            record => panic!("expected Record::Executed, got {record:?}"),
+        }
+    }
+}
+
+#[track_caller]
+fn assert_detected(expected: ViolationKind, corrupt_record: impl FnOnce(&mut Scenario)) {
+    let mut scenario = Scenario::new();
+    corrupt_record(&mut scenario);
+    let report = scenario.check_record();
+    assert!(report.violation_counts.contains_key(&expected), "{:?}", report.violations);
+}
+
+#[test]
+fn accepts_correct_record() {
+    let report = Scenario::new().check_record();
+    assert_eq!(report.violations, []);
+    assert_eq!((report.event_count, report.fill_count, report.read_count), (8, 1, 8));
+    let parties: Vec<_> = report.trades.iter().map(|trade| (trade.taker, trade.maker)).collect();
+    assert_eq!(parties, [((B, OrderNumber(8)), (A, OrderNumber(7)))]);
+}
+
+#[test]
+fn detects_fork() {
+    assert_detected(ViolationKind::Fork, |record| record.updates[8].1.state_root.0[0] = 1);
+    assert_detected(ViolationKind::Fork, |record| record.updates[3].1.state_root.0[0] = 1);
+}
+
+#[test]
+fn detects_missing_event() {
+    assert_detected(ViolationKind::SequenceGap, |record| drop(record.updates.remove(4)));
+    assert_detected(ViolationKind::BrokenFeed, |record| drop(record.updates.remove(4)));
+    assert_detected(ViolationKind::SequenceGap, |record| drop(record.updates.remove(7)));
+}
+
+#[test]
+fn detects_conflicting_receipts() {
+    assert_detected(ViolationKind::SequenceConflict, |record| *record.get_buy_mut().0 = 7);
+    assert_detected(ViolationKind::BrokenFeed, |record| {
+        record.updates.push(record.updates[7].clone());
+        *record.get_buy_mut().2 = Outcome::Applied;
+    });
+}
+
+#[test]
+fn detects_duplicate_execution() {
+    assert_detected(ViolationKind::DuplicateExecution, |record| {
+        record.updates.push(record.updates[7].clone());
+        *record.get_buy_mut().0 = 9;
+        record.updates[7].2.feed_index = Some(5);
+    });
+}
+
+#[test]
+fn detects_skip_of_unused_number() {
+    assert_detected(ViolationKind::WrongSkip, |record| {
+        let event = Event { number: OrderNumber(9), action: Action::CancelAll { pair: PAIR } };
+        let (time, header, update) = record.updates[7].clone();
+        let records = vec![Record::Skipped { event, cause: SkipCause::Duplicate }];
+        record.updates.push((time, header, AccountUpdate { feed_index: None, records, ..update }));
+    });
+}
+
+#[test]
+fn detects_unsent_event() {
+    assert_detected(ViolationKind::UnsentEvent, |record| drop(record.sends.pop()));
+    assert_detected(ViolationKind::UnsentEvent, |record| {
+        record.get_buy_mut().1.action = Action::Place(create_order(Side::Buy, 5, 101));
+    });
+}
+
+#[test]
+fn detects_wrong_results() {
+    assert_detected(ViolationKind::WrongOutcome, |record| {
+        *record.get_buy_mut().2 = Outcome::Applied;
+    });
+    assert_detected(ViolationKind::WrongNotification, |record| drop(record.updates.pop()));
+}
+
+#[test]
+fn detects_wrong_and_stale_reads() {
+    assert_detected(ViolationKind::WrongRead, |record| {
+        record.reads[7].1.result = record.reads[5].1.result.clone();
+    });
+    assert_detected(ViolationKind::WrongRead, |record| record.reads[7].1.height = 7);
+    assert_detected(ViolationKind::StaleRead, |record| record.reads[5].0 = record.reads[7].0);
+}
+
+#[test]
+fn detects_order_violations() {
+    assert_detected(ViolationKind::RealTimeOrder, |record| record.sends[6].0.0 = 86 * MILLISECOND);
+    assert_detected(ViolationKind::FairOrder, |record| record.sends[6].0.0 = 83 * MILLISECOND);
+}
+
+#[test]
+fn counts_overtake_within_window_without_violation() {
+    let mut scenario = Scenario::new();
+    scenario.sends[6].0 = Timestamp(81 * MILLISECOND);
+    let report = scenario.check_record();
+    assert_eq!(report.violations, []);
+    assert_eq!(report.overtakes, BTreeMap::from([(1024, 1)]));
+}
