@@ -11,6 +11,8 @@ use qcx_protocol::{Height, OperatorId, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+pub const MAX_HEADERS_PER_MESSAGE: usize = 1_024;
+
 #[derive(Debug)]
 pub enum ExecutionInput {
     /// From ordering. A height that an installed checkpoint covers is ignored.
@@ -33,10 +35,18 @@ pub enum ExecutionInput {
     },
     /// From checkpoints. Ignored unless it is above the executed height.
     Install(Box<ExecutionSnapshot>),
+    /// From history, at start: the newest header that it stores. Blocks up to that height are
+    /// replayed without being certified or appended again.
+    Archived(Header),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ExecutionMessage {}
+pub enum ExecutionMessage {
+    /// Up to `MAX_HEADERS_PER_MESSAGE` headers, each with the sender's signature or a quorum.
+    Headers(Vec<SignedHeader>),
+    /// Asks for `Headers` in this inclusive range, which the sender has executed.
+    RequestHeaders { first_height: Height, last_height: Height },
+}
 
 /// The results of one block. Honest replicas compute equal values.
 #[derive(Debug)]

@@ -23,6 +23,13 @@ pub enum HistoryInput {
         requester: OperatorId,
         first_height: Height,
     },
+    /// From execution, for a peer. The answer is `ExecutionMessage::Headers` with consecutive
+    /// certificates from `first_height`, up to `last_height` at most.
+    ReadCertificates {
+        requester: OperatorId,
+        first_height: Height,
+        last_height: Height,
+    },
     Peer(OperatorId, HistoryMessage),
 }
 
