@@ -1,7 +1,15 @@
 //! What a request can ask a shard to do. Variants are encoded by position: only append.
 
+use crate::genesis::Market;
+use crate::rules::MarketRules;
+use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
+
+/// Largest number of API keys per account and shard.
+pub const MAX_API_KEYS: usize = 64;
+/// Largest size of an asset name, a pair name or a withdrawal address.
+pub const MAX_TEXT_BYTES: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
@@ -40,6 +48,69 @@ pub enum Action {
         asset: AssetId,
         amount: Amount,
     },
+    /// Debits available escrow. The receipt instructs the custodians to pay `address`.
+    Withdraw {
+        asset: AssetId,
+        amount: Amount,
+        address: String,
+    },
+    /// Debits available escrow for the same account in the shard `destination`.
+    TransferOut {
+        destination: ShardId,
+        asset: AssetId,
+        amount: Amount,
+    },
+    /// Credits a certified `TransferOut`, exactly once whatever this event's number is.
+    TransferIn(Box<TransferProof>),
+    /// Adds an API key or replaces its scopes. Only the owner key may sign it.
+    SetKey(ApiKey),
+    /// Removes an API key. Only the owner key may sign it.
+    RevokeKey {
+        key: PublicKey,
+    },
+    /// Cancels all of the account's orders in the shard after `timeout_ms` of consensus time,
+    /// unless it is sent again before. `None` disarms the switch.
+    SetDeadManSwitch {
+        timeout_ms: Option<u32>,
+    },
+    /// Lists an asset in this shard.
+    ListAsset {
+        asset: AssetId,
+        name: String,
+    },
+    ListPair {
+        market: Box<Market>,
+        rules: Box<MarketRules>,
+    },
+    SetRules {
+        pair: PairId,
+        rules: Box<MarketRules>,
+    },
+    /// Moves the shard's accrued fees in `asset` to the request's account.
+    CollectFees {
+        asset: AssetId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApiKey {
+    pub key: PublicKey,
+    pub scopes: Scopes,
+}
+
+/// What a key may do. Every key receives the results of the events that it signs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scopes {
+    /// Account queries, history and the account's feed.
+    pub read: bool,
+    /// Orders, cancellations and the dead-man switch.
+    pub trade: bool,
+    /// Withdrawals and both halves of a transfer.
+    pub withdraw: bool,
+}
+
+impl Scopes {
+    pub const ALL: Self = Self { read: true, trade: true, withdraw: true };
 }
 
 /// Who authorizes an action. Each has its own space of event numbers per account and shard.
@@ -52,6 +123,9 @@ pub enum Authorizer {
     Custodians,
     /// Approvals by a threshold of `Genesis::administrators`. Any key may sign the request.
     Administrators,
+    /// Like `Account`, for withdrawals, transfers and key changes. Their numbers are separate so
+    /// that a key with only the trade scope cannot block them by raising the deduplication floor.
+    AccountManagement,
 }
 
 impl Action {
@@ -61,7 +135,17 @@ impl Action {
             | Self::Cancel { .. }
             | Self::Reduce { .. }
             | Self::Replace { .. }
-            | Self::CancelAll { .. } => Authorizer::Account,
+            | Self::CancelAll { .. }
+            | Self::SetDeadManSwitch { .. } => Authorizer::Account,
+            Self::Withdraw { .. }
+            | Self::TransferOut { .. }
+            | Self::TransferIn(_)
+            | Self::SetKey(_)
+            | Self::RevokeKey { .. } => Authorizer::AccountManagement,
+            Self::ListAsset { .. }
+            | Self::ListPair { .. }
+            | Self::SetRules { .. }
+            | Self::CollectFees { .. } => Authorizer::Administrators,
             Self::Register { .. } | Self::Deposit { .. } => Authorizer::Custodians,
         }
     }

@@ -16,10 +16,12 @@ pub mod outcome;
 pub mod query;
 pub mod receipt;
 pub mod request;
+pub mod rules;
 pub mod signature;
 pub mod testing;
 pub mod time;
 pub mod topology;
+pub mod transfer;
 
 pub use amount::Amount;
 pub use committee::Committee;

@@ -47,3 +47,17 @@ pub struct DepthLevel {
     /// The sum of 64-bit order quantities, which can exceed 64 bits.
     pub lot_count: u128,
 }
+
+/// Resting orders of one side in priority order, after the market update `feed_index`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookOrders {
+    pub feed_index: u64,
+    pub orders: Vec<BookOrder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookOrder {
+    pub order_sequence: Sequence,
+    pub price: Price,
+    pub quantity: Quantity,
+}

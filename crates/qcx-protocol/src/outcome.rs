@@ -71,6 +71,13 @@ pub enum Outcome {
     /// Any other action succeeded.
     Applied,
     Rejected(RejectReason),
+    /// A `TransferOut`. `transfer_index` counts the transfers between the two shards from 1.
+    TransferredOut {
+        transfer_index: u64,
+    },
+    FeesCollected {
+        amount: Amount,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,14 +115,26 @@ pub enum SkipCause {
 pub enum RejectReason {
     #[error("the pair is not listed in this shard")]
     UnknownPair,
+    #[error("the pair is halted")]
+    MarketHalted,
+    #[error("the pair accepts only cancellations")]
+    CancelOnly,
     #[error("the target is not an open order of this account and pair")]
     UnknownTarget,
-    #[error("the quantity is zero")]
+    #[error("the quantity or amount is zero")]
     InvalidQuantity,
     #[error("the price is zero, or missing from a post-only order")]
     InvalidPrice,
     #[error("an amount overflows 128 bits")]
     Overflow,
+    #[error("the good-till-time timestamp is not after consensus time")]
+    AlreadyExpired,
+    #[error("the price is outside the pair's price_band")]
+    OutsidePriceBand,
+    #[error("price × quantity is below the pair's min_notional")]
+    BelowMinNotional,
+    #[error("the account has max_open_orders open orders in this shard")]
+    TooManyOpenOrders,
     #[error("the account's available escrow in this shard is insufficient")]
     InsufficientEscrow,
     #[error("the post-only order would cross a resting order")]
@@ -126,4 +145,26 @@ pub enum RejectReason {
     UnknownAsset,
     #[error("the account is already registered in this shard")]
     AlreadyRegistered,
+    #[error("the account is not registered in this shard")]
+    UnknownAccount,
+    #[error("the withdrawal address does not have 1 to 128 bytes without control characters")]
+    InvalidAddress,
+    #[error("the destination is not another shard of this venue")]
+    InvalidDestination,
+    #[error("the proof does not certify a transfer to this account and shard")]
+    InvalidTransferProof,
+    #[error("the transfer has already been credited")]
+    TransferAlreadyCredited,
+    #[error("the key is the owner key, or has no scope")]
+    InvalidKey,
+    #[error("the key is not an API key of the account in this shard")]
+    UnknownKey,
+    #[error("the account has 64 API keys in this shard")]
+    TooManyKeys,
+    #[error("the ID or the name is already listed")]
+    AlreadyListed,
+    #[error("the name, shard, assets or tick_size × lot_size of the listing is invalid")]
+    InvalidListing,
+    #[error("a fee exceeds 100,000 ppm, or price_band is empty")]
+    InvalidRules,
 }

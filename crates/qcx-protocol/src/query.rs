@@ -1,10 +1,14 @@
 //! Reads of committed state. An answer is verified when two replicas sign it alike.
 
-use crate::event::{Authorizer, Side};
-use crate::market_data::Depth;
+use crate::event::{ApiKey, Authorizer, Side};
+use crate::market_data::{BookOrders, Depth};
+use crate::rules::Listing;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
 use serde::{Deserialize, Serialize};
+
+/// Upper bound that replicas apply to `max_levels` and `max_count`.
+pub const MAX_QUERY_ROWS: u32 = 10_000;
 
 /// A replica answers from the first state that satisfies `min_height` and `min_time`.
 ///
@@ -31,6 +35,16 @@ pub enum Query {
         key: PublicKey,
         query: AccountQuery,
     },
+    /// The shard's assets, and its pairs with their rules.
+    Markets,
+    /// Up to `max_count` resting orders of one side in priority order, starting behind the
+    /// position `after`: the price and sequence number of the previous page's last order.
+    BookOrders {
+        pair: PairId,
+        side: Side,
+        after: Option<(Price, Sequence)>,
+        max_count: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +60,8 @@ pub enum AccountQuery {
         authorizer: Authorizer,
         number: OrderNumber,
     },
+    /// The account's keys and its dead-man switch.
+    Settings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +71,33 @@ pub enum QueryResult {
     Summary(AccountSummary),
     OpenOrders(Vec<OpenOrder>),
     OrderStatus(OrderStatus),
+    Markets(ShardMarkets),
+    BookOrders(BookOrders),
+    Settings(AccountSettings),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMarkets {
+    /// In asset order.
+    pub assets: Vec<ListedAsset>,
+    /// In listing order.
+    pub listings: Vec<Listing>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedAsset {
+    pub asset: AssetId,
+    pub name: String,
+    /// Fees that the venue has not collected from this shard.
+    pub accrued_fees: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountSettings {
+    pub owner_key: PublicKey,
+    /// In key order.
+    pub api_keys: Vec<ApiKey>,
+    pub dead_man_deadline: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -1,0 +1,55 @@
+//! The trading rules of a pair, which the venue's administrators set.
+
+use crate::genesis::Market;
+use crate::{Amount, Price};
+use serde::{Deserialize, Serialize};
+
+/// The largest fee rate, in parts per million: 10%.
+pub const MAX_FEE_PPM: u32 = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub market: Market,
+    pub rules: MarketRules,
+}
+
+/// The default, which genesis pairs start with, is an open market with no fee and no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MarketRules {
+    pub status: MarketStatus,
+    /// A resting order keeps the rate that applied when it was placed.
+    pub maker_fee_ppm: u32,
+    pub taker_fee_ppm: u32,
+    /// Limit prices must be inside the band. A market order uses its edge as a limit.
+    pub price_band: Option<PriceBand>,
+    /// The smallest price × quantity of a limit order, in the quote asset.
+    pub min_notional: Amount,
+    /// An order that can rest is rejected if its account has this many open orders in the shard.
+    pub max_open_orders: Option<u32>,
+}
+
+impl MarketRules {
+    pub fn is_valid(&self) -> bool {
+        self.maker_fee_ppm.max(self.taker_fee_ppm) <= MAX_FEE_PPM
+            && self.price_band.is_none_or(|band| band.min <= band.max)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MarketStatus {
+    #[default]
+    Open,
+    /// Rejects place and replace.
+    CancelOnly,
+    /// Rejects every order event. Expiry and the dead-man switch still remove orders.
+    Halted,
+}
+
+/// An inclusive range of prices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PriceBand {
+    pub min: Price,
+    pub max: Price,
+}
