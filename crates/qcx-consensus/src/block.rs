@@ -3,7 +3,7 @@
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId};
-use qcx_sequencer::{Cut, Segment};
+use qcx_sequencer::{Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, Segment};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -47,6 +47,13 @@ impl Block {
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.extensions.iter().flatten()
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        self.extensions.iter().all(|segments| {
+            let entry_count: usize = segments.iter().map(|segment| segment.entries().len()).sum();
+            segments.len() <= MAX_UNCOMMITTED_SEGMENTS && entry_count <= MAX_EXTENSION_ENTRIES
+        })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,12 +1,39 @@
-//! Quorum certificates (QCs) and timeout certificates (TCs).
+//! Votes and timeouts, and the quorum certificates (QCs) and timeout certificates (TCs) they form.
 
-use crate::BlockId;
-use qcx_protocol::committee::OperatorSignature;
+use crate::{BlockId, View};
+use qcx_protocol::committee::{CertificateError, OperatorSignature, check_quorum};
 use qcx_protocol::signature::{SignatureDomain, Statement};
-use qcx_protocol::{GroupId, OperatorId};
+use qcx_protocol::{Committee, GroupId, OperatorId, Signature};
 use serde::{Deserialize, Serialize};
 
+/// A statement with a signature that is not necessarily valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<S> {
+    pub statement: S,
+    pub signature: Signature,
+}
+
+impl<S: Statement> Signed<S> {
+    pub fn verify(
+        &self,
+        committee: &Committee,
+        signer: OperatorId,
+    ) -> Result<(), CertificateError> {
+        committee.verify_signature(signer, &self.statement, &self.signature)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConsensusError {
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("statement is for group {0}")]
+    WrongGroup(GroupId),
+    #[error("timeout of view {0} does not carry the highest QC that it reports")]
+    UnjustifiedTimeout(View),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VoteStatement {
     pub group: GroupId,
     pub block: BlockId,
@@ -23,4 +50,70 @@ impl Statement for VoteStatement {
 pub struct QuorumCertificate {
     pub statement: VoteStatement,
     pub signatures: Vec<OperatorSignature>,
+}
+
+impl QuorumCertificate {
+    pub fn genesis(group: GroupId) -> Self {
+        let (block, parent) = (BlockId::GENESIS, BlockId::GENESIS);
+        let statement = VoteStatement { group, block, parent, excluded: None };
+        Self { statement, signatures: Vec::new() }
+    }
+
+    pub fn block(&self) -> BlockId {
+        self.statement.block
+    }
+
+    pub fn view(&self) -> View {
+        self.statement.block.view
+    }
+
+    pub fn verify(&self, committee: &Committee, group: GroupId) -> Result<(), ConsensusError> {
+        if self.statement.group != group {
+            return Err(ConsensusError::WrongGroup(self.statement.group));
+        }
+        if *self == Self::genesis(group) {
+            return Ok(());
+        }
+        Ok(committee.verify_quorum(&self.statement, &self.signatures)?)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimeoutStatement {
+    pub group: GroupId,
+    pub view: View,
+    pub high_qc_view: View,
+}
+
+impl Statement for TimeoutStatement {
+    const DOMAIN: SignatureDomain = SignatureDomain::Timeout;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeoutShare {
+    pub operator: OperatorId,
+    pub high_qc_view: View,
+    pub signature: Signature,
+}
+
+/// Always travels with a QC of at least `max_high_qc_view`, so that a leader can extend it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeoutCertificate {
+    pub view: View,
+    pub shares: Vec<TimeoutShare>,
+}
+
+impl TimeoutCertificate {
+    pub fn max_high_qc_view(&self) -> View {
+        self.shares.iter().map(|share| share.high_qc_view).max().unwrap_or(0)
+    }
+
+    pub fn verify(&self, committee: &Committee, group: GroupId) -> Result<(), ConsensusError> {
+        check_quorum(self.shares.iter().map(|share| share.operator))?;
+        for &TimeoutShare { operator, high_qc_view, signature } in &self.shares {
+            let statement = TimeoutStatement { group, view: self.view, high_qc_view };
+            committee.verify_signature(operator, &statement, &signature)?;
+        }
+        Ok(())
+    }
 }

@@ -1,5 +1,12 @@
 //! Arrival logs, and the deterministic merge that turns four committed logs into one fair order.
 
+mod merge;
+mod own_log;
+mod peer_log;
 mod segment;
+mod tombstones;
 
-pub use segment::{Cut, Entry, LogTip, RequestKey, Segment, TipStatement};
+pub use merge::Sequencer;
+pub use own_log::OwnLog;
+pub use peer_log::{AvailabilityCheck, PeerLog};
+pub use segment::*;

@@ -2,9 +2,17 @@
 
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
-use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{
+    Digest, GroupId, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
+};
 use serde::{Deserialize, Serialize};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
+
+pub const MAX_SEGMENT_ENTRIES: usize = 4096;
+/// The most entries by which one block extends one log.
+pub const MAX_EXTENSION_ENTRIES: usize = 4 * MAX_SEGMENT_ENTRIES;
+/// The most uncommitted segments of an honest log, and so the most in one block.
+pub const MAX_UNCOMMITTED_SEGMENTS: usize = 2048;
 
 const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
@@ -110,4 +118,31 @@ pub struct TipStatement {
 
 impl Statement for TipStatement {
     const DOMAIN: SignatureDomain = SignatureDomain::Segment;
+}
+
+/// A segment as its author broadcasts it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedSegment {
+    pub parent: LogTip,
+    pub segment: Arc<Segment>,
+    /// Covers the `TipStatement` of `compute_tip`.
+    pub signature: Signature,
+}
+
+impl SignedSegment {
+    pub fn compute_tip(&self) -> LogTip {
+        self.parent.append_segment(&self.segment)
+    }
+}
+
+/// The longest prefix of `segments` that fits in one block.
+pub(crate) fn limit_extension<'a>(
+    segments: impl Iterator<Item = &'a SignedSegment>,
+) -> Vec<&'a SignedSegment> {
+    let mut entry_count = 0;
+    let within_limit = segments.take(MAX_UNCOMMITTED_SEGMENTS).take_while(|signed| {
+        entry_count += signed.segment.entries.len();
+        entry_count <= MAX_EXTENSION_ENTRIES
+    });
+    within_limit.collect()
 }

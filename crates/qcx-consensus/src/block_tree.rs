@@ -1,0 +1,128 @@
+//! Uncommitted blocks and their verified QCs, rooted at the last committed block.
+
+use crate::{Block, BlockId, QuorumCertificate};
+use qcx_protocol::SignedRequest;
+use qcx_sequencer::Cut;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Bounds what a lagging replica buffers beyond a gap. Catch-up fetches evicted blocks again.
+const MAX_ORPHAN_COUNT: usize = 128;
+
+#[derive(Debug)]
+pub struct StoredBlock {
+    pub block: Arc<Block>,
+    /// Unverified request bodies that came with the block during catch-up.
+    pub attached_requests: Vec<SignedRequest>,
+    /// The write-ahead log record that holds the block.
+    pub log_sequence: Option<u64>,
+    /// Known once the block has been connected to the root.
+    cut: Option<Cut>,
+}
+
+#[derive(Debug)]
+pub struct BlockTree {
+    root: BlockId,
+    root_cut: Cut,
+    blocks: BTreeMap<BlockId, StoredBlock>,
+    certificates: BTreeMap<BlockId, QuorumCertificate>,
+    eviction_threshold: usize,
+}
+
+impl BlockTree {
+    pub fn new(root: BlockId, root_cut: Cut) -> Self {
+        let (blocks, certificates) = (BTreeMap::new(), BTreeMap::new());
+        Self { root, root_cut, blocks, certificates, eviction_threshold: 0 }
+    }
+
+    pub fn root(&self) -> BlockId {
+        self.root
+    }
+
+    pub fn root_cut(&self) -> &Cut {
+        &self.root_cut
+    }
+
+    pub fn insert_block(&mut self, id: BlockId, block: Arc<Block>) -> &mut StoredBlock {
+        let stored =
+            StoredBlock { block, attached_requests: Vec::new(), log_sequence: None, cut: None };
+        self.blocks.entry(id).or_insert(stored)
+    }
+
+    pub fn get_block(&self, id: BlockId) -> Option<&StoredBlock> {
+        self.blocks.get(&id)
+    }
+
+    pub fn insert_certificate(&mut self, qc: QuorumCertificate) {
+        self.certificates.entry(qc.block()).or_insert(qc);
+    }
+
+    pub fn get_certificate(&self, id: BlockId) -> Option<&QuorumCertificate> {
+        self.certificates.get(&id)
+    }
+
+    /// The blocks after the root up to `id`, oldest first, or `None` if they do not connect.
+    pub fn find_path(&self, mut id: BlockId) -> Option<Vec<BlockId>> {
+        let mut path = Vec::new();
+        while id.view > self.root.view {
+            path.push(id);
+            id = self.blocks.get(&id)?.block.parent;
+        }
+        path.reverse();
+        (id == self.root).then_some(path)
+    }
+
+    /// The cut after block `id`, or `None` if it does not connect to the root.
+    pub fn compute_cut(&mut self, id: BlockId) -> Option<Cut> {
+        let mut cut = self.root_cut;
+        for ancestor in self.find_path(id)? {
+            let stored = self.blocks.get_mut(&ancestor)?;
+            cut = *stored.cut.get_or_insert_with(|| stored.block.compute_cut(&cut));
+        }
+        Some(cut)
+    }
+
+    /// Makes a child of the root the new root, if its QC is known.
+    pub fn commit_child(&mut self, id: BlockId) -> Option<(StoredBlock, QuorumCertificate)> {
+        let cut = self.compute_cut(id)?;
+        let certificate = self.certificates.get(&id)?.clone();
+        let stored = self.blocks.remove(&id)?;
+        self.set_root(id, cut);
+        Some((stored, certificate))
+    }
+
+    pub fn set_root(&mut self, root: BlockId, root_cut: Cut) {
+        (self.root, self.root_cut) = (root, root_cut);
+        while let Some(entry) =
+            self.blocks.first_entry().filter(|entry| entry.key().view <= root.view)
+        {
+            entry.remove();
+        }
+        self.certificates = self.certificates.split_off(&root);
+    }
+
+    /// Drops all but the newest unconnected blocks and QCs, unless the write-ahead log holds them.
+    pub fn evict_orphans(&mut self) {
+        if self.blocks.len() + self.certificates.len() < self.eviction_threshold {
+            return;
+        }
+        let is_retained =
+            |stored: &StoredBlock| stored.cut.is_some() || stored.log_sequence.is_some();
+        let retained = self.blocks.iter().rfind(|(_, stored)| is_retained(stored));
+        let retained_view = retained.map_or(self.root.view, |(id, _)| id.view);
+        evict_between(&mut self.blocks, retained_view);
+        evict_between(&mut self.certificates, retained_view);
+        self.eviction_threshold = self.blocks.len() + self.certificates.len() + MAX_ORPHAN_COUNT;
+    }
+
+    /// The oldest write-ahead log record that holds an uncommitted block.
+    pub fn min_log_sequence(&self) -> Option<u64> {
+        self.blocks.values().filter_map(|stored| stored.log_sequence).min()
+    }
+}
+
+fn evict_between<T>(map: &mut BTreeMap<BlockId, T>, retained_view: crate::View) {
+    if let Some(&newest_evicted) = map.keys().nth_back(MAX_ORPHAN_COUNT) {
+        map.retain(|id, _| id.view <= retained_view || *id > newest_evicted);
+    }
+}

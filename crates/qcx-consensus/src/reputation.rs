@@ -1,0 +1,110 @@
+//! Local measurement of each leader's delay: the source of complaints and of the view timeout.
+//!
+//! A leader accumulates the time by which its views exceed the other leaders'. The sum decays, and
+//! a complaint starts when it passes a budget. So one hiccup is free, while any pattern of stalls,
+//! long or short, can take only a small fraction of the time. Safety never depends on this module.
+
+use crate::View;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use std::time::Duration;
+
+const EXCESS_BUDGET: Duration = Duration::from_millis(75);
+const EXCESS_DECAY_TIME: Duration = Duration::from_secs(20);
+/// The most that one view adds, so that a single stall never causes a complaint.
+const MAX_VIEW_EXCESS: Duration = Duration::from_millis(35);
+/// A view without a QC also delays its predecessor's commit, however quickly it ends.
+const FAILED_VIEW_EXCESS: Duration = Duration::from_millis(10);
+const DELAY_TOLERANCE: Duration = Duration::from_micros(500);
+const FIRST_COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
+const MAX_COMPLAINT_PERIOD: Duration = Duration::from_secs(320);
+/// A leader's delay is a baseline for others only if it led one of this many recent views.
+const BASELINE_VIEW_COUNT: View = 16;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct LeaderRecord {
+    delay: Option<Duration>,
+    last_view: View,
+    excess: Duration,
+    complaint_end: Timestamp,
+    complaint_period: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Reputation {
+    leaders: [LeaderRecord; OPERATOR_COUNT],
+    decayed_at: Timestamp,
+}
+
+impl Reputation {
+    pub fn get_delay(&self, operator: OperatorId) -> Option<Duration> {
+        self.leaders[operator.index()].delay
+    }
+
+    /// The second largest smoothed delay, which one liar cannot raise above an honest one.
+    pub fn get_typical_delay(&self) -> Option<Duration> {
+        let mut delays = self.leaders.map(|record| record.delay);
+        delays.sort_unstable();
+        delays[OPERATOR_COUNT - 2]
+    }
+
+    /// Records a finished view. `delay` is its duration plus the age of the proposed cut.
+    pub fn record_view(
+        &mut self,
+        leader: OperatorId,
+        view: View,
+        delay: Duration,
+        has_failed: bool,
+        now: Timestamp,
+    ) {
+        self.decay_excess(now);
+        let others = leader.peers().map(|operator| self.leaders[operator.index()]);
+        let recent = others.iter().filter(|other| other.last_view + BASELINE_VIEW_COUNT >= view);
+        let baseline = recent.filter_map(|other| other.delay).max();
+        let record = &mut self.leaders[leader.index()];
+        let is_stale = record.last_view + BASELINE_VIEW_COUNT < view;
+        let previous = record.delay.filter(|_| !is_stale).or(baseline).unwrap_or(delay);
+        record.delay = Some((previous * 7 + delay) / 8);
+        record.last_view = view;
+        let Some(baseline) = baseline else { return };
+
+        // An excess that is small against the baseline hardly moves the tail, so it counts less.
+        let excess = delay.saturating_sub(baseline * 3 / 2 + DELAY_TOLERANCE);
+        let weight = excess.div_duration_f64(baseline * 2 + DELAY_TOLERANCE).min(1.0);
+        let penalty = if has_failed { FAILED_VIEW_EXCESS } else { Duration::ZERO };
+        record.excess += (excess.mul_f64(weight) + penalty).min(MAX_VIEW_EXCESS + baseline);
+        let noise = others.iter().map(|other| other.excess).max().unwrap_or_default();
+        let budget = EXCESS_BUDGET + baseline * 4 + noise * 2;
+        if record.excess > budget {
+            record.excess = budget / 2;
+            self.start_complaint(leader, now);
+        }
+    }
+
+    fn decay_excess(&mut self, now: Timestamp) {
+        let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
+        let factor = EXCESS_DECAY_TIME.div_duration_f64(EXCESS_DECAY_TIME + elapsed);
+        for record in &mut self.leaders {
+            record.excess = record.excess.mul_f64(factor);
+        }
+    }
+
+    /// Complains for a period that doubles on each repeat and resets after long good behaviour.
+    pub fn start_complaint(&mut self, operator: OperatorId, now: Timestamp) {
+        let record = &mut self.leaders[operator.index()];
+        if now < record.complaint_end {
+            return;
+        }
+        if now - record.complaint_end > MAX_COMPLAINT_PERIOD {
+            record.complaint_period = Duration::ZERO;
+        }
+        record.complaint_period =
+            (record.complaint_period * 2).clamp(FIRST_COMPLAINT_PERIOD, MAX_COMPLAINT_PERIOD);
+        record.complaint_end = now + record.complaint_period;
+    }
+
+    /// The peer of `own_operator` whose complaint runs longest.
+    pub fn get_complaint(&self, own_operator: OperatorId, now: Timestamp) -> Option<OperatorId> {
+        let get_end = |operator: &OperatorId| self.leaders[operator.index()].complaint_end;
+        own_operator.peers().into_iter().filter(|peer| get_end(peer) > now).max_by_key(get_end)
+    }
+}

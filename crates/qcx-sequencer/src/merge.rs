@@ -1,0 +1,109 @@
+//! The fair merge of committed arrival logs.
+//!
+//! A request's fair time is its second smallest timestamp, which lies in the honest replicas'
+//! range. The horizon is the third largest watermark. When B is released, three logs reach its
+//! fair time. Two of them are honest, and so already hold every A that all honest replicas
+//! received before B, which gives A the smaller fair time.
+
+use crate::tombstones::Tombstones;
+use crate::{RequestKey, Segment};
+use foldhash::HashMap;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use serde::{Deserialize, Serialize, Serializer};
+use std::collections::BTreeMap;
+
+type PerOperator = [Timestamp; OPERATOR_COUNT];
+
+/// Marks a log that does not hold the request. Logged times are capped below it.
+const ABSENT: Timestamp = Timestamp::MAX;
+const LATEST: Timestamp = Timestamp(ABSENT.0 - 1);
+
+/// Replicated state: equal committed logs give an equal order and an equal encoding.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sequencer {
+    watermarks: PerOperator,
+    horizon: Timestamp,
+    next_deadline: Option<Timestamp>,
+    #[serde(serialize_with = "serialize_sorted")]
+    pending: HashMap<RequestKey, PerOperator>,
+    tombstones: Tombstones,
+}
+
+fn serialize_sorted<S: Serializer>(
+    pending: &HashMap<RequestKey, PerOperator>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    pending.iter().collect::<BTreeMap<_, _>>().serialize(serializer)
+}
+
+/// Of four values, the second smallest is also the third largest.
+fn select_second_smallest([a, b, c, d]: PerOperator) -> Timestamp {
+    a.min(b).max(c.min(d)).min(a.max(b).min(c.max(d)))
+}
+
+impl Sequencer {
+    pub fn horizon(&self) -> Timestamp {
+        self.horizon
+    }
+
+    /// The smallest horizon at which a pending request is released or expires.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.next_deadline
+    }
+
+    /// Whether the request was released or has expired, so that further entries have no effect.
+    pub fn is_settled(&self, key: &RequestKey) -> bool {
+        key.expires_at < self.horizon || self.tombstones.contains(key)
+    }
+
+    /// Applies one segment of a committed block. A log's first timestamp for a request wins.
+    pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
+        for entry in segment.entries() {
+            let timestamp = entry.timestamp.min(LATEST);
+            if let Some(timestamps) = self.pending.get_mut(&entry.key) {
+                if timestamps[author.index()] == ABSENT {
+                    timestamps[author.index()] = timestamp;
+                }
+            } else if !self.is_settled(&entry.key) {
+                let mut timestamps = [ABSENT; OPERATOR_COUNT];
+                timestamps[author.index()] = timestamp;
+                self.pending.insert(entry.key, timestamps);
+            }
+        }
+        // A watermark may decrease, so that a seat recovers from a liar's far-future value.
+        self.watermarks[author.index()] = segment.watermark().min(LATEST);
+    }
+
+    /// Ends a block: advances the horizon and returns the released requests in execution order.
+    pub fn release_requests(&mut self) -> Vec<RequestKey> {
+        let horizon = self.horizon.max(select_second_smallest(self.watermarks));
+        self.tombstones.remove_expired(self.horizon, horizon);
+        self.horizon = horizon;
+        let mut released = Vec::new();
+        let mut next_deadline = Timestamp::MAX;
+        let pending_count = self.pending.len();
+        self.pending.retain(|key, timestamps| {
+            let fair_time = select_second_smallest(*timestamps);
+            if fair_time <= horizon {
+                released.push((fair_time, *key));
+                return false;
+            }
+            let is_live = key.expires_at >= horizon;
+            if is_live {
+                let expiry = Timestamp(key.expires_at.0.saturating_add(1));
+                next_deadline = next_deadline.min(fair_time).min(expiry);
+            }
+            is_live
+        });
+        // The scan above costs the table's capacity, which would otherwise stay at its maximum.
+        if self.pending.capacity() > 16 * pending_count.max(1024) {
+            self.pending.shrink_to(4 * pending_count);
+        }
+        self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
+        released.sort_unstable();
+        for (_, key) in released.iter().filter(|(_, key)| key.expires_at >= horizon) {
+            self.tombstones.insert(key);
+        }
+        released.into_iter().map(|(_, key)| key).collect()
+    }
+}

@@ -1,0 +1,100 @@
+//! The uncommitted part of this replica's arrival log.
+
+use crate::*;
+use qcx_protocol::{OperatorId, Signature, Timestamp};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+#[derive(Debug)]
+struct SealedSegment {
+    signed: SignedSegment,
+    tip: LogTip,
+    sealed_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub struct OwnLog {
+    incarnation: u64,
+    committed_tip: LogTip,
+    segments: VecDeque<SealedSegment>,
+    unsealed: Vec<Entry>,
+    watermark: Timestamp,
+}
+
+impl OwnLog {
+    /// Opens an incarnation on top of `committed_tip`. `incarnation` must not have been used.
+    pub fn new(incarnation: u64, committed_tip: LogTip) -> Self {
+        let (segments, unsealed) = (VecDeque::new(), Vec::new());
+        Self { incarnation, committed_tip, segments, unsealed, watermark: Timestamp::ZERO }
+    }
+
+    pub fn watermark(&self) -> Timestamp {
+        self.watermark
+    }
+
+    pub fn has_unsealed_entries(&self) -> bool {
+        !self.unsealed.is_empty()
+    }
+
+    pub fn can_seal(&self) -> bool {
+        self.segments.len() < MAX_UNCOMMITTED_SEGMENTS
+    }
+
+    pub fn append_entry(&mut self, key: RequestKey, timestamp: Timestamp) {
+        let timestamp = timestamp.max(Timestamp(self.watermark.0.saturating_add(1)));
+        self.unsealed.push(Entry { key, timestamp });
+    }
+
+    /// Seals the next segment. Every request received up to `complete_until` has been appended.
+    pub fn seal_segment(
+        &mut self,
+        complete_until: Timestamp,
+        complaint: Option<OperatorId>,
+        now: Timestamp,
+        sign_tip: impl FnOnce(LogTip) -> Signature,
+    ) -> SignedSegment {
+        let entry_count = self.unsealed.len().min(MAX_SEGMENT_ENTRIES);
+        let entries = self.unsealed.drain(..entry_count).collect();
+        let limits = self.unsealed.iter().map(|entry| Timestamp(entry.timestamp.0 - 1));
+        self.watermark = self.watermark.max(limits.fold(complete_until, Timestamp::min));
+        let segment = Arc::new(Segment::new(self.incarnation, entries, self.watermark, complaint));
+        let parent = self.segments.back().map_or(self.committed_tip, |sealed| sealed.tip);
+        let tip = parent.append_segment(&segment);
+        let signed = SignedSegment { parent, segment, signature: sign_tip(tip) };
+        self.segments.push_back(SealedSegment { signed: signed.clone(), tip, sealed_at: now });
+        signed
+    }
+
+    /// The number of uncommitted segments up to `tip`, or `None` if `tip` is not on this log.
+    fn count_segments_until(&self, tip: &LogTip) -> Option<usize> {
+        if *tip == self.committed_tip {
+            return Some(0);
+        }
+        let count = tip.segment_count.checked_sub(self.committed_tip.segment_count)? as usize;
+        (self.segments.get(count.checked_sub(1)?)?.tip == *tip).then_some(count)
+    }
+
+    pub fn contains_tip(&self, tip: &LogTip) -> bool {
+        self.count_segments_until(tip).is_some()
+    }
+
+    /// When the first segment after `tip` was sealed, if there is one.
+    pub fn get_successor_time(&self, tip: &LogTip) -> Option<Timestamp> {
+        Some(self.segments.get(self.count_segments_until(tip)?)?.sealed_at)
+    }
+
+    /// The segments after `tip` that fit in one block.
+    pub fn select_extension(&self, tip: &LogTip) -> Vec<&SignedSegment> {
+        let first_index = self.count_segments_until(tip).unwrap_or(self.segments.len());
+        limit_extension(self.segments.range(first_index..).map(|sealed| &sealed.signed))
+    }
+
+    /// Drops the segments up to `tip`. Returns false if another incarnation's fork was committed.
+    #[must_use]
+    pub fn commit_tip(&mut self, tip: &LogTip) -> bool {
+        let Some(count) = self.count_segments_until(tip) else { return false };
+        self.segments.drain(..count);
+        self.committed_tip = *tip;
+        true
+    }
+}

@@ -1,0 +1,132 @@
+//! The uncommitted segments received from one peer, and which of their request bodies are held.
+
+use crate::*;
+use qcx_protocol::Timestamp;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+const MAX_BUFFERED_SEGMENTS: usize = 2 * MAX_UNCOMMITTED_SEGMENTS;
+const MAX_BUFFERED_ENTRIES: usize = 512 * 1024;
+
+/// Incremental check that every request of a segment is available: held, released or expired.
+#[derive(Debug)]
+pub struct AvailabilityCheck {
+    segment: Arc<Segment>,
+    available_count: usize,
+    /// When to ask for the missing bodies.
+    pub fetch_at: Timestamp,
+}
+
+impl AvailabilityCheck {
+    pub fn new(segment: Arc<Segment>, fetch_at: Timestamp) -> Self {
+        Self { segment, available_count: 0, fetch_at }
+    }
+
+    /// The entries from the first one that was not available.
+    pub fn unchecked_entries(&self) -> &[Entry] {
+        &self.segment.entries()[self.available_count..]
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.unchecked_entries().is_empty()
+    }
+
+    /// Resumes the check and returns whether it is complete.
+    pub fn resume(&mut self, is_available: impl Fn(&RequestKey) -> bool) -> bool {
+        let entries = self.unchecked_entries().iter();
+        self.available_count += entries.take_while(|entry| is_available(&entry.key)).count();
+        self.is_complete()
+    }
+}
+
+#[derive(Debug)]
+struct BufferedSegment {
+    signed: SignedSegment,
+    tip: LogTip,
+    check: AvailabilityCheck,
+}
+
+/// The transport authenticates the author, so signatures are verified only before forwarding.
+#[derive(Debug, Default)]
+pub struct PeerLog {
+    /// Keyed by the `segment_count` of the segment's tip.
+    segments: BTreeMap<u64, BufferedSegment>,
+    entry_count: usize,
+    /// The checks of all segments with a smaller key are complete.
+    first_incomplete: u64,
+}
+
+impl PeerLog {
+    /// Buffers a segment, and returns the different one that it replaces at the same position.
+    pub fn insert_segment(
+        &mut self,
+        signed: SignedSegment,
+        fetch_at: Timestamp,
+    ) -> Option<SignedSegment> {
+        let tip = signed.compute_tip();
+        if self.find_tip(&tip).is_some() {
+            return None;
+        }
+        let replaced = self.remove_segment(tip.segment_count);
+        self.entry_count += signed.segment.entries().len();
+        self.first_incomplete = self.first_incomplete.min(tip.segment_count);
+        let check = AvailabilityCheck::new(signed.segment.clone(), fetch_at);
+        self.segments.insert(tip.segment_count, BufferedSegment { signed, tip, check });
+        while (self.segments.len() > MAX_BUFFERED_SEGMENTS
+            || self.entry_count > MAX_BUFFERED_ENTRIES)
+            && let Some(&oldest) = self.segments.keys().next()
+        {
+            self.remove_segment(oldest);
+        }
+        replaced
+    }
+
+    fn remove_segment(&mut self, segment_count: u64) -> Option<SignedSegment> {
+        let signed = self.segments.remove(&segment_count)?.signed;
+        self.entry_count -= signed.segment.entries().len();
+        Some(signed)
+    }
+
+    pub fn commit_tip(&mut self, tip: &LogTip) {
+        while let Some((&oldest, _)) = self.segments.range(..=tip.segment_count).next() {
+            self.remove_segment(oldest);
+        }
+    }
+
+    /// The check of the buffered segment that ends at `tip`.
+    pub fn find_tip(&self, tip: &LogTip) -> Option<&AvailabilityCheck> {
+        let buffered = self.segments.get(&tip.segment_count)?;
+        (buffered.tip == *tip).then_some(&buffered.check)
+    }
+
+    /// Resumes the checks in log order, and returns those that are still incomplete.
+    pub fn resume_checks(
+        &mut self,
+        is_available: impl Fn(&RequestKey) -> bool + Copy,
+    ) -> impl Iterator<Item = &mut AvailabilityCheck> {
+        let first_incomplete = &mut self.first_incomplete;
+        let mut is_prefix_complete = true;
+        self.segments.range_mut(*first_incomplete..).filter_map(move |(&count, buffered)| {
+            let is_complete = buffered.check.resume(is_available);
+            is_prefix_complete &= is_complete;
+            if is_prefix_complete {
+                *first_incomplete = count;
+            }
+            (!is_complete).then_some(&mut buffered.check)
+        })
+    }
+
+    /// The consecutive, fully available segments after `tip` that fit in one block.
+    pub fn select_extension(
+        &mut self,
+        tip: &LogTip,
+        is_available: impl Fn(&RequestKey) -> bool + Copy,
+    ) -> Vec<&SignedSegment> {
+        let mut parent = *tip;
+        let successors = self.segments.range_mut(tip.segment_count.saturating_add(1)..);
+        limit_extension(successors.map_while(|(_, buffered)| {
+            let is_linked = buffered.signed.parent == std::mem::replace(&mut parent, buffered.tip);
+            (is_linked && buffered.check.resume(is_available)).then_some(&buffered.signed)
+        }))
+    }
+}
