@@ -1,0 +1,10 @@
+//! The TOML files that nodes and clients share: genesis, topology and keys.
+//! Writes are atomic and durable. Errors name the file, the cause and, for syntax, the line.
+
+mod key_file;
+mod toml_file;
+mod venue_files;
+
+pub use key_file::KeyFile;
+pub use toml_file::{ConfigError, load_toml, save_toml};
+pub use venue_files::{load_genesis, load_topology, save_genesis, save_topology};

@@ -1,0 +1,112 @@
+//! The node's configuration file.
+
+use qcx_config::ConfigError;
+use qcx_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub genesis_file: PathBuf,
+    pub topology_file: PathBuf,
+    /// Determines the node's operator seat.
+    pub signing_key_file: PathBuf,
+    pub tls_key_file: PathBuf,
+    pub data_directory: PathBuf,
+    /// The groups that this node hosts. Empty means all groups of the genesis.
+    #[serde(default)]
+    pub groups: Vec<GroupId>,
+    pub client_listen_address: SocketAddr,
+    pub peer_listen_address: SocketAddr,
+    /// Serves `/health`, `/ready`, `/status` and `/metrics` over unauthenticated HTTP.
+    pub status_listen_address: SocketAddr,
+    #[serde(default)]
+    pub threads: ThreadConfig,
+    #[serde(default)]
+    pub network: NetworkConfig,
+}
+
+/// An absent count is derived from `core_count`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ThreadConfig {
+    /// This node's share of the machine. The default is every core that the process may use.
+    pub core_count: Option<NonZeroU16>,
+    pub frontend_count: Option<NonZeroU16>,
+    /// Threads that assist each group's execution thread.
+    pub execution_worker_count: Option<u16>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    pub max_client_count: usize,
+    pub client_handshake_timeout_ms: u64,
+    /// A client with this much unsent data is disconnected.
+    pub max_client_unsent_bytes: usize,
+    /// Above this sum over all clients, those with the most unsent data are disconnected.
+    pub max_total_client_unsent_bytes: usize,
+    /// A peer connection that receives nothing for this long, heartbeats included, is replaced.
+    pub peer_timeout_ms: u64,
+    /// A peer connection with this much unsent data is replaced.
+    pub max_peer_unsent_bytes: usize,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            max_client_count: 100_000,
+            client_handshake_timeout_ms: 10_000,
+            max_client_unsent_bytes: 128 << 20,
+            max_total_client_unsent_bytes: 1 << 30,
+            peer_timeout_ms: 1_000,
+            max_peer_unsent_bytes: 64 << 20,
+        }
+    }
+}
+
+impl NodeConfig {
+    /// A configuration with the conventional file names, beside the configuration file.
+    pub fn new(
+        client_listen_address: SocketAddr,
+        peer_listen_address: SocketAddr,
+        status_listen_address: SocketAddr,
+    ) -> Self {
+        Self {
+            genesis_file: "genesis.toml".into(),
+            topology_file: "topology.toml".into(),
+            signing_key_file: "signing.key".into(),
+            tls_key_file: "tls.key".into(),
+            data_directory: "data".into(),
+            groups: Vec::new(),
+            client_listen_address,
+            peer_listen_address,
+            status_listen_address,
+            threads: ThreadConfig::default(),
+            network: NetworkConfig::default(),
+        }
+    }
+
+    /// Reads the file and resolves its relative paths against the file's directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = qcx_config::load_toml(path)?;
+        let directory = path.parent().unwrap_or(path);
+        for field in [
+            &mut config.genesis_file,
+            &mut config.topology_file,
+            &mut config.signing_key_file,
+            &mut config.tls_key_file,
+            &mut config.data_directory,
+        ] {
+            *field = directory.join(&field);
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        qcx_config::save_toml(path, self)
+    }
+}

@@ -1,0 +1,228 @@
+//! One framed TLS connection.
+
+use crate::frame_buffer::FrameBuffer;
+use crate::{TlsAcceptor, TlsConnector, TransportError};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use qcx_protocol::{PublicKey, codec};
+use rustix::net::sockopt;
+use serde::Serialize;
+use std::cell::RefCell;
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The most bytes that one system call transfers.
+const IO_CHUNK_BYTES: usize = 256 * 1024;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
+
+thread_local! {
+    /// rustls reads 4 KiB per call, so it reads from this buffer instead of from the socket.
+    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; IO_CHUNK_BYTES]);
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionLimits {
+    /// The largest frame that the remote side may send.
+    pub max_frame_bytes: usize,
+    /// Queueing fails while this much is unsent. One frame may cross the limit.
+    pub max_unsent_bytes: usize,
+}
+
+/// Dropping a connection closes and deregisters its socket.
+pub struct Connection {
+    socket: TcpStream,
+    tls: Box<rustls::Connection>,
+    limits: ConnectionLimits,
+    inbound: FrameBuffer,
+    outbound: FrameBuffer,
+    is_readable: bool,
+    is_writable: bool,
+    is_read_closed: bool,
+}
+
+impl Connection {
+    /// Starts to connect. Frames may be queued at once; they are sent after the handshake.
+    pub fn connect(
+        address: SocketAddr,
+        connector: &TlsConnector,
+        limits: ConnectionLimits,
+    ) -> Result<Self, TransportError> {
+        let tls = rustls::ClientConnection::new(connector.0.clone(), address.ip().into())?;
+        Self::new(TcpStream::connect(address)?, tls.into(), limits)
+    }
+
+    pub fn accept(
+        socket: TcpStream,
+        acceptor: &TlsAcceptor,
+        limits: ConnectionLimits,
+    ) -> Result<Self, TransportError> {
+        Self::new(socket, rustls::ServerConnection::new(acceptor.0.clone())?.into(), limits)
+    }
+
+    fn new(
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+        limits: ConnectionLimits,
+    ) -> Result<Self, TransportError> {
+        configure_socket(&socket)?;
+        tls.set_buffer_limit(Some(IO_CHUNK_BYTES));
+        Ok(Self {
+            socket,
+            tls: Box::new(tls),
+            limits,
+            inbound: FrameBuffer::default(),
+            outbound: FrameBuffer::default(),
+            is_readable: false,
+            is_writable: false,
+            is_read_closed: false,
+        })
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Detaches the connection from `registry`, so that another poller can register it.
+    pub fn deregister(mut self, registry: &Registry) -> io::Result<Self> {
+        registry.deregister(&mut self.socket)?;
+        // mio binds a `TcpStream` value to its first registry, so the descriptor gets a new one.
+        Ok(Self { socket: TcpStream::from_std(self.socket.into()), ..self })
+    }
+
+    pub fn set_limits(&mut self, limits: ConnectionLimits) {
+        self.limits = limits;
+    }
+
+    /// Whether the TLS handshake has completed.
+    pub fn is_established(&self) -> bool {
+        !self.tls.is_handshaking()
+    }
+
+    /// The authenticated key of the remote side. `None` during the handshake and for clients.
+    pub fn get_remote_key(&self) -> Option<PublicKey> {
+        let certificates = self.tls.peer_certificates().filter(|_| self.is_established())?;
+        crate::tls::extract_key(certificates.first()?)
+    }
+
+    /// Whether `receive` may make progress without another event.
+    pub fn is_readable(&self) -> bool {
+        self.is_readable
+    }
+
+    /// The size of the queued frames that are not yet encrypted.
+    pub fn unsent_bytes(&self) -> usize {
+        self.outbound.as_slice().len()
+    }
+
+    /// Whether the kernel has accepted every queued frame.
+    pub fn is_flushed(&self) -> bool {
+        self.unsent_bytes() == 0 && !self.tls.wants_write()
+    }
+
+    /// Records readiness. The caller then calls `receive` and `flush`.
+    pub fn handle_event(&mut self, event: &Event) {
+        self.is_read_closed |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_read_closed;
+        self.is_writable |= event.is_writable();
+    }
+
+    /// Reads and decrypts up to `max_bytes`, and returns the number of bytes read. A call that
+    /// read data never reports the end of the stream, so the last frames are not lost.
+    pub fn receive(&mut self, max_bytes: usize) -> Result<usize, TransportError> {
+        CIPHERTEXT.with_borrow_mut(|ciphertext| {
+            let mut total_size = 0;
+            while self.is_readable && total_size < max_bytes {
+                let buffer = &mut ciphertext[..IO_CHUNK_BYTES.min(max_bytes - total_size)];
+                match self.socket.read(buffer) {
+                    Ok(size @ 1..) => {
+                        // A short read drains a stream socket (epoll(7)), which saves one call.
+                        self.is_readable = size == buffer.len() || self.is_read_closed;
+                        total_size += size;
+                        self.decrypt_records(&buffer[..size])?;
+                    }
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
+                    Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                    _ if total_size > 0 => break,
+                    Ok(_) => return Err(TransportError::Closed),
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            Ok(total_size)
+        })
+    }
+
+    fn decrypt_records(&mut self, mut ciphertext: &[u8]) -> Result<(), TransportError> {
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(TransportError::Closed);
+            }
+            if let Err(error) = self.tls.process_new_packets() {
+                // The alert tells the remote side the cause. The connection ends either way.
+                let _ = self.tls.write_tls(&mut self.socket);
+                return Err(error.into());
+            }
+            let mut reader = self.tls.reader();
+            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
+                let size = plaintext.len();
+                self.inbound.append_bytes(plaintext);
+                reader.consume(size);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next complete frame that `receive` has buffered.
+    pub fn next_frame(&mut self) -> Result<Option<&[u8]>, TransportError> {
+        self.inbound.pop_frame(self.limits.max_frame_bytes)
+    }
+
+    /// Encodes `message` directly into the write buffer.
+    pub fn queue_message<T: Serialize>(&mut self, message: &T) -> Result<(), TransportError> {
+        self.check_write_limit()?;
+        self.outbound.push_frame(|buffer| codec::encode_into(message, buffer))
+    }
+
+    /// Queues an encoded message. `payload` excludes the length prefix.
+    pub fn queue_frame(&mut self, payload: &[u8]) -> Result<(), TransportError> {
+        self.check_write_limit()?;
+        self.outbound.push_frame(|buffer| buffer.extend_from_slice(payload))
+    }
+
+    fn check_write_limit(&self) -> Result<(), TransportError> {
+        let limit = self.limits.max_unsent_bytes;
+        (self.unsent_bytes() < limit).then_some(()).ok_or(TransportError::WriteBufferFull { limit })
+    }
+
+    /// Writes handshake records and queued frames until the socket is full. Makes no system call
+    /// if there is nothing to write.
+    pub fn flush(&mut self) -> Result<(), TransportError> {
+        while self.is_writable {
+            if !self.tls.wants_write() {
+                if self.unsent_bytes() == 0 || !self.is_established() {
+                    break;
+                }
+                let size = self.tls.writer().write(self.outbound.as_slice())?;
+                self.outbound.consume_bytes(size);
+            }
+            match self.tls.write_tls(&mut self.socket) {
+                Ok(0) => return Err(TransportError::Closed),
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBE_COUNT)?;
+    socket.set_nodelay(true)
+}
