@@ -48,7 +48,8 @@ pub enum Record {
         cause: RemovalCause,
     },
     /// The event changed nothing and did not use its number. This is not an outcome.
-    Skipped { event: Event, cause: SkipCause },
+    /// `request` is the digest of its request: another request with the same event may execute.
+    Skipped { request: Digest, event: Event, cause: SkipCause },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -112,7 +112,7 @@ impl History {
                     let notification = Notification { sequence, account, record, received_at };
                     self.notifications.push(notification);
                 }
-                Record::Skipped { event, cause: SkipCause::Duplicate } => {
+                Record::Skipped { event, cause: SkipCause::Duplicate, .. } => {
                     self.duplicates.push((get_event_id(account, &event), height));
                 }
                 Record::Skipped { .. } => {}

@@ -169,7 +169,11 @@ fn detects_skip_of_unused_number() {
     assert_detected(ViolationKind::WrongSkip, |record| {
         let event = Event { number: OrderNumber(9), action: Action::CancelAll { pair: PAIR } };
         let (time, header, update) = record.updates[7].clone();
-        let records = vec![Record::Skipped { event, cause: SkipCause::Duplicate }];
+        let records = vec![Record::Skipped {
+            request: qcx_protocol::Digest::ZERO,
+            event,
+            cause: SkipCause::Duplicate,
+        }];
         record.updates.push((time, header, AccountUpdate { feed_index: None, records, ..update }));
     });
 }

@@ -1,0 +1,258 @@
+//! A compressed set of 64-bit numbers with a floor.
+//!
+//! Consecutive numbers form one range. The highest range is stored inline, so an increasing
+//! counter allocates nothing. Lower ranges are delta-encoded, at 1 to 4 bytes each for usual gaps.
+
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use triomphe::Arc;
+
+/// Makes a `Chunk` 128 bytes.
+const CHUNK_BYTES: usize = 110;
+/// Two varints of up to 65 bits.
+const MAX_RANGE_BYTES: usize = 20;
+
+/// The numbers `first..=last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Range {
+    first: u64,
+    last: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct NumberSet {
+    highest: Option<Range>,
+    lower: Option<Arc<LowerRanges>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct LowerRanges {
+    floor: u64,
+    range_count: u64,
+    chunks: VecDeque<Chunk>,
+}
+
+impl NumberSet {
+    pub fn highest(&self) -> Option<u64> {
+        self.highest.map(|range| range.last)
+    }
+
+    /// Every number below the floor counts as contained.
+    pub fn floor(&self) -> u64 {
+        self.lower.as_ref().map_or(0, |lower| lower.floor)
+    }
+
+    pub fn contains(&self, number: u64) -> bool {
+        match self.highest {
+            None => false,
+            Some(highest) if number >= highest.first => number <= highest.last,
+            Some(_) => self.lower.as_ref().is_some_and(|lower| lower.contains(number)),
+        }
+    }
+
+    /// Returns `false` if the set already contains `number`.
+    pub fn insert(&mut self, number: u64) -> bool {
+        if self.contains(number) {
+            return false;
+        }
+        let singleton = Range { first: number, last: number };
+        let Some(highest) = &mut self.highest else {
+            self.highest = Some(singleton);
+            return true;
+        };
+        if highest.last.checked_add(1) == Some(number) {
+            highest.last = number;
+            return true;
+        }
+        let lower = Arc::make_mut(self.lower.get_or_insert_default());
+        if number > highest.last {
+            lower.push(std::mem::replace(highest, singleton));
+        } else {
+            lower.insert(singleton, highest);
+        }
+        true
+    }
+
+    /// Raises the floor over whole chunks while `retained_count` ranges remain.
+    pub fn raise_floor(&mut self, retained_count: u64) {
+        let Some(lower) = self.lower.as_mut().filter(|lower| lower.range_count > retained_count)
+        else {
+            return;
+        };
+        let lower = Arc::make_mut(lower);
+        while let Some(chunk) = lower.chunks.front()
+            && lower.range_count - u64::from(chunk.range_count) >= retained_count
+        {
+            lower.range_count -= u64::from(chunk.range_count);
+            lower.floor = chunk.last + 1;
+            lower.chunks.pop_front();
+        }
+        if lower.chunks.len() < lower.chunks.capacity() / 4 {
+            lower.chunks.shrink_to(2 * lower.chunks.len());
+        }
+    }
+
+    /// Checks a decoded set.
+    pub fn is_valid(&self) -> bool {
+        let Some(highest) = self.highest else { return self.lower.is_none() };
+        let is_ordered = |lower: &Arc<LowerRanges>| {
+            let (mut next, mut range_count) = (lower.floor, 0);
+            for chunk in &lower.chunks {
+                if chunk.first < next || chunk.last >= highest.first {
+                    return false;
+                }
+                next = chunk.last + 1;
+                range_count += u64::from(chunk.range_count);
+            }
+            next <= highest.first && range_count == lower.range_count
+        };
+        highest.first <= highest.last && self.lower.as_ref().is_none_or(is_ordered)
+    }
+}
+
+impl LowerRanges {
+    fn contains(&self, number: u64) -> bool {
+        let chunk = self.chunks.get(self.chunks.partition_point(|chunk| chunk.last < number));
+        let mut ranges = chunk.into_iter().flat_map(Chunk::iter);
+        number < self.floor || ranges.any(|range| (range.first..=range.last).contains(&number))
+    }
+
+    fn push(&mut self, range: Range) {
+        self.range_count += 1;
+        if !self.chunks.back_mut().is_some_and(|chunk| chunk.try_push(range)) {
+            self.insert_chunk(self.chunks.len(), Chunk::new(range));
+        }
+    }
+
+    fn insert_chunk(&mut self, index: usize, chunk: Chunk) {
+        // Most sets have 1 to 3 chunks, for which the default growth policy wastes too much.
+        if self.chunks.len() == self.chunks.capacity() {
+            self.chunks.reserve_exact(1 + self.chunks.len() / 4);
+        }
+        self.chunks.insert(index, chunk);
+    }
+
+    /// Re-encodes the chunks next to `singleton`, merging it with the ranges that it touches.
+    fn insert(&mut self, singleton: Range, highest: &mut Range) {
+        let number = singleton.first;
+        let start = self.chunks.partition_point(|chunk| chunk.first < number).saturating_sub(1);
+        let touched_end = self.chunks.partition_point(|chunk| chunk.first <= number + 1);
+        let end = touched_end.max(1).min(self.chunks.len());
+        let mut ranges: Vec<_> = self.chunks.range(start..end).flat_map(Chunk::iter).collect();
+        self.range_count -= ranges.len() as u64;
+        ranges.insert(ranges.partition_point(|range| range.first < number), singleton);
+        ranges.dedup_by(|next, previous| {
+            let is_adjacent = previous.last + 1 == next.first;
+            if is_adjacent {
+                previous.last = next.last;
+            }
+            is_adjacent
+        });
+        if let Some(range) = ranges.pop_if(|range| range.last + 1 == highest.first) {
+            highest.first = range.first;
+        }
+        self.range_count += ranges.len() as u64;
+
+        let mut replacements = Vec::new();
+        encode_chunks(&ranges, &mut replacements);
+        self.chunks.drain((start + replacements.len()).min(end)..end);
+        for (index, chunk) in (start..).zip(replacements) {
+            if index < end {
+                self.chunks[index] = chunk;
+            } else {
+                self.insert_chunk(index, chunk);
+            }
+        }
+    }
+}
+
+/// Splits in halves on overflow, which leaves room for further insertions in both.
+fn encode_chunks(ranges: &[Range], chunks: &mut Vec<Chunk>) {
+    let Some((&first, others)) = ranges.split_first() else { return };
+    let mut chunk = Chunk::new(first);
+    if others.iter().all(|&range| chunk.try_push(range)) {
+        chunks.push(chunk);
+    } else {
+        let (left, right) = ranges.split_at(ranges.len() / 2);
+        encode_chunks(left, chunks);
+        encode_chunks(right, chunks);
+    }
+}
+
+/// One or more increasing ranges. Each is the varint `2 × distance + has_length`, where distance
+/// is measured from the preceding range's end, followed by the varint `last - first` unless 0.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "(u64, Vec<u8>)", try_from = "(u64, Vec<u8>)")]
+struct Chunk {
+    first: u64,
+    last: u64,
+    range_count: u8,
+    size: u8,
+    bytes: [u8; CHUNK_BYTES],
+}
+
+impl Chunk {
+    fn new(range: Range) -> Self {
+        let Range { first, .. } = range;
+        let mut chunk = Self { first, last: first, range_count: 0, size: 0, bytes: [0; _] };
+        assert!(chunk.try_push(range));
+        chunk
+    }
+
+    fn try_push(&mut self, range: Range) -> bool {
+        if usize::from(self.size) + MAX_RANGE_BYTES > CHUNK_BYTES {
+            return false;
+        }
+        let length = range.last - range.first;
+        self.push_varint(u128::from(range.first - self.last) << 1 | u128::from(length > 0));
+        if length > 0 {
+            self.push_varint(length.into());
+        }
+        self.last = range.last;
+        self.range_count += 1;
+        true
+    }
+
+    fn push_varint(&mut self, value: u128) {
+        let unused = &mut self.bytes[usize::from(self.size)..];
+        self.size += postcard::to_slice(&value, unused).expect("space was checked").len() as u8;
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Range> {
+        decode_ranges(self.first, &self.bytes[..usize::from(self.size)])
+    }
+}
+
+/// Ends at the first malformed range.
+fn decode_ranges(mut position: u64, mut bytes: &[u8]) -> impl Iterator<Item = Range> {
+    std::iter::from_fn(move || {
+        let (tag, mut length): (u128, u64);
+        (tag, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        length = 0;
+        if tag & 1 == 1 {
+            (length, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        }
+        let first = position.checked_add(u64::try_from(tag >> 1).ok()?)?;
+        position = first.checked_add(length)?;
+        Some(Range { first, last: position })
+    })
+}
+
+impl From<Chunk> for (u64, Vec<u8>) {
+    fn from(chunk: Chunk) -> Self {
+        (chunk.first, chunk.bytes[..usize::from(chunk.size)].to_vec())
+    }
+}
+
+impl TryFrom<(u64, Vec<u8>)> for Chunk {
+    type Error = &'static str;
+
+    fn try_from((first, bytes): (u64, Vec<u8>)) -> Result<Self, Self::Error> {
+        let mut ranges = decode_ranges(first, &bytes);
+        let mut chunk = Self::new(ranges.next().ok_or("number chunk is empty")?);
+        let is_canonical = ranges.all(|range| range.first > chunk.last && chunk.try_push(range))
+            && chunk.first == first
+            && chunk.bytes[..usize::from(chunk.size)] == bytes;
+        is_canonical.then_some(chunk).ok_or("number chunk is not canonical")
+    }
+}

@@ -1,0 +1,115 @@
+//! A copy-on-write vector.
+
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::ops::{Index, IndexMut};
+use triomphe::Arc;
+
+const PAGES_PER_DIRECTORY: usize = 64;
+
+type Page<T, const PAGE_LEN: usize> = Arc<[T; PAGE_LEN]>;
+type Directory<T, const PAGE_LEN: usize> = Arc<[Page<T, PAGE_LEN>; PAGES_PER_DIRECTORY]>;
+
+/// A clone shares all pages. The first write to a shared page copies that page and its directory.
+#[derive(Clone, Default)]
+pub(crate) struct PagedVec<T, const PAGE_LEN: usize> {
+    directories: Vec<Directory<T, PAGE_LEN>>,
+    len: u32,
+}
+
+impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    /// Returns the index of the new element.
+    pub fn push(&mut self, value: T) -> u32 {
+        let index = self.len;
+        self.len = index.checked_add(1).expect("a PagedVec has fewer than 2^32 elements");
+        if self.split_index(index).0 == self.directories.len() {
+            let empty_page = Arc::new(std::array::from_fn(|_| T::default()));
+            self.directories.push(Arc::new(std::array::from_fn(|_| empty_page.clone())));
+        }
+        self[index] = value;
+        index
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &T> {
+        (0..self.len).map(|index| &self[index])
+    }
+
+    /// Returns the directory, the page in it, and the element in that.
+    #[inline]
+    fn split_index(&self, index: u32) -> (usize, usize, usize) {
+        assert!(index < self.len, "PagedVec index is out of bounds");
+        let page = index as usize / PAGE_LEN;
+        (page / PAGES_PER_DIRECTORY, page % PAGES_PER_DIRECTORY, index as usize % PAGE_LEN)
+    }
+}
+
+impl<T: Clone + Default, const PAGE_LEN: usize> Index<u32> for PagedVec<T, PAGE_LEN> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, index: u32) -> &T {
+        let (directory, page, element) = self.split_index(index);
+        &self.directories[directory][page][element]
+    }
+}
+
+impl<T: Clone + Default, const PAGE_LEN: usize> IndexMut<u32> for PagedVec<T, PAGE_LEN> {
+    #[inline]
+    fn index_mut(&mut self, index: u32) -> &mut T {
+        let (directory, page, element) = self.split_index(index);
+        let directory = make_unique(&mut self.directories[directory]);
+        &mut make_unique(&mut directory[page])[element]
+    }
+}
+
+/// `Arc::make_mut` with the copy, and its page-sized stack frame, kept out of the caller.
+#[inline]
+fn make_unique<T: Clone>(pointer: &mut Arc<T>) -> &mut T {
+    #[cold]
+    #[inline(never)]
+    fn copy_shared<T: Clone>(pointer: &mut Arc<T>) -> &mut T {
+        Arc::make_mut(pointer)
+    }
+    if pointer.is_unique() {
+        Arc::get_mut(pointer).expect("the pointer is unique")
+    } else {
+        copy_shared(pointer)
+    }
+}
+
+impl<T: Clone + Default + Serialize, const PAGE_LEN: usize> Serialize for PagedVec<T, PAGE_LEN> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
+}
+
+impl<'de, T, const PAGE_LEN: usize> Deserialize<'de> for PagedVec<T, PAGE_LEN>
+where
+    T: Clone + Default + Deserialize<'de>,
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de, T, const PAGE_LEN: usize> Visitor<'de> for PagedVec<T, PAGE_LEN>
+where
+    T: Clone + Default + Deserialize<'de>,
+{
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut sequence: A) -> Result<Self, A::Error> {
+        while let Some(element) = sequence.next_element()? {
+            self.push(element);
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,107 @@
+//! Deposits, withdrawals, transfers between shards and the collection of fees.
+
+use super::{ActionResult, ShardEngine, reject_if};
+use crate::account::AccountIndex;
+use crate::market::is_valid_text;
+use crate::snapshot::TransferChannel;
+use qcx_protocol::outcome::{Outcome, RejectReason};
+use qcx_protocol::transfer::TransferProof;
+use qcx_protocol::{AccountId, Amount, AssetId, ShardId};
+use triomphe::Arc;
+
+impl ShardEngine {
+    fn check_credit(&self, index: AccountIndex, asset: AssetId) -> Result<AccountId, RejectReason> {
+        reject_if(
+            !self.markets.catalog().has_asset(&self.venue, asset),
+            RejectReason::UnknownAsset,
+        )?;
+        reject_if(self.accounts[index].owner_key.is_none(), RejectReason::UnknownAccount)?;
+        Ok(self.accounts[index].id)
+    }
+
+    fn check_debit(
+        &self,
+        index: AccountIndex,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<AccountId, RejectReason> {
+        let account = self.accounts[index].id;
+        reject_if(amount == Amount::ZERO, RejectReason::InvalidQuantity)?;
+        let available = self.ledger.get_available(Some(account), asset);
+        reject_if(amount.0 > available, RejectReason::InsufficientEscrow)?;
+        Ok(account)
+    }
+
+    pub(super) fn deposit_escrow(
+        &mut self,
+        index: AccountIndex,
+        asset: AssetId,
+        amount: Amount,
+    ) -> ActionResult {
+        reject_if(amount == Amount::ZERO, RejectReason::InvalidQuantity)?;
+        let account = self.check_credit(index, asset)?;
+        self.ledger.deposit(account, asset, amount.0)?;
+        Ok(Outcome::Applied)
+    }
+
+    pub(super) fn withdraw_escrow(
+        &mut self,
+        index: AccountIndex,
+        asset: AssetId,
+        amount: Amount,
+        address: &str,
+    ) -> ActionResult {
+        let account = self.check_debit(index, asset, amount)?;
+        reject_if(!is_valid_text(address), RejectReason::InvalidAddress)?;
+        self.ledger.withdraw(account, asset, amount.0);
+        Ok(Outcome::Applied)
+    }
+
+    fn get_channel_mut(&mut self, peer: ShardId) -> &mut TransferChannel {
+        Arc::make_mut(&mut self.transfers).entry(peer).or_default()
+    }
+
+    pub(super) fn send_transfer(
+        &mut self,
+        index: AccountIndex,
+        destination: ShardId,
+        asset: AssetId,
+        amount: Amount,
+    ) -> ActionResult {
+        let account = self.check_debit(index, asset, amount)?;
+        let is_unknown = self.venue.genesis.get_group(destination).is_none();
+        reject_if(is_unknown || destination == self.shard, RejectReason::InvalidDestination)?;
+        self.ledger.withdraw(account, asset, amount.0);
+        let channel = self.get_channel_mut(destination);
+        channel.sent_count += 1;
+        Ok(Outcome::TransferredOut { transfer_index: channel.sent_count })
+    }
+
+    /// A rejection leaves the transfer uncredited, so its proof works under a new event number.
+    pub(super) fn credit_transfer(
+        &mut self,
+        index: AccountIndex,
+        proof: &TransferProof,
+    ) -> ActionResult {
+        let receipt = proof.to_receipt(self.accounts[index].id, self.shard);
+        receipt
+            .verify(&self.venue.genesis_committee)
+            .map_err(|_| RejectReason::InvalidTransferProof)?;
+        let channel = self.transfers.get(&proof.source);
+        let is_credited =
+            channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index));
+        reject_if(is_credited, RejectReason::TransferAlreadyCredited)?;
+        let outcome = self.deposit_escrow(index, proof.asset, proof.amount)?;
+        self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
+        Ok(outcome)
+    }
+
+    pub(super) fn collect_fees(&mut self, index: AccountIndex, asset: AssetId) -> ActionResult {
+        let account = self.check_credit(index, asset)?;
+        let amount = self.ledger.get_available(None, asset);
+        if let Some(fee_slot) = self.ledger.find_slot(None, asset) {
+            self.ledger.transfer(fee_slot, Some(account), amount);
+        }
+        Ok(Outcome::FeesCollected { amount: Amount(amount) })
+    }
+}

@@ -1,0 +1,58 @@
+//! What happens as consensus time passes: order expiry, dead-man switches and waiting timeouts.
+
+use super::{ActionResult, ShardEngine};
+use crate::account::AccountIndex;
+use qcx_protocol::outcome::{Outcome, RemovalCause};
+use qcx_protocol::{OrderNumber, Timestamp};
+use std::time::Duration;
+
+impl ShardEngine {
+    /// The earliest consensus time at which the shard changes without a request. The replica must
+    /// commit a batch that reaches it, also on an idle shard.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        let expiry = self.books.get_next_expiry().map(|(time, _)| time);
+        let dead_man = self.dead_man_deadlines.first().map(|&(time, _)| time);
+        [expiry, dead_man, self.waiting.next_deadline()].into_iter().flatten().min()
+    }
+
+    /// Handles deadlines in time order, so the result does not depend on batch boundaries.
+    pub(super) fn advance_time(&mut self, time: Timestamp) {
+        self.time = self.time.max(time);
+        while let Some(deadline) = self.next_deadline().filter(|&deadline| deadline <= self.time) {
+            self.root = None;
+            if let Some((expiry, slot)) = self.books.get_next_expiry()
+                && expiry == deadline
+            {
+                self.remove_order(slot, RemovalCause::Expired);
+            } else if let Some(request) = self.waiting.pop_expired(deadline) {
+                self.skip_expired_request(&request);
+            } else if let Some((_, account)) = self.dead_man_deadlines.pop_first() {
+                self.trigger_dead_man_switch(account);
+            }
+        }
+    }
+
+    pub(super) fn set_dead_man_switch(
+        &mut self,
+        account: AccountIndex,
+        timeout_ms: Option<u32>,
+    ) -> ActionResult {
+        let deadline = timeout_ms.map(|timeout| self.time + Duration::from_millis(timeout.into()));
+        let settings = self.accounts[account].settings_mut();
+        if let Some(previous) = std::mem::replace(&mut settings.dead_man_deadline, deadline) {
+            self.dead_man_deadlines.remove(&(previous, account));
+        }
+        self.dead_man_deadlines.extend(deadline.map(|deadline| (deadline, account)));
+        Ok(Outcome::Applied)
+    }
+
+    fn trigger_dead_man_switch(&mut self, account: AccountIndex) {
+        self.accounts[account].settings_mut().dead_man_deadline = None;
+        for market in self.books.list_markets() {
+            let orders = self.books.list_account_orders(account, market, OrderNumber(0));
+            for (_, slot) in orders.collect::<Vec<_>>() {
+                self.remove_order(slot, RemovalCause::DeadManSwitch);
+            }
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Price-time matching of a validated order, and the settlement of its fills.
+
+use super::{ShardEngine, reject_if};
+use crate::account::AccountIndex;
+use crate::book::{OrderSlot, RestingOrder};
+use crate::ledger::BalanceSlot;
+use crate::market::{MarketIndex, Units, compute_fee};
+use crate::output::Routing;
+use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
+use qcx_protocol::market_data::BookChangeKind;
+use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
+use qcx_protocol::rules::MarketRules;
+use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
+
+/// An outcome cannot be split across leaves. At 39 bytes per fill or fewer, this keeps it below
+/// 10 MiB, far from `MAX_NODE_FRAME_BYTES`.
+const MAX_FILLS_PER_ORDER: usize = 250_000;
+
+/// An incoming order.
+pub(super) struct Taker<'a> {
+    pub account: AccountIndex,
+    pub account_id: AccountId,
+    pub market: MarketIndex,
+    pub order: &'a Order,
+    /// The order's price, or for a market order the edge of the price band.
+    worst_price: Option<Price>,
+    fee_ppm: u32,
+}
+
+impl<'a> Taker<'a> {
+    pub fn new(
+        account: AccountIndex,
+        account_id: AccountId,
+        market: MarketIndex,
+        order: &'a Order,
+        rules: &MarketRules,
+    ) -> Self {
+        let band_edge = rules.price_band.map(|band| match order.side {
+            Side::Buy => band.max,
+            Side::Sell => band.min,
+        });
+        let worst_price = order.price.or(band_edge);
+        Self { account, account_id, market, order, worst_price, fee_ppm: rules.taker_fee_ppm }
+    }
+
+    pub fn can_rest(&self) -> bool {
+        self.order.price.is_some()
+            && !matches!(self.order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
+    }
+
+    fn accepts_price(&self, price: u64) -> bool {
+        self.worst_price.is_none_or(|worst| match self.order.side {
+            Side::Buy => price <= worst.0,
+            Side::Sell => price >= worst.0,
+        })
+    }
+
+    /// Limits a market buy to the lots that it can pay for. Other orders were checked in advance.
+    fn limit_quantity(&self, units: &Units, price: u64, quantity: u64, available: u128) -> u64 {
+        match (self.order.side, self.order.price) {
+            (Side::Buy, None) => {
+                units.count_affordable_lots(price, quantity, self.fee_ppm, available)
+            }
+            _ => quantity,
+        }
+    }
+}
+
+/// One side of a fill.
+struct Party {
+    account: AccountId,
+    funding_slot: BalanceSlot,
+    fee: u128,
+}
+
+impl ShardEngine {
+    /// Checks `post_only` and `fok` against the book as it would be without `target`.
+    pub(super) fn check_time_in_force(
+        &self,
+        taker: &Taker,
+        target: Option<&RestingOrder>,
+        available: u128,
+    ) -> Result<(), RejectReason> {
+        let list_crossed_orders = || {
+            (self.books.list_orders(taker.market, taker.order.side.opposite(), None))
+                .take_while(|maker| taker.accepts_price(maker.price))
+                .filter(|maker| target.is_none_or(|target| target.sequence != maker.sequence))
+        };
+        match taker.order.time_in_force {
+            TimeInForce::PostOnly => {
+                reject_if(list_crossed_orders().next().is_some(), RejectReason::WouldCross)
+            }
+            TimeInForce::Fok => {
+                let can_fill =
+                    self.has_depth(taker) && self.can_fill(taker, list_crossed_orders(), available);
+                reject_if(!can_fill, RejectReason::InsufficientLiquidity)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A necessary condition of `can_fill` that reads price levels instead of orders.
+    fn has_depth(&self, taker: &Taker) -> bool {
+        let mut depth = 0;
+        let levels = self.books.list_levels(taker.market, taker.order.side.opposite());
+        levels.take_while(|&(price, _)| taker.accepts_price(price)).any(|(_, lot_count)| {
+            depth += lot_count;
+            depth >= u128::from(taker.order.quantity.0)
+        })
+    }
+
+    /// Whether `match_order` would fill the whole quantity against `makers`.
+    fn can_fill<'a>(
+        &self,
+        taker: &Taker,
+        makers: impl Iterator<Item = &'a RestingOrder>,
+        mut available: u128,
+    ) -> bool {
+        let units = self.markets.get_units(taker.market);
+        let cancels_maker = taker.order.self_trade == SelfTradePrevention::CancelMaker;
+        let makers = makers
+            .take_while(|maker| cancels_maker || maker.account != taker.account)
+            .filter(|maker| maker.account != taker.account);
+        let mut remaining = taker.order.quantity.0;
+        for maker in makers.take(MAX_FILLS_PER_ORDER) {
+            let quantity = remaining.min(maker.quantity);
+            match units.compute_escrow(taker.order.side, maker.price, quantity, taker.fee_ppm) {
+                Some(cost) if cost <= available => available -= cost,
+                _ => return false,
+            }
+            remaining -= quantity;
+            if remaining == 0 {
+                return true;
+            }
+        }
+        false
+    }
+
+    pub(super) fn match_order(
+        &mut self,
+        taker: &Taker,
+        number: OrderNumber,
+        funding_slot: BalanceSlot,
+    ) -> Outcome {
+        let Order { side, self_trade, time_in_force, .. } = *taker.order;
+        let mut fills = Vec::new();
+        let mut remaining = taker.order.quantity.0;
+        let is_remainder_open = loop {
+            let best = self.books.get_best_order(taker.market, side.opposite());
+            let Some((price, slot)) = best.filter(|&(price, _)| taker.accepts_price(price)) else {
+                break taker.can_rest();
+            };
+            let maker = self.books.get_order(slot);
+            if maker.account == taker.account {
+                if self_trade != SelfTradePrevention::CancelTaker {
+                    self.remove_order(slot, RemovalCause::SelfTrade);
+                }
+                if self_trade == SelfTradePrevention::CancelMaker {
+                    continue;
+                }
+                break false;
+            }
+            let units = self.markets.get_units(taker.market);
+            let available = self.ledger.entries[funding_slot].available;
+            let quantity =
+                taker.limit_quantity(units, price, remaining.min(maker.quantity), available);
+            if quantity == 0 || fills.len() == MAX_FILLS_PER_ORDER {
+                break false;
+            }
+            let is_last_fill = quantity == remaining || quantity < maker.quantity;
+            fills.push(self.execute_fill(taker, funding_slot, slot, quantity, fills.len() as u32));
+            remaining -= quantity;
+            if is_last_fill {
+                break false;
+            }
+        };
+        assert!(
+            time_in_force != TimeInForce::Fok || remaining == 0,
+            "a fok order filled partially"
+        );
+        let open_quantity = if is_remainder_open { remaining } else { 0 };
+        if open_quantity > 0 {
+            self.rest_order(taker, number, funding_slot, open_quantity);
+        }
+        Outcome::Placed {
+            fills,
+            open_quantity: Quantity(open_quantity),
+            cancelled_quantity: Quantity(remaining - open_quantity),
+        }
+    }
+
+    /// Trades `quantity` against the order in `maker_slot` and returns the taker's fill.
+    fn execute_fill(
+        &mut self,
+        taker: &Taker,
+        funding_slot: BalanceSlot,
+        maker_slot: OrderSlot,
+        quantity: u64,
+        fill_index: u32,
+    ) -> Fill {
+        let maker = *self.books.get_order(maker_slot);
+        self.remove_quantity(maker_slot, &maker, quantity, BookChangeKind::Traded);
+
+        let units = self.markets.get_units(taker.market);
+        let amounts =
+            units.compute_base(quantity).zip(units.compute_notional(maker.price, quantity));
+        let (base, notional) = amounts.expect("the amounts of a resting order fit 128 bits");
+        let taker_party = Party {
+            account: taker.account_id,
+            funding_slot,
+            fee: compute_fee(notional, taker.fee_ppm),
+        };
+        let maker_party = Party {
+            account: self.accounts[maker.account].id,
+            funding_slot: maker.funding_slot,
+            fee: compute_fee(notional, maker.fee_ppm),
+        };
+        let (buyer, seller) = match maker.side {
+            Side::Buy => (&maker_party, &taker_party),
+            Side::Sell => (&taker_party, &maker_party),
+        };
+        self.ledger.transfer(seller.funding_slot, Some(buyer.account), base);
+        self.ledger.transfer(buyer.funding_slot, Some(seller.account), notional - seller.fee);
+        self.ledger.transfer(buyer.funding_slot, None, buyer.fee + seller.fee);
+
+        let create_fill = |fee| Fill {
+            price: Price(maker.price),
+            quantity: Quantity(quantity),
+            fee: Amount(fee),
+        };
+        let record = Record::MakerFill {
+            sequence: self.sequence,
+            fill_index,
+            pair: taker.order.pair,
+            order: maker.number,
+            side: maker.side,
+            fill: create_fill(maker_party.fee),
+            open_quantity: Quantity(maker.quantity - quantity),
+        };
+        self.output.push_record(Routing::to_readers(maker.account), &record);
+        create_fill(taker_party.fee)
+    }
+
+    fn rest_order(
+        &mut self,
+        taker: &Taker,
+        number: OrderNumber,
+        funding_slot: BalanceSlot,
+        quantity: u64,
+    ) {
+        let order = RestingOrder {
+            number,
+            sequence: self.sequence,
+            price: taker.order.price.expect("only a limit order can rest").0,
+            quantity,
+            expires_at: match taker.order.time_in_force {
+                TimeInForce::GoodTillTime(expiry) => expiry,
+                _ => Timestamp::ZERO,
+            },
+            account: taker.account,
+            funding_slot,
+            fee_ppm: self.markets.get_rules(taker.market).maker_fee_ppm,
+            market: taker.market,
+            side: taker.order.side,
+            links: Default::default(),
+        };
+        let reserve = order.compute_reserve(self.markets.get_units(taker.market), quantity);
+        self.ledger.reserve(funding_slot, reserve);
+        self.books.insert_order(order);
+        self.publish_book_change(BookChangeKind::Added, &order, quantity);
+    }
+}

@@ -1,0 +1,138 @@
+//! `ShardEngine`: its state, its construction and the end of a batch.
+
+mod custody;
+mod deadlines;
+mod keys;
+mod matching;
+mod orders;
+mod queries;
+mod requests;
+
+use crate::account::{AccountIndex, Accounts};
+use crate::book::Books;
+use crate::collections::PartitionedMap;
+use crate::ledger::Ledger;
+use crate::market::Markets;
+use crate::output::BatchOutput;
+use crate::snapshot::{ShardState, TransferChannel};
+use crate::waiting::WaitingRequests;
+use crate::{LeafBuffer, ShardSnapshot, StateHasher, Venue};
+use qcx_protocol::outcome::{Outcome, RejectReason};
+use qcx_protocol::{AccountId, Digest, Sequence, ShardId, Timestamp};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// An action that returns an error has changed nothing.
+type ActionResult = Result<Outcome, RejectReason>;
+
+fn reject_if(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
+    if condition { Err(reason) } else { Ok(()) }
+}
+
+/// The replicated state of one shard, with the indexes that are derived from it.
+pub struct ShardEngine {
+    venue: Arc<Venue>,
+    shard: ShardId,
+    sequence: Sequence,
+    /// Consensus time. It never decreases.
+    time: Timestamp,
+    market_feed_index: u64,
+    accounts: Accounts,
+    account_indexes: PartitionedMap<AccountId>,
+    pub(crate) markets: Markets,
+    pub(crate) ledger: Ledger,
+    pub(crate) books: Books,
+    transfers: triomphe::Arc<BTreeMap<ShardId, TransferChannel>>,
+    waiting: WaitingRequests,
+    dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex)>,
+    output: BatchOutput,
+    /// `None` from a change until the next `StateHasher::update_roots`.
+    pub(crate) root: Option<Digest>,
+}
+
+impl ShardEngine {
+    /// Creates the genesis state of `shard`.
+    pub fn new(venue: &Arc<Venue>, shard: ShardId) -> Self {
+        Self::restore(venue, ShardSnapshot(ShardState::from_genesis(venue, shard)))
+    }
+
+    /// Rebuilds the indexes and the state root from `snapshot`.
+    pub fn restore(venue: &Arc<Venue>, snapshot: ShardSnapshot) -> Self {
+        let state = snapshot.0;
+        let mut account_indexes = PartitionedMap::default();
+        let mut dead_man_deadlines = BTreeSet::new();
+        for (index, account) in (0..).zip(state.accounts.iter()) {
+            account_indexes.insert(account.id, index);
+            dead_man_deadlines.extend(account.settings.dead_man_deadline.map(|time| (time, index)));
+        }
+        let (market_count, account_count) = (state.catalog.listings.len(), state.accounts.len());
+        let mut engine = Self {
+            venue: venue.clone(),
+            shard: state.shard,
+            sequence: state.sequence,
+            time: state.time,
+            market_feed_index: state.market_feed_index,
+            accounts: state.accounts,
+            account_indexes,
+            markets: Markets::new(state.catalog),
+            ledger: Ledger::new(state.balances),
+            books: Books::new(state.order_slots, state.first_vacant, market_count, account_count),
+            transfers: state.transfers,
+            waiting: WaitingRequests::new(&state.waiting),
+            dead_man_deadlines,
+            output: BatchOutput::default(),
+            root: None,
+        };
+        StateHasher::default().update_roots([&mut engine]);
+        engine
+    }
+
+    /// Takes time in proportion to one 1,024th of the number of orders.
+    ///
+    /// # Panics
+    /// If a request has produced output since the last `finish_batch`.
+    pub fn create_snapshot(&self) -> ShardSnapshot {
+        assert!(self.output.is_empty(), "create_snapshot was called before finish_batch");
+        ShardSnapshot(ShardState {
+            shard: self.shard,
+            sequence: self.sequence,
+            time: self.time,
+            market_feed_index: self.market_feed_index,
+            catalog: self.markets.catalog().clone(),
+            accounts: self.accounts.clone(),
+            balances: self.ledger.entries.clone(),
+            order_slots: self.books.slots.clone(),
+            first_vacant: self.books.first_vacant(),
+            transfers: self.transfers.clone(),
+            waiting: self.waiting.slots().clone(),
+        })
+    }
+
+    /// Handles the deadlines up to `time`, the header's time, and appends the batch's leaves.
+    pub fn finish_batch(&mut self, time: Timestamp, leaves: &mut LeafBuffer) {
+        self.advance_time(time);
+        if !self.output.is_empty() {
+            self.output.flush_leaves(
+                self.shard,
+                &mut self.accounts,
+                &mut self.market_feed_index,
+                leaves,
+            );
+        }
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The sequence number of the latest executed event, or 0.
+    pub fn sequence(&self) -> Sequence {
+        self.sequence
+    }
+
+    /// # Panics
+    /// If the state has changed since the last `StateHasher::update_roots`.
+    pub fn state_root(&self) -> Digest {
+        self.root.expect("state_root was called before StateHasher::update_roots")
+    }
+}

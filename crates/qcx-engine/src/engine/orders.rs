@@ -1,0 +1,181 @@
+//! Validation of order events, and cancellation. Every check precedes the first change.
+
+use super::matching::Taker;
+use super::{ActionResult, ShardEngine, reject_if};
+use crate::account::AccountIndex;
+use crate::book::{OrderSlot, RestingOrder};
+use crate::market::MarketIndex;
+use crate::output::Routing;
+use qcx_protocol::event::{Order, TimeInForce};
+use qcx_protocol::market_data::{BookChange, BookChangeKind};
+use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
+use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::{OrderNumber, PairId, Price, Quantity};
+
+impl ShardEngine {
+    fn find_active_market(&self, pair: PairId) -> Result<MarketIndex, RejectReason> {
+        let market = self.markets.find_pair(pair).ok_or(RejectReason::UnknownPair)?;
+        let status = self.markets.get_rules(market).status;
+        reject_if(status == MarketStatus::Halted, RejectReason::MarketHalted)?;
+        Ok(market)
+    }
+
+    /// Places `order`. With a `target`, it is a replace.
+    pub(super) fn place_order(
+        &mut self,
+        account: AccountIndex,
+        number: OrderNumber,
+        order: &Order,
+        target: Option<OrderNumber>,
+    ) -> ActionResult {
+        let market = self.find_active_market(order.pair)?;
+        let rules = self.markets.get_rules(market);
+        reject_if(rules.status == MarketStatus::CancelOnly, RejectReason::CancelOnly)?;
+        let find_target = |target| {
+            self.books.find_order(account, market, target).ok_or(RejectReason::UnknownTarget)
+        };
+        let target_slot = target.map(find_target).transpose()?;
+        let target = target_slot.map(|slot| self.books.get_order(slot));
+
+        let taker = Taker::new(account, self.accounts[account].id, market, order, rules);
+        let required_escrow = self.validate_order(&taker, target.is_some())?;
+        let units = self.markets.get_units(market);
+        let (owner, asset) = (Some(taker.account_id), units.get_funding_asset(order.side));
+        let (funding_slot, released_escrow) = match target {
+            Some(target) if target.side == order.side => {
+                (Some(target.funding_slot), target.compute_reserve(units, target.quantity))
+            }
+            _ => (self.ledger.find_slot(owner, asset), 0),
+        };
+        let available =
+            released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
+        reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
+        self.check_time_in_force(&taker, target, available)?;
+
+        if let Some(slot) = target_slot {
+            self.cancel_order(slot);
+        }
+        let funding_slot =
+            funding_slot.unwrap_or_else(|| self.ledger.find_or_create_slot(owner, asset));
+        Ok(self.match_order(&taker, number, funding_slot))
+    }
+
+    /// Checks the order against the pair's rules and returns the escrow that it requires.
+    fn validate_order(&self, taker: &Taker, is_replace: bool) -> Result<u128, RejectReason> {
+        let Order { side, price, quantity: Quantity(quantity), time_in_force, .. } = *taker.order;
+        let (units, rules) =
+            (self.markets.get_units(taker.market), self.markets.get_rules(taker.market));
+        reject_if(quantity == 0, RejectReason::InvalidQuantity)?;
+        let is_price_missing = price.is_none() && time_in_force == TimeInForce::PostOnly;
+        reject_if(price == Some(Price(0)) || is_price_missing, RejectReason::InvalidPrice)?;
+
+        // A market buy requires no escrow in advance: matching limits it to what it can pay for.
+        let ticks = price.map_or(0, |price| price.0);
+        let fee_ppm = rules.maker_fee_ppm.max(rules.taker_fee_ppm);
+        units.compute_base(quantity).ok_or(RejectReason::Overflow)?;
+        let notional = units.compute_notional(ticks, quantity).ok_or(RejectReason::Overflow)?;
+        let escrow =
+            units.compute_escrow(side, ticks, quantity, fee_ppm).ok_or(RejectReason::Overflow)?;
+
+        if let TimeInForce::GoodTillTime(expiry) = time_in_force {
+            reject_if(expiry <= self.time, RejectReason::AlreadyExpired)?;
+        }
+        if let Some(price) = price {
+            let is_outside =
+                rules.price_band.is_some_and(|band| price < band.min || price > band.max);
+            reject_if(is_outside, RejectReason::OutsidePriceBand)?;
+            reject_if(notional < rules.min_notional.0, RejectReason::BelowMinNotional)?;
+        }
+        if let Some(limit) = rules.max_open_orders.filter(|_| taker.can_rest()) {
+            let open_count =
+                self.books.count_account_orders(taker.account) - usize::from(is_replace);
+            reject_if(open_count >= limit as usize, RejectReason::TooManyOpenOrders)?;
+        }
+        Ok(escrow)
+    }
+
+    pub(super) fn reduce_order(
+        &mut self,
+        account: AccountIndex,
+        pair: PairId,
+        target: OrderNumber,
+        quantity: u64,
+    ) -> ActionResult {
+        let market = self.find_active_market(pair)?;
+        let slot =
+            self.books.find_order(account, market, target).ok_or(RejectReason::UnknownTarget)?;
+        reject_if(quantity == 0, RejectReason::InvalidQuantity)?;
+        let order = *self.books.get_order(slot);
+        let quantity = quantity.min(order.quantity);
+        self.remove_quantity(slot, &order, quantity, BookChangeKind::Removed);
+        Ok(Outcome::Reduced {
+            cancelled_quantity: Quantity(quantity),
+            open_quantity: Quantity(order.quantity - quantity),
+        })
+    }
+
+    pub(super) fn cancel_all_orders(
+        &mut self,
+        account: AccountIndex,
+        pair: PairId,
+    ) -> ActionResult {
+        let market = self.find_active_market(pair)?;
+        let orders: Vec<_> =
+            self.books.list_account_orders(account, market, OrderNumber(0)).collect();
+        for &(_, slot) in &orders {
+            self.cancel_order(slot);
+        }
+        Ok(Outcome::CancelledAll { order_count: orders.len() as u64 })
+    }
+
+    fn cancel_order(&mut self, slot: OrderSlot) -> RestingOrder {
+        let order = *self.books.get_order(slot);
+        self.remove_quantity(slot, &order, order.quantity, BookChangeKind::Removed);
+        order
+    }
+
+    /// Cancels an order that its account did not ask to cancel, and reports that to the account.
+    pub(super) fn remove_order(&mut self, slot: OrderSlot, cause: RemovalCause) {
+        let order = self.cancel_order(slot);
+        let record = Record::OrderRemoved {
+            sequence: self.sequence,
+            pair: self.markets.get_pair(order.market),
+            order: order.number,
+            quantity: Quantity(order.quantity),
+            cause,
+        };
+        self.output.push_record(Routing::to_readers(order.account), &record);
+    }
+
+    /// Takes `quantity` of `order`, which is in `slot`, off the book and releases its escrow.
+    pub(super) fn remove_quantity(
+        &mut self,
+        slot: OrderSlot,
+        order: &RestingOrder,
+        quantity: u64,
+        kind: BookChangeKind,
+    ) {
+        let units = self.markets.get_units(order.market);
+        let reserve = order.compute_reserve(units, order.quantity);
+        let remaining_reserve = order.compute_reserve(units, order.quantity - quantity);
+        self.ledger.release(order.funding_slot, reserve - remaining_reserve);
+        self.books.reduce_order(slot, quantity);
+        self.publish_book_change(kind, order, quantity);
+    }
+
+    pub(super) fn publish_book_change(
+        &mut self,
+        kind: BookChangeKind,
+        order: &RestingOrder,
+        quantity: u64,
+    ) {
+        self.output.book_changes.push(BookChange {
+            kind,
+            pair: self.markets.get_pair(order.market),
+            order_sequence: order.sequence,
+            side: order.side,
+            price: Price(order.price),
+            quantity: Quantity(quantity),
+        });
+    }
+}

@@ -1,0 +1,187 @@
+//! Reads of the state between two batches.
+
+use super::ShardEngine;
+use crate::account::AccountIndex;
+use crate::book::OrderSlot;
+use crate::market::MarketIndex;
+use qcx_protocol::event::{Authorizer, Side};
+use qcx_protocol::market_data::{BookOrder, BookOrders, Depth, DepthLevel};
+use qcx_protocol::query::*;
+use qcx_protocol::{AccountId, Amount, OrderNumber, Price, PublicKey, Quantity, Sequence};
+
+fn limit_row_count(max_count: u32) -> usize {
+    max_count.min(MAX_QUERY_ROWS) as usize
+}
+
+impl ShardEngine {
+    /// Whether `key` may read the balances, orders and history of `account`.
+    pub fn can_read(&self, account: AccountId, key: &PublicKey) -> bool {
+        let index = self.account_indexes.get(account);
+        index.is_some_and(|index| self.accounts[index].get_scopes(key).read)
+    }
+
+    /// Whether `key` may read the status and outcome of the account's events under `authorizer`.
+    /// Custodians and administrators may read the events of their own kind in any account.
+    pub fn can_read_outcome(
+        &self,
+        account: AccountId,
+        key: &PublicKey,
+        authorizer: Authorizer,
+    ) -> bool {
+        let is_approver = match authorizer {
+            Authorizer::Custodians => self.venue.genesis.custodians.keys.contains(key),
+            Authorizer::Administrators => self.venue.genesis.administrators.keys.contains(key),
+            Authorizer::Account | Authorizer::AccountManagement => false,
+        };
+        is_approver || self.can_read(account, key)
+    }
+
+    /// The caller has checked that the client holds the key that an account query names.
+    pub fn answer_query(&self, query: &Query) -> Result<QueryResult, QueryError> {
+        let find_market = |pair| self.markets.find_pair(pair).ok_or(QueryError::UnknownPair);
+        match *query {
+            Query::Depth { pair, max_levels } => {
+                Ok(QueryResult::Depth(self.get_depth(find_market(pair)?, max_levels)))
+            }
+            Query::BookOrders { pair, side, after, max_count } => {
+                let orders = self.list_book_orders(find_market(pair)?, side, after, max_count);
+                Ok(QueryResult::BookOrders(BookOrders {
+                    feed_index: self.market_feed_index,
+                    orders,
+                }))
+            }
+            Query::Markets => Ok(QueryResult::Markets(self.get_markets())),
+            Query::Account { account, ref key, ref query } => {
+                self.answer_account_query(account, key, query)
+            }
+        }
+    }
+
+    fn get_depth(&self, market: MarketIndex, max_levels: u32) -> Depth {
+        let [bids, asks] = [Side::Buy, Side::Sell].map(|side| {
+            let levels = self.books.list_levels(market, side).take(limit_row_count(max_levels));
+            levels.map(|(price, lot_count)| DepthLevel { price: Price(price), lot_count }).collect()
+        });
+        Depth { feed_index: self.market_feed_index, bids, asks }
+    }
+
+    fn list_book_orders(
+        &self,
+        market: MarketIndex,
+        side: Side,
+        after: Option<(Price, Sequence)>,
+        max_count: u32,
+    ) -> Vec<BookOrder> {
+        (self.books.list_orders(market, side, after.map(|(price, _)| price.0)))
+            .skip_while(|order| {
+                after.is_some_and(|(price, sequence)| {
+                    order.price == price.0 && order.sequence <= sequence
+                })
+            })
+            .take(limit_row_count(max_count))
+            .map(|order| BookOrder {
+                order_sequence: order.sequence,
+                price: Price(order.price),
+                quantity: Quantity(order.quantity),
+            })
+            .collect()
+    }
+
+    fn get_markets(&self) -> ShardMarkets {
+        let catalog = self.markets.catalog();
+        let assets = catalog.list_assets(&self.venue).map(|(asset, name)| ListedAsset {
+            asset,
+            name: name.clone(),
+            accrued_fees: Amount(self.ledger.get_available(None, asset)),
+        });
+        ShardMarkets { assets: assets.collect(), listings: catalog.listings.clone() }
+    }
+
+    fn answer_account_query(
+        &self,
+        id: AccountId,
+        key: &PublicKey,
+        query: &AccountQuery,
+    ) -> Result<QueryResult, QueryError> {
+        let is_authorized = match *query {
+            AccountQuery::OrderStatus { authorizer, .. } => {
+                self.can_read_outcome(id, key, authorizer)
+            }
+            _ => self.can_read(id, key),
+        };
+        if !is_authorized {
+            return Err(QueryError::Unauthorized);
+        }
+        // Only an approver's status query is authorized for an account that does not exist.
+        let Some(index) = self.account_indexes.get(id) else {
+            return Ok(QueryResult::OrderStatus(OrderStatus::Unused));
+        };
+        let account = &self.accounts[index];
+        Ok(match *query {
+            AccountQuery::Summary => QueryResult::Summary(AccountSummary {
+                balances: self.ledger.list_balances(account.id),
+                feed_index: account.feed_index,
+                highest_number: account
+                    .get_used_numbers(Authorizer::Account)
+                    .highest()
+                    .map(OrderNumber),
+                open_order_count: self.books.count_account_orders(index) as u64,
+            }),
+            AccountQuery::OpenOrders { first, max_count } => QueryResult::OpenOrders(
+                self.list_open_orders(index, first).take(limit_row_count(max_count)).collect(),
+            ),
+            AccountQuery::OrderStatus { authorizer, number } => {
+                QueryResult::OrderStatus(self.get_order_status(index, authorizer, number))
+            }
+            AccountQuery::Settings => QueryResult::Settings(AccountSettings {
+                owner_key: account.owner_key.ok_or(QueryError::Unauthorized)?,
+                api_keys: account.settings.api_keys.clone(),
+                dead_man_deadline: account.settings.dead_man_deadline,
+            }),
+        })
+    }
+
+    /// Lists the account's orders with a number of at least `first`, in number order.
+    fn list_open_orders(
+        &self,
+        account: AccountIndex,
+        first: OrderNumber,
+    ) -> impl Iterator<Item = OpenOrder> {
+        let by_market = (self.books.list_markets())
+            .map(|market| self.books.list_account_orders(account, market, first));
+        itertools::kmerge(by_market).map(|(_, slot)| self.describe_order(slot))
+    }
+
+    fn describe_order(&self, slot: OrderSlot) -> OpenOrder {
+        let order = self.books.get_order(slot);
+        OpenOrder {
+            number: order.number,
+            pair: self.markets.get_pair(order.market),
+            side: order.side,
+            price: Price(order.price),
+            open_quantity: Quantity(order.quantity),
+            sequence: order.sequence,
+        }
+    }
+
+    fn get_order_status(
+        &self,
+        account: AccountIndex,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    ) -> OrderStatus {
+        let used_numbers = self.accounts[account].get_used_numbers(authorizer);
+        if authorizer == Authorizer::Account
+            && let Some(order) = self.list_open_orders(account, number).next()
+            && order.number == number
+        {
+            OrderStatus::Open(order)
+        } else if number.0 < used_numbers.floor() {
+            OrderStatus::BelowFloor
+        } else if used_numbers.contains(number.0) {
+            OrderStatus::Closed
+        } else {
+            OrderStatus::Unused
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! From a request to its events' outcomes: authorization, waiting, deduplication and dispatch.
+
+use super::{ActionResult, ShardEngine};
+use crate::account::{Account, AccountIndex};
+use crate::output::Routing;
+use crate::waiting::{NumberSpace, get_predecessor};
+use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::outcome::{Outcome, Record, SkipCause};
+use qcx_protocol::request::Request;
+use qcx_protocol::{AccountId, OrderNumber, SignedRequest, Timestamp};
+use std::collections::VecDeque;
+
+/// A request with the results of the lookups and verifications that its events share.
+struct RequestContext<'a> {
+    request: &'a SignedRequest,
+    account: Option<AccountIndex>,
+    has_custodian_approval: Option<bool>,
+    has_administrator_approval: Option<bool>,
+}
+
+impl ShardEngine {
+    /// Executes `request` at consensus time `time`, followed by the requests that waited for it.
+    ///
+    /// The caller has verified the request's own signature. Approvals are verified here. Delivering
+    /// a request again executes none of its events twice.
+    pub fn execute_request(&mut self, request: &SignedRequest, time: Timestamp) {
+        self.advance_time(time);
+        let mut context = self.create_context(request);
+        if let Some((space, number)) = get_predecessor(request)
+            && !self.is_used(&context, space.1, number)
+            && self.has_executable_event(&mut context)
+        {
+            return self.defer_request(context, space);
+        }
+        let mut ready = VecDeque::new();
+        self.execute_events(context, &mut ready);
+        while let Some(successor) = ready.pop_front() {
+            self.execute_events(self.create_context(&successor), &mut ready);
+        }
+    }
+
+    fn create_context<'a>(&self, request: &'a SignedRequest) -> RequestContext<'a> {
+        let account = self.account_indexes.get(request.account);
+        RequestContext {
+            request,
+            account,
+            has_custodian_approval: None,
+            has_administrator_approval: None,
+        }
+    }
+
+    fn is_used(
+        &self,
+        context: &RequestContext,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    ) -> bool {
+        let account = context.account.map(|index| &self.accounts[index]);
+        account.is_some_and(|account| account.get_used_numbers(authorizer).contains(number.0))
+    }
+
+    fn is_authorized(&self, context: &mut RequestContext, action: &Action) -> bool {
+        let (request, venue) = (context.request, &self.venue);
+        let account = context.account.map(|index| &self.accounts[index]);
+        let is_permitted = match action.authorizer() {
+            Authorizer::Account => {
+                account.is_some_and(|account| account.get_scopes(&request.key).trade)
+            }
+            Authorizer::AccountManagement => account.is_some_and(|account| match action {
+                Action::Withdraw { .. } | Action::TransferOut { .. } | Action::TransferIn(_) => {
+                    account.get_scopes(&request.key).withdraw
+                }
+                _ => account.is_owner(&request.key),
+            }),
+            Authorizer::Custodians => *(context.has_custodian_approval)
+                .get_or_insert_with(|| venue.is_approved(&venue.genesis.custodians, request)),
+            Authorizer::Administrators => *(context.has_administrator_approval)
+                .get_or_insert_with(|| venue.is_approved(&venue.genesis.administrators, request)),
+        };
+        is_permitted && request.shard == self.shard
+    }
+
+    /// Authorization comes first, so that a foreign key cannot learn which numbers are used.
+    fn find_skip_cause(&self, context: &mut RequestContext, event: &Event) -> Option<SkipCause> {
+        if !self.is_authorized(context, &event.action) {
+            return Some(SkipCause::Unauthorized);
+        }
+        self.is_used(context, event.action.authorizer(), event.number)
+            .then_some(SkipCause::Duplicate)
+    }
+
+    fn has_executable_event(&self, context: &mut RequestContext) -> bool {
+        context.request.events.iter().any(|event| self.find_skip_cause(context, event).is_none())
+    }
+
+    fn defer_request(&mut self, mut context: RequestContext, space: NumberSpace) {
+        let request = context.request;
+        // The first event selects the number space, so it must be authorized to use that quota.
+        if !self.is_authorized(&mut context, &request.events[0].action) {
+            self.skip_events(context, SkipCause::PredecessorMissing);
+        } else if !self.waiting.try_insert(space, request, self.time) {
+            self.skip_events(context, SkipCause::TooManyWaiting);
+        }
+    }
+
+    pub(super) fn skip_expired_request(&mut self, request: &SignedRequest) {
+        self.skip_events(self.create_context(request), SkipCause::PredecessorMissing);
+    }
+
+    /// An event that has executed is reported as a duplicate, never with `default_cause`.
+    fn skip_events(&mut self, mut context: RequestContext, default_cause: SkipCause) {
+        for event in &context.request.events {
+            let cause = self.find_skip_cause(&mut context, event).unwrap_or(default_cause);
+            self.output.push_skipped(context.request, event, cause);
+        }
+    }
+
+    fn execute_events(&mut self, mut context: RequestContext, ready: &mut VecDeque<SignedRequest>) {
+        let request = context.request;
+        for event in &request.events {
+            if let Some(cause) = self.find_skip_cause(&mut context, event) {
+                self.output.push_skipped(request, event, cause);
+                continue;
+            }
+            let account =
+                *context.account.get_or_insert_with(|| self.create_account(request.account));
+            let authorizer = event.action.authorizer();
+            let is_unused = self.accounts[account].use_number(authorizer, event.number, self.time);
+            assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
+            self.execute_event(request, account, event);
+            self.waiting.release_successors(((request.account, authorizer), event.number), ready);
+        }
+    }
+
+    fn create_account(&mut self, id: AccountId) -> AccountIndex {
+        let index = self.accounts.push(Account::new(id));
+        self.account_indexes.insert(id, index);
+        self.books.add_account();
+        index
+    }
+
+    fn execute_event(&mut self, request: &Request, account: AccountIndex, event: &Event) {
+        self.sequence += 1;
+        self.root = None;
+        let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
+        let routing = Routing {
+            account,
+            signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),
+            is_standalone: matches!(
+                event.action,
+                Action::Withdraw { .. } | Action::TransferOut { .. }
+            ),
+        };
+        let record = Record::Executed { sequence: self.sequence, event: event.clone(), outcome };
+        self.output.push_record(routing, &record);
+    }
+
+    fn apply_action(&mut self, account: AccountIndex, event: &Event) -> ActionResult {
+        match event.action {
+            Action::Place(ref order) => self.place_order(account, event.number, order, None),
+            Action::Replace { target, ref order } => {
+                self.place_order(account, event.number, order, Some(target))
+            }
+            Action::Cancel { pair, target } => self.reduce_order(account, pair, target, u64::MAX),
+            Action::Reduce { pair, target, quantity } => {
+                self.reduce_order(account, pair, target, quantity.0)
+            }
+            Action::CancelAll { pair } => self.cancel_all_orders(account, pair),
+            Action::SetDeadManSwitch { timeout_ms } => {
+                self.set_dead_man_switch(account, timeout_ms)
+            }
+            Action::Register { owner_key } => self.register_account(account, owner_key),
+            Action::SetKey(api_key) => self.set_key(account, api_key),
+            Action::RevokeKey { key } => self.revoke_key(account, key),
+            Action::Deposit { asset, amount } => self.deposit_escrow(account, asset, amount),
+            Action::Withdraw { asset, amount, ref address } => {
+                self.withdraw_escrow(account, asset, amount, address)
+            }
+            Action::TransferOut { destination, asset, amount } => {
+                self.send_transfer(account, destination, asset, amount)
+            }
+            Action::TransferIn(ref proof) => self.credit_transfer(account, proof),
+            Action::CollectFees { asset } => self.collect_fees(account, asset),
+            Action::ListAsset { asset, ref name } => {
+                self.markets.add_asset(&self.venue, asset, name).map(|()| Outcome::Applied)
+            }
+            Action::ListPair { ref market, ref rules } => {
+                self.markets.add_pair(&self.venue, self.shard, market, rules)?;
+                self.books.add_market();
+                Ok(Outcome::Applied)
+            }
+            Action::SetRules { pair, ref rules } => {
+                self.markets.set_rules(pair, rules).map(|()| Outcome::Applied)
+            }
+        }
+    }
+}

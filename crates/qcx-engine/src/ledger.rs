@@ -1,0 +1,148 @@
+//! Escrow balances and the venue's accrued fees.
+//!
+//! Only `deposit` and `withdraw` change an asset's supply in the shard. Every other operation moves
+//! an amount between two fields, and the supply fits 128 bits, so no credit can overflow. A debit
+//! that exceeds its field is a broken invariant and stops the replica in every build profile.
+
+use crate::collections::{PagedVec, PartitionedMap};
+use crate::state_root::{MerkleRecord, MerkleVec, RecordBytes};
+use qcx_protocol::outcome::RejectReason;
+use qcx_protocol::query::Balance;
+use qcx_protocol::{AccountId, Amount, AssetId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A position in `Ledger::entries`. Entries are never removed.
+pub(crate) type BalanceSlot = u32;
+/// `None` is the venue's fee balance.
+pub(crate) type Owner = Option<AccountId>;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[repr(align(64))]
+pub(crate) struct BalanceEntry {
+    pub owner: Owner,
+    pub asset: AssetId,
+    pub available: u128,
+    pub reserved: u128,
+}
+
+impl MerkleRecord for BalanceEntry {
+    fn write_record(&self, bytes: &mut RecordBytes) {
+        bytes[..16].copy_from_slice(&self.available.to_le_bytes());
+        bytes[16..32].copy_from_slice(&self.reserved.to_le_bytes());
+        bytes[32..40].copy_from_slice(&self.owner.unwrap_or_default().0.to_le_bytes());
+        bytes[40..44].copy_from_slice(&self.asset.0.to_le_bytes());
+        bytes[44] = self.owner.is_some().into();
+    }
+}
+
+pub(crate) struct Ledger {
+    pub entries: MerkleVec<BalanceEntry>,
+    /// The fast path of `slots`, for accounts.
+    account_slots: PartitionedMap<(AccountId, AssetId)>,
+    slots: BTreeMap<(Owner, AssetId), BalanceSlot>,
+    supplies: BTreeMap<AssetId, u128>,
+}
+
+fn debit_field(field: &mut u128, amount: u128) {
+    *field = field.checked_sub(amount).expect("escrow invariant: a debit exceeds its balance");
+}
+
+impl Ledger {
+    /// The sum of `entries` must fit 128 bits for each asset.
+    pub fn new(entries: PagedVec<BalanceEntry, 16>) -> Self {
+        let mut ledger = Self {
+            entries: MerkleVec::new(entries),
+            account_slots: PartitionedMap::default(),
+            slots: BTreeMap::new(),
+            supplies: BTreeMap::new(),
+        };
+        (0..ledger.entries.len()).for_each(|slot| ledger.index_entry(slot));
+        ledger
+    }
+
+    fn index_entry(&mut self, slot: BalanceSlot) {
+        let BalanceEntry { owner, asset, available, reserved } = self.entries[slot];
+        self.slots.insert((owner, asset), slot);
+        if let Some(account) = owner {
+            self.account_slots.insert((account, asset), slot);
+        }
+        *self.supplies.entry(asset).or_default() += available + reserved;
+    }
+
+    pub fn find_slot(&self, owner: Owner, asset: AssetId) -> Option<BalanceSlot> {
+        match owner {
+            Some(account) => self.account_slots.get((account, asset)),
+            None => self.slots.get(&(None, asset)).copied(),
+        }
+    }
+
+    pub fn find_or_create_slot(&mut self, owner: Owner, asset: AssetId) -> BalanceSlot {
+        self.find_slot(owner, asset).unwrap_or_else(|| {
+            let slot = self.entries.push(BalanceEntry { owner, asset, available: 0, reserved: 0 });
+            self.index_entry(slot);
+            slot
+        })
+    }
+
+    pub fn get_available(&self, owner: Owner, asset: AssetId) -> u128 {
+        self.find_slot(owner, asset).map_or(0, |slot| self.entries[slot].available)
+    }
+
+    /// Lists the non-zero balances of `account` in asset order.
+    pub fn list_balances(&self, account: AccountId) -> Vec<Balance> {
+        let owner = Some(account);
+        (self.slots.range((owner, AssetId(0))..=(owner, AssetId(u32::MAX))))
+            .map(|(_, &slot)| &self.entries[slot])
+            .filter(|entry| entry.available > 0 || entry.reserved > 0)
+            .map(|entry| Balance {
+                asset: entry.asset,
+                available: Amount(entry.available),
+                reserved: Amount(entry.reserved),
+            })
+            .collect()
+    }
+
+    pub fn deposit(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        amount: u128,
+    ) -> Result<(), RejectReason> {
+        let supply = self.supplies.entry(asset).or_default();
+        *supply = supply.checked_add(amount).ok_or(RejectReason::Overflow)?;
+        let slot = self.find_or_create_slot(Some(account), asset);
+        self.entries.get_mut(slot).available += amount;
+        Ok(())
+    }
+
+    pub fn withdraw(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        let slot = self.find_or_create_slot(Some(account), asset);
+        debit_field(&mut self.entries.get_mut(slot).available, amount);
+        debit_field(self.supplies.entry(asset).or_default(), amount);
+    }
+
+    pub fn reserve(&mut self, slot: BalanceSlot, amount: u128) {
+        let entry = self.entries.get_mut(slot);
+        debit_field(&mut entry.available, amount);
+        entry.reserved += amount;
+    }
+
+    pub fn release(&mut self, slot: BalanceSlot, amount: u128) {
+        let entry = self.entries.get_mut(slot);
+        debit_field(&mut entry.reserved, amount);
+        entry.available += amount;
+    }
+
+    /// Moves an available `amount` from `source` to the balance of `recipient` in the same asset.
+    pub fn transfer(&mut self, source: BalanceSlot, recipient: Owner, amount: u128) {
+        if amount == 0 {
+            return;
+        }
+        let entry = self.entries.get_mut(source);
+        debit_field(&mut entry.available, amount);
+        let asset = entry.asset;
+        let destination = self.find_or_create_slot(recipient, asset);
+        self.entries.get_mut(destination).available += amount;
+    }
+}

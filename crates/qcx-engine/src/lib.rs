@@ -1,0 +1,27 @@
+//! The state machine of one shard: order books, escrow, keys, deduplication and the state root.
+//! It has no I/O, clock, thread or randomness. `docs/matching.md` specifies its results.
+//!
+//! For each committed block, a replica calls, in this order:
+//! 1. [`ShardEngine::execute_request`] for each released request,
+//! 2. [`ShardEngine::finish_batch`] for each shard, which appends its leaves to a [`LeafBuffer`],
+//! 3. [`StateHasher::update_roots`] once for all shards.
+//!
+//! Between blocks it may answer queries and call [`ShardEngine::create_snapshot`].
+
+mod account;
+mod book;
+mod collections;
+mod engine;
+mod ledger;
+mod market;
+mod output;
+mod snapshot;
+mod state_root;
+mod venue;
+mod waiting;
+
+pub use engine::ShardEngine;
+pub use output::{EncodedLeaf, KeyChange, LeafBuffer, Recipients};
+pub use snapshot::{ShardSnapshot, SnapshotError};
+pub use state_root::StateHasher;
+pub use venue::Venue;

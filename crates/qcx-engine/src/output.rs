@@ -1,0 +1,283 @@
+//! Groups a batch's records into encoded leaves, without allocating per record or per leaf.
+
+use crate::account::{AccountIndex, Accounts};
+use qcx_protocol::event::Event;
+use qcx_protocol::market_data::BookChange;
+use qcx_protocol::outcome::{Record, SkipCause};
+
+use qcx_protocol::{AccountId, PublicKey, ShardId, SignedRequest};
+use serde::Serialize;
+use std::ops::Range;
+
+/// The records of a leaf have at most this size, unless there is only one.
+const MAX_LEAF_RECORD_BYTES: usize = 64 * 1024;
+const MAX_CHANGES_PER_LEAF: usize = 4096;
+/// Positions of the variants of `Leaf`.
+const ACCOUNT_LEAF_TAG: u8 = 0;
+const MARKET_LEAF_TAG: u8 = 1;
+
+/// Equivalent to `codec::encode_into`, without its `io::Write` call for each field.
+pub(crate) fn append_encoding(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    struct Appender<'a>(&'a mut Vec<u8>);
+
+    impl postcard::ser_flavors::Flavor for Appender<'_> {
+        type Output = ();
+
+        #[inline]
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.0.push(byte);
+            Ok(())
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
+    }
+    postcard::serialize_with_flavor(value, Appender(buffer)).expect("appending cannot fail");
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipients<'a> {
+    /// The distinct keys that receive a `Leaf::Account`.
+    Keys(&'a [PublicKey]),
+    MarketSubscribers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EncodedLeaf<'a> {
+    /// An encoded `Leaf`.
+    pub bytes: &'a [u8],
+    pub shard: ShardId,
+    pub recipients: Recipients<'a>,
+}
+
+/// A key that gained or lost the right to sign events for an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyChange {
+    pub shard: ShardId,
+    pub account: AccountId,
+    pub key: PublicKey,
+    pub is_added: bool,
+}
+
+/// The leaves of a batch, in the order in which the shards appended them.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct LeafBuffer {
+    bytes: Vec<u8>,
+    keys: Vec<PublicKey>,
+    leaves: Vec<LeafRanges>,
+    key_changes: Vec<KeyChange>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct LeafRanges {
+    shard: ShardId,
+    bytes: Range<usize>,
+    /// `None` for a market leaf.
+    keys: Option<Range<usize>>,
+}
+
+impl LeafBuffer {
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.keys.clear();
+        self.leaves.clear();
+        self.key_changes.clear();
+    }
+
+    pub fn len(&self) -> usize {
+        self.leaves.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.leaves.is_empty()
+    }
+
+    /// The concatenation of all leaves.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// In execution order within each shard.
+    pub fn key_changes(&self) -> &[KeyChange] {
+        &self.key_changes
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = EncodedLeaf<'_>> {
+        self.leaves.iter().map(|leaf| EncodedLeaf {
+            bytes: &self.bytes[leaf.bytes.clone()],
+            shard: leaf.shard,
+            recipients: match leaf.keys.clone() {
+                Some(keys) => Recipients::Keys(&self.keys[keys]),
+                None => Recipients::MarketSubscribers,
+            },
+        })
+    }
+
+    /// Makes a leaf of the bytes that were appended since the previous leaf.
+    fn finish_leaf(&mut self, shard: ShardId, keys: Option<Range<usize>>) {
+        let start = self.leaves.last().map_or(0, |leaf| leaf.bytes.end);
+        self.leaves.push(LeafRanges { shard, bytes: start..self.bytes.len(), keys });
+    }
+}
+
+/// Determines a record's leaf and who receives it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Routing {
+    pub account: AccountIndex,
+    /// The key that signed the event, unless it is the owner key.
+    pub signer: Option<PublicKey>,
+    /// Whether the record needs a leaf of its own, because a third party verifies its receipt.
+    pub is_standalone: bool,
+}
+
+impl Routing {
+    pub fn to_readers(account: AccountIndex) -> Self {
+        Self { account, signer: None, is_standalone: false }
+    }
+}
+
+/// A record in `BatchOutput::record_bytes`.
+struct PendingRecord<R> {
+    routing: R,
+    bytes: Range<usize>,
+}
+
+/// What one shard has produced since its last `finish_batch`.
+#[derive(Default)]
+pub(crate) struct BatchOutput {
+    record_bytes: Vec<u8>,
+    feed_records: Vec<PendingRecord<Routing>>,
+    skipped_records: Vec<PendingRecord<(AccountId, PublicKey)>>,
+    pub book_changes: Vec<BookChange>,
+    pub key_changes: Vec<KeyChange>,
+}
+
+impl BatchOutput {
+    /// Every book change and key change comes with a record.
+    pub fn is_empty(&self) -> bool {
+        self.record_bytes.is_empty()
+    }
+
+    fn encode_record(&mut self, record: &Record) -> Range<usize> {
+        let start = self.record_bytes.len();
+        append_encoding(record, &mut self.record_bytes);
+        start..self.record_bytes.len()
+    }
+
+    pub fn push_record(&mut self, routing: Routing, record: &Record) {
+        let bytes = self.encode_record(record);
+        self.feed_records.push(PendingRecord { routing, bytes });
+    }
+
+    pub fn push_skipped(&mut self, request: &SignedRequest, event: &Event, cause: SkipCause) {
+        let bytes = self.encode_record(&Record::Skipped {
+            request: request.digest(),
+            event: event.clone(),
+            cause,
+        });
+        self.skipped_records.push(PendingRecord { routing: (request.account, request.key), bytes });
+    }
+
+    /// Appends the feed leaves, the leaves of skipped events and the market leaves to `leaves`.
+    pub fn flush_leaves(
+        &mut self,
+        shard: ShardId,
+        accounts: &mut Accounts,
+        market_feed_index: &mut u64,
+        leaves: &mut LeafBuffer,
+    ) {
+        self.write_feed_leaves(shard, accounts, leaves);
+
+        self.skipped_records.sort_unstable_by_key(|record| (record.routing, record.bytes.start));
+        for records in split_into_leaves(&self.skipped_records, |_| false) {
+            let (account, key) = records[0].routing;
+            self.write_account_leaf((shard, account, None), records, [key], leaves);
+        }
+
+        for changes in self.book_changes.chunks(MAX_CHANGES_PER_LEAF) {
+            *market_feed_index += 1;
+            append_encoding(
+                &(MARKET_LEAF_TAG, shard, *market_feed_index, changes),
+                &mut leaves.bytes,
+            );
+            leaves.finish_leaf(shard, None);
+        }
+
+        leaves.key_changes.append(&mut self.key_changes);
+        reset_buffer(&mut self.record_bytes);
+        reset_buffer(&mut self.feed_records);
+        reset_buffer(&mut self.skipped_records);
+        reset_buffer(&mut self.book_changes);
+    }
+
+    fn write_feed_leaves(
+        &mut self,
+        shard: ShardId,
+        accounts: &mut Accounts,
+        leaves: &mut LeafBuffer,
+    ) {
+        // A signer that may not read the account keeps its own routing, so that its leaves hold
+        // nothing but the results of its own events.
+        for PendingRecord { routing, .. } in &mut self.feed_records {
+            routing.signer.take_if(|key| accounts[routing.account].get_scopes(key).read);
+        }
+        self.feed_records
+            .sort_unstable_by_key(|record| (record.routing.account, record.bytes.start));
+        for records in split_into_leaves(&self.feed_records, |routing| routing.is_standalone) {
+            let routing = &records[0].routing;
+            let account = &mut accounts[routing.account];
+            account.feed_index += 1;
+            let readers = account.list_keys().filter(|api_key| api_key.scopes.read);
+            let keys = readers.map(|api_key| api_key.key).chain(routing.signer);
+            self.write_account_leaf(
+                (shard, account.id, Some(account.feed_index)),
+                records,
+                keys,
+                leaves,
+            );
+        }
+    }
+
+    /// `fields` are those of `AccountUpdate` before `records`.
+    fn write_account_leaf<R>(
+        &self,
+        fields: (ShardId, AccountId, Option<u64>),
+        records: &[PendingRecord<R>],
+        keys: impl IntoIterator<Item = PublicKey>,
+        leaves: &mut LeafBuffer,
+    ) {
+        append_encoding(&(ACCOUNT_LEAF_TAG, fields, records.len()), &mut leaves.bytes);
+        for record in records {
+            leaves.bytes.extend_from_slice(&self.record_bytes[record.bytes.clone()]);
+        }
+        let keys_start = leaves.keys.len();
+        keys.into_iter().for_each(|key| leaves.keys.push(key));
+        leaves.finish_leaf(fields.0, Some(keys_start..leaves.keys.len()));
+    }
+}
+
+/// Splits `records` into runs of equal routing and bounded size.
+fn split_into_leaves<R: PartialEq>(
+    mut records: &[PendingRecord<R>],
+    is_standalone: impl Fn(&R) -> bool,
+) -> impl Iterator<Item = &[PendingRecord<R>]> {
+    std::iter::from_fn(move || {
+        let (first, others) = records.split_first()?;
+        let mut size = first.bytes.len();
+        let additional = others.iter().take_while(|record| {
+            size += record.bytes.len();
+            record.routing == first.routing
+                && !is_standalone(&first.routing)
+                && size <= MAX_LEAF_RECORD_BYTES
+        });
+        records.split_off(..1 + additional.count())
+    })
+}
+
+/// Clears `buffer` and frees what an unusually large batch allocated.
+fn reset_buffer<T>(buffer: &mut Vec<T>) {
+    const RETAINED_BYTES: usize = 256 * 1024;
+    buffer.clear();
+    buffer.shrink_to(RETAINED_BYTES / size_of::<T>());
+}

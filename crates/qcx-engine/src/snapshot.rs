@@ -1,0 +1,227 @@
+//! All replicated state of a shard, its canonical encoding and the validation of decoded state.
+
+use crate::Venue;
+use crate::account::{Account, Accounts};
+use crate::book::{NO_SLOT, OrderSlot, RestingOrder, Slot};
+use crate::collections::{NumberSet, PagedVec};
+use crate::ledger::BalanceEntry;
+use crate::market::{Catalog, MarketIndex, Units};
+use crate::output::append_encoding;
+use crate::waiting::WaitingSlots;
+use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::rules::MAX_FEE_PPM;
+use qcx_protocol::{Sequence, ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use triomphe::Arc;
+
+const SNAPSHOT_FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    #[error(
+        "shard snapshot format version {0} is not supported; expected {SNAPSHOT_FORMAT_VERSION}"
+    )]
+    UnsupportedVersion(u32),
+    #[error("shard snapshot: {0}")]
+    Decode(#[from] DecodeError),
+    #[error("shard snapshot violates an invariant: {0}")]
+    Inconsistent(&'static str),
+}
+
+/// The transfers between this shard and one other.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct TransferChannel {
+    pub sent_count: u64,
+    /// Its floor never rises, so a transfer can be credited at any age.
+    pub credited_indexes: NumberSet,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ShardState {
+    pub shard: ShardId,
+    pub sequence: Sequence,
+    pub time: Timestamp,
+    pub market_feed_index: u64,
+    pub catalog: Arc<Catalog>,
+    pub accounts: Accounts,
+    pub balances: PagedVec<BalanceEntry, 16>,
+    pub order_slots: PagedVec<Slot, 16>,
+    pub first_vacant: OrderSlot,
+    pub transfers: Arc<BTreeMap<ShardId, TransferChannel>>,
+    pub waiting: WaitingSlots,
+}
+
+/// A consistent, immutable view of a shard. It shares its pages with the engine, which copies each
+/// page that it changes while the snapshot exists, so drop it once it is encoded.
+#[derive(Clone)]
+pub struct ShardSnapshot(pub(crate) ShardState);
+
+impl std::fmt::Debug for ShardSnapshot {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "ShardSnapshot(shard: {}, sequence: {})", self.0.shard, self.0.sequence)
+    }
+}
+
+impl ShardSnapshot {
+    pub fn shard(&self) -> ShardId {
+        self.0.shard
+    }
+
+    /// Replicas that executed the same batches return equal bytes, with or without a restore.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        append_encoding(&(SNAPSHOT_FORMAT_VERSION, &self.0), &mut bytes);
+        bytes
+    }
+
+    /// Decodes `bytes` and checks the invariants that the engine relies on. The caller must have
+    /// authenticated `bytes`: a consistent state is not necessarily the committed one.
+    pub fn decode(venue: &Venue, bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let (version, bytes) = postcard::take_from_bytes(bytes).map_err(DecodeError::from)?;
+        if version != SNAPSHOT_FORMAT_VERSION {
+            return Err(SnapshotError::UnsupportedVersion(version));
+        }
+        let state: ShardState = codec::decode(bytes)?;
+        state.validate(venue).map_err(SnapshotError::Inconsistent)?;
+        Ok(Self(state))
+    }
+}
+
+type Validation<T = ()> = Result<T, &'static str>;
+
+fn require(condition: bool, invariant: &'static str) -> Validation {
+    condition.then_some(()).ok_or(invariant)
+}
+
+/// Returns `values` in sorted order if they are distinct.
+fn require_unique<T: Ord>(
+    values: impl Iterator<Item = T>,
+    invariant: &'static str,
+) -> Validation<Vec<T>> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    require(values.is_sorted_by(|left, right| left < right), invariant).map(|()| values)
+}
+
+impl ShardState {
+    pub fn from_genesis(venue: &Venue, shard: ShardId) -> Self {
+        Self {
+            shard,
+            sequence: 0,
+            time: Timestamp::ZERO,
+            market_feed_index: 0,
+            catalog: Arc::new(Catalog::new(venue, shard)),
+            accounts: Accounts::default(),
+            balances: PagedVec::default(),
+            order_slots: PagedVec::default(),
+            first_vacant: NO_SLOT,
+            transfers: Arc::default(),
+            waiting: WaitingSlots::default(),
+        }
+    }
+
+    fn validate(&self, venue: &Venue) -> Validation {
+        require(venue.genesis.get_group(self.shard).is_some(), "the shard is in the genesis")?;
+        require(self.accounts.iter().all(Account::is_valid), "keys and numbers are ordered")?;
+        let mut channels = self.transfers.values();
+        require(
+            channels.all(|channel| channel.credited_indexes.is_valid()),
+            "transfer indexes are ordered",
+        )?;
+        let mut waiting = self.waiting.list_requests();
+        require(
+            waiting.all(|request| request.after.is_some() && request.shard == self.shard),
+            "a waiting request has a predecessor in this shard",
+        )?;
+        self.validate_balances(venue)?;
+        self.validate_orders(&self.validate_markets()?)?;
+        self.validate_free_list()
+    }
+
+    fn validate_markets(&self) -> Validation<Vec<Units>> {
+        let listings = &self.catalog.listings;
+        require(
+            listings.len() <= usize::from(MarketIndex::MAX) + 1,
+            "there are at most 65,536 pairs",
+        )?;
+        require_unique(listings.iter().map(|listing| listing.market.pair), "pair IDs are unique")?;
+        require(listings.iter().all(|listing| listing.rules.is_valid()), "rules are valid")?;
+        listings
+            .iter()
+            .map(|listing| Units::new(&listing.market).ok_or("pairs are valid"))
+            .collect()
+    }
+
+    fn validate_balances(&self, venue: &Venue) -> Validation {
+        let ids = self.accounts.iter().map(|account| account.id);
+        let ids = require_unique(ids, "account IDs are unique")?;
+        let keys = self.balances.iter().map(|entry| (entry.owner, entry.asset));
+        let keys = require_unique(keys, "an owner has one balance per asset")?;
+        for (owner, asset) in keys {
+            require(
+                owner.is_none_or(|id| ids.binary_search(&id).is_ok()),
+                "a balance's account exists",
+            )?;
+            require(self.catalog.has_asset(venue, asset), "a balance's asset is listed")?;
+        }
+        let mut supplies = BTreeMap::new();
+        for entry in self.balances.iter() {
+            let supply: &mut u128 = supplies.entry(entry.asset).or_default();
+            let sum =
+                supply.checked_add(entry.available).and_then(|sum| sum.checked_add(entry.reserved));
+            *supply = sum.ok_or("an asset's supply fits 128 bits")?;
+        }
+        Ok(())
+    }
+
+    fn validate_orders(&self, units: &[Units]) -> Validation {
+        let list_orders = || self.order_slots.iter().filter_map(Slot::as_order);
+        require_unique(list_orders().map(|order| order.sequence), "order priorities are unique")?;
+        require_unique(
+            list_orders().map(|order| (order.account, order.number)),
+            "order IDs are unique",
+        )?;
+        const RESERVES_MATCH: &str = "reserved escrow equals the sum over the open orders";
+        let mut reserves: Vec<_> = self.balances.iter().map(|entry| entry.reserved).collect();
+        for order in list_orders() {
+            let escrow = self.validate_order(order, units)?;
+            let reserve = &mut reserves[order.funding_slot as usize];
+            *reserve = reserve.checked_sub(escrow).ok_or(RESERVES_MATCH)?;
+        }
+        require(reserves.iter().all(|&reserve| reserve == 0), RESERVES_MATCH)
+    }
+
+    /// Returns the escrow that `order` reserves.
+    fn validate_order(&self, order: &RestingOrder, units: &[Units]) -> Validation<u128> {
+        let RestingOrder { side, price, quantity, fee_ppm, account, funding_slot, .. } = *order;
+        let units = units.get(usize::from(order.market)).ok_or("an order's pair is listed")?;
+        require(
+            price > 0 && quantity > 0 && fee_ppm <= MAX_FEE_PPM && order.sequence <= self.sequence,
+            "an order's price, quantity, fee and sequence are in range",
+        )?;
+        require(
+            account < self.accounts.len()
+                && funding_slot < self.balances.len()
+                && self.balances[funding_slot].owner == Some(self.accounts[account].id)
+                && self.balances[funding_slot].asset == units.get_funding_asset(side),
+            "an order is funded by its account",
+        )?;
+        (units.compute_base(quantity).and(units.compute_notional(price, quantity)))
+            .and(units.compute_escrow(side, price, quantity, fee_ppm))
+            .ok_or("an order's amounts fit 128 bits")
+    }
+
+    fn validate_free_list(&self) -> Validation {
+        const IS_COMPLETE: &str = "the free list holds each vacant slot once";
+        let mut slot = self.first_vacant;
+        for _ in self.order_slots.iter().filter(|slot| slot.as_order().is_none()) {
+            require(slot < self.order_slots.len(), IS_COMPLETE)?;
+            let Slot::Vacant { next_vacant } = self.order_slots[slot] else {
+                return Err(IS_COMPLETE);
+            };
+            slot = next_vacant;
+        }
+        require(slot == NO_SLOT, IS_COMPLETE)
+    }
+}

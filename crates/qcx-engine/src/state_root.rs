@@ -1,0 +1,204 @@
+//! The incremental state root. `docs/matching.md` defines the hashed bytes.
+//!
+//! A batch changes few records of each shard, so `StateHasher` hashes one tree level of all shards
+//! at a time, which fills the SIMD lanes.
+
+use crate::ShardEngine;
+use crate::collections::PagedVec;
+use qcx_protocol::Digest;
+use qcx_protocol::hash::HashDomain;
+
+const LEAF_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-leaf");
+const NODE_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-node");
+const ROOT_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-root");
+const RECORDS_PER_LEAF: u32 = 2;
+const ARITY: u32 = 4;
+const LANE_COUNT: usize = 16;
+
+pub(crate) type RecordBytes = [u8; 64];
+
+pub(crate) trait MerkleRecord: Clone + Default {
+    /// Writes the hashed fields to `bytes`, which is zeroed.
+    fn write_record(&self, bytes: &mut RecordBytes);
+}
+
+/// One hash input: two records or four digests.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Node([u8; 128]);
+
+impl Default for Node {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+#[derive(Default)]
+struct Tree {
+    /// The digests at each height below the root, leaves first, grouped by parent.
+    levels: Vec<PagedVec<Node, 16>>,
+    /// Indexes of the digests to recompute. Between updates, these are leaves.
+    dirty_indexes: Vec<u32>,
+    /// During an update, the number of digests at the current height.
+    width: u32,
+    root: [u8; 32],
+}
+
+impl Tree {
+    /// Stores the `digests` of `dirty_indexes` at `height` and appends their parents to `inputs`.
+    fn store_digests(&mut self, height: usize, digests: &[[u8; 32]], inputs: &mut Vec<Node>) {
+        if self.width == 1 {
+            self.root = digests[0];
+            self.dirty_indexes.clear();
+            return;
+        }
+        if height == self.levels.len() {
+            self.levels.push(PagedVec::default());
+        }
+        let parents = &mut self.levels[height];
+        self.width = self.width.div_ceil(ARITY);
+        while parents.len() < self.width {
+            parents.push(Node::default());
+        }
+        for (index, digest) in self.dirty_indexes.iter_mut().zip(digests) {
+            parents[*index / ARITY].0.as_chunks_mut().0[(*index % ARITY) as usize] = *digest;
+            *index /= ARITY;
+        }
+        self.dirty_indexes.dedup();
+        inputs.extend(self.dirty_indexes.iter().map(|&index| parents[index]));
+    }
+}
+
+/// A vector of records that tracks which of them the state root does not cover yet.
+pub(crate) struct MerkleVec<T> {
+    records: PagedVec<T, 16>,
+    tree: Tree,
+}
+
+impl<T> std::ops::Deref for MerkleVec<T> {
+    type Target = PagedVec<T, 16>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.records
+    }
+}
+
+impl<T: MerkleRecord> MerkleVec<T> {
+    pub fn new(records: PagedVec<T, 16>) -> Self {
+        let dirty_indexes = (0..records.len().div_ceil(RECORDS_PER_LEAF)).collect();
+        Self { records, tree: Tree { dirty_indexes, ..Tree::default() } }
+    }
+
+    pub fn push(&mut self, record: T) -> u32 {
+        self.mark_dirty(self.records.len());
+        self.records.push(record)
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, index: u32) -> &mut T {
+        self.mark_dirty(index);
+        &mut self.records[index]
+    }
+
+    /// For changes to fields that `MerkleRecord::write_record` ignores.
+    #[inline]
+    pub fn get_unhashed_mut(&mut self, index: u32) -> &mut T {
+        &mut self.records[index]
+    }
+
+    #[inline]
+    fn mark_dirty(&mut self, index: u32) {
+        let leaf = index / RECORDS_PER_LEAF;
+        if self.tree.dirty_indexes.last() != Some(&leaf) {
+            self.tree.dirty_indexes.push(leaf);
+        }
+    }
+
+    fn collect_dirty_leaves(&mut self, inputs: &mut Vec<Node>) -> &mut Tree {
+        let Self { records, tree } = self;
+        tree.width = records.len().div_ceil(RECORDS_PER_LEAF);
+        tree.dirty_indexes.sort_unstable();
+        tree.dirty_indexes.dedup();
+        let start = inputs.len();
+        inputs.resize(start + tree.dirty_indexes.len(), Node::default());
+        for (leaf, input) in tree.dirty_indexes.iter().zip(&mut inputs[start..]) {
+            let indexes = leaf * RECORDS_PER_LEAF..records.len();
+            for (bytes, index) in input.0.as_chunks_mut().0.iter_mut().zip(indexes) {
+                records[index].write_record(bytes);
+            }
+        }
+        tree
+    }
+}
+
+/// Reusable buffers for updating state roots. It holds no replicated state.
+#[derive(Default)]
+pub struct StateHasher {
+    inputs: Vec<Node>,
+    digests: Vec<[u8; 32]>,
+}
+
+impl StateHasher {
+    /// Brings `ShardEngine::state_root` of every engine up to date. A root does not depend on how
+    /// often this is called, or on which engines share a call.
+    pub fn update_roots<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
+        let mut engines: Vec<_> =
+            engines.into_iter().filter(|engine| engine.root.is_none()).collect();
+        let mut trees = Vec::with_capacity(2 * engines.len());
+        for engine in &mut engines {
+            trees.push(engine.books.slots.collect_dirty_leaves(&mut self.inputs));
+            trees.push(engine.ledger.entries.collect_dirty_leaves(&mut self.inputs));
+        }
+        self.update_trees(trees);
+
+        self.inputs.extend(engines.iter_mut().map(|engine| encode_root_input(engine)));
+        self.hash_inputs(&ROOT_DOMAIN);
+        for (engine, &digest) in engines.into_iter().zip(&self.digests) {
+            engine.root = Some(Digest(digest));
+        }
+    }
+
+    fn update_trees(&mut self, mut trees: Vec<&mut Tree>) {
+        let mut height = 0;
+        while !self.inputs.is_empty() {
+            self.hash_inputs(if height == 0 { &LEAF_DOMAIN } else { &NODE_DOMAIN });
+            trees.retain(|tree| !tree.dirty_indexes.is_empty());
+            let mut remaining = &self.digests[..];
+            for tree in &mut trees {
+                let digests;
+                (digests, remaining) = remaining.split_at(tree.dirty_indexes.len());
+                tree.store_digests(height, digests, &mut self.inputs);
+            }
+            height += 1;
+        }
+    }
+
+    /// Replaces `digests` with the hashes of `inputs`, and clears `inputs`.
+    fn hash_inputs(&mut self, domain: &HashDomain) {
+        self.digests.resize(self.inputs.len().next_multiple_of(LANE_COUNT), [0; _]);
+        for (inputs, digests) in
+            self.inputs.chunks(LANE_COUNT).zip(self.digests.chunks_mut(LANE_COUNT))
+        {
+            // One padded call is faster than the calls for 8, 4, 2 and 1 lanes of a remainder.
+            let lanes: [_; LANE_COUNT] =
+                std::array::from_fn(|lane| &inputs[lane.min(inputs.len() - 1)].0);
+            let lane_count = inputs.len().next_power_of_two();
+            domain.hash_many(&lanes[..lane_count], &mut digests[..lane_count]);
+        }
+        self.digests.truncate(self.inputs.len());
+        self.inputs.clear();
+    }
+}
+
+fn encode_root_input(engine: &mut ShardEngine) -> Node {
+    let (orders, balances) = (&engine.books.slots, &engine.ledger.entries);
+    let mut bytes = [0; _];
+    bytes[..32].copy_from_slice(&orders.tree.root);
+    bytes[32..64].copy_from_slice(&balances.tree.root);
+    bytes[64..96].copy_from_slice(&engine.markets.compute_digest().0);
+    bytes[96..104].copy_from_slice(&engine.sequence().to_le_bytes());
+    bytes[104..108].copy_from_slice(&orders.len().to_le_bytes());
+    bytes[108..112].copy_from_slice(&balances.len().to_le_bytes());
+    bytes[112..114].copy_from_slice(&engine.shard().0.to_le_bytes());
+    Node(bytes)
+}

@@ -1,0 +1,153 @@
+//! Requests that wait for the event number named by their `after` field.
+
+use crate::collections::PagedVec;
+use qcx_protocol::event::Authorizer;
+use qcx_protocol::request::Request;
+use qcx_protocol::{AccountId, Digest, OrderNumber, SignedRequest, Timestamp};
+use serde::{Deserialize, Serialize, Serializer};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// About 30,000 single-event requests.
+const MAX_ACCOUNT_BYTES: usize = 4 << 20;
+const MAX_SHARD_BYTES: usize = 16 << 20;
+/// What an account may hold even when other accounts have used up `MAX_SHARD_BYTES`.
+const GUARANTEED_ACCOUNT_BYTES: usize = 4 << 10;
+
+pub(crate) type NumberSpace = (AccountId, Authorizer);
+pub(crate) type Predecessor = (NumberSpace, OrderNumber);
+
+pub(crate) fn get_predecessor(request: &Request) -> Option<Predecessor> {
+    let number = request.after?;
+    Some(((request.account, request.events.first()?.action.authorizer()), number))
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct WaitingRequest {
+    /// Orders the requests by arrival. The encoding holds the order, not the values.
+    #[serde(skip)]
+    arrival_index: u64,
+    deadline: Timestamp,
+    request: SignedRequest,
+}
+
+/// The replicated part of `WaitingRequests`. Slot positions are local to a replica.
+#[derive(Clone, Default, Deserialize)]
+pub(crate) struct WaitingSlots(PagedVec<Option<WaitingRequest>, 32>);
+
+impl Serialize for WaitingSlots {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.sort_by_arrival().into_iter().map(Some))
+    }
+}
+
+impl WaitingSlots {
+    /// The sort is stable because decoded requests are in order and have equal indexes.
+    fn sort_by_arrival(&self) -> Vec<&WaitingRequest> {
+        let mut requests: Vec<_> = self.0.iter().flatten().collect();
+        requests.sort_by_key(|waiting| waiting.arrival_index);
+        requests
+    }
+
+    pub fn list_requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.0.iter().flatten().map(|waiting| &waiting.request)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct WaitingRequests {
+    slots: WaitingSlots,
+    vacant_slots: Vec<u32>,
+    arrival_count: u64,
+    by_predecessor: BTreeMap<(Predecessor, u64), u32>,
+    by_deadline: BTreeMap<(Timestamp, u64), u32>,
+    digests: BTreeSet<Digest>,
+    account_bytes: BTreeMap<NumberSpace, usize>,
+    total_bytes: usize,
+}
+
+impl WaitingRequests {
+    pub fn new(slots: &WaitingSlots) -> Self {
+        let mut restored = Self::default();
+        for waiting in slots.sort_by_arrival() {
+            restored.insert(waiting.request.clone(), waiting.deadline);
+        }
+        restored
+    }
+
+    pub fn slots(&self) -> &WaitingSlots {
+        &self.slots
+    }
+
+    /// Returns `false` if `request` exceeds a size limit. A request that already waits is ignored.
+    pub fn try_insert(
+        &mut self,
+        space: NumberSpace,
+        request: &SignedRequest,
+        time: Timestamp,
+    ) -> bool {
+        if self.digests.contains(&request.digest()) {
+            return true;
+        }
+        let size = request.as_bytes().len();
+        let is_shard_full = self.total_bytes + size > MAX_SHARD_BYTES;
+        let limit = if is_shard_full { GUARANTEED_ACCOUNT_BYTES } else { MAX_ACCOUNT_BYTES };
+        if self.account_bytes.get(&space).unwrap_or(&0) + size > limit {
+            return false;
+        }
+        self.insert(request.clone(), request.expires_at.min(time + WAIT_TIMEOUT));
+        true
+    }
+
+    fn insert(&mut self, request: SignedRequest, deadline: Timestamp) {
+        let predecessor = get_predecessor(&request).expect("a waiting request has a predecessor");
+        let slot = self.vacant_slots.pop().unwrap_or_else(|| self.slots.0.push(None));
+        let arrival_index = self.arrival_count;
+        self.arrival_count += 1;
+        self.by_predecessor.insert((predecessor, arrival_index), slot);
+        self.by_deadline.insert((deadline, arrival_index), slot);
+        self.digests.insert(request.digest());
+        *self.account_bytes.entry(predecessor.0).or_default() += request.as_bytes().len();
+        self.total_bytes += request.as_bytes().len();
+        self.slots.0[slot] = Some(WaitingRequest { arrival_index, deadline, request });
+    }
+
+    fn remove(&mut self, slot: u32) -> SignedRequest {
+        let waiting = self.slots.0[slot].take().expect("an indexed waiting slot is vacant");
+        let WaitingRequest { arrival_index, deadline, request } = waiting;
+        let predecessor = get_predecessor(&request).expect("a waiting request has a predecessor");
+        self.vacant_slots.push(slot);
+        self.by_predecessor.remove(&(predecessor, arrival_index));
+        self.by_deadline.remove(&(deadline, arrival_index));
+        self.digests.remove(&request.digest());
+        self.total_bytes -= request.as_bytes().len();
+        let account_bytes = self.account_bytes.entry(predecessor.0).or_default();
+        *account_bytes -= request.as_bytes().len();
+        if *account_bytes == 0 {
+            self.account_bytes.remove(&predecessor.0);
+        }
+        request
+    }
+
+    /// Moves the requests that wait for `predecessor` to `ready`, in arrival order.
+    pub fn release_successors(
+        &mut self,
+        predecessor: Predecessor,
+        ready: &mut VecDeque<SignedRequest>,
+    ) {
+        let successors = (predecessor, 0)..=(predecessor, u64::MAX);
+        while let Some((_, &slot)) = self.by_predecessor.range(successors.clone()).next() {
+            ready.push_back(self.remove(slot));
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.by_deadline.first_key_value().map(|(&(deadline, _), _)| deadline)
+    }
+
+    pub fn pop_expired(&mut self, time: Timestamp) -> Option<SignedRequest> {
+        let (&(deadline, _), &slot) = self.by_deadline.first_key_value()?;
+        (deadline <= time).then(|| self.remove(slot))
+    }
+}
