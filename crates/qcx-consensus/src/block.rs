@@ -3,7 +3,9 @@
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId};
-use qcx_sequencer::{Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, Segment};
+use qcx_sequencer::{
+    Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, RequestKey, Segment, Sequencer,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -43,6 +45,14 @@ impl Block {
             let segments = self.extensions[index].iter();
             segments.fold(parent_cut[index], |tip, segment| tip.append_segment(segment))
         })
+    }
+
+    /// Commits the block to `sequencer`, and returns the released requests in execution order.
+    pub fn apply_to_sequencer(&self, sequencer: &mut Sequencer) -> Vec<RequestKey> {
+        for (author, segments) in OperatorId::ALL.into_iter().zip(&self.extensions) {
+            segments.iter().for_each(|segment| sequencer.apply_segment(author, segment));
+        }
+        sequencer.release_requests()
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {

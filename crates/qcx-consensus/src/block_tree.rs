@@ -115,6 +115,13 @@ impl BlockTree {
         self.eviction_threshold = self.blocks.len() + self.certificates.len() + MAX_ORPHAN_COUNT;
     }
 
+    /// Returns the block if no write-ahead log record held it before record `sequence`.
+    pub fn assign_log_sequence(&mut self, id: BlockId, sequence: u64) -> Option<Arc<Block>> {
+        let stored = self.blocks.get_mut(&id).filter(|stored| stored.log_sequence.is_none())?;
+        stored.log_sequence = Some(sequence);
+        Some(stored.block.clone())
+    }
+
     /// The oldest write-ahead log record that holds an uncommitted block.
     pub fn min_log_sequence(&self) -> Option<u64> {
         self.blocks.values().filter_map(|stored| stored.log_sequence).min()

@@ -1,4 +1,93 @@
 //! Makes the ordering stage's records durable, with one fsync for all that are queued.
 
+use crate::ordering::OrderingInput;
+use crate::{Effect, Outbox, ReplicaInput, Stage};
+use qcx_consensus::{Block, Certificates, Evidence, QuorumCertificate, SafetyState, View};
+use qcx_protocol::{GroupId, SignedRequest, Timestamp, codec};
+use qcx_storage::{LogError, WriteAheadLog};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The latest record's `voting`, `certificates` and `evidence` replace those of earlier records.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LogRecord {
+    /// `None` while the replica may have forgotten a vote.
+    pub voting: Option<VotingState>,
+    pub certificates: Certificates,
+    pub evidence: Vec<Evidence>,
+    pub blocks: Vec<Arc<Block>>,
+    /// The QCs of the parents of `blocks`.
+    pub parent_certificates: Vec<QuorumCertificate>,
+    pub requests: Vec<SignedRequest>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VotingState {
+    pub safety: SafetyState,
+    /// The replica may have proposed in any view up to this one. Reserving views ahead keeps the
+    /// fsync out of a proposal's path.
+    pub max_proposal_view: View,
+}
+
+impl LogRecord {
+    pub fn new(voting: Option<VotingState>, certificates: Certificates) -> Self {
+        let (evidence, blocks, parent_certificates, requests) = Default::default();
+        Self { voting, certificates, evidence, blocks, parent_certificates, requests }
+    }
+}
+
 #[derive(Debug)]
-pub enum LogInput {}
+pub enum LogInput {
+    Append { sequence: u64, record: Box<LogRecord> },
+    DiscardBefore { sequence: u64 },
+}
+
+pub struct LogWriter {
+    group: GroupId,
+    log: WriteAheadLog,
+    buffer: Vec<u8>,
+    /// The sequence number and the byte range in `buffer` of each queued record.
+    queued: Vec<(u64, std::ops::Range<usize>)>,
+}
+
+impl LogWriter {
+    pub fn new(group: GroupId, log: WriteAheadLog) -> Self {
+        Self { group, log, buffer: Vec::new(), queued: Vec::new() }
+    }
+
+    fn write_queued(&mut self) -> Result<(), LogError> {
+        let queued = self.queued.drain(..);
+        let records: Vec<_> =
+            queued.map(|(sequence, range)| (sequence, &self.buffer[range])).collect();
+        let result = self.log.write_group(&records);
+        self.buffer.clear();
+        result
+    }
+}
+
+impl Stage for LogWriter {
+    type Input = LogInput;
+
+    fn handle(&mut self, input: LogInput, _: Timestamp, _: &mut Outbox) {
+        match input {
+            LogInput::Append { sequence, record } => {
+                let start = self.buffer.len();
+                codec::encode_into(&record, &mut self.buffer);
+                self.queued.push((sequence, start..self.buffer.len()));
+            }
+            LogInput::DiscardBefore { sequence } => self.log.discard_before(sequence),
+        }
+    }
+
+    fn poll(&mut self, _: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        let &(sequence, _) = self.queued.last()?;
+        outbox.push(match self.write_queued() {
+            Ok(()) => Effect::Deliver(
+                self.group,
+                ReplicaInput::Ordering(OrderingInput::Durable { sequence }),
+            ),
+            Err(error) => Effect::Halt(format!("write-ahead log of group {}: {error}", self.group)),
+        });
+        None
+    }
+}

@@ -83,10 +83,14 @@ impl OwnLog {
         Some(self.segments.get(self.count_segments_until(tip)?)?.sealed_at)
     }
 
+    pub fn list_successors(&self, tip: &LogTip) -> impl Iterator<Item = &SignedSegment> + use<'_> {
+        let first_index = self.count_segments_until(tip).unwrap_or(self.segments.len());
+        self.segments.range(first_index..).map(|sealed| &sealed.signed)
+    }
+
     /// The segments after `tip` that fit in one block.
     pub fn select_extension(&self, tip: &LogTip) -> Vec<&SignedSegment> {
-        let first_index = self.count_segments_until(tip).unwrap_or(self.segments.len());
-        limit_extension(self.segments.range(first_index..).map(|sealed| &sealed.signed))
+        limit_extension(self.list_successors(tip))
     }
 
     /// Drops the segments up to `tip`. Returns false if another incarnation's fork was committed.

@@ -1,7 +1,9 @@
 //! What the ordering stage exchanges with the other stages.
 
-use qcx_consensus::{Block, QuorumCertificate, View};
+use super::OrderingMessage;
+use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::{Cut, LogTip, Sequencer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -17,6 +19,10 @@ pub enum OrderingInput {
     PeerLink {
         peer: OperatorId,
         is_connected: bool,
+    },
+    /// From the log writer: the records up to `sequence` are durable.
+    Durable {
+        sequence: u64,
     },
     /// From execution, at start and after each run of blocks. `deadline` is the earliest consensus
     /// time for which the engines or a read are waiting.
@@ -64,15 +70,19 @@ pub struct CommittedBlock {
 }
 
 /// All replicated state of the ordering stage. Its encoding is equal on all replicas.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderingSnapshot {
     pub height: Height,
+    pub block: BlockId,
+    pub cut: Cut,
+    pub sequencer: Sequencer,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum OrderingMessage {
-    /// Consecutive certified blocks from `first_height`. Empty if the sender does not hold them.
-    Chain { first_height: Height, blocks: Vec<Arc<CertifiedBlock>> },
+impl Default for OrderingSnapshot {
+    fn default() -> Self {
+        let cut = [LogTip::EMPTY; OPERATOR_COUNT];
+        Self { height: 0, block: BlockId::GENESIS, cut, sequencer: Sequencer::default() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +97,8 @@ pub struct OrderingStatus {
     /// The operator that is out of the leader rotation.
     pub excluded: Option<OperatorId>,
     pub operators: [OperatorStatus; OPERATOR_COUNT],
+    /// The first proof of each kind of equivocation by each operator. It survives restarts.
+    pub evidence: Vec<Evidence>,
 }
 
 /// One operator as this replica sees it.

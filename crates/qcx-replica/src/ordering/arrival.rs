@@ -1,0 +1,184 @@
+//! Writes this replica's arrival log, buffers the peers' logs and keeps the log clock.
+
+use super::message::PeerError;
+use super::{AdmittedRequest, Ordering, OrderingMessage};
+use qcx_consensus::{Conflict, Signed};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::*;
+use rand::Rng;
+use std::time::Duration;
+
+/// Uncommitted segments are sent again at this interval.
+const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(300);
+
+pub(super) struct Arrival {
+    pub own_log: OwnLog,
+    /// Indexed by operator. This replica's entry stays empty.
+    pub peer_logs: [PeerLog; OPERATOR_COUNT],
+    pub intake_watermark: Timestamp,
+    pub execution_deadline: Option<Timestamp>,
+    /// The log clock minus the local clock. It never decreases.
+    pub clock_offset: Duration,
+    peer_clock_offsets: [Duration; OPERATOR_COUNT],
+    sealed_at: Timestamp,
+    retransmitted_at: Timestamp,
+}
+
+impl Arrival {
+    pub fn new(incarnation: u64, committed_tip: LogTip) -> Self {
+        Self {
+            own_log: OwnLog::new(incarnation, committed_tip),
+            peer_logs: Default::default(),
+            intake_watermark: Timestamp::ZERO,
+            execution_deadline: None,
+            clock_offset: Duration::ZERO,
+            peer_clock_offsets: Default::default(),
+            sealed_at: Timestamp::ZERO,
+            retransmitted_at: Timestamp::ZERO,
+        }
+    }
+}
+
+impl Ordering {
+    pub(super) fn admit_requests(&mut self, requests: Vec<AdmittedRequest>) {
+        self.reporting.has_admitted = true;
+        if self.is_accepting() {
+            for AdmittedRequest { request, received_at } in requests {
+                self.log_request(request, received_at);
+            }
+        }
+    }
+
+    /// Adds a verified request to the pool and to the arrival log, unless it is known.
+    pub(super) fn log_request(&mut self, request: SignedRequest, received_at: Timestamp) {
+        let key = RequestKey::from(&request);
+        if self.chain.sequencer.is_settled(&key) {
+            self.chain.supply_request(&request);
+        } else if self.pool.insert(&request, self.persistence.next_sequence) {
+            self.arrival.own_log.append_entry(key, received_at + self.arrival.clock_offset);
+            self.queue_for_persistence(request);
+        }
+    }
+
+    /// Starts a new incarnation on the committed tip, and logs the pool's requests again.
+    pub(super) fn reopen_arrival_log(&mut self) {
+        let committed_tip = self.tree.root_cut()[self.context.operator.index()];
+        self.arrival.own_log = OwnLog::new(self.rng.next_u64(), committed_tip);
+        self.pool.remove_matching(|key| self.chain.sequencer.is_settled(key));
+        let log_clock = self.now + self.arrival.clock_offset;
+        for (index, key) in (0..).zip(self.pool.list_keys_by_arrival()) {
+            self.arrival.own_log.append_entry(key, log_clock + Duration::from_nanos(index));
+        }
+    }
+
+    /// Moves the log clock forward to the second highest peer clock, which one liar cannot set.
+    pub(super) fn observe_peer_clock(&mut self, peer: OperatorId, clock: Timestamp) {
+        self.arrival.peer_clock_offsets[peer.index()] = clock - self.now;
+        let mut offsets = self.arrival.peer_clock_offsets;
+        offsets.sort_unstable();
+        let floor = offsets[OPERATOR_COUNT - 2].max(self.chain.sequencer.horizon() - self.now);
+        self.arrival.clock_offset = self.arrival.clock_offset.max(floor);
+    }
+
+    pub(super) fn handle_segment(
+        &mut self,
+        author: OperatorId,
+        signed: SignedSegment,
+    ) -> Result<(), PeerError> {
+        if signed.segment.entries().len() > MAX_SEGMENT_ENTRIES {
+            return Err(PeerError::Malformed("segment exceeds MAX_SEGMENT_ENTRIES"));
+        }
+        self.observe_peer_clock(author, signed.segment.watermark());
+        if signed.parent.segment_count < self.tree.root_cut()[author.index()].segment_count {
+            return Ok(());
+        }
+        let fetch_at = self.schedule_fetch();
+        let peer_log = &mut self.arrival.peer_logs[author.index()];
+        if let Some(replaced) = peer_log.insert_segment(signed.clone(), fetch_at) {
+            let pair = [replaced, signed].map(|segment| Signed {
+                statement: TipStatement { group: self.context.group, tip: segment.compute_tip() },
+                signature: segment.signature,
+            });
+            self.record_conflict(author, Conflict::Segments(pair));
+        }
+        Ok(())
+    }
+
+    pub(super) fn poll_arrival_log(&mut self) {
+        let interval = Duration::from_micros(self.config.segment_interval_us);
+        if self.needs_segment() && self.check_deadline(self.arrival.sealed_at + interval) {
+            self.seal_segment();
+            if self.arrival.own_log.has_unsealed_entries() {
+                self.check_deadline(self.now + interval);
+            }
+        }
+        let committed_tip = self.tree.root_cut()[self.context.operator.index()];
+        if let Some(sealed_at) = self.arrival.own_log.get_successor_time(&committed_tip)
+            && self
+                .check_deadline(sealed_at.max(self.arrival.retransmitted_at) + RETRANSMIT_INTERVAL)
+        {
+            self.arrival.retransmitted_at = self.now;
+            for peer in self.context.operator.peers() {
+                if self.peers[peer.index()].is_reachable(self.now) {
+                    self.retransmit_segments(peer);
+                }
+            }
+        }
+    }
+
+    /// Whether there are entries to publish, or the horizon waits for this log's watermark.
+    fn needs_segment(&mut self) -> bool {
+        let Arrival { own_log, clock_offset, .. } = &self.arrival;
+        if own_log.has_unsealed_entries() || !own_log.can_seal() {
+            return own_log.can_seal();
+        }
+        let (watermark, clock_offset) = (own_log.watermark(), *clock_offset);
+        let deadlines = [self.chain.sequencer.next_deadline(), self.arrival.execution_deadline];
+        let horizon = self.chain.sequencer.horizon();
+        let deadline = (deadlines.into_iter().flatten())
+            .filter(|&deadline| deadline > watermark.max(horizon))
+            .min();
+        let Some(local_deadline) = deadline.map(|deadline| deadline - clock_offset) else {
+            return false;
+        };
+        self.check_intake_deadline(local_deadline)
+    }
+
+    /// Like `check_deadline`, for the time up to which the frontends have delivered all requests.
+    pub(super) fn check_intake_deadline(&mut self, deadline: Timestamp) -> bool {
+        let has_passed = deadline <= self.arrival.intake_watermark;
+        if !has_passed && self.check_deadline(deadline) {
+            self.check_deadline(
+                self.now + Duration::from_micros(self.config.segment_interval_us + 1),
+            );
+        }
+        has_passed
+    }
+
+    /// Publishes pending entries at once, because a leader is about to choose its cut.
+    pub(super) fn flush_arrival_log(&mut self) {
+        if self.arrival.own_log.has_unsealed_entries() && self.arrival.own_log.can_seal() {
+            self.seal_segment();
+        }
+    }
+
+    fn seal_segment(&mut self) {
+        let complete_until = self.arrival.intake_watermark + self.arrival.clock_offset;
+        let complaint = self.select_complaint();
+        let context = &self.context;
+        let sign_tip = |tip| context.sign(&TipStatement { group: context.group, tip });
+        let signed =
+            self.arrival.own_log.seal_segment(complete_until, complaint, self.now, sign_tip);
+        self.arrival.sealed_at = self.now;
+        self.broadcast_message(OrderingMessage::Segment(Box::new(signed)));
+    }
+
+    pub(super) fn retransmit_segments(&mut self, peer: OperatorId) {
+        let committed_tip = self.tree.root_cut()[self.context.operator.index()];
+        let segments: Vec<_> =
+            self.arrival.own_log.list_successors(&committed_tip).cloned().collect();
+        for signed in segments {
+            self.send_message(peer, OrderingMessage::Segment(Box::new(signed)));
+        }
+    }
+}

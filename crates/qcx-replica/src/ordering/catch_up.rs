@@ -1,0 +1,281 @@
+//! Fills gaps in the chain: first from local history after a restart, then from peers.
+//!
+//! Both sources yield certified blocks, which pass through the same commit rule as live ones.
+
+use super::message::PeerError;
+use super::{CertifiedBlock, Ordering, OrderingMessage};
+use crate::ReplicaInput;
+use crate::checkpoints::CheckpointInput;
+use crate::history::HistoryInput;
+use qcx_consensus::{BlockId, View};
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A gap that lasts this long is not just reordering.
+const GAP_TOLERANCE: Duration = Duration::from_millis(2);
+const SOURCE_RESET_INTERVAL: Duration = Duration::from_secs(1);
+const CHECKPOINT_FETCH_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_REPLY_BYTES: usize = 2 * 1024 * 1024;
+const MAX_UNEXECUTED_EVENTS: u64 = 200_000;
+/// A replica this many views behind the known commits stops admitting and relaying.
+const MAX_VIEW_LAG: View = 128;
+/// Converts the checkpoint interval from events to the lag at which a checkpoint may be faster.
+const EVENTS_PER_LAGGING_VIEW: u64 = 4000;
+
+#[derive(Clone, Copy)]
+struct ChainFetch {
+    source: OperatorId,
+    first_height: Height,
+    sent_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    pub has_replayed_history: bool,
+    fetch: Option<ChainFetch>,
+    /// The height after the last reply that connected to the chain.
+    cursor: Height,
+    /// The highest block that the QCs of such replies commit.
+    commit_target: Option<BlockId>,
+    /// When the current gap was noticed, and the delivered height at that time.
+    gap_start: Option<(Timestamp, Height)>,
+    /// Time per block of each peer's last reply: zero if untried, `Duration::MAX` if it failed.
+    source_costs: [Duration; OPERATOR_COUNT],
+    sources_reset_at: Timestamp,
+    checkpoint_fetched_at: Timestamp,
+}
+
+impl CatchUp {
+    pub fn reset_cursor(&mut self) {
+        (self.cursor, self.commit_target) = (0, None);
+    }
+}
+
+fn estimate_size(certified: &CertifiedBlock) -> usize {
+    let entry_bytes = certified.block.segments().map(|segment| size_of_val(segment.entries()) + 32);
+    512 + entry_bytes
+        .chain(certified.requests.iter().map(|request| request.as_bytes().len()))
+        .sum::<usize>()
+}
+
+impl Ordering {
+    pub(super) fn get_view_lag(&self) -> View {
+        self.pacemaker.commit_target().view.saturating_sub(self.tree.root().view)
+    }
+
+    pub(super) fn is_lagging(&self) -> bool {
+        self.get_view_lag() > MAX_VIEW_LAG
+    }
+
+    /// The next block to commit up to: the end of a fetched range, or else the highest known.
+    pub(super) fn get_commit_target(&self) -> BlockId {
+        let fetched =
+            self.catch_up.commit_target.filter(|target| target.view > self.tree.root().view);
+        fetched.unwrap_or(self.pacemaker.commit_target())
+    }
+
+    /// Whether a block, QC or request that this replica needs is missing.
+    pub(super) fn has_gap(&self) -> bool {
+        let high_block = self.pacemaker.high_qc().block();
+        self.get_view_lag() > 0
+            || self.chain.root_height() > self.chain.height
+            || (high_block.view > self.tree.root().view
+                && self.tree.find_path(high_block).is_none())
+    }
+
+    pub(super) fn poll_catch_up(&mut self) {
+        self.tree.evict_orphans();
+        if self.chain.count_events_above(self.chain.executed_height) > MAX_UNEXECUTED_EVENTS {
+            return;
+        }
+        let lacks_requests = self.chain.root_height() > self.chain.height;
+        let first_height =
+            (self.chain.height + 1).max(if lacks_requests { 0 } else { self.catch_up.cursor });
+        if !self.catch_up.has_replayed_history {
+            if self.catch_up.fetch.is_none() {
+                let requester = self.context.operator;
+                self.catch_up.fetch =
+                    Some(ChainFetch { source: requester, first_height, sent_at: self.now });
+                self.deliver_input(ReplicaInput::History(HistoryInput::ReadChain {
+                    requester,
+                    first_height,
+                }));
+            }
+            return;
+        }
+        if !self.has_gap() {
+            self.catch_up.gap_start = None;
+            return self.catch_up.reset_cursor();
+        }
+        let height = self.chain.height;
+        self.catch_up.gap_start.take_if(|(_, gap_height)| *gap_height != height);
+        let (noticed_at, _) = *self.catch_up.gap_start.get_or_insert((self.now, height));
+        if self.is_voting()
+            && !self.is_lagging()
+            && !self.check_deadline(noticed_at + GAP_TOLERANCE)
+        {
+            return;
+        }
+        let timeout = 3 * self.get_base_timeout().min(Duration::from_millis(150));
+        if let Some(fetch) = self.catch_up.fetch {
+            if !self.check_deadline(fetch.sent_at + timeout) {
+                return;
+            }
+            self.catch_up.source_costs[fetch.source.index()] = Duration::MAX;
+        }
+        self.request_checkpoint_if_useful();
+        self.catch_up.fetch = None;
+        if let Some(source) = self.select_source() {
+            self.catch_up.fetch = Some(ChainFetch { source, first_height, sent_at: self.now });
+            self.send_message(source, OrderingMessage::FetchChain { first_height });
+            self.check_deadline(self.now + timeout);
+        }
+    }
+
+    /// The fastest reachable peer, so that one that stalls or trickles is passed over.
+    fn select_source(&mut self) -> Option<OperatorId> {
+        let peers = self.context.operator.peers().into_iter();
+        let source = (peers.filter(|peer| self.peers[peer.index()].is_reachable(self.now)))
+            .min_by_key(|peer| self.catch_up.source_costs[peer.index()])?;
+        let have_all_failed = self.catch_up.source_costs[source.index()] == Duration::MAX;
+        let interval = if have_all_failed { 10 * GAP_TOLERANCE } else { SOURCE_RESET_INTERVAL };
+        if self.check_deadline(self.catch_up.sources_reset_at + interval) {
+            (self.catch_up.source_costs, self.catch_up.sources_reset_at) =
+                (Default::default(), self.now);
+            return Some(source);
+        }
+        (!have_all_failed).then_some(source)
+    }
+
+    fn request_checkpoint_if_useful(&mut self) {
+        let lag_threshold = self.context.genesis.checkpoint_interval / EVENTS_PER_LAGGING_VIEW;
+        let failure_count =
+            self.catch_up.source_costs.iter().filter(|&&cost| cost == Duration::MAX).count();
+        let committed_height = self.chain.height;
+        let is_useful = self.get_view_lag() > lag_threshold.max(MAX_VIEW_LAG)
+            || committed_height == 0
+            || failure_count > 1;
+        if is_useful && self.now >= self.catch_up.checkpoint_fetched_at + CHECKPOINT_FETCH_INTERVAL
+        {
+            self.catch_up.checkpoint_fetched_at = self.now;
+            self.deliver_input(ReplicaInput::Checkpoint(CheckpointInput::Fetch {
+                committed_height,
+            }));
+        }
+    }
+
+    pub(super) fn handle_local_chain(&mut self, blocks: &[Arc<CertifiedBlock>]) {
+        let Some(fetch) = self.catch_up.fetch.take() else { return };
+        for certified in blocks {
+            self.record_qc(certified.certificate.clone());
+        }
+        self.catch_up.has_replayed_history = !self.insert_chain(fetch.first_height, blocks);
+    }
+
+    pub(super) fn handle_chain(
+        &mut self,
+        sender: OperatorId,
+        first_height: Height,
+        blocks: &[Arc<CertifiedBlock>],
+    ) -> Result<(), PeerError> {
+        // A reply that missed its timeout is still useful while no other has arrived.
+        let is_late_source = self.catch_up.source_costs[sender.index()] == Duration::MAX;
+        let Some(fetch) = (self.catch_up.fetch).filter(|fetch| {
+            fetch.first_height == first_height && (fetch.source == sender || is_late_source)
+        }) else {
+            return Ok(());
+        };
+        let mut parent = blocks.first().map(|certified| certified.block.parent);
+        for certified in blocks {
+            let id = certified.block.compute_id();
+            if id != certified.certificate.block()
+                || parent.replace(id) != Some(certified.block.parent)
+            {
+                return Err(PeerError::Malformed(
+                    "chain reply is not a sequence of certified blocks",
+                ));
+            }
+            self.process_qc(&certified.certificate)?;
+        }
+        if self.insert_chain(first_height, blocks) {
+            self.catch_up.source_costs[sender.index()] =
+                (self.now - fetch.sent_at) / blocks.len() as u32;
+            self.catch_up.fetch = None;
+        } else if fetch.source == sender {
+            self.catch_up.source_costs[sender.index()] = Duration::MAX;
+            (self.catch_up.fetch, self.catch_up.cursor) = (None, 0);
+        }
+        Ok(())
+    }
+
+    /// Adds consecutive blocks whose QCs are recorded. Returns whether they extended the chain.
+    fn insert_chain(&mut self, first_height: Height, blocks: &[Arc<CertifiedBlock>]) -> bool {
+        let (root, old_height) = (self.tree.root(), self.chain.height);
+        for certified in blocks {
+            let id = certified.certificate.block();
+            if id == root {
+                certified.requests.iter().for_each(|request| self.chain.supply_request(request));
+            } else if id.view > root.view {
+                let stored = self.tree.insert_block(id, certified.block.clone());
+                stored.attached_requests = certified.requests.clone();
+            }
+        }
+        let last_id = blocks.last().map(|certified| certified.certificate.block());
+        let Some(path) = last_id.and_then(|id| self.tree.find_path(id)) else { return false };
+        // Connected blocks are exempt from eviction once their cuts are known.
+        last_id.and_then(|id| self.tree.compute_cut(id));
+        self.catch_up.cursor = self.chain.root_height() + path.len() as Height + 1;
+        let mut statements = blocks.iter().rev().map(|certified| certified.certificate.statement);
+        self.catch_up.commit_target =
+            statements.find_map(|statement| statement.get_committed_block());
+        self.commit_blocks();
+        let has_all_requests = self.chain.root_height() == self.chain.height;
+        self.chain.height > old_height || (has_all_requests && self.catch_up.cursor > first_height)
+    }
+
+    pub(super) fn serve_chain(
+        &mut self,
+        requester: OperatorId,
+        first_height: Height,
+    ) -> Result<(), PeerError> {
+        let known_height =
+            first_height.checked_sub(1).ok_or(PeerError::Malformed("first_height is 0"))?;
+        if !self.peers[requester.index()].has_service_budget(self.now) {
+            return Ok(());
+        }
+        let mut byte_count = 0;
+        let blocks = self.chain.list_blocks_above(known_height).map(|committed| {
+            let skipped_count = known_height.saturating_sub(self.chain.height) as usize;
+            let uncommitted = self.list_uncommitted_blocks().skip(skipped_count);
+            let within_limit = committed.cloned().chain(uncommitted).take_while(|certified| {
+                let has_room = byte_count < MAX_REPLY_BYTES;
+                byte_count += estimate_size(certified);
+                has_room
+            });
+            within_limit.collect()
+        });
+        match blocks {
+            Some(blocks) => {
+                self.send_message(requester, OrderingMessage::Chain { first_height, blocks })
+            }
+            None => self.deliver_input(ReplicaInput::History(HistoryInput::ReadChain {
+                requester,
+                first_height,
+            })),
+        }
+        self.peers[requester.index()].charge_service(byte_count, self.now);
+        Ok(())
+    }
+
+    /// The certified blocks above the delivered height, without request bodies.
+    fn list_uncommitted_blocks(&self) -> impl Iterator<Item = Arc<CertifiedBlock>> {
+        let path = self.tree.find_path(self.pacemaker.high_qc().block());
+        let path = path.filter(|_| self.chain.root_height() == self.chain.height);
+        path.into_iter().flatten().map_while(|id| {
+            let block = self.tree.get_block(id)?.block.clone();
+            let certificate = self.tree.get_certificate(id)?.clone();
+            Some(Arc::new(CertifiedBlock { block, certificate, requests: Vec::new() }))
+        })
+    }
+}

@@ -1,0 +1,236 @@
+//! Applies committed blocks to the sequencer and hands the released requests to execution.
+
+use super::pool::RequestPool;
+use super::{CertifiedBlock, CommittedBlock, Ordering, OrderingSnapshot};
+use crate::ReplicaInput;
+use crate::execution::ExecutionInput;
+use foldhash::HashMap;
+use qcx_consensus::{Block, QuorumCertificate, StoredBlock};
+use qcx_protocol::{Height, SignedRequest, Timestamp};
+use qcx_sequencer::{RequestKey, Sequencer};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Archived blocks that stay in memory for peers that are slightly behind.
+const RETAINED_BLOCK_COUNT: usize = 32;
+/// Replaying a block costs about as much as replaying this many events.
+const BLOCK_REPLAY_COST: u64 = 50;
+/// Above 400,000 events/s, checkpoints are spaced by time, so that their cost stays bounded.
+const MIN_NANOSECONDS_PER_CHECKPOINT_EVENT: u64 = 2500;
+
+/// A committed block whose released requests are not all held yet.
+struct IncompleteBlock {
+    block: Arc<Block>,
+    certificate: QuorumCertificate,
+    requests: Vec<Option<SignedRequest>>,
+    missing_indexes: HashMap<RequestKey, usize>,
+    min_log_sequence: u64,
+}
+
+struct RecentBlock {
+    certified: Arc<CertifiedBlock>,
+    /// The oldest write-ahead log record that holds the block or one of its requests.
+    min_log_sequence: u64,
+    /// The value of `delivered_event_count` before this block.
+    preceding_event_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct CommittedChain {
+    pub sequencer: Sequencer,
+    /// The last height handed to execution.
+    pub height: Height,
+    pub executed_height: Height,
+    pub certified_height: Height,
+    pub archived_height: Height,
+    /// The block at `height + 1`, if it is the tree's root and already applied to the sequencer.
+    incomplete: Option<IncompleteBlock>,
+    /// The latest blocks up to `height`, including all that are not archived or not certified.
+    recent: VecDeque<RecentBlock>,
+    delivered_event_count: u64,
+    cost_since_checkpoint: u64,
+    checkpoint_time: Timestamp,
+}
+
+impl CommittedChain {
+    pub fn new(OrderingSnapshot { height, sequencer, .. }: OrderingSnapshot) -> Self {
+        Self { checkpoint_time: sequencer.horizon(), sequencer, height, ..Self::default() }
+    }
+
+    /// The height of the block tree's root.
+    pub fn root_height(&self) -> Height {
+        self.height + Height::from(self.incomplete.is_some())
+    }
+
+    /// Whether a log entry for `key` needs no fetch.
+    pub fn is_available(&self, pool: &RequestPool, key: &RequestKey) -> bool {
+        pool.get(key).is_some() || self.sequencer.is_settled(key)
+    }
+
+    /// Offers a body to the incomplete block. Its digest authenticates it.
+    pub fn supply_request(&mut self, request: &SignedRequest) {
+        if let Some(incomplete) = &mut self.incomplete
+            && let Some(index) = incomplete.missing_indexes.remove(&request.into())
+        {
+            incomplete.requests[index] = Some(request.clone());
+        }
+    }
+
+    pub fn record_execution(&mut self, executed_height: Height, certified_height: Height) {
+        (self.executed_height, self.certified_height) = (executed_height, certified_height);
+        self.trim_recent_blocks();
+    }
+
+    pub fn record_archived(&mut self, height: Height) {
+        self.archived_height = height;
+        self.trim_recent_blocks();
+    }
+
+    fn trim_recent_blocks(&mut self) {
+        let needed_count =
+            self.height.saturating_sub(self.archived_height.min(self.certified_height));
+        let retained_count = RETAINED_BLOCK_COUNT.max(needed_count as usize);
+        self.recent.drain(..self.recent.len().saturating_sub(retained_count));
+    }
+
+    fn list_recent_above(&self, height: Height) -> impl Iterator<Item = &RecentBlock> {
+        let count = self.height.saturating_sub(height) as usize;
+        self.recent.range(self.recent.len().saturating_sub(count)..)
+    }
+
+    pub fn count_events_above(&self, height: Height) -> u64 {
+        let first = self.list_recent_above(height).next();
+        first.map_or(0, |block| self.delivered_event_count - block.preceding_event_count)
+    }
+
+    /// The blocks above `height`, or `None` if memory no longer holds them all.
+    pub fn list_blocks_above(
+        &self,
+        height: Height,
+    ) -> Option<impl Iterator<Item = &Arc<CertifiedBlock>>> {
+        let is_in_memory = self.height.saturating_sub(height) <= self.recent.len() as u64;
+        is_in_memory.then(|| self.list_recent_above(height).map(|block| &block.certified))
+    }
+
+    /// Released requests, newest block first.
+    pub fn list_latest_requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.recent
+            .iter()
+            .rev()
+            .take(RETAINED_BLOCK_COUNT)
+            .flat_map(|block| &block.certified.requests)
+    }
+
+    /// The oldest write-ahead log record that a block outside durable history depends on.
+    pub fn min_log_sequence(&self) -> Option<u64> {
+        let unarchived =
+            self.list_recent_above(self.archived_height).map(|block| block.min_log_sequence);
+        unarchived.chain(self.incomplete.as_ref().map(|block| block.min_log_sequence)).min()
+    }
+}
+
+impl Ordering {
+    pub(super) fn commit_blocks(&mut self) {
+        let old_root = self.tree.root();
+        let mut path =
+            self.tree.find_path(self.get_commit_target()).unwrap_or_default().into_iter();
+        while self.deliver_block()
+            && let Some((stored, certificate)) =
+                path.next().and_then(|id| self.tree.commit_child(id))
+        {
+            self.apply_block(stored, certificate);
+        }
+        if self.tree.root() != old_root {
+            self.trim_arrival_logs();
+        }
+    }
+
+    fn apply_block(&mut self, stored: StoredBlock, certificate: QuorumCertificate) {
+        let keys = stored.block.apply_to_sequencer(&mut self.chain.sequencer);
+        let mut incomplete = IncompleteBlock {
+            block: stored.block,
+            certificate,
+            requests: Vec::with_capacity(keys.len()),
+            missing_indexes: HashMap::default(),
+            min_log_sequence: stored.log_sequence.unwrap_or(u64::MAX),
+        };
+        let mut attached_requests = stored.attached_requests.into_iter();
+        for (index, key) in keys.into_iter().enumerate() {
+            let attached =
+                attached_requests.next().filter(|request| RequestKey::from(request) == key);
+            let pooled = self.pool.remove(&key).map(|pooled| {
+                incomplete.min_log_sequence = incomplete.min_log_sequence.min(pooled.log_sequence);
+                pooled.request
+            });
+            let request = pooled.or(attached);
+            if request.is_none() {
+                incomplete.missing_indexes.insert(key, index);
+            }
+            incomplete.requests.push(request);
+        }
+        self.chain.incomplete = Some(incomplete);
+    }
+
+    /// Hands the applied block to execution. Returns false if it still lacks a request.
+    fn deliver_block(&mut self) -> bool {
+        let chain = &mut self.chain;
+        let Some(complete) = chain.incomplete.take_if(|block| block.missing_indexes.is_empty())
+        else {
+            return chain.incomplete.is_none();
+        };
+        let IncompleteBlock { block, certificate, requests, min_log_sequence, .. } = complete;
+        let requests: Vec<_> = requests.into_iter().flatten().collect();
+        let event_count: u64 = requests.iter().map(|request| request.events.len() as u64).sum();
+        let certified = Arc::new(CertifiedBlock { block, certificate, requests });
+        chain.recent.push_back(RecentBlock {
+            certified: certified.clone(),
+            min_log_sequence,
+            preceding_event_count: chain.delivered_event_count,
+        });
+        chain.height += 1;
+        chain.delivered_event_count += event_count;
+        chain.cost_since_checkpoint += event_count + BLOCK_REPLAY_COST;
+        let (height, time) = (chain.height, chain.sequencer.horizon());
+        let committed =
+            CommittedBlock { height, time, certified, snapshot: self.create_due_snapshot() };
+        self.deliver_input(ReplicaInput::Execution(ExecutionInput::Execute(committed)));
+        true
+    }
+
+    /// Checkpoint heights depend only on the genesis and the committed blocks.
+    fn create_due_snapshot(&mut self) -> Option<Box<OrderingSnapshot>> {
+        let (chain, interval) = (&mut self.chain, self.context.genesis.checkpoint_interval);
+        let spacing =
+            Duration::from_nanos(interval.saturating_mul(MIN_NANOSECONDS_PER_CHECKPOINT_EVENT));
+        let time = chain.sequencer.horizon();
+        if chain.cost_since_checkpoint < interval || time < chain.checkpoint_time + spacing {
+            return None;
+        }
+        (chain.cost_since_checkpoint, chain.checkpoint_time) = (0, time);
+        let (block, cut) = (self.tree.root(), *self.tree.root_cut());
+        let sequencer = chain.sequencer.clone();
+        Some(Box::new(OrderingSnapshot { height: chain.height, block, cut, sequencer }))
+    }
+
+    pub(super) fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {
+        if snapshot.height > self.chain.height {
+            self.tree.set_root(snapshot.block, snapshot.cut);
+            self.chain = CommittedChain::new(snapshot);
+            self.catch_up.reset_cursor();
+            self.pool.remove_matching(|key| self.chain.sequencer.is_settled(key));
+            self.trim_arrival_logs();
+        }
+    }
+
+    fn trim_arrival_logs(&mut self) {
+        let cut = *self.tree.root_cut();
+        for (peer_log, tip) in self.arrival.peer_logs.iter_mut().zip(&cut) {
+            peer_log.commit_tip(tip);
+        }
+        if self.is_voting() && !self.arrival.own_log.commit_tip(&cut[self.context.operator.index()])
+        {
+            self.reopen_arrival_log();
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Settings of the ordering stage. They affect speed, never safety, and may differ by operator.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OrderingConfig {
+    /// Minimum time between two segments of the arrival log.
+    pub segment_interval_us: u64,
+    /// How long a request that a peer has logged may take to arrive from its client, before this
+    /// replica fetches it from the peer.
+    pub relay_delay_us: u64,
+    /// Lower bound of the adaptive view timeout.
+    pub min_view_timeout_ms: u64,
+    /// Whether to complain about slow, dead and equivocating leaders. Disable it only to measure
+    /// its effect; see journal/leader-reputation.md.
+    pub leader_reputation: bool,
+}
+
+impl Default for OrderingConfig {
+    fn default() -> Self {
+        Self {
+            segment_interval_us: 250,
+            relay_delay_us: 1000,
+            min_view_timeout_ms: 40,
+            leader_reputation: true,
+        }
+    }
+}

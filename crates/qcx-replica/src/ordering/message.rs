@@ -1,0 +1,73 @@
+//! Messages between the ordering stages of a group's replicas.
+
+use super::CertifiedBlock;
+use qcx_consensus::*;
+use qcx_protocol::committee::CertificateError;
+use qcx_protocol::{Height, OPERATOR_COUNT, Signature, SignedRequest, Timestamp};
+use qcx_sequencer::{RequestKey, SignedSegment};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OrderingMessage {
+    Segment(Box<SignedSegment>),
+    Proposal(Box<Proposal>),
+    Vote(Signed<VoteStatement>),
+    Timeout(Signed<TimeoutStatement>, Box<Certificates>),
+    Heartbeat(Box<Heartbeat>),
+    FetchRequests(Vec<RequestKey>),
+    Requests(Vec<SignedRequest>),
+    FetchChain {
+        first_height: Height,
+    },
+    /// Consecutive certified blocks from `first_height`. Empty if the sender does not hold them.
+    Chain {
+        first_height: Height,
+        blocks: Vec<Arc<CertifiedBlock>>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub block: Arc<Block>,
+    /// The author's signature on the block's `ProposalStatement`.
+    pub signature: Signature,
+    /// For each extended log, its author's signature on the new tip.
+    pub tip_signatures: [Option<Signature>; OPERATOR_COUNT],
+    pub parent_qc: QuorumCertificate,
+    pub tc: Option<TimeoutCertificate>,
+}
+
+/// Sent periodically, so that any lost certificate is repaired without a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub certificates: Certificates,
+    pub is_voting: bool,
+    pub height: Height,
+    pub log_clock: Timestamp,
+    /// Random for each start of the sender.
+    pub nonce: u64,
+    /// The recipient's latest nonce, which shows that this heartbeat follows its restart.
+    pub recipient_nonce: Option<u64>,
+    pub recipient_statements: LatestStatements,
+    /// A rejoining sender waits for a QC of at least this view.
+    pub rejoin_view: Option<View>,
+}
+
+/// The highest vote and timeout received from a replica. They reveal a rollback of its disk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LatestStatements {
+    pub vote: Option<Signed<VoteStatement>>,
+    pub timeout: Option<Signed<TimeoutStatement>>,
+}
+
+/// A message that no honest replica sends.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum PeerError {
+    #[error(transparent)]
+    Consensus(#[from] ConsensusError),
+    #[error(transparent)]
+    Signature(#[from] CertificateError),
+    #[error("{0}")]
+    Malformed(&'static str),
+}

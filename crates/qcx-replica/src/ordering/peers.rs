@@ -1,0 +1,151 @@
+//! What this replica knows about each peer: liveness, heartbeats, misbehaviour and service budget.
+
+use super::message::PeerError;
+use super::recovery::Phase;
+use super::{Heartbeat, LatestStatements, Ordering, OrderingMessage};
+use qcx_consensus::{ProposalStatement, Signed, View};
+use qcx_protocol::{Height, OperatorId, Timestamp};
+use std::time::Duration;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+const RECOVERY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
+/// After an invalid message, a peer's messages are dropped for this long.
+const MUTE_PERIOD: Duration = Duration::from_secs(1);
+/// A peer this many blocks behind is not fit to lead.
+const MAX_HEIGHT_LAG: Height = 128;
+/// Fetches are served at 250 MB/s for each peer, with this much burst and a minimum cost.
+const SERVICE_NANOSECONDS_PER_BYTE: u64 = 4;
+const SERVICE_BURST: Duration = Duration::from_millis(30);
+const MIN_SERVICE_COST: Duration = Duration::from_micros(150);
+
+#[derive(Default)]
+pub(super) struct Peer {
+    pub height: Height,
+    pub rejoin_view: Option<View>,
+    pub latest_proposal: Option<Signed<ProposalStatement>>,
+    pub latest_statements: LatestStatements,
+    nonce: Option<u64>,
+    /// `None` after a disconnect.
+    heard_at: Option<Timestamp>,
+    /// Whether its latest heartbeat showed it voting and caught up.
+    is_current: bool,
+    muted_until: Timestamp,
+    /// The time up to which its service budget is spent.
+    served_until: Timestamp,
+}
+
+impl Peer {
+    pub fn is_reachable(&self, now: Timestamp) -> bool {
+        self.heard_at.is_some_and(|heard_at| now < heard_at + SILENCE_TIMEOUT)
+    }
+
+    pub fn is_responsive(&self, now: Timestamp) -> bool {
+        self.is_current && self.is_reachable(now)
+    }
+
+    /// Treats a leader that has sent nothing since `cutoff` as dead until its next heartbeat.
+    pub fn suspect_if_silent(&mut self, cutoff: Timestamp) {
+        self.is_current &= self.heard_at > Some(cutoff);
+    }
+
+    pub fn has_service_budget(&self, now: Timestamp) -> bool {
+        self.served_until <= now + SERVICE_BURST
+    }
+
+    pub fn charge_service(&mut self, byte_count: usize, now: Timestamp) {
+        let cost = Duration::from_nanos(byte_count as u64 * SERVICE_NANOSECONDS_PER_BYTE);
+        self.served_until = self.served_until.max(now) + cost.max(MIN_SERVICE_COST);
+    }
+}
+
+impl Ordering {
+    pub(super) fn receive_peer_message(&mut self, sender: OperatorId, message: OrderingMessage) {
+        let peer = &mut self.peers[sender.index()];
+        if sender == self.context.operator || self.now < peer.muted_until {
+            return;
+        }
+        peer.heard_at = Some(self.now);
+        if let Err(error) = self.handle_peer_message(sender, message) {
+            self.penalize_peer(sender, &error);
+        }
+    }
+
+    pub(super) fn penalize_peer(&mut self, operator: OperatorId, error: &PeerError) {
+        tracing::warn!(group = %self.context.group, %operator, %error, "invalid peer message");
+        let peer = &mut self.peers[operator.index()];
+        (peer.muted_until, peer.heard_at) = (self.now + MUTE_PERIOD, None);
+        self.arrival.peer_logs[operator.index()] = Default::default();
+        self.reputation.start_complaint(operator, self.now);
+    }
+
+    pub(super) fn update_link(&mut self, operator: OperatorId, is_connected: bool) {
+        if is_connected {
+            self.send_heartbeat(operator);
+            self.retransmit_segments(operator);
+        } else {
+            let peer = &mut self.peers[operator.index()];
+            (peer.heard_at, peer.is_current) = (None, false);
+        }
+    }
+
+    /// The peer that should not lead: a dead or lagging one, or else a slow or lying one.
+    pub(super) fn select_complaint(&self) -> Option<OperatorId> {
+        let mut peers = self.context.operator.peers().into_iter();
+        (peers.find(|peer| !self.peers[peer.index()].is_responsive(self.now)))
+            .or_else(|| self.reputation.get_complaint(self.context.operator, self.now))
+            .filter(|_| self.config.leader_reputation)
+    }
+
+    pub(super) fn poll_heartbeat(&mut self) {
+        if !self.check_deadline(self.next_heartbeat_at) {
+            return;
+        }
+        let interval =
+            if self.is_voting() { HEARTBEAT_INTERVAL } else { RECOVERY_HEARTBEAT_INTERVAL };
+        self.next_heartbeat_at = self.now + interval;
+        self.check_deadline(self.next_heartbeat_at);
+        for peer in self.context.operator.peers() {
+            self.send_heartbeat(peer);
+        }
+        let horizon = self.chain.sequencer.horizon();
+        self.pool.remove_matching(|key| key.expires_at < horizon);
+        self.expire_fetches();
+    }
+
+    fn send_heartbeat(&mut self, recipient: OperatorId) {
+        let peer = &self.peers[recipient.index()];
+        let heartbeat = Heartbeat {
+            certificates: self.pacemaker.certificates().clone(),
+            is_voting: self.is_voting(),
+            height: self.chain.height,
+            log_clock: self.now + self.arrival.clock_offset,
+            nonce: self.recovery.nonce,
+            recipient_nonce: peer.nonce,
+            recipient_statements: peer.latest_statements,
+            rejoin_view: match self.recovery.phase {
+                Phase::Rejoining { rejoin_view } => Some(rejoin_view.unwrap_or(0)),
+                Phase::Restarting | Phase::Voting => None,
+            },
+        };
+        self.send_message(recipient, OrderingMessage::Heartbeat(Box::new(heartbeat)));
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        sender: OperatorId,
+        heartbeat: &Heartbeat,
+    ) -> Result<(), PeerError> {
+        self.process_certificates(&heartbeat.certificates)?;
+        self.observe_peer_clock(sender, heartbeat.log_clock);
+        self.record_recovery_answer(sender, heartbeat);
+        let peer = &mut self.peers[sender.index()];
+        (peer.height, peer.rejoin_view) = (heartbeat.height, heartbeat.rejoin_view);
+        peer.is_current = heartbeat.is_voting
+            && heartbeat.height >= self.chain.height.saturating_sub(MAX_HEIGHT_LAG);
+        if peer.nonce.replace(heartbeat.nonce) != Some(heartbeat.nonce) {
+            self.send_heartbeat(sender);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Decides when a started replica may vote.
+//!
+//! With an intact write-ahead log, it waits for two peers to show its latest statements. If one of
+//! them is newer than the log, or the log is absent, the replica may have forgotten a vote and
+//! rejoins: it takes the highest certified view C of all three peers and waits for a QC above
+//! C + 2. A vote in view v needs a certificate of v - 1, whose honest signer holds one of v - 2, so
+//! no forgotten statement is above C + 2.
+
+use super::{Heartbeat, Ordering};
+use crate::ReplicaInput;
+use crate::execution::ExecutionInput;
+use qcx_consensus::{SafetyState, View};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, WEAK_QUORUM};
+
+/// Under load the commits never stand still, so this lag counts as caught up.
+const CAUGHT_UP_VIEW_LAG: View = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Restarting,
+    /// `rejoin_view` is C + 3, once all peers have answered.
+    Rejoining {
+        rejoin_view: Option<View>,
+    },
+    Voting,
+}
+
+pub(super) struct Recovery {
+    pub phase: Phase,
+    pub nonce: u64,
+    has_answered: [bool; OPERATOR_COUNT],
+}
+
+impl Recovery {
+    pub fn new(nonce: u64) -> Self {
+        Self {
+            phase: Phase::Rejoining { rejoin_view: None },
+            nonce,
+            has_answered: Default::default(),
+        }
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        matches!(self.phase, Phase::Rejoining { .. })
+    }
+}
+
+impl Ordering {
+    pub(super) fn is_voting(&self) -> bool {
+        self.recovery.phase == Phase::Voting
+    }
+
+    /// Counts a heartbeat whose certificates have been processed.
+    pub(super) fn record_recovery_answer(&mut self, peer: OperatorId, heartbeat: &Heartbeat) {
+        // A peer that has lost its own disk cannot say what was certified.
+        if heartbeat.recipient_nonce != Some(self.recovery.nonce)
+            || heartbeat.rejoin_view.is_some()
+            || std::mem::replace(&mut self.recovery.has_answered[peer.index()], true)
+        {
+            return;
+        }
+        let (committee, operator, group) =
+            (&self.context.committee, self.context.operator, self.context.group);
+        let is_forgotten =
+            |signed_group, view| signed_group == group && view > self.safety.last_voted_view();
+        let statements = &heartbeat.recipient_statements;
+        let has_forgotten_vote = statements.vote.is_some_and(|vote| {
+            is_forgotten(vote.statement.group, vote.statement.block.view)
+                && vote.verify(committee, operator).is_ok()
+        });
+        let has_forgotten_timeout = statements.timeout.is_some_and(|timeout| {
+            is_forgotten(timeout.statement.group, timeout.statement.view)
+                && timeout.verify(committee, operator).is_ok()
+        });
+        if (has_forgotten_vote || has_forgotten_timeout) && !self.recovery.is_rejoining() {
+            tracing::warn!(%group, %peer, "the write-ahead log was rolled back; rejoining");
+            self.recovery.phase = Phase::Rejoining { rejoin_view: None };
+            self.deliver_input(ReplicaInput::Execution(ExecutionInput::SetReady(false)));
+            self.append_log_record(self.tree.root());
+        }
+    }
+
+    pub(super) fn poll_recovery(&mut self) {
+        let answer_count =
+            self.recovery.has_answered.iter().filter(|&&has_answered| has_answered).count();
+        let high_block = self.pacemaker.high_qc().block();
+        let is_safe = match &mut self.recovery.phase {
+            Phase::Voting => return,
+            Phase::Restarting => answer_count >= WEAK_QUORUM,
+            Phase::Rejoining { rejoin_view } => {
+                let certified_view = self.pacemaker.view() - 1;
+                answer_count == OPERATOR_COUNT - 1
+                    && high_block.view >= *rejoin_view.get_or_insert(certified_view + 3)
+            }
+        };
+        let is_caught_up = self.catch_up.has_replayed_history
+            && self.get_view_lag() <= CAUGHT_UP_VIEW_LAG
+            && self.tree.find_path(high_block).is_some();
+        if !is_safe || !is_caught_up {
+            return;
+        }
+        let was_rejoining = self.recovery.is_rejoining();
+        self.recovery.phase = Phase::Voting;
+        if was_rejoining {
+            self.safety = SafetyState::after_rejoin(high_block.view);
+            self.last_proposed_view = high_block.view;
+            self.append_log_record(high_block);
+        }
+        tracing::info!(group = %self.context.group, height = self.chain.height, "voting");
+        self.reopen_arrival_log();
+        self.enter_current_view();
+        self.next_heartbeat_at = self.now;
+        self.deliver_input(ReplicaInput::Execution(ExecutionInput::SetReady(true)));
+    }
+}

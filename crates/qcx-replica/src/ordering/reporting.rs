@@ -1,0 +1,91 @@
+//! Tells the frontends how loaded the replica is, and the node what to show in its status.
+
+use super::{OperatorStatus, Ordering, OrderingStatus};
+use crate::Effect;
+use crate::frontend::{FrontendNotice, OrderingLoad};
+use crate::stage::StageReport;
+use qcx_consensus::count_complaints;
+use qcx_protocol::{OperatorId, Timestamp};
+use std::time::Duration;
+
+const LOAD_INTERVAL: Duration = Duration::from_millis(5);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// Hard memory bounds. The frontends shed load well before either is reached.
+const MAX_BACKLOG_EVENTS: u64 = 500_000;
+const MAX_UNARCHIVED_EVENTS: u64 = 4_000_000;
+
+#[derive(Default)]
+pub(super) struct Reporting {
+    pub has_admitted: bool,
+    pub view_timeout_count: u64,
+    load: OrderingLoad,
+    load_sent_at: Timestamp,
+    status: Option<OrderingStatus>,
+    status_sent_at: Timestamp,
+}
+
+impl Ordering {
+    fn count_backlog_events(&self) -> u64 {
+        self.pool.event_count() + self.chain.count_events_above(self.chain.certified_height)
+    }
+
+    pub(super) fn is_accepting(&self) -> bool {
+        self.is_voting()
+            && !self.is_lagging()
+            && self.count_backlog_events() < MAX_BACKLOG_EVENTS
+            && self.chain.count_events_above(self.chain.archived_height) < MAX_UNARCHIVED_EVENTS
+    }
+
+    pub(super) fn poll_reports(&mut self) {
+        let group = self.context.group;
+        let load = OrderingLoad {
+            is_accepting: self.is_accepting(),
+            backlog_event_count: self.count_backlog_events(),
+            clock_offset: self.arrival.clock_offset,
+            horizon: self.chain.sequencer.horizon(),
+        };
+        let has_changed = load != self.reporting.load || self.reporting.has_admitted;
+        if has_changed && self.check_deadline(self.reporting.load_sent_at + LOAD_INTERVAL) {
+            let reporting = &mut self.reporting;
+            (reporting.load, reporting.load_sent_at, reporting.has_admitted) =
+                (load, self.now, false);
+            self.effects.push(Effect::NotifyFrontends(group, FrontendNotice::Load(load)));
+        }
+        if self.now >= self.reporting.status_sent_at + STATUS_INTERVAL {
+            self.reporting.status_sent_at = self.now;
+            let status = self.get_status();
+            if self.reporting.status.replace(status.clone()).as_ref() != Some(&status) {
+                self.effects.push(Effect::Report(group, StageReport::Ordering(Box::new(status))));
+            }
+        }
+    }
+
+    fn get_status(&self) -> OrderingStatus {
+        let operators = OperatorId::ALL.map(|operator| {
+            let (peer, is_self) =
+                (&self.peers[operator.index()], operator == self.context.operator);
+            OperatorStatus {
+                is_responsive: if is_self {
+                    self.is_voting()
+                } else {
+                    peer.is_responsive(self.now)
+                },
+                committed_height: if is_self { self.chain.height } else { peer.height },
+                leader_delay_us: self.reputation.get_delay(operator).unwrap_or_default().as_micros()
+                    as u64,
+                complaint_count: count_complaints(self.tree.root_cut(), operator) as u8,
+            }
+        });
+        OrderingStatus {
+            is_voting: self.is_voting() && !self.is_lagging(),
+            view: self.pacemaker.view(),
+            committed_height: self.chain.height,
+            view_timeout_count: self.reporting.view_timeout_count,
+            pending_request_count: self.pool.request_count() as u64,
+            relayed_request_count: self.relay.relayed_count,
+            excluded: self.pacemaker.high_qc().statement.excluded,
+            operators,
+            evidence: self.evidence.clone(),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! View timers and timeouts. A timer runs only while this replica expects a block.
+
+use super::message::PeerError;
+use super::voting::Candidate;
+use super::{Ordering, OrderingMessage};
+use qcx_consensus::{Certificates, Signed, TimeoutStatement, View};
+use qcx_protocol::{OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_sequencer::Cut;
+use std::time::Duration;
+
+const INITIAL_TIMEOUT: Duration = Duration::from_millis(200);
+/// Backoff stops here, so that a healed partition recovers quickly however long it lasted.
+const MAX_BACKOFF_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_BASE_TIMEOUT: Duration = Duration::from_millis(700);
+const TIMEOUT_RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct ViewState {
+    pub candidates: Vec<Candidate>,
+    pub propose_at: Option<Timestamp>,
+    view: View,
+    leader: Option<OperatorId>,
+    timer_started_at: Option<Timestamp>,
+    /// How long this replica's oldest segment outside the proposed cut had been published.
+    cut_age: Duration,
+    timed_out_at: Option<Timestamp>,
+}
+
+impl Ordering {
+    /// Follows the pacemaker into a new view, and scores the leader of the finished one.
+    pub(super) fn enter_current_view(&mut self) {
+        let (view, leader) = (self.pacemaker.view(), Some(self.pacemaker.leader()));
+        if view == self.view_state.view {
+            self.view_state.leader = leader;
+            return;
+        }
+        let new_state = ViewState { view, leader, ..ViewState::default() };
+        let finished = std::mem::replace(&mut self.view_state, new_state);
+        let has_failed = self.pacemaker.high_tc().is_some();
+        self.reporting.view_timeout_count += u64::from(has_failed);
+        if let (Some(leader), Some(started_at)) = (finished.leader, finished.timer_started_at)
+            && finished.view + 1 == view
+        {
+            let delay = (self.now - started_at + finished.cut_age).min(2 * self.get_base_timeout());
+            self.reputation.record_view(leader, finished.view, delay, has_failed, self.now);
+        }
+    }
+
+    pub(super) fn record_cut_age(&mut self, cut: &Cut) {
+        let sealed_at =
+            self.arrival.own_log.get_successor_time(&cut[self.context.operator.index()]);
+        self.view_state.cut_age = sealed_at.map_or(Duration::ZERO, |time| self.now - time);
+    }
+
+    pub(super) fn get_base_timeout(&self) -> Duration {
+        let adaptive =
+            self.reputation.get_typical_delay().map_or(INITIAL_TIMEOUT, |delay| 4 * delay);
+        adaptive.min(MAX_BASE_TIMEOUT).max(Duration::from_millis(self.config.min_view_timeout_ms))
+    }
+
+    fn get_view_timeout(&self) -> Duration {
+        let base = self.get_base_timeout();
+        let failed_view_count = self.pacemaker.view() - self.pacemaker.high_qc().view() - 1;
+        (base * (1 << failed_view_count.min(8))).min(MAX_BACKOFF_TIMEOUT).max(base)
+    }
+
+    /// Whether a certified block with segments still needs a further view in order to commit.
+    pub(super) fn has_uncommitted_segments(&self) -> bool {
+        let committed_view = self.pacemaker.commit_target().view.max(self.tree.root().view);
+        let mut id = self.pacemaker.high_qc().block();
+        while id.view > committed_view {
+            match self.tree.get_block(id) {
+                Some(stored) if stored.block.is_empty() => id = stored.block.parent,
+                _ => return true,
+            }
+        }
+        false
+    }
+
+    /// Whether a peer that has timed out or is rejoining needs this view to end.
+    pub(super) fn is_view_requested(&self) -> bool {
+        let qc_view = Some(self.pacemaker.high_qc().view());
+        self.pacemaker.list_timed_out().next().is_some()
+            || self.peers.iter().any(|peer| peer.rejoin_view > qc_view)
+    }
+
+    fn is_block_expected(&mut self) -> bool {
+        let own_index = self.context.operator.index();
+        let certified_cut = self.tree.compute_cut(self.pacemaker.high_qc().block());
+        let own_log = &self.arrival.own_log;
+        certified_cut.is_some_and(|cut| own_log.get_successor_time(&cut[own_index]).is_some())
+            || self.safety.last_voted_view() == self.pacemaker.view()
+            || self.has_uncommitted_segments()
+            || self.is_view_requested()
+    }
+
+    pub(super) fn poll_view_timer(&mut self) {
+        if let Some(timed_out_at) = self.view_state.timed_out_at {
+            if self.check_deadline(timed_out_at + TIMEOUT_RETRANSMIT_INTERVAL) {
+                self.time_out_view();
+            }
+            return;
+        }
+        if !self.is_block_expected() {
+            self.view_state.timer_started_at = None;
+            return;
+        }
+        let started_at = *self.view_state.timer_started_at.get_or_insert(self.now);
+        if self.check_deadline(started_at + self.get_view_timeout()) {
+            self.peers[self.pacemaker.leader().index()]
+                .suspect_if_silent(self.now - (self.now - started_at) / 2);
+            self.time_out_view();
+        } else if self.is_view_abandoned() {
+            self.time_out_view();
+        }
+    }
+
+    /// Whether waiting for the timer is pointless.
+    fn is_view_abandoned(&self) -> bool {
+        let (view, leader) = (self.pacemaker.view(), self.pacemaker.leader());
+        if self.pacemaker.list_timed_out().count() >= WEAK_QUORUM {
+            return true;
+        }
+        let latest_proposal = self.peers[leader.index()].latest_proposal;
+        if latest_proposal.is_some_and(|proposal| proposal.statement.block.view == view) {
+            return false;
+        }
+        if leader == self.context.operator {
+            return view <= self.last_proposed_view;
+        }
+        !self.peers[leader.index()].is_responsive(self.now)
+            || self.pacemaker.list_timed_out().any(|operator| operator == leader)
+    }
+
+    fn time_out_view(&mut self) {
+        self.view_state.timed_out_at = Some(self.now);
+        self.check_deadline(self.now + TIMEOUT_RETRANSMIT_INTERVAL);
+        let high_block = self.pacemaker.high_qc().block();
+        let statement = TimeoutStatement {
+            group: self.context.group,
+            view: self.pacemaker.view(),
+            high_qc_view: high_block.view,
+        };
+        if let Err(error) = self.safety.record_timeout(&statement, self.pacemaker.high_tc()) {
+            return tracing::warn!(group = %self.context.group, %error, "cannot time out");
+        }
+        let timeout = Signed { statement, signature: self.context.sign(&statement) };
+        let message =
+            OrderingMessage::Timeout(timeout, Box::new(self.pacemaker.certificates().clone()));
+        if self.peers[self.context.operator.index()].latest_statements.timeout == Some(timeout) {
+            self.broadcast_message(message);
+        } else {
+            self.flush_arrival_log();
+            self.publish_when_durable(message, high_block);
+        }
+    }
+
+    pub(super) fn handle_timeout(
+        &mut self,
+        sender: OperatorId,
+        timeout: Signed<TimeoutStatement>,
+        certificates: &Certificates,
+    ) -> Result<(), PeerError> {
+        self.process_certificates(certificates)?;
+        let latest = &mut self.peers[sender.index()].latest_statements.timeout;
+        if latest.is_none_or(|latest| latest.statement.view <= timeout.statement.view) {
+            *latest = Some(timeout);
+        }
+        self.pacemaker.add_timeout(&self.context.committee, sender, timeout)?;
+        self.enter_current_view();
+        Ok(())
+    }
+
+    pub(super) fn process_certificates(
+        &mut self,
+        received: &Certificates,
+    ) -> Result<(), PeerError> {
+        if received.high_qc.view() > self.pacemaker.high_qc().view() {
+            self.process_qc(&received.high_qc)?;
+        }
+        if received.commit_qc.statement.get_committed_block() > Some(self.pacemaker.commit_target())
+        {
+            self.process_qc(&received.commit_qc)?;
+        }
+        if let Some(tc) = &received.high_tc {
+            self.pacemaker.process_tc(&self.context.committee, tc)?;
+            self.enter_current_view();
+        }
+        Ok(())
+    }
+}

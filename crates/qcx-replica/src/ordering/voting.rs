@@ -1,0 +1,214 @@
+//! The voter's side of a view: validates proposals, votes and collects votes.
+
+use super::message::PeerError;
+use super::{Ordering, OrderingMessage, Proposal};
+use qcx_consensus::*;
+use qcx_protocol::OperatorId;
+use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, TipStatement};
+
+/// A justified proposal of the current view that waits for its ancestors or request bodies.
+pub(super) struct Candidate {
+    pub author: OperatorId,
+    pub checks: Vec<AvailabilityCheck>,
+    id: BlockId,
+    proposal: Proposal,
+    /// Set once the parent is known and the log tips are verified.
+    cut: Option<Cut>,
+}
+
+impl Ordering {
+    pub(super) fn handle_proposal(
+        &mut self,
+        author: OperatorId,
+        proposal: Proposal,
+    ) -> Result<(), PeerError> {
+        let Proposal { block, parent_qc, tc, .. } = &proposal;
+        let previous_view = tc.as_ref().map_or(parent_qc.view(), |tc| tc.view);
+        let is_well_formed = block.author == author
+            && block.parent == parent_qc.block()
+            && block.parent.view < block.view
+            && previous_view == block.view - 1
+            && select_leader(block.view, &parent_qc.statement) == author
+            && block.is_within_limits();
+        if !is_well_formed {
+            return Err(PeerError::Malformed(
+                "proposal is malformed or not from the view's leader",
+            ));
+        }
+        if block.view <= self.tree.root().view {
+            return Ok(());
+        }
+        let (group, id) = (self.context.group, block.compute_id());
+        if self.tree.get_certificate(id).is_some() {
+            self.tree.insert_block(id, block.clone());
+        }
+        let signed = Signed {
+            statement: ProposalStatement { group, block: id },
+            signature: proposal.signature,
+        };
+        if let Some(latest) = self.peers[author.index()].latest_proposal
+            && latest.statement.block.view >= id.view
+        {
+            self.record_conflict(author, Conflict::Proposals([latest, signed]));
+            return Ok(());
+        }
+        if author != self.context.operator {
+            signed.verify(&self.context.committee, author)?;
+        }
+        self.process_qc(parent_qc)?;
+        if let Some(tc) = tc {
+            self.pacemaker.process_tc(&self.context.committee, tc)?;
+            self.enter_current_view();
+            if self.pacemaker.high_tc() != Some(tc) {
+                tc.verify(&self.context.committee, group)?;
+            }
+        }
+        self.peers[author.index()].latest_proposal = Some(signed);
+        self.tree.insert_block(id, block.clone());
+        if id.view == self.pacemaker.view() {
+            self.view_state.candidates.push(Candidate {
+                author,
+                checks: Vec::new(),
+                id,
+                proposal,
+                cut: None,
+            });
+        }
+        Ok(())
+    }
+
+    /// Verifies and records a QC, unless an equivalent one is known.
+    pub(super) fn process_qc(&mut self, qc: &QuorumCertificate) -> Result<(), PeerError> {
+        let known = self.tree.get_certificate(qc.block()).unwrap_or(self.pacemaker.high_qc());
+        if known.statement == qc.statement {
+            let known = known.clone();
+            self.record_qc(known);
+        } else {
+            qc.verify(&self.context.committee, self.context.group)?;
+            self.record_qc(qc.clone());
+        }
+        Ok(())
+    }
+
+    pub(super) fn record_qc(&mut self, qc: QuorumCertificate) {
+        self.pacemaker.record_qc(&qc);
+        self.tree.insert_certificate(qc);
+        self.enter_current_view();
+    }
+
+    /// Votes for the first candidate that is complete. Returns whether it did.
+    pub(super) fn try_vote(&mut self) -> bool {
+        for mut candidate in std::mem::take(&mut self.view_state.candidates) {
+            match self.check_candidate(&mut candidate) {
+                Ok(Some(cut)) if self.vote_for_candidate(&candidate, &cut) => return true,
+                Ok(Some(_)) => {}
+                Ok(None) => self.view_state.candidates.push(candidate),
+                Err(error) => self.penalize_peer(candidate.author, &error),
+            }
+        }
+        false
+    }
+
+    /// Returns the candidate's cut once this replica holds its ancestors and all its requests.
+    fn check_candidate(&mut self, candidate: &mut Candidate) -> Result<Option<Cut>, PeerError> {
+        if candidate.cut.is_none() {
+            let Some(parent_cut) = self.tree.compute_cut(candidate.proposal.block.parent) else {
+                return Ok(None);
+            };
+            let cut = self.verify_extensions(candidate, parent_cut)?;
+            self.record_cut_age(&cut);
+            candidate.cut = Some(cut);
+        }
+        let is_available = |key: &RequestKey| self.chain.is_available(&self.pool, key);
+        candidate.checks.retain_mut(|check| !check.resume(is_available));
+        Ok(candidate.cut.filter(|_| candidate.checks.is_empty()))
+    }
+
+    /// Checks that each log's author wrote the proposed segments, and lists those to fetch for.
+    fn verify_extensions(
+        &mut self,
+        candidate: &mut Candidate,
+        mut cut: Cut,
+    ) -> Result<Cut, PeerError> {
+        let Proposal { block, tip_signatures, .. } = &candidate.proposal;
+        let fetch_at = self.schedule_fetch();
+        for (author, segments) in OperatorId::ALL.into_iter().zip(&block.extensions) {
+            let (tip, peer_log) =
+                (&mut cut[author.index()], &self.arrival.peer_logs[author.index()]);
+            let mut is_authenticated = true;
+            for segment in segments {
+                *tip = tip.append_segment(segment);
+                let is_own =
+                    author == self.context.operator && self.arrival.own_log.contains_tip(tip);
+                let received = peer_log.find_tip(tip);
+                is_authenticated = is_own || received.is_some();
+                if !is_own && !received.is_some_and(AvailabilityCheck::is_complete) {
+                    candidate.checks.push(AvailabilityCheck::new(segment.clone(), fetch_at));
+                }
+            }
+            if !is_authenticated {
+                let signature = tip_signatures[author.index()]
+                    .ok_or(PeerError::Malformed("proposal extends a log without its signature"))?;
+                let statement = TipStatement { group: self.context.group, tip: *tip };
+                self.context.committee.verify_signature(author, &statement, &signature)?;
+            }
+        }
+        Ok(cut)
+    }
+
+    fn vote_for_candidate(&mut self, candidate: &Candidate, cut: &Cut) -> bool {
+        let statement = VoteStatement {
+            group: self.context.group,
+            block: candidate.id,
+            parent: candidate.proposal.block.parent,
+            excluded: select_excluded(cut),
+        };
+        if let Err(error) = self.safety.record_vote(&statement, candidate.proposal.tc.as_ref()) {
+            tracing::debug!(group = %self.context.group, %error, "not voting");
+            return false;
+        }
+        let vote = Signed { statement, signature: self.context.sign(&statement) };
+        self.publish_when_durable(OrderingMessage::Vote(vote), candidate.id);
+        true
+    }
+
+    pub(super) fn handle_vote(
+        &mut self,
+        voter: OperatorId,
+        vote: Signed<VoteStatement>,
+    ) -> Result<(), PeerError> {
+        if vote.statement.group != self.context.group {
+            return Err(ConsensusError::WrongGroup(vote.statement.group).into());
+        }
+        let view = vote.statement.block.view;
+        if let Some(first) = self.pacemaker.get_vote(voter, view) {
+            self.record_conflict(voter, Conflict::Votes([first, vote]));
+            return Ok(());
+        }
+        let latest = &mut self.peers[voter.index()].latest_statements.vote;
+        if latest.is_none_or(|latest| latest.statement.block.view < view) {
+            *latest = Some(vote);
+        }
+        if let Some(qc) = self.pacemaker.add_vote(&self.context.committee, voter, vote) {
+            self.record_qc(qc);
+        }
+        Ok(())
+    }
+
+    /// Keeps the conflict as evidence if it is real and the first of its kind by `operator`.
+    pub(super) fn record_conflict(&mut self, operator: OperatorId, conflict: Conflict) {
+        let kind = std::mem::discriminant(&conflict);
+        let evidence = Evidence { operator, conflict };
+        match evidence.verify(&self.context.committee) {
+            Err(EvidenceError::NoConflict) => {}
+            Err(EvidenceError::Signature(error)) => self.penalize_peer(operator, &error.into()),
+            Ok(()) => {
+                self.penalize_peer(operator, &PeerError::Malformed("equivocation"));
+                let mut known = self.evidence.iter().filter(|known| known.operator == operator);
+                if known.all(|known| std::mem::discriminant(&known.conflict) != kind) {
+                    self.evidence.push(evidence);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+use proptest::prelude::*;
+use qcx_protocol::{Digest, OperatorId, Timestamp, codec};
+use qcx_sequencer::{Entry, RequestKey, Segment, Sequencer};
+
+const EXPIRY: u64 = 1_000_000_000;
+
+fn create_key(id: u8) -> RequestKey {
+    RequestKey { digest: Digest([id; 32]), expires_at: Timestamp(EXPIRY) }
+}
+
+fn apply_entries(sequencer: &mut Sequencer, author: usize, entries: &[(u8, u64)], watermark: u64) {
+    let entries =
+        entries.iter().map(|&(id, time)| Entry { key: create_key(id), timestamp: Timestamp(time) });
+    let segment = Segment::new(0, entries.collect(), Timestamp(watermark), None);
+    sequencer.apply_segment(OperatorId::ALL[author], &segment);
+}
+
+fn release_ids(sequencer: &mut Sequencer) -> Vec<u8> {
+    sequencer.release_requests().iter().map(|key| key.digest.0[0]).collect()
+}
+
+#[test]
+fn release_needs_two_logs_and_three_watermarks() {
+    let mut sequencer = Sequencer::default();
+    apply_entries(&mut sequencer, 0, &[(1, 10), (2, 11)], 100);
+    apply_entries(&mut sequencer, 1, &[(1, 20)], 100);
+    apply_entries(&mut sequencer, 2, &[], 19);
+    assert_eq!(release_ids(&mut sequencer), [0; 0]);
+    assert_eq!(sequencer.next_deadline(), Some(Timestamp(20)));
+    apply_entries(&mut sequencer, 2, &[], 20);
+    assert_eq!(release_ids(&mut sequencer), [1]);
+    assert_eq!(sequencer.next_deadline(), Some(Timestamp(EXPIRY + 1)));
+}
+
+#[test]
+fn one_log_never_counts_twice() {
+    let mut sequencer = Sequencer::default();
+    apply_entries(&mut sequencer, 0, &[(1, 10), (1, 11)], 100);
+    apply_entries(&mut sequencer, 1, &[], 100);
+    apply_entries(&mut sequencer, 2, &[], 100);
+    assert_eq!(release_ids(&mut sequencer), [0; 0]);
+}
+
+#[test]
+fn late_entries_do_not_release_a_request_again_after_a_snapshot_or_expiry() {
+    let mut sequencer = Sequencer::default();
+    (0..3).for_each(|author| apply_entries(&mut sequencer, author, &[(1, 10)], 10));
+    assert_eq!(release_ids(&mut sequencer), [1]);
+    let mut sequencer: Sequencer = codec::decode(&codec::encode(&sequencer)).unwrap();
+    for time in [20, EXPIRY, 2 * EXPIRY, 100 * EXPIRY] {
+        (0..4).for_each(|author| apply_entries(&mut sequencer, author, &[(1, time)], time));
+        assert_eq!(release_ids(&mut sequencer), [0; 0]);
+        assert_eq!(sequencer.next_deadline(), None);
+    }
+}
+
+#[test]
+fn release_precedes_expiry_within_a_block() {
+    let mut sequencer = Sequencer::default();
+    (0..3).for_each(|author| apply_entries(&mut sequencer, author, &[(1, 10)], 5 * EXPIRY));
+    assert_eq!(release_ids(&mut sequencer), [1]);
+}
+
+proptest! {
+    /// Three honest logs advance at the leader's pace, while the fourth claims arbitrary times.
+    #[test]
+    fn order_is_fair_for_any_cuts_and_any_liar(
+        arrivals in prop::collection::vec((1u64..200, [0u64..30, 0..30, 0..30]), 1..16),
+        blocks in prop::collection::vec(
+            ([0u64..90, 0..90, 0..90], prop::collection::vec((0u8..16, 0u64..300), 0..8), 0u64..400),
+            0..8,
+        ),
+    ) {
+        let times: Vec<_> = arrivals.iter().map(|(sent, delays)| delays.map(|delay| sent + delay)).collect();
+        let (mut sequencer, mut watermarks, mut order) = (Sequencer::default(), [0; 3], Vec::new());
+        for (steps, lies, liar_watermark) in blocks.into_iter().chain([([300; 3], Vec::new(), 0)]) {
+            for (author, step) in steps.into_iter().enumerate() {
+                let range = watermarks[author] + 1..=watermarks[author] + step;
+                let entries = (0..).zip(times.iter().map(|times| times[author]));
+                let entries: Vec<_> = entries.filter(|(_, time)| range.contains(time)).collect();
+                watermarks[author] += step;
+                apply_entries(&mut sequencer, author, &entries, watermarks[author]);
+            }
+            apply_entries(&mut sequencer, 3, &lies, liar_watermark);
+            order.extend(release_ids(&mut sequencer));
+            let snapshot = codec::encode(&sequencer);
+            sequencer = codec::decode(&snapshot).unwrap();
+            prop_assert_eq!(codec::encode(&sequencer), snapshot);
+        }
+        prop_assert_eq!(order.len(), times.len());
+        for (index, &earlier) in order.iter().enumerate() {
+            for &later in &order[index + 1..] {
+                prop_assert!(times[later as usize].iter().max() >= times[earlier as usize].iter().min());
+            }
+        }
+    }
+}
