@@ -53,6 +53,7 @@ pub enum StageReport {
     Ordering(Box<crate::ordering::OrderingStatus>),
     /// Each frontend reports under the first group of its node.
     Frontend(Box<crate::frontend::FrontendStatus>),
+    Execution(Box<crate::execution::ExecutionStatus>),
 }
 
 #[derive(Debug)]

@@ -1,13 +1,15 @@
 //! What the execution stage exchanges with the other stages.
 
+use super::ExecutionSnapshot;
 use crate::ConnectionId;
+use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use bytes::Bytes;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleTree;
 use qcx_protocol::message::{CallId, Lookup};
 use qcx_protocol::query::Read;
-use qcx_protocol::{Height, OperatorId, PublicKey, ShardId};
+use qcx_protocol::{Digest, Height, OPERATOR_COUNT, OperatorId, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -60,6 +62,7 @@ pub struct ExecutedBatch {
     pub recipients: Vec<(PublicKey, u32)>,
     /// The shard and the index of each market leaf, in leaf order.
     pub market_leaves: Vec<(ShardId, u32)>,
+    pub key_changes: Vec<KeyChange>,
     /// Number of events in the block's requests.
     pub event_count: u64,
 }
@@ -73,8 +76,47 @@ pub struct CertifiedBatch {
     pub leaves: Vec<Bytes>,
 }
 
-/// All replicated state of the execution stage, as a copy-on-write view.
-#[derive(Clone, Debug)]
-pub struct ExecutionSnapshot {
-    pub height: Height,
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ExecutionConfig {
+    /// Threads that execute the shards of a large block beside the stage's own thread. With 0, the
+    /// stage starts no thread. Results do not depend on this value.
+    pub worker_thread_count: usize,
+    /// A block uses one thread for this many events, because a wake-up has a fixed cost.
+    pub min_events_per_thread: usize,
+    pub max_waiting_reads: usize,
+    pub max_waiting_reads_per_connection: usize,
+}
+
+impl Default for ExecutionConfig {
+    fn default() -> Self {
+        Self {
+            worker_thread_count: 3,
+            min_events_per_thread: 256,
+            max_waiting_reads: 65_536,
+            max_waiting_reads_per_connection: 4_096,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutionStatus {
+    /// Whether the replica has caught up and answers clients.
+    pub is_ready: bool,
+    /// Alarm: two other operators signed a header that differs from this replica's.
+    pub has_diverged: bool,
+    pub executed_height: Height,
+    pub certified_height: Height,
+    /// The group's state root at `executed_height`.
+    pub state_root: Option<Digest>,
+    pub executed_event_count: u64,
+    pub answered_read_count: u64,
+    /// Gauge.
+    pub waiting_read_count: u64,
+    /// Gauge: peers' signatures for heights that have not executed.
+    pub early_header_count: u64,
+    /// Invalid header signatures, by the operator that sent them.
+    pub invalid_signature_counts: [u64; OPERATOR_COUNT],
+    /// Headers that differ from this replica's, by the operator that sent them.
+    pub conflicting_header_counts: [u64; OPERATOR_COUNT],
 }

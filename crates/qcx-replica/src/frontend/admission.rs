@@ -7,10 +7,12 @@ use super::rate::{RateEstimator, TokenBucket};
 use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
 use foldhash::HashMap;
-use qcx_protocol::event::Authorizer;
+use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
-use qcx_protocol::{AccountId, Genesis, GroupId, PublicKey, ShardId, SignedRequest, Timestamp};
+use qcx_protocol::{
+    AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, ShardId, SignedRequest, Timestamp,
+};
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
@@ -269,5 +271,10 @@ impl Admission {
 /// Returns the cost of a request in events, including its size and its work in execution.
 fn compute_cost(request: &SignedRequest) -> u64 {
     let size_cost = request.events.len().max(request.as_bytes().len() / BYTES_PER_EVENT);
-    (size_cost + request.approvals.len() * EVENTS_PER_SIGNATURE) as u64
+    let proof_signatures = request.events.iter().map(|event| match &event.action {
+        Action::TransferIn(proof) => (1 + proof.committee_changes.len()) * OPERATOR_COUNT,
+        _ => 0,
+    });
+    let signature_count = request.approvals.len() + proof_signatures.sum::<usize>();
+    (size_cost + signature_count * EVENTS_PER_SIGNATURE) as u64
 }

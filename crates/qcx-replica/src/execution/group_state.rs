@@ -1,0 +1,227 @@
+//! The deterministic state machine of a group: blocks in, headers and leaves out.
+
+use super::partition::{Partition, PartitionOutput, Scratch, ShardWork, split_shards};
+use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
+use crate::frontend::KeyChange;
+use crate::ordering::CertifiedBlock;
+use qcx_engine::{ShardEngine, Venue};
+use qcx_protocol::header::{Header, compute_requests_digest};
+use qcx_protocol::merkle::MerkleTree;
+use qcx_protocol::message::{Lookup, RefusalCause};
+use qcx_protocol::{Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use std::sync::Arc;
+
+/// The engines of a group's shards and the latest header. It has no key, clock or I/O.
+pub struct GroupState {
+    venue: Arc<Venue>,
+    group: GroupId,
+    /// `None` at genesis.
+    header: Option<Header>,
+    /// In shard order.
+    engines: Vec<ShardEngine>,
+    /// For each shard of the venue, its index in `engines`.
+    engine_indices: Vec<Option<usize>>,
+    /// One for each engine.
+    work: Vec<ShardWork>,
+    /// One for each thread, including the caller's.
+    scratches: Vec<Scratch>,
+    workers: Option<ThreadPool>,
+    min_events_per_thread: usize,
+}
+
+impl GroupState {
+    /// Creates the genesis state. `genesis` must have passed `Genesis::validate`.
+    pub fn new(genesis: &Genesis, group: GroupId) -> Self {
+        let (venue, shards) = (Venue::new(genesis), genesis.list_shards(group));
+        let venue_shards = (0..genesis.shard_groups.len() as u16).map(ShardId);
+        Self {
+            group,
+            header: None,
+            engines: shards.iter().map(|&shard| ShardEngine::new(&venue, shard)).collect(),
+            engine_indices: venue_shards.map(|shard| shards.binary_search(&shard).ok()).collect(),
+            work: vec![ShardWork::default(); shards.len()],
+            scratches: vec![Scratch::default()],
+            workers: None,
+            min_events_per_thread: 1,
+            venue,
+        }
+    }
+
+    pub fn restore(genesis: &Genesis, snapshot: ExecutionSnapshot) -> Result<Self, SnapshotError> {
+        let mut state = Self::new(genesis, snapshot.header.group);
+        state.install_snapshot(snapshot).map(|()| state)
+    }
+
+    /// Lets up to `thread_count` more threads share the work of large blocks. No result changes.
+    pub fn start_workers(
+        &mut self,
+        thread_count: usize,
+        min_events_per_thread: usize,
+    ) -> Result<(), ThreadPoolBuildError> {
+        let thread_count = thread_count.min(self.engines.len().saturating_sub(1));
+        if thread_count > 0 {
+            let group = self.group;
+            let builder = ThreadPoolBuilder::new().num_threads(thread_count);
+            let builder = builder.thread_name(move |index| format!("execute-{group}-{index}"));
+            self.workers = Some(builder.build()?);
+            self.scratches.resize_with(thread_count + 1, Scratch::default);
+            self.min_events_per_thread = min_events_per_thread.max(1);
+        }
+        Ok(())
+    }
+
+    /// Executes the block at the next height. `time` is the sequencer's horizon after the block.
+    pub fn execute_block(
+        &mut self,
+        block: &CertifiedBlock,
+        epoch: Epoch,
+        time: Timestamp,
+    ) -> ExecutedBatch {
+        let event_count = self.distribute_requests(&block.requests);
+        let thread_count =
+            (event_count / self.min_events_per_thread).clamp(1, self.scratches.len());
+        let scratches = &mut self.scratches[..thread_count];
+        let partitions = split_shards(&mut self.engines, &self.work, scratches);
+        let PartitionOutput { leaves, leaf_hashes, recipients, market_leaves, key_changes } =
+            execute_partitions(partitions, self.workers.as_ref(), &block.requests, time);
+        let tree = MerkleTree::new(leaf_hashes);
+        let header = Header {
+            epoch,
+            group: self.group,
+            height: self.height() + 1,
+            parent: self.header.as_ref().map_or(Digest::ZERO, Header::compute_digest),
+            block: block.block.compute_id().digest,
+            requests_digest: compute_requests_digest(&block.requests),
+            time,
+            outcomes_root: tree.root(),
+            state_root: compute_state_root(&self.engines),
+        };
+        self.header = Some(header);
+        let event_count = event_count as u64;
+        ExecutedBatch { header, tree, leaves, recipients, market_leaves, key_changes, event_count }
+    }
+
+    /// Fills `work` and returns the number of events. A request for a shard of another group has no
+    /// effect here.
+    fn distribute_requests(&mut self, requests: &[SignedRequest]) -> usize {
+        for work in &mut self.work {
+            work.request_indices.clear();
+            work.event_count = 0;
+        }
+        for (request, request_index) in requests.iter().zip(0..) {
+            if let Some(engine_index) = self.find_engine_index(request.shard) {
+                let work = &mut self.work[engine_index];
+                work.request_indices.push(request_index);
+                work.event_count += request.events.len();
+            }
+        }
+        self.work.iter().map(|work| work.event_count).sum()
+    }
+
+    /// # Panics
+    /// At genesis, which needs no snapshot.
+    pub fn create_snapshot(&self) -> ExecutionSnapshot {
+        let header = self.header.expect("create_snapshot was called before the first block");
+        let shards = self.engines.iter().map(ShardEngine::create_snapshot).collect();
+        ExecutionSnapshot { height: header.height, header, shards }
+    }
+
+    /// Replaces the state with that of `snapshot`. After an error, the state is unchanged.
+    pub fn install_snapshot(&mut self, snapshot: ExecutionSnapshot) -> Result<(), SnapshotError> {
+        snapshot.check_shards(self.group, self.engines.iter().map(ShardEngine::shard))?;
+        let ExecutionSnapshot { header, shards, .. } = snapshot;
+        let restore_engine = |shard| ShardEngine::restore(&self.venue, shard);
+        let engines: Vec<_> = match &self.workers {
+            Some(workers) => {
+                workers.install(|| shards.into_par_iter().map(restore_engine).collect())
+            }
+            None => shards.into_iter().map(restore_engine).collect(),
+        };
+        let (expected, actual) = (header.state_root, compute_state_root(&engines));
+        if actual != expected {
+            return Err(SnapshotError::WrongStateRoot { expected, actual });
+        }
+        (self.header, self.engines) = (Some(header), engines);
+        Ok(())
+    }
+
+    /// The header of the latest block, or `None` at genesis.
+    pub fn header(&self) -> Option<&Header> {
+        self.header.as_ref()
+    }
+
+    pub fn height(&self) -> Height {
+        self.header().map_or(0, |header| header.height)
+    }
+
+    pub fn time(&self) -> Timestamp {
+        self.header().map_or(Timestamp::ZERO, |header| header.time)
+    }
+
+    /// In shard order.
+    pub fn engines(&self) -> &[ShardEngine] {
+        &self.engines
+    }
+
+    pub fn find_engine(&self, shard: ShardId) -> Option<&ShardEngine> {
+        self.find_engine_index(shard).map(|index| &self.engines[index])
+    }
+
+    fn find_engine_index(&self, shard: ShardId) -> Option<usize> {
+        *self.engine_indices.get(usize::from(shard.0))?
+    }
+
+    /// Returns the earliest consensus time at which a shard changes without a request.
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.engines.iter().filter_map(ShardEngine::next_deadline).min()
+    }
+
+    /// Returns one addition for each key that may send events, in each shard.
+    pub fn list_account_keys(&self) -> Vec<KeyChange> {
+        let keys = self.engines.iter().flat_map(ShardEngine::list_keys);
+        keys.map(|(account, key)| KeyChange { account, key, is_added: true }).collect()
+    }
+
+    /// Checks that the key that `lookup` names may currently read what it asks for.
+    pub fn authorize_lookup(&self, lookup: &Lookup) -> Result<(), RefusalCause> {
+        let find_engine = |shard| self.find_engine(shard).ok_or(RefusalCause::UnknownShard);
+        let is_authorized = match *lookup {
+            Lookup::Outcome { shard, account, key, authorizer, .. } => {
+                find_engine(shard)?.can_read_outcome(account, &key, authorizer)
+            }
+            Lookup::AccountFeed { shard, account, key, .. } => {
+                find_engine(shard)?.can_read(account, &key)
+            }
+            Lookup::MarketFeed { shard, .. } => find_engine(shard).map(|_| true)?,
+        };
+        is_authorized.then_some(()).ok_or(RefusalCause::Unauthorized)
+    }
+}
+
+/// Executes the first partition on this thread and the others on `workers`.
+fn execute_partitions(
+    partitions: Vec<Partition<'_>>,
+    workers: Option<&ThreadPool>,
+    requests: &[SignedRequest],
+    time: Timestamp,
+) -> PartitionOutput {
+    let mut outputs: Vec<_> = partitions.iter().map(|_| PartitionOutput::default()).collect();
+    let mut jobs = (partitions.into_iter().zip(&mut outputs))
+        .map(|(partition, output)| move || *output = partition.execute_requests(requests, time));
+    match workers.filter(|_| jobs.len() > 1) {
+        Some(workers) => workers.in_place_scope(|scope| {
+            let first_job = jobs.next();
+            jobs.for_each(|job| scope.spawn(|_| job()));
+            first_job.into_iter().for_each(|job| job());
+        }),
+        None => jobs.for_each(|job| job()),
+    }
+    outputs.into_iter().reduce(PartitionOutput::append_output).unwrap_or_default()
+}
+
+/// Shard roots are the tree's leaf hashes. Their hash domain differs from that of its nodes.
+fn compute_state_root(engines: &[ShardEngine]) -> Digest {
+    MerkleTree::new(engines.iter().map(ShardEngine::state_root)).root()
+}

@@ -1,0 +1,133 @@
+//! Splits a block's work into ranges of consecutive shards, which can execute in parallel.
+//!
+//! Shards share no state and leaves are in shard order, so the concatenated output of the
+//! partitions does not depend on their number or boundaries.
+
+use crate::frontend::KeyChange;
+use bytes::Bytes;
+use qcx_engine::{LeafBuffer, Recipients, ShardEngine, StateHasher};
+use qcx_protocol::merkle::hash_leaf;
+use qcx_protocol::{Digest, PublicKey, ShardId, SignedRequest, Timestamp};
+
+/// Scratch buffers are freed after a block whose leaves exceed this size.
+const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
+
+/// A shard's part of the current block.
+#[derive(Clone, Default)]
+pub struct ShardWork {
+    /// Indices into the block's requests.
+    pub request_indices: Vec<u32>,
+    pub event_count: usize,
+}
+
+/// Buffers that one partition reuses between blocks.
+#[derive(Default)]
+pub struct Scratch {
+    leaves: LeafBuffer,
+    hasher: StateHasher,
+}
+
+/// A part of an `ExecutedBatch`. Leaf indices are relative to the partition.
+#[derive(Default)]
+pub struct PartitionOutput {
+    pub leaves: Vec<Bytes>,
+    pub leaf_hashes: Vec<Digest>,
+    pub recipients: Vec<(PublicKey, u32)>,
+    pub market_leaves: Vec<(ShardId, u32)>,
+    pub key_changes: Vec<KeyChange>,
+}
+
+impl PartitionOutput {
+    #[must_use]
+    pub fn append_output(mut self, mut next: Self) -> Self {
+        let offset = self.leaves.len() as u32;
+        self.leaves.append(&mut next.leaves);
+        self.leaf_hashes.append(&mut next.leaf_hashes);
+        self.recipients.extend(next.recipients.iter().map(|&(key, index)| (key, index + offset)));
+        let market_leaves =
+            next.market_leaves.iter().map(|&(shard, index)| (shard, index + offset));
+        self.market_leaves.extend(market_leaves);
+        self.key_changes.append(&mut next.key_changes);
+        self
+    }
+}
+
+pub struct Partition<'a> {
+    engines: &'a mut [ShardEngine],
+    work: &'a [ShardWork],
+    scratch: &'a mut Scratch,
+}
+
+impl Partition<'_> {
+    pub fn execute_requests(self, requests: &[SignedRequest], time: Timestamp) -> PartitionOutput {
+        for (engine, work) in self.engines.iter_mut().zip(self.work) {
+            for &index in &work.request_indices {
+                engine.execute_request(&requests[index as usize], time);
+            }
+            // Also for a shard without requests, because one of its deadlines may be due.
+            engine.finish_batch(time, &mut self.scratch.leaves);
+        }
+        self.scratch.hasher.update_roots(self.engines);
+        let output = collect_output(&self.scratch.leaves);
+        if self.scratch.leaves.as_bytes().len() > MAX_RETAINED_LEAF_BYTES {
+            *self.scratch = Scratch::default();
+        }
+        self.scratch.leaves.clear();
+        output
+    }
+}
+
+fn collect_output(buffer: &LeafBuffer) -> PartitionOutput {
+    let mut bytes = Bytes::copy_from_slice(buffer.as_bytes());
+    let mut output = PartitionOutput {
+        leaves: buffer.iter().map(|leaf| bytes.split_to(leaf.bytes.len())).collect(),
+        leaf_hashes: buffer.iter().map(|leaf| hash_leaf(leaf.bytes)).collect(),
+        recipients: Vec::with_capacity(buffer.len()),
+        ..PartitionOutput::default()
+    };
+    for (leaf, index) in buffer.iter().zip(0..) {
+        match leaf.recipients {
+            Recipients::Keys(keys) => {
+                output.recipients.extend(keys.iter().map(|&key| (key, index)))
+            }
+            Recipients::MarketSubscribers => output.market_leaves.push((leaf.shard, index)),
+        }
+    }
+    for &qcx_engine::KeyChange { account, key, is_added, .. } in buffer.key_changes() {
+        output.key_changes.push(KeyChange { account, key, is_added });
+    }
+    output
+}
+
+/// Returns at most one partition per element of `scratches`, with similar event counts. Together
+/// they cover all of `engines`, in order.
+pub fn split_shards<'a>(
+    mut engines: &'a mut [ShardEngine],
+    mut work: &'a [ShardWork],
+    scratches: &'a mut [Scratch],
+) -> Vec<Partition<'a>> {
+    let mut partitions = Vec::with_capacity(scratches.len());
+    for (remaining_count, scratch) in (1..=scratches.len()).rev().zip(scratches) {
+        let shard_count = count_first_partition_shards(work, remaining_count);
+        let (first_engines, first_work);
+        (first_engines, engines) = engines.split_at_mut(shard_count);
+        (first_work, work) = work.split_at(shard_count);
+        partitions.push(Partition { engines: first_engines, work: first_work, scratch });
+        if work.is_empty() {
+            break;
+        }
+    }
+    partitions
+}
+
+/// Returns the length of the prefix of `work` that is nearest to its share of the events.
+fn count_first_partition_shards(work: &[ShardWork], partition_count: usize) -> usize {
+    let share = work.iter().map(|shard| shard.event_count).sum::<usize>() / partition_count;
+    let mut event_count = 0;
+    let first_excluded = work.iter().position(|shard| {
+        let is_excluded = event_count > 0 && event_count + shard.event_count / 2 > share;
+        event_count += shard.event_count;
+        is_excluded && shard.event_count > 0
+    });
+    first_excluded.unwrap_or(work.len())
+}

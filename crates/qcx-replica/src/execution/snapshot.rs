@@ -1,0 +1,69 @@
+//! The execution stage's part of a checkpoint.
+
+use qcx_engine::{ShardSnapshot, Venue};
+use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::header::Header;
+use qcx_protocol::{Digest, Genesis, GroupId, Height, ShardId};
+
+/// All replicated state of the execution stage, as a copy-on-write view that is cheap to clone.
+///
+/// Its encoding has independent parts, equal on all replicas: the header, then each shard.
+#[derive(Clone, Debug)]
+pub struct ExecutionSnapshot {
+    pub height: Height,
+    /// The header at `height`.
+    pub header: Header,
+    pub(super) shards: Vec<ShardSnapshot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("execution snapshot header: {0}")]
+    Header(#[from] DecodeError),
+    #[error(transparent)]
+    Shard(#[from] qcx_engine::SnapshotError),
+    #[error("the execution snapshot does not hold exactly the shards of group {0}, in order")]
+    WrongShards(GroupId),
+    #[error("the execution snapshot has state root {actual}; its header has {expected}")]
+    WrongStateRoot { expected: Digest, actual: Digest },
+}
+
+impl ExecutionSnapshot {
+    pub fn part_count(&self) -> usize {
+        1 + self.shards.len()
+    }
+
+    /// `part_index` must be less than `part_count`.
+    pub fn encode_part(&self, part_index: usize) -> Vec<u8> {
+        match part_index.checked_sub(1) {
+            None => codec::encode(&self.header),
+            Some(shard_index) => self.shards[shard_index].encode(),
+        }
+    }
+
+    /// Decodes and validates the results of `encode_part`, which the caller has authenticated.
+    pub fn decode(
+        genesis: &Genesis,
+        group: GroupId,
+        parts: &[impl AsRef<[u8]>],
+    ) -> Result<Self, SnapshotError> {
+        let (header, shards) = parts.split_first().ok_or(SnapshotError::WrongShards(group))?;
+        let header: Header = codec::decode(header.as_ref())?;
+        let venue = Venue::new(genesis);
+        let shards = shards.iter().map(|part| ShardSnapshot::decode(&venue, part.as_ref()));
+        let snapshot =
+            Self { height: header.height, header, shards: shards.collect::<Result<_, _>>()? };
+        snapshot.check_shards(group, genesis.list_shards(group))?;
+        Ok(snapshot)
+    }
+
+    pub(super) fn check_shards(
+        &self,
+        group: GroupId,
+        expected: impl IntoIterator<Item = ShardId>,
+    ) -> Result<(), SnapshotError> {
+        let is_match =
+            self.header.group == group && self.shards.iter().map(ShardSnapshot::shard).eq(expected);
+        is_match.then_some(()).ok_or(SnapshotError::WrongShards(group))
+    }
+}
