@@ -1,0 +1,99 @@
+//! All nodes of a cluster directory.
+
+use crate::directory::{
+    AUTHORITY_THRESHOLD, MANIFEST_FILE, Manifest, create_files, get_node_directory,
+};
+use crate::*;
+use qcx_config::KeyFile;
+use qcx_protocol::topology::Topology;
+use qcx_protocol::{Genesis, OPERATOR_COUNT, OperatorId, SecretKey};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug)]
+pub struct Cluster {
+    pub directory: PathBuf,
+    pub genesis: Genesis,
+    pub topology: Topology,
+    /// Indexed by `4 × cell + operator`.
+    pub nodes: Vec<Node>,
+    _ports: Vec<PortReservation>,
+}
+
+impl Cluster {
+    /// Writes a new venue into an empty or missing `directory` and runs `executable init` for each
+    /// node. It starts nothing, so callers can first override commands and configurations.
+    pub fn create(
+        directory: &Path,
+        spec: &ClusterSpec,
+        executable: &Path,
+        mode: ProcessMode,
+    ) -> Result<Self, ClusterError> {
+        let ports = create_files(directory, spec)?;
+        let cluster = Self { _ports: ports, ..Self::open(directory, executable, mode)? };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (cluster.nodes.chunks(cluster.nodes.len() / OPERATOR_COUNT))
+                .map(|nodes| scope.spawn(|| nodes.iter().try_for_each(Node::initialize)))
+                .collect();
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("initialize does not panic"))
+        })?;
+        Ok(cluster)
+    }
+
+    /// Opens an existing directory, whose nodes may be running. `mode` applies to later starts.
+    pub fn open(
+        directory: &Path,
+        executable: &Path,
+        mode: ProcessMode,
+    ) -> Result<Self, ClusterError> {
+        let directory =
+            std::path::absolute(directory).map_err(ClusterError::from_io("open", directory))?;
+        let manifest: Manifest = qcx_config::load_toml(&directory.join(MANIFEST_FILE))?;
+        let create_node = |(index, info)| {
+            Node::new(info, get_node_directory(&directory, index), executable, mode)
+        };
+        Ok(Self {
+            genesis: qcx_config::load_genesis(&directory.join("genesis.toml"))?,
+            topology: qcx_config::load_topology(&directory.join("topology.toml"))?,
+            nodes: manifest.nodes.into_iter().enumerate().map(create_node).collect(),
+            directory,
+            _ports: Vec::new(),
+        })
+    }
+
+    /// Starts every node that is not running, and waits until all nodes are ready.
+    pub fn start(&mut self) -> Result<(), ClusterError> {
+        for node in &mut self.nodes {
+            if node.find_pid()?.is_none() {
+                node.start()?;
+            }
+        }
+        self.nodes.iter_mut().try_for_each(|node| node.wait_until_ready(READY_TIMEOUT))
+    }
+
+    /// Shuts all nodes down gracefully, and kills those that do not exit in time.
+    pub fn stop(&mut self) -> Result<(), ClusterError> {
+        self.nodes.iter_mut().try_for_each(Node::request_stop)?;
+        if self.nodes.iter_mut().try_for_each(Node::wait_for_exit).is_err() {
+            self.nodes.iter_mut().try_for_each(Node::kill)?;
+        }
+        Ok(())
+    }
+
+    /// For example, `cluster.iter_operator_nodes(operator).try_for_each(Node::kill)`.
+    pub fn iter_operator_nodes(&mut self, operator: OperatorId) -> impl Iterator<Item = &mut Node> {
+        self.nodes.iter_mut().filter(move |node| node.info.operator == operator)
+    }
+
+    /// Returns as many keys of the authority as its threshold requires.
+    pub fn load_authority_keys(&self, role: AuthorityRole) -> Result<Vec<SecretKey>, ClusterError> {
+        let paths = list_authority_key_paths(&self.directory, role);
+        (paths.iter().take(AUTHORITY_THRESHOLD.into()))
+            .map(|path| Ok(KeyFile::load(path)?.to_secret_key()))
+            .collect()
+    }
+}
