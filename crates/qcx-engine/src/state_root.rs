@@ -53,7 +53,11 @@ impl Tree {
             return;
         }
         if height == self.levels.len() {
+            // The tree grows: its previous root becomes the first child of a new node.
+            let mut node = Node::default();
+            node.0[..32].copy_from_slice(&self.root);
             self.levels.push(PagedVec::default());
+            self.levels[height].push(node);
         }
         let parents = &mut self.levels[height];
         self.width = self.width.div_ceil(ARITY);
