@@ -1,0 +1,289 @@
+//! Collects the operators' copies of a batch until three of them certify its header.
+//!
+//! Each connection has its own quota of uncertified batches, so junk evicts only its sender's.
+
+use super::certificate::{Certificate, CertifiedUpdate};
+use super::context::Context;
+use super::types::{NodeFault, NodeIndex};
+use foldhash::{HashMap, HashSet};
+use qcx_protocol::committee::{CertificateError, OperatorSignature};
+use qcx_protocol::header::{Header, SignedHeader};
+use qcx_protocol::market_data::MarketUpdate;
+use qcx_protocol::message::{MAX_NODE_FRAME_BYTES, ProvenLeaf, ProvenLeaves};
+use qcx_protocol::outcome::Leaf;
+use qcx_protocol::*;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MAX_BATCHES_PER_NODE: usize = 8192;
+const MAX_BYTES_PER_NODE: usize = 2 * MAX_NODE_FRAME_BYTES;
+/// After this time, a header with two signatures is presumed not to receive a third.
+const STALL_TIMEOUT: Duration = Duration::from_millis(400);
+const RETENTION: Duration = Duration::from_secs(5);
+/// Certified headers that are remembered, so that the fourth copy needs no verification.
+const MAX_CERTIFIED_HEADERS: usize = 256;
+
+pub(super) enum VerifiedLeaf {
+    Account(Arc<CertifiedUpdate>),
+    Market(Arc<MarketUpdate>, Arc<Certificate>),
+}
+
+/// The leaves of one `Batch` message.
+struct BufferedBatch {
+    node: NodeIndex,
+    batch_id: u64,
+    share: OperatorSignature,
+    leaves: Vec<ProvenLeaf>,
+    byte_count: usize,
+}
+
+/// A header without a quorum.
+#[derive(Default)]
+struct Candidate {
+    /// Indexed by operator, in arrival order. A node splits a large batch into several messages.
+    batches: [VecDeque<BufferedBatch>; OPERATOR_COUNT],
+}
+
+impl Candidate {
+    fn iter_shares(&self) -> impl Iterator<Item = OperatorSignature> {
+        self.batches.iter().filter_map(|batches| Some(batches.front()?.share))
+    }
+}
+
+struct CertifiedHeader {
+    certificate: Arc<Certificate>,
+    verified_leaf_indexes: HashSet<u32>,
+}
+
+#[derive(Clone, Default)]
+struct Quota {
+    /// Arrival time, batch ID and header, oldest first. Includes batches that have been released.
+    arrivals: VecDeque<(Timestamp, u64, Header)>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Assembler {
+    candidates: HashMap<Header, Candidate>,
+    certified: HashMap<Header, CertifiedHeader>,
+    certification_order: VecDeque<Header>,
+    /// Headers with two shares, and when they stall.
+    stall_deadlines: VecDeque<(Timestamp, Header)>,
+    quotas: Vec<Quota>,
+    next_batch_id: u64,
+}
+
+impl Assembler {
+    pub fn new(node_count: usize) -> Self {
+        Self { quotas: vec![Quota::default(); node_count], ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.candidates.is_empty()
+    }
+
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.quotas.iter().map(|quota| quota.byte_count).sum()
+    }
+
+    /// Appends the leaves that `batch` makes final to `output`.
+    pub fn add_batch(
+        &mut self,
+        context: &mut Context,
+        node: NodeIndex,
+        batch: ProvenLeaves,
+        output: &mut Vec<VerifiedLeaf>,
+    ) {
+        let ProvenLeaves { header: SignedHeader { header, signatures }, leaves } = batch;
+        if let Some(certified) = self.certified.get_mut(&header) {
+            return certified.verify_new_leaves(context, node, leaves, output);
+        }
+        let operator = context.sessions.get_operator(node);
+        let share = signatures.into_iter().find(|share| share.operator == operator);
+        let Some(share) = share.filter(|_| context.sessions.hosts_group(node, header.group)) else {
+            return context.report_fault(node, NodeFault::InvalidSignature);
+        };
+        let byte_count =
+            size_of::<BufferedBatch>() + leaves.iter().map(measure_leaf).sum::<usize>();
+        let batch_id = self.next_batch_id;
+        self.next_batch_id += 1;
+        self.quotas[node].byte_count += byte_count;
+        self.quotas[node].arrivals.push_back((context.now, batch_id, header));
+        let candidate = self.candidates.entry(header).or_default();
+        let batches = &mut candidate.batches[operator.index()];
+        batches.push_back(BufferedBatch { node, batch_id, share, leaves, byte_count });
+        let is_new_share = batches.len() == 1;
+        match candidate.iter_shares().count() {
+            QUORUM.. => self.certify_candidate(context, header, output),
+            WEAK_QUORUM if is_new_share => {
+                self.stall_deadlines.push_back((context.now + STALL_TIMEOUT, header));
+            }
+            _ => {}
+        }
+        self.enforce_quota(context, node);
+    }
+
+    fn certify_candidate(
+        &mut self,
+        context: &mut Context,
+        header: Header,
+        output: &mut Vec<VerifiedLeaf>,
+    ) {
+        let Some(mut candidate) = self.candidates.remove(&header) else { return };
+        let signed_header = SignedHeader { header, signatures: candidate.iter_shares().collect() };
+        match context.verifier.certify_header(signed_header, &mut context.statistics) {
+            Ok(certificate) => {
+                let mut certified =
+                    CertifiedHeader { certificate, verified_leaf_indexes: HashSet::default() };
+                for batch in candidate.batches.into_iter().flatten() {
+                    self.quotas[batch.node].byte_count -= batch.byte_count;
+                    certified.verify_new_leaves(context, batch.node, batch.leaves, output);
+                }
+                self.certified.insert(header, certified);
+                self.certification_order.push_back(header);
+                if self.certification_order.len() > MAX_CERTIFIED_HEADERS
+                    && let Some(oldest) = self.certification_order.pop_front()
+                {
+                    self.certified.remove(&oldest);
+                }
+                self.stall_deadlines.pop_front_if(|(_, stalled)| *stalled == header);
+            }
+            Err(error) => {
+                if let CertificateError::InvalidSignature(operator) = error {
+                    for batch in candidate.batches[operator.index()].drain(..) {
+                        self.quotas[batch.node].byte_count -= batch.byte_count;
+                        context.report_fault(batch.node, NodeFault::InvalidSignature);
+                    }
+                }
+                self.candidates.insert(header, candidate);
+            }
+        }
+    }
+
+    fn enforce_quota(&mut self, context: &Context, node: NodeIndex) {
+        let operator_index = context.sessions.get_operator(node).index();
+        let quota = &mut self.quotas[node];
+        while let Some((arrived_at, batch_id, header)) = quota.arrivals.front() {
+            if let Some(candidate) = self.candidates.get_mut(header)
+                && let Some(batch) = candidate.batches[operator_index].front()
+                && batch.batch_id == *batch_id
+            {
+                if quota.arrivals.len() <= MAX_BATCHES_PER_NODE
+                    && quota.byte_count <= MAX_BYTES_PER_NODE
+                    && context.now < *arrived_at + RETENTION
+                {
+                    return;
+                }
+                quota.byte_count -= batch.byte_count;
+                candidate.batches[operator_index].pop_front();
+                if candidate.iter_shares().next().is_none() {
+                    self.candidates.remove(header);
+                }
+            }
+            quota.arrivals.pop_front();
+        }
+    }
+
+    /// Drops old batches, and returns the leaves of headers that stalled with two signatures. One
+    /// signer is honest, so these leaves are committed and history will have their certificates.
+    pub fn collect_stalled_leaves(&mut self, context: &Context) -> Vec<Leaf> {
+        let mut leaves = Vec::new();
+        while let Some((_, header)) =
+            self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= context.now)
+        {
+            let Some(candidate) = self.candidates.get(&header) else { continue };
+            let Some(committee) = context.verifier.get_committee(header.epoch) else { continue };
+            let valid_shares = candidate.iter_shares().filter(|share| {
+                committee.verify_signature(share.operator, &header, &share.signature).is_ok()
+            });
+            if valid_shares.count() < WEAK_QUORUM {
+                continue;
+            }
+            let mut leaf_indexes = HashSet::default();
+            for leaf in candidate.batches.iter().flatten().flat_map(|batch| &batch.leaves) {
+                if !leaf_indexes.contains(&leaf.proof.leaf_index)
+                    && let Some(decoded) = decode_leaf(leaf, &header)
+                {
+                    leaf_indexes.insert(leaf.proof.leaf_index);
+                    leaves.push(decoded);
+                }
+            }
+        }
+        (0..self.quotas.len()).for_each(|node| self.enforce_quota(context, node));
+        leaves
+    }
+}
+
+impl CertifiedHeader {
+    fn verify_new_leaves(
+        &mut self,
+        context: &mut Context,
+        node: NodeIndex,
+        leaves: Vec<ProvenLeaf>,
+        output: &mut Vec<VerifiedLeaf>,
+    ) {
+        for leaf in leaves {
+            let leaf_index = leaf.proof.leaf_index;
+            if !self.verified_leaf_indexes.contains(&leaf_index) {
+                let Some(leaf) = verify_leaf(context, node, &self.certificate, leaf) else {
+                    return;
+                };
+                self.verified_leaf_indexes.insert(leaf_index);
+                output.push(leaf);
+            }
+        }
+    }
+}
+
+/// Verifies the batches of a lookup reply, up to the first invalid header or leaf.
+pub(super) fn verify_history(
+    context: &mut Context,
+    node: NodeIndex,
+    batches: Vec<ProvenLeaves>,
+    output: &mut Vec<VerifiedLeaf>,
+) {
+    for ProvenLeaves { header, leaves } in batches {
+        if !context.check_epoch(node, header.header.epoch) {
+            return;
+        }
+        let Ok(certificate) = context.verifier.certify_header(header, &mut context.statistics)
+        else {
+            return context.report_fault(node, NodeFault::InvalidSignature);
+        };
+        for leaf in leaves {
+            let Some(leaf) = verify_leaf(context, node, &certificate, leaf) else { return };
+            output.push(leaf);
+        }
+    }
+}
+
+fn verify_leaf(
+    context: &mut Context,
+    node: NodeIndex,
+    certificate: &Arc<Certificate>,
+    leaf: ProvenLeaf,
+) -> Option<VerifiedLeaf> {
+    let Some(decoded) = decode_leaf(&leaf, certificate.header()) else {
+        context.report_fault(node, NodeFault::InvalidProof);
+        return None;
+    };
+    context.statistics.verified_leaf_count += 1;
+    let (proof, certificate) = (leaf.proof, certificate.clone());
+    Some(match decoded {
+        Leaf::Account(update) => {
+            VerifiedLeaf::Account(Arc::new(CertifiedUpdate { update, proof, certificate }))
+        }
+        Leaf::Market(update) => VerifiedLeaf::Market(Arc::new(update), certificate),
+    })
+}
+
+/// Returns `None` unless the leaf's Merkle path leads to the header.
+fn decode_leaf(leaf: &ProvenLeaf, header: &Header) -> Option<Leaf> {
+    let is_proven = leaf.proof.verify(&leaf.bytes, &header.outcomes_root);
+    is_proven.then(|| codec::decode(&leaf.bytes).ok()).flatten()
+}
+
+fn measure_leaf(leaf: &ProvenLeaf) -> usize {
+    size_of::<ProvenLeaf>() + leaf.bytes.len() + size_of_val(leaf.proof.siblings.as_slice())
+}

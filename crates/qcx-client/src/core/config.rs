@@ -1,0 +1,73 @@
+//! Limits and timeouts of a client.
+
+use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_LIFETIME};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// Distance from shard time to a request's `expires_at`. Nodes refuse more than 10 s.
+    pub request_lifetime: Duration,
+    /// Largest number of events under one signature, from 1 to 256.
+    pub max_events_per_request: usize,
+    /// Requests in flight per account, shard and authorizer. Further events queue in the client.
+    pub max_requests_in_flight: usize,
+    /// Limit on uncompleted submissions, and on uncompleted reads.
+    pub max_pending_count: usize,
+    /// Delay before the first retry of a refused or skipped request. It doubles with each retry.
+    pub min_backoff: Duration,
+    pub max_backoff: Duration,
+    /// Time after a submission's deadline for obtaining its receipt or a certified expiry.
+    pub expiry_check_timeout: Duration,
+    /// Timeout of the first attempt of a read or lookup, in addition to the round-trip time.
+    pub call_timeout: Duration,
+    /// Interval of clock samples. A connection that is silent for three intervals is reopened.
+    pub ping_interval: Duration,
+    /// Seeds the backoff jitter and the choice of replicas. Give each client its own.
+    pub seed: u64,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            request_lifetime: Duration::from_secs(3),
+            max_events_per_request: MAX_EVENTS_PER_REQUEST,
+            max_requests_in_flight: 256,
+            max_pending_count: 1 << 18,
+            min_backoff: Duration::from_millis(50),
+            max_backoff: Duration::from_secs(1),
+            expiry_check_timeout: Duration::from_secs(3),
+            call_timeout: Duration::from_millis(200),
+            ping_interval: Duration::from_secs(2),
+            seed: 0,
+        }
+    }
+}
+
+impl ClientConfig {
+    pub(super) fn validate(&self) -> Result<(), &'static str> {
+        let durations = [self.min_backoff, self.max_backoff, self.call_timeout, self.ping_interval];
+        if self.request_lifetime.is_zero() || self.request_lifetime >= MAX_REQUEST_LIFETIME {
+            Err("request_lifetime must be positive and below 10 s")
+        } else if !(1..=MAX_EVENTS_PER_REQUEST).contains(&self.max_events_per_request) {
+            Err("max_events_per_request must be from 1 to 256")
+        } else if self.max_requests_in_flight == 0 || self.max_pending_count == 0 {
+            Err("max_requests_in_flight and max_pending_count must be positive")
+        } else if durations.contains(&Duration::ZERO) {
+            Err("min_backoff, max_backoff, call_timeout and ping_interval must be positive")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns a delay from half of the exponential backoff to all of it, depending on `entropy`.
+    pub(super) fn compute_backoff(&self, attempt_count: u32, entropy: u64) -> Duration {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        let limit = self.min_backoff.saturating_mul(1 << attempt_count.min(16));
+        let jitter = ((self.seed ^ entropy).wrapping_mul(GOLDEN_RATIO) >> 56) as u32;
+        limit.min(self.max_backoff) / 512 * (256 + jitter)
+    }
+
+    pub(super) fn compute_call_timeout(&self, attempt_count: u32) -> Duration {
+        self.call_timeout.saturating_mul(1 << attempt_count.min(3))
+    }
+}

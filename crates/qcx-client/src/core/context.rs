@@ -1,0 +1,54 @@
+//! The state that all parts of the core share.
+
+use super::certificate::Verifier;
+use super::config::ClientConfig;
+use super::sessions::Sessions;
+use super::types::*;
+use qcx_protocol::{Epoch, GroupId, Height, Timestamp};
+use std::collections::VecDeque;
+
+pub(super) struct Context {
+    pub config: ClientConfig,
+    /// Local time of the current call into the core.
+    pub now: Timestamp,
+    pub sessions: Sessions,
+    pub verifier: Verifier,
+    /// The highest verified height, indexed by group.
+    pub heights: Vec<Height>,
+    pub events: VecDeque<ClientEvent>,
+    pub statistics: ClientStatistics,
+    pub pending_submission_count: usize,
+}
+
+impl Context {
+    pub fn complete_submission(
+        &mut self,
+        id: SubmissionId,
+        result: Result<Execution, SubmissionFailure>,
+    ) {
+        self.pending_submission_count -= 1;
+        self.events.push_back(ClientEvent::Completed(id, result));
+    }
+
+    pub fn report_fault(&mut self, node: NodeIndex, fault: NodeFault) {
+        self.statistics.node_fault_count += 1;
+        if self.sessions.mark_faulty(node) {
+            self.events.push_back(ClientEvent::NodeFault(node, fault));
+        }
+    }
+
+    /// Returns whether `epoch` is known. Otherwise it reconnects, to get the node's `Welcome`.
+    pub fn check_epoch(&mut self, node: NodeIndex, epoch: Epoch) -> bool {
+        let is_known = self.verifier.get_committee(epoch).is_some();
+        if !is_known {
+            self.sessions.reconnect_node(node);
+        }
+        is_known
+    }
+
+    pub fn observe_height(&mut self, group: GroupId, height: Height) {
+        if let Some(highest) = self.heights.get_mut(usize::from(group.0)) {
+            *highest = height.max(*highest);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Searches of certified history, at one replica after another.
+//!
+//! A result proves itself, so one replica suffices. Absence and denial need several.
+
+use super::calls::CallTable;
+use super::context::Context;
+use super::types::{EventId, FeedId, NodeIndex, OperatorSet};
+use qcx_protocol::message::{CallId, ClientMessage, Lookup};
+use qcx_protocol::*;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LookupTarget {
+    Outcome(EventId),
+    Feed(FeedId),
+}
+
+impl LookupTarget {
+    fn shard(self) -> ShardId {
+        match self {
+            Self::Outcome(event) => event.space.shard,
+            Self::Feed(feed) => feed.shard(),
+        }
+    }
+}
+
+/// A response that did not contain the target.
+#[derive(Clone, Copy)]
+pub(super) enum LookupMiss {
+    Absent,
+    Unauthorized,
+    Inconclusive,
+}
+
+/// The operators that reported each kind of miss.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MissReports {
+    pub absent: OperatorSet,
+    pub unauthorized: OperatorSet,
+}
+
+struct PendingLookup {
+    target: LookupTarget,
+    lookup: Lookup,
+    attempt_count: u32,
+    /// The recipient of the latest attempt.
+    operator: OperatorId,
+    is_awaiting_response: bool,
+    reports: MissReports,
+}
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    table: CallTable<PendingLookup>,
+    calls: BTreeMap<LookupTarget, CallId>,
+    /// The operator that timed out last. No lookup starts with it.
+    slow_operator: Option<OperatorId>,
+}
+
+impl Lookups {
+    pub fn is_idle(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn can_send(&self) -> bool {
+        self.table.can_start_attempt()
+    }
+
+    pub fn is_pending(&self, call: CallId) -> bool {
+        self.table.contains(call)
+    }
+
+    pub fn on_tick(&mut self, now: Timestamp) {
+        self.table.requeue_due_calls(now);
+    }
+
+    /// Replaces any lookup of `target`. The lookup continues until `cancel_lookup`.
+    pub fn start_lookup(&mut self, context: &mut Context, target: LookupTarget, lookup: Lookup) {
+        self.cancel_lookup(target);
+        let call = context.sessions.allocate_call();
+        let pending = PendingLookup {
+            target,
+            lookup,
+            attempt_count: 0,
+            operator: OperatorId::ALL[(call ^ context.config.seed) as usize % OPERATOR_COUNT],
+            is_awaiting_response: false,
+            reports: MissReports::default(),
+        };
+        self.calls.insert(target, call);
+        self.table.insert(call, pending);
+    }
+
+    pub fn cancel_lookup(&mut self, target: LookupTarget) {
+        if let Some(call) = self.calls.remove(&target) {
+            self.table.remove(call);
+        }
+    }
+
+    pub fn send_lookups(&mut self, context: &mut Context) {
+        self.table.start_attempts(|call, pending| {
+            if std::mem::take(&mut pending.is_awaiting_response) {
+                self.slow_operator = Some(pending.operator);
+            }
+            let shard = pending.target.shard();
+            let successors = (1..=OPERATOR_COUNT)
+                .map(|step| OperatorId::ALL[(pending.operator.index() + step) % OPERATOR_COUNT]);
+            let connected = context.sessions.list_connected(shard);
+            let avoided = self.slow_operator.filter(|_| pending.attempt_count < QUORUM as u32);
+            let Some(operator) = (successors.filter(|&operator| connected.contains(operator)))
+                .min_by_key(|&operator| Some(operator) == avoided)
+            else {
+                return context.now;
+            };
+            let message = ClientMessage::Lookup { call, lookup: pending.lookup.clone() };
+            context.sessions.send_message(shard, OperatorSet::from_iter([operator]), &message);
+            context.statistics.lookup_count += 1;
+            let round_count = pending.attempt_count / OPERATOR_COUNT as u32;
+            pending.operator = operator;
+            pending.is_awaiting_response = true;
+            pending.attempt_count += 1;
+            let timeout = context.config.compute_call_timeout(round_count);
+            context.now + context.sessions.estimate_round_trip(shard) + timeout
+        });
+    }
+
+    /// Moves on to the next operator, with a backoff after each round of four.
+    pub fn on_miss(
+        &mut self,
+        context: &Context,
+        node: NodeIndex,
+        call: CallId,
+        miss: LookupMiss,
+    ) -> Option<(LookupTarget, MissReports)> {
+        let pending = self.table.get_mut(call)?;
+        let operator = context.sessions.get_operator(node);
+        match miss {
+            _ if !context.sessions.hosts_shard(node, pending.target.shard()) => return None,
+            LookupMiss::Absent => pending.reports.absent.insert(operator),
+            LookupMiss::Unauthorized => pending.reports.unauthorized.insert(operator),
+            LookupMiss::Inconclusive => {}
+        }
+        let result = (pending.target, pending.reports);
+        if operator == pending.operator && std::mem::take(&mut pending.is_awaiting_response) {
+            let round_count = pending.attempt_count / OPERATOR_COUNT as u32;
+            let retry_at = (pending.attempt_count.is_multiple_of(OPERATOR_COUNT as u32))
+                .then(|| context.now + context.config.compute_backoff(round_count - 1, call));
+            self.table.end_attempt(call, retry_at);
+        }
+        Some(result)
+    }
+}

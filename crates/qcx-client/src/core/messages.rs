@@ -1,0 +1,170 @@
+//! Dispatches the messages of nodes.
+
+use super::ClientCore;
+use super::assembler::{VerifiedLeaf, verify_history};
+use super::lookups::{LookupMiss, LookupTarget};
+use super::reads::ReadPurpose;
+use super::types::*;
+use qcx_protocol::committee::CertifiedCommitteeChange;
+use qcx_protocol::message::{CallId, NodeMessage, PROTOCOL_VERSION, RefusalCause};
+use qcx_protocol::outcome::Leaf;
+use qcx_protocol::*;
+
+const MAX_DESCRIPTION_CHARACTERS: usize = 256;
+
+impl ClientCore {
+    /// Handles a message from `node`, whose operator the transport has authenticated.
+    /// A connection starts with its `Welcome`; there is no separate call for it.
+    pub fn on_message(&mut self, now: Timestamp, node: NodeIndex, message: NodeMessage) {
+        self.context.now = now;
+        let context = &mut self.context;
+        if context.sessions.record_activity(node) == matches!(message, NodeMessage::Welcome { .. })
+        {
+            return;
+        }
+        match message {
+            NodeMessage::Welcome {
+                protocol_version,
+                cluster_id,
+                challenge,
+                time,
+                committee_changes,
+            } => match self.check_welcome(protocol_version, cluster_id, committee_changes) {
+                Ok(()) => self.open_session(node, challenge, time),
+                Err(fault) => {
+                    self.context.report_fault(node, fault);
+                    self.context.sessions.reconnect_node(node);
+                }
+            },
+            NodeMessage::Batch(batch) => {
+                if context.check_epoch(node, batch.header.header.epoch) {
+                    self.assembler.add_batch(context, node, batch, &mut self.leaf_buffer);
+                    self.dispatch_leaves();
+                }
+            }
+            NodeMessage::Refused { request, cause } => {
+                self.submissions.on_refusal(context, node, request, cause);
+            }
+            NodeMessage::Pong { call, time } => context.sessions.on_pong(now, node, call, time),
+            NodeMessage::ReadReply { call, answer, signature } => {
+                self.reads.on_reply(context, node, call, answer, &signature);
+                self.dispatch_read_results();
+            }
+            NodeMessage::LookupReply { call, batches } if self.lookups.is_pending(call) => {
+                let miss =
+                    if batches.is_empty() { LookupMiss::Absent } else { LookupMiss::Inconclusive };
+                verify_history(context, node, batches, &mut self.leaf_buffer);
+                self.dispatch_leaves();
+                self.on_lookup_response(node, call, miss);
+            }
+            NodeMessage::LookupReply { .. } => {}
+            NodeMessage::CallRefused { call, cause } => {
+                self.reads.on_refusal(context, node, call, cause);
+                let miss = match cause {
+                    RefusalCause::Unauthorized => LookupMiss::Unauthorized,
+                    _ => LookupMiss::Inconclusive,
+                };
+                self.on_lookup_response(node, call, miss);
+            }
+            NodeMessage::Error { description } => {
+                let description = description.chars().take(MAX_DESCRIPTION_CHARACTERS).collect();
+                context.report_fault(node, NodeFault::Closed(description));
+            }
+        }
+    }
+
+    /// Must precede the `Welcome` of the next connection to `node`.
+    pub fn on_disconnected(&mut self, node: NodeIndex) {
+        self.context.sessions.close_session(node);
+    }
+
+    fn check_welcome(
+        &mut self,
+        protocol_version: u32,
+        cluster_id: Digest,
+        committee_changes: Vec<CertifiedCommitteeChange>,
+    ) -> Result<(), NodeFault> {
+        if protocol_version != PROTOCOL_VERSION {
+            return Err(NodeFault::WrongProtocolVersion(protocol_version));
+        }
+        if cluster_id != self.context.sessions.cluster_id {
+            return Err(NodeFault::WrongCluster(cluster_id));
+        }
+        let previous_epoch = self.committee().epoch;
+        let result = self.context.verifier.apply_changes(committee_changes);
+        let epoch = self.committee().epoch;
+        if epoch != previous_epoch {
+            self.context.events.push_back(ClientEvent::CommitteeChanged(epoch));
+        }
+        result.map_err(|_| NodeFault::InvalidCommitteeChange)
+    }
+
+    fn open_session(&mut self, node: NodeIndex, challenge: Digest, node_time: Timestamp) {
+        let context = &mut self.context;
+        context.sessions.open_session(context.now, node, challenge, node_time);
+        self.feeds.on_session_opened(context, &mut self.lookups, node);
+        self.submissions.on_session_opened(context, node);
+        // Calls that found no session or no shard time are waiting for a tick.
+        self.next_tick_at = context.now;
+    }
+
+    fn dispatch_leaves(&mut self) {
+        let mut leaves = std::mem::take(&mut self.leaf_buffer);
+        for leaf in leaves.drain(..) {
+            let (feed, index, event) = match leaf {
+                VerifiedLeaf::Account(certified) => {
+                    let (header, update) = (certified.header(), &certified.update);
+                    self.context.observe_height(header.group, header.height);
+                    self.on_certified_records(&certified);
+                    let Some(index) = update.feed_index else { continue };
+                    let feed = FeedId::Account(update.shard, update.account);
+                    (feed, index, ClientEvent::AccountUpdate(certified))
+                }
+                VerifiedLeaf::Market(update, certificate) => {
+                    let header = certificate.header();
+                    self.context.observe_height(header.group, header.height);
+                    let (feed, index) = (FeedId::Market(update.shard), update.feed_index);
+                    (feed, index, ClientEvent::MarketUpdate(update, certificate))
+                }
+            };
+            self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, Some(event));
+        }
+        self.leaf_buffer = leaves;
+    }
+
+    pub(super) fn on_stalled_leaf(&mut self, leaf: &Leaf) {
+        let (feed, index) = match leaf {
+            Leaf::Account(update) => {
+                self.on_stalled_records(update);
+                let Some(index) = update.feed_index else { return };
+                (FeedId::Account(update.shard, update.account), index)
+            }
+            Leaf::Market(update) => (FeedId::Market(update.shard), update.feed_index),
+        };
+        self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, None);
+    }
+
+    /// Has no effect if the response's leaves have ended the lookup.
+    fn on_lookup_response(&mut self, node: NodeIndex, call: CallId, miss: LookupMiss) {
+        match self.lookups.on_miss(&self.context, node, call, miss) {
+            Some((LookupTarget::Outcome(id), reports)) => self.on_outcome_missing(id, reports),
+            Some((LookupTarget::Feed(feed), reports)) => {
+                self.feeds.on_lookup_response(&mut self.context, &mut self.lookups, feed, reports);
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn dispatch_read_results(&mut self) {
+        while let Some((purpose, result)) = self.reads.results.pop_front() {
+            match purpose {
+                ReadPurpose::Caller(id) => {
+                    self.context.events.push_back(ClientEvent::ReadCompleted(id, result));
+                }
+                ReadPurpose::ExpiryCheck(id, submission) => {
+                    self.on_expiry_checked(id, submission, result);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,369 @@
+//! The deterministic client state machine. It has no socket, thread or clock.
+
+mod assembler;
+mod calls;
+mod certificate;
+mod config;
+mod context;
+mod feeds;
+mod lookups;
+mod messages;
+mod outcomes;
+mod pipeline;
+mod reads;
+mod sessions;
+mod submissions;
+mod types;
+
+pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
+pub use config::ClientConfig;
+pub use types::*;
+
+use assembler::{Assembler, VerifiedLeaf};
+use certificate::Verifier;
+use context::Context;
+use feeds::Feeds;
+use lookups::Lookups;
+use outcomes::{DetachCause, DetachedSubmission};
+use pipeline::{ApprovedEvents, REQUEST_OVERHEAD_BYTES, Submission};
+use qcx_protocol::event::Event;
+use qcx_protocol::message::ClientMessage;
+use qcx_protocol::query::{Query, Read};
+use qcx_protocol::request::*;
+use qcx_protocol::topology::Topology;
+use qcx_protocol::*;
+use reads::{ReadPurpose, Reads};
+use sessions::Sessions;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use submissions::Submissions;
+
+/// Resolution of deadlines, backoffs and timeouts. No timer is on the path of a healthy request.
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A client for any number of accounts and keys, with one connection per node.
+///
+/// The driver keeps a connection open to every node of the topology and reports to `on_message`
+/// and `on_disconnected`. After any calls, and at `next_deadline`, it calls `flush` and then drains
+/// `pop_output` and `pop_event`. `now` is any monotonic clock; it need not agree with the nodes'.
+pub struct ClientCore {
+    context: Context,
+    topology: Topology,
+    assembler: Assembler,
+    submissions: Submissions,
+    detached: BTreeMap<EventId, Vec<DetachedSubmission>>,
+    reads: Reads,
+    lookups: Lookups,
+    feeds: Feeds,
+    /// Empty between calls; kept for its capacity.
+    leaf_buffer: Vec<VerifiedLeaf>,
+    next_submission_id: u64,
+    next_tick_at: Timestamp,
+    next_ping_at: Timestamp,
+}
+
+impl ClientCore {
+    pub fn new(
+        genesis: &Genesis,
+        topology: &Topology,
+        config: ClientConfig,
+    ) -> Result<Self, InputError> {
+        config.validate().map_err(InputError::InvalidConfig)?;
+        let verifier = Verifier::new(genesis);
+        let cluster_id = verifier.get_latest_committee().cluster_id;
+        let context = Context {
+            config,
+            now: Timestamp::ZERO,
+            sessions: Sessions::new(genesis, cluster_id, topology)?,
+            verifier,
+            heights: vec![0; genesis.list_groups().len()],
+            events: VecDeque::new(),
+            statistics: ClientStatistics::default(),
+            pending_submission_count: 0,
+        };
+        Ok(Self {
+            context,
+            topology: topology.clone(),
+            assembler: Assembler::new(topology.nodes.len()),
+            submissions: Submissions::default(),
+            detached: BTreeMap::new(),
+            reads: Reads::default(),
+            lookups: Lookups::default(),
+            feeds: Feeds::default(),
+            leaf_buffer: Vec::new(),
+            next_submission_id: 0,
+            next_tick_at: Timestamp::ZERO,
+            next_ping_at: Timestamp::ZERO,
+        })
+    }
+
+    #[must_use]
+    pub fn with_verification_cache(mut self, cache: VerificationCache) -> Self {
+        self.context.verifier.cache = Some(cache);
+        self
+    }
+
+    /// Adding a key again returns the same ID.
+    pub fn add_key(&mut self, key: SecretKey) -> KeyId {
+        self.context.sessions.add_key(key)
+    }
+
+    /// Logs `key` in at the shard's nodes. Every call that uses a key does this when necessary;
+    /// calling it beforehand takes four signatures out of that call's latency.
+    pub fn log_in(&mut self, key: KeyId, shard: ShardId) -> Result<(), InputError> {
+        self.context.sessions.log_in(key, shard)
+    }
+
+    /// Queues an event. Consecutive events of one origin share a signature at the next `flush`.
+    ///
+    /// If the number has executed before, at any age, the result is the original outcome.
+    pub fn submit_event(
+        &mut self,
+        origin: Origin,
+        event: Event,
+        options: SubmitOptions,
+    ) -> Result<SubmissionId, InputError> {
+        let byte_count = measure_encoding(&event);
+        self.admit_request(origin, 1, byte_count)?;
+        Ok(self.enqueue_event(origin, event, byte_count, options, None))
+    }
+
+    /// Queues events as one request, with `approvals` over their `ApprovalStatement`.
+    pub fn submit_approved(
+        &mut self,
+        origin: Origin,
+        events: Vec<Event>,
+        approvals: Vec<Approval>,
+        options: SubmitOptions,
+    ) -> Result<Vec<SubmissionId>, InputError> {
+        if !(1..=MAX_EVENTS_PER_REQUEST).contains(&events.len()) {
+            return Err(RequestError::InvalidEventCount(events.len()).into());
+        }
+        if events.iter().any(|event| event.action.authorizer() != events[0].action.authorizer()) {
+            return Err(InputError::MixedAuthorizers);
+        }
+        self.admit_request(origin, events.len(), measure_encoding(&(&events, &approvals)))?;
+        let approved = Arc::new(ApprovedEvents { events: events.clone(), approvals });
+        let ids = events.into_iter().map(|event| {
+            let byte_count = measure_encoding(&event);
+            self.enqueue_event(origin, event, byte_count, options, Some(approved.clone()))
+        });
+        Ok(ids.collect())
+    }
+
+    fn admit_request(
+        &mut self,
+        origin: Origin,
+        event_count: usize,
+        byte_count: usize,
+    ) -> Result<(), InputError> {
+        let limit = self.context.config.max_pending_count;
+        if self.context.pending_submission_count + event_count > limit {
+            return Err(InputError::TooManyPending(limit));
+        }
+        if byte_count + REQUEST_OVERHEAD_BYTES > MAX_REQUEST_BYTES {
+            return Err(RequestError::InvalidSize(byte_count + REQUEST_OVERHEAD_BYTES).into());
+        }
+        self.log_in(origin.key, origin.shard)
+    }
+
+    fn enqueue_event(
+        &mut self,
+        Origin { shard, account, key }: Origin,
+        event: Event,
+        event_byte_count: usize,
+        options: SubmitOptions,
+        approved: Option<Arc<ApprovedEvents>>,
+    ) -> SubmissionId {
+        let id = SubmissionId(self.next_submission_id);
+        self.next_submission_id += 1;
+        self.context.pending_submission_count += 1;
+        let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
+        let submission = Submission { id, key, event, event_byte_count, options, approved };
+        self.submissions.enqueue_submission(space, submission);
+        id
+    }
+
+    /// Reads state that is no older than the current shard time or any result delivered so far.
+    /// The key of a `Query::Account` must have been added.
+    pub fn start_read(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+        deadline: Option<Timestamp>,
+    ) -> Result<ReadId, InputError> {
+        let Context { sessions, config, .. } = &mut self.context;
+        sessions.check_shard(shard)?;
+        if self.reads.count_pending() >= config.max_pending_count {
+            return Err(InputError::TooManyPending(config.max_pending_count));
+        }
+        if let Query::Account { key, .. } = &query {
+            sessions.log_in(sessions.find_key(key)?, shard)?;
+        }
+        let call = sessions.allocate_call();
+        let read = Read { shard, min_height: 0, min_time: Timestamp::ZERO, query };
+        let deadline = deadline.unwrap_or(Timestamp::MAX);
+        self.reads.start_read(call, ReadPurpose::Caller(ReadId(call)), read, deadline);
+        Ok(ReadId(call))
+    }
+
+    /// Delivers the account's outcomes, maker fills and removals as `ClientEvent::AccountUpdate`.
+    /// Replaces an existing subscription to the feed.
+    pub fn subscribe_account(
+        &mut self,
+        origin: Origin,
+        start: FeedStart,
+    ) -> Result<(), InputError> {
+        self.log_in(origin.key, origin.shard)?;
+        let feed = FeedId::Account(origin.shard, origin.account);
+        self.feeds.add_feed(&mut self.context, &mut self.lookups, feed, Some(origin.key), start);
+        Ok(())
+    }
+
+    /// Delivers the shard's book changes as `ClientEvent::MarketUpdate`.
+    /// Replaces an existing subscription to the feed.
+    pub fn subscribe_market(&mut self, shard: ShardId, start: FeedStart) -> Result<(), InputError> {
+        self.set_market_delivery(shard, true)?;
+        self.feeds.add_feed(
+            &mut self.context,
+            &mut self.lookups,
+            FeedId::Market(shard),
+            None,
+            start,
+        );
+        Ok(())
+    }
+
+    pub fn unsubscribe_feed(&mut self, feed: FeedId) -> Result<(), InputError> {
+        self.feeds.remove_feed(&mut self.lookups, feed);
+        match feed {
+            FeedId::Market(shard) => self.set_market_delivery(shard, false),
+            FeedId::Account(..) => Ok(()),
+        }
+    }
+
+    fn set_market_delivery(&mut self, shard: ShardId, is_enabled: bool) -> Result<(), InputError> {
+        self.context.sessions.check_shard(shard)?;
+        let message = ClientMessage::SubscribeMarket { shard, is_enabled };
+        self.context.sessions.send_message(shard, OperatorSet::ALL, &message);
+        Ok(())
+    }
+
+    /// Fetches any undelivered updates of a subscribed feed from history.
+    pub fn synchronize_feed(&mut self, feed: FeedId) {
+        self.feeds.synchronize_feed(&mut self.context, &mut self.lookups, feed);
+    }
+
+    /// The index of the update that a subscription delivers next.
+    pub fn get_next_feed_index(&self, feed: FeedId) -> Option<u64> {
+        self.feeds.get_next_index(feed)
+    }
+
+    /// Runs due timers, then signs and sends what is queued.
+    pub fn flush(&mut self, now: Timestamp) {
+        self.context.now = now;
+        if self.next_ping_at <= now {
+            self.next_ping_at = now + self.context.config.ping_interval;
+            self.context.sessions.ping_nodes(now);
+            self.feeds.poll_next_feed(&mut self.context, &mut self.lookups);
+        }
+        if self.next_tick_at <= now {
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.on_tick();
+        }
+        self.submissions.send_queued(&mut self.context);
+        self.reads.send_reads(&mut self.context);
+        self.lookups.send_lookups(&mut self.context);
+    }
+
+    fn on_tick(&mut self) {
+        for leaf in self.assembler.collect_stalled_leaves(&self.context) {
+            self.on_stalled_leaf(&leaf);
+        }
+        for (space, sent) in self.submissions.on_tick(&mut self.context) {
+            let id = EventId { space, number: sent.submission.event.number };
+            self.start_expiry_check(id, sent, DetachCause::Deadline);
+        }
+        self.reads.on_tick(self.context.now);
+        self.dispatch_read_results();
+        self.lookups.on_tick(self.context.now);
+        self.time_out_detached();
+    }
+
+    /// When `flush` is due. It is not in the future while something is ready to be sent.
+    pub fn next_deadline(&self) -> Timestamp {
+        let is_idle = self.context.pending_submission_count == 0
+            && self.reads.count_pending() == 0
+            && self.lookups.is_idle()
+            && self.assembler.is_idle();
+        if self.submissions.can_send()
+            || self.reads.can_send()
+            || self.lookups.can_send()
+            || !self.context.sessions.outputs.is_empty()
+        {
+            self.context.now
+        } else if is_idle {
+            self.next_ping_at
+        } else {
+            self.next_ping_at.min(self.next_tick_at)
+        }
+    }
+
+    pub fn pop_output(&mut self) -> Option<ClientOutput> {
+        self.context.sessions.outputs.pop_front()
+    }
+
+    pub fn pop_event(&mut self) -> Option<ClientEvent> {
+        self.context.events.pop_front()
+    }
+
+    /// The committee of the latest known epoch.
+    pub fn committee(&self) -> &Committee {
+        self.context.verifier.get_latest_committee()
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    pub fn statistics(&self) -> ClientStatistics {
+        self.context.statistics
+    }
+
+    /// Whether at least three nodes of every shard have sent their `Welcome`.
+    pub fn is_ready(&self) -> bool {
+        let sessions = &self.context.sessions;
+        sessions.iter_shards().all(|shard| sessions.list_connected(shard).len() >= QUORUM)
+    }
+
+    /// Whether the connection to `node` has delivered a valid `Welcome`.
+    pub fn is_connected(&self, node: NodeIndex) -> bool {
+        self.context.sessions.has_session(node)
+    }
+
+    pub fn list_connected_operators(&self, shard: ShardId) -> OperatorSet {
+        let sessions = &self.context.sessions;
+        sessions.check_shard(shard).map_or(OperatorSet::EMPTY, |_| sessions.list_connected(shard))
+    }
+
+    /// The median of the replicas' clocks. `None` until three of them are known.
+    pub fn estimate_shard_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
+        self.context.sessions.check_shard(shard).ok()?;
+        self.context.sessions.estimate_time(now, shard)
+    }
+
+    pub fn count_pending_submissions(&self) -> usize {
+        self.context.pending_submission_count
+    }
+
+    /// The size of the batches that are waiting for a third signature.
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.assembler.count_buffered_bytes()
+    }
+}
+
+fn measure_encoding(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("protocol types always encode")
+}

@@ -1,0 +1,210 @@
+//! Decides how each submission ends: from certified records, history or an expiry check.
+
+use super::ClientCore;
+use super::certificate::CertifiedUpdate;
+use super::lookups::{LookupTarget, MissReports};
+use super::pipeline::SentSubmission;
+use super::reads::{ReadPurpose, ReadResult};
+use super::types::*;
+use qcx_protocol::event::Event;
+use qcx_protocol::message::Lookup;
+use qcx_protocol::outcome::{AccountUpdate, Record, SkipCause};
+use qcx_protocol::query::{AccountQuery, OrderStatus, Query, QueryResult, Read};
+use qcx_protocol::*;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Why a submission is no longer retried.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DetachCause {
+    /// A certificate shows that the number is used or below the floor.
+    Duplicate,
+    /// Two operators show that the number is used or below the floor.
+    Used,
+    Deadline,
+    /// The latest version was skipped as unauthorized, but an earlier one may have executed.
+    Unauthorized,
+}
+
+/// A submission that is no longer retried and has no result yet.
+pub(super) struct DetachedSubmission {
+    sent: SentSubmission,
+    cause: DetachCause,
+    timeout_at: Timestamp,
+}
+
+fn identify_event(update: &AccountUpdate, event: &Event) -> EventId {
+    let authorizer = event.action.authorizer();
+    let space = NumberSpace { shard: update.shard, account: update.account, authorizer };
+    EventId { space, number: event.number }
+}
+
+impl ClientCore {
+    pub(super) fn on_certified_records(&mut self, certified: &Arc<CertifiedUpdate>) {
+        for (record_index, record) in certified.update.records.iter().enumerate() {
+            let Record::Executed { event, .. } = record else {
+                self.on_skipped_record(&certified.update, record, DetachCause::Duplicate);
+                continue;
+            };
+            let id = identify_event(&certified.update, event);
+            let in_flight = self.submissions.take_used(id).map(|sent| (sent, false));
+            let detached = (self.take_detached(id, |_| true).into_iter())
+                .map(|detached| (detached.sent, detached.cause == DetachCause::Duplicate));
+            for (sent, is_duplicate) in detached.chain(in_flight) {
+                let is_resubmission =
+                    (is_duplicate && !sent.was_retried) || sent.submission.event != *event;
+                let execution =
+                    Execution { update: certified.clone(), record_index, is_resubmission };
+                self.context.complete_submission(sent.submission.id, Ok(execution));
+            }
+        }
+    }
+
+    /// Handles a committed update that has only two signatures.
+    pub(super) fn on_stalled_records(&mut self, update: &AccountUpdate) {
+        for record in &update.records {
+            match record {
+                Record::Executed { event, .. } => {
+                    self.on_number_used(identify_event(update, event), DetachCause::Used);
+                }
+                _ => self.on_skipped_record(update, record, DetachCause::Used),
+            }
+        }
+    }
+
+    fn on_skipped_record(
+        &mut self,
+        update: &AccountUpdate,
+        record: &Record,
+        duplicate_cause: DetachCause,
+    ) {
+        let Record::Skipped { event, cause, request } = record else { return };
+        let id = identify_event(update, event);
+        match cause {
+            // This holds for the number forever, whichever request it was reported for.
+            SkipCause::Duplicate => self.on_number_used(id, duplicate_cause),
+            SkipCause::PredecessorMissing | SkipCause::TooManyWaiting => {
+                self.submissions.schedule_retry(&self.context, *request);
+            }
+            SkipCause::Unauthorized => match self.submissions.take_unauthorized(id, *request) {
+                Some(sent) if sent.was_retried => {
+                    self.start_expiry_check(id, sent, DetachCause::Unauthorized);
+                }
+                Some(sent) => {
+                    let result = Err(SubmissionFailure::Unauthorized);
+                    self.context.complete_submission(sent.submission.id, result);
+                }
+                None => {}
+            },
+        }
+    }
+
+    fn on_number_used(&mut self, id: EventId, cause: DetachCause) {
+        let Some(sent) = self.submissions.take_used(id) else { return };
+        let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
+        let timeout_at = deadline + self.context.config.expiry_check_timeout;
+        self.start_outcome_lookup(id, sent.submission.key);
+        self.detached.entry(id).or_default().push(DetachedSubmission { sent, cause, timeout_at });
+    }
+
+    fn start_outcome_lookup(&mut self, id: EventId, key: KeyId) {
+        let EventId { space: NumberSpace { shard, account, authorizer }, number } = id;
+        let key = self.context.sessions.get_key(key).public_key();
+        let lookup = Lookup::Outcome { shard, account, key, authorizer, number };
+        self.lookups.start_lookup(&mut self.context, LookupTarget::Outcome(id), lookup);
+    }
+
+    pub(super) fn on_outcome_missing(&mut self, id: EventId, reports: MissReports) {
+        if reports.unauthorized.len() >= QUORUM {
+            self.fail_detached(id, |_| true, |_| SubmissionFailure::OutcomeInaccessible);
+        } else if reports.absent.len() >= QUORUM {
+            // The three include an honest signer of the certified duplicate, whose history
+            // covers every batch before it.
+            let is_duplicate =
+                |detached: &DetachedSubmission| detached.cause == DetachCause::Duplicate;
+            self.fail_detached(id, is_duplicate, |_| SubmissionFailure::BelowFloor);
+        }
+    }
+
+    /// Reads the number's status at a time when no version of the request can execute any more.
+    pub(super) fn start_expiry_check(
+        &mut self,
+        id: EventId,
+        sent: SentSubmission,
+        cause: DetachCause,
+    ) {
+        let EventId { space: NumberSpace { shard, account, authorizer }, number } = id;
+        let (now, sessions) = (self.context.now, &mut self.context.sessions);
+        let min_time = sent.expires_at + Duration::from_nanos(1);
+        let remaining_lifetime = min_time - sessions.estimate_time(now, shard).unwrap_or(min_time);
+        let timeout = self.context.config.expiry_check_timeout;
+        let timeout_at = if timeout.is_zero() { now } else { now + remaining_lifetime + timeout };
+        let key = sessions.get_key(sent.submission.key).public_key();
+        let query = AccountQuery::OrderStatus { authorizer, number };
+        let read =
+            Read { shard, min_height: 0, min_time, query: Query::Account { account, key, query } };
+        let purpose = ReadPurpose::ExpiryCheck(id, sent.submission.id);
+        self.reads.start_read(sessions.allocate_call(), purpose, read, timeout_at);
+        self.detached.entry(id).or_default().push(DetachedSubmission { sent, cause, timeout_at });
+    }
+
+    pub(super) fn on_expiry_checked(
+        &mut self,
+        id: EventId,
+        submission: SubmissionId,
+        result: ReadResult,
+    ) {
+        let is_checked = |detached: &DetachedSubmission| detached.sent.submission.id == submission;
+        let mut candidates = self.detached.get(&id).into_iter().flatten();
+        let (Some(detached), Ok(answer)) = (candidates.find(|item| is_checked(item)), result)
+        else {
+            return;
+        };
+        let last_refusal = detached.sent.last_refusal;
+        let failure = match answer.result {
+            Ok(QueryResult::OrderStatus(OrderStatus::Unused)) => match detached.cause {
+                DetachCause::Unauthorized => SubmissionFailure::Unauthorized,
+                _ => SubmissionFailure::Expired { answer, last_refusal },
+            },
+            Ok(_) => return self.start_outcome_lookup(id, detached.sent.submission.key),
+            Err(_) => SubmissionFailure::OutcomeInaccessible,
+        };
+        self.fail_detached(id, is_checked, |_| failure.clone());
+    }
+
+    pub(super) fn time_out_detached(&mut self) {
+        let now = self.context.now;
+        let is_overdue = |detached: &DetachedSubmission| detached.timeout_at <= now;
+        let overdue = self.detached.iter().filter(|(_, list)| list.iter().any(is_overdue));
+        for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.fail_detached(id, is_overdue, |sent| SubmissionFailure::Unknown {
+                last_refusal: sent.last_refusal,
+            });
+        }
+    }
+
+    fn fail_detached(
+        &mut self,
+        id: EventId,
+        predicate: impl Fn(&DetachedSubmission) -> bool,
+        create_failure: impl Fn(&SentSubmission) -> SubmissionFailure,
+    ) {
+        for DetachedSubmission { sent, .. } in self.take_detached(id, predicate) {
+            self.context.complete_submission(sent.submission.id, Err(create_failure(&sent)));
+        }
+    }
+
+    fn take_detached(
+        &mut self,
+        id: EventId,
+        predicate: impl Fn(&DetachedSubmission) -> bool,
+    ) -> Vec<DetachedSubmission> {
+        let Some(list) = self.detached.get_mut(&id) else { return Vec::new() };
+        let taken = list.extract_if(.., |detached| predicate(detached)).collect();
+        if list.is_empty() {
+            self.detached.remove(&id);
+            self.lookups.cancel_lookup(LookupTarget::Outcome(id));
+        }
+        taken
+    }
+}

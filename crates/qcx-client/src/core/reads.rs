@@ -1,0 +1,195 @@
+//! Verified reads: an answer counts when two operators sign it alike.
+//!
+//! The height is part of the comparison. If equal results at different heights sufficed, a liar
+//! could understate the height, and a later read could return older state.
+
+use super::calls::CallTable;
+use super::context::Context;
+use super::types::*;
+use foldhash::HashMap;
+use qcx_protocol::message::{CallId, ClientMessage, RefusalCause};
+use qcx_protocol::query::{Read, ReadAnswer};
+use qcx_protocol::*;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Replicas answer at the same height if the read reaches them before they execute `min_time`.
+/// Each disagreement moves `min_time` further ahead of shard time, within this range.
+const MIN_LEAD_TIME: Duration = Duration::from_millis(4);
+const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub(super) enum ReadPurpose {
+    Caller(ReadId),
+    ExpiryCheck(EventId, SubmissionId),
+}
+
+pub(super) type ReadResult = Result<Box<ReadAnswer>, ReadTimeout>;
+
+struct PendingRead {
+    purpose: ReadPurpose,
+    /// As sent in the latest attempt.
+    read: Read,
+    deadline: Timestamp,
+    attempt_count: u32,
+    lead_time: Duration,
+    /// The operators that answered or refused the latest attempt.
+    responders: OperatorSet,
+    answers: Vec<ReadAnswer>,
+    last_refusal: Option<RefusalCause>,
+}
+
+#[derive(Default)]
+pub(super) struct Reads {
+    table: CallTable<PendingRead>,
+    /// The sequence number of the latest answer that the caller received.
+    sequences: HashMap<ShardId, Sequence>,
+    pub results: VecDeque<(ReadPurpose, ReadResult)>,
+}
+
+impl Reads {
+    pub fn count_pending(&self) -> usize {
+        self.table.count_calls()
+    }
+
+    pub fn can_send(&self) -> bool {
+        self.table.can_start_attempt()
+    }
+
+    pub fn start_read(
+        &mut self,
+        call: CallId,
+        purpose: ReadPurpose,
+        read: Read,
+        deadline: Timestamp,
+    ) {
+        let pending = PendingRead {
+            purpose,
+            read,
+            deadline,
+            attempt_count: 0,
+            lead_time: Duration::ZERO,
+            responders: OperatorSet::EMPTY,
+            answers: Vec::new(),
+            last_refusal: None,
+        };
+        self.table.insert(call, pending);
+    }
+
+    pub fn send_reads(&mut self, context: &mut Context) {
+        self.table.start_attempts(|call, pending| {
+            let Context { now, sessions, config, .. } = context;
+            let shard = pending.read.shard;
+            let Some(time) = sessions.estimate_time(*now, shard) else { return *now };
+            if pending.answers.len() >= WEAK_QUORUM {
+                pending.lead_time = (pending.lead_time * 4).clamp(MIN_LEAD_TIME, MAX_LEAD_TIME);
+            }
+            let round_trip = sessions.estimate_round_trip(shard);
+            pending.read.min_time = pending.read.min_time.max(time + pending.lead_time);
+            pending.read.min_height = context.heights[usize::from(sessions.get_group(shard).0)];
+            pending.responders = OperatorSet::EMPTY;
+            pending.answers.clear();
+            let message = ClientMessage::Read { call, read: pending.read.clone() };
+            sessions.send_message(shard, OperatorSet::ALL, &message);
+            // An idle group commits a block before it answers, which takes several round trips.
+            let timeout = config.compute_call_timeout(pending.attempt_count) + round_trip * 5;
+            pending.attempt_count += 1;
+            context.statistics.read_attempt_count += 1;
+            *now + (pending.read.min_time - time) + timeout
+        });
+    }
+
+    pub fn on_reply(
+        &mut self,
+        context: &mut Context,
+        node: NodeIndex,
+        call: CallId,
+        answer: Box<ReadAnswer>,
+        signature: &Signature,
+    ) {
+        let Some(pending) = self.table.get_mut(call) else { return };
+        if answer.read != pending.read
+            || !context.check_epoch(node, answer.epoch)
+            || !pending.add_responder(context, node)
+        {
+            return;
+        }
+        let operator = context.sessions.get_operator(node);
+        let is_signed = (context.verifier.get_committee(answer.epoch)).is_some_and(|committee| {
+            committee.verify_signature(operator, &*answer, signature).is_ok()
+        });
+        if !is_signed {
+            context.report_fault(node, NodeFault::InvalidSignature);
+        } else if answer.height < answer.read.min_height || answer.time < answer.read.min_time {
+            context.report_fault(node, NodeFault::InvalidAnswer);
+        } else if pending.answers.contains(&answer) {
+            return self.accept_answer(context, call, answer);
+        } else {
+            pending.answers.push(*answer);
+        }
+        self.retry_after_quorum(context, call);
+    }
+
+    fn accept_answer(&mut self, context: &mut Context, call: CallId, answer: Box<ReadAnswer>) {
+        let shard = answer.read.shard;
+        context.observe_height(context.sessions.get_group(shard), answer.height);
+        let sequence = self.sequences.entry(shard).or_default();
+        if answer.sequence < *sequence {
+            // A concurrent read has already returned newer state.
+            return self.table.end_attempt(call, None);
+        }
+        *sequence = answer.sequence;
+        self.results.extend(self.table.remove(call).map(|pending| (pending.purpose, Ok(answer))));
+    }
+
+    pub fn on_refusal(
+        &mut self,
+        context: &Context,
+        node: NodeIndex,
+        call: CallId,
+        cause: RefusalCause,
+    ) {
+        if let Some(pending) = self.table.get_mut(call)
+            && pending.add_responder(context, node)
+        {
+            pending.last_refusal = Some(cause);
+            self.retry_after_quorum(context, call);
+        }
+    }
+
+    /// The fourth operator may never respond. Its answer still counts during the backoff.
+    fn retry_after_quorum(&mut self, context: &Context, call: CallId) {
+        if let Some(pending) = self.table.get_mut(call)
+            && pending.responders.len() >= QUORUM
+        {
+            let backoff = context.config.compute_backoff(pending.attempt_count - 1, call);
+            let was_refused = pending.answers.len() < QUORUM;
+            let delay = if was_refused { backoff } else { Duration::ZERO };
+            self.table.end_attempt(call, Some(context.now + delay));
+        }
+    }
+
+    pub fn on_tick(&mut self, now: Timestamp) {
+        let overdue = self.table.iter().filter(|(_, pending)| pending.deadline <= now);
+        for call in overdue.map(|(&call, _)| call).collect::<Vec<_>>() {
+            if let Some(PendingRead { purpose, last_refusal, .. }) = self.table.remove(call) {
+                self.results.push_back((purpose, Err(ReadTimeout { last_refusal })));
+            }
+        }
+        self.table.requeue_due_calls(now);
+    }
+}
+
+impl PendingRead {
+    /// Returns whether this is the first response of a node that received the latest attempt.
+    fn add_responder(&mut self, context: &Context, node: NodeIndex) -> bool {
+        let operator = context.sessions.get_operator(node);
+        let is_expected = self.attempt_count > 0
+            && context.sessions.hosts_shard(node, self.read.shard)
+            && !self.responders.contains(operator);
+        if is_expected {
+            self.responders.insert(operator);
+        }
+        is_expected
+    }
+}

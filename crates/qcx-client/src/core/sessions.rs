@@ -1,0 +1,292 @@
+//! Routing from shards to nodes, and each connection's logins and clock samples.
+
+use super::types::{ClientOutput, InputError, KeyId, NodeIndex, OperatorSet};
+use foldhash::{HashMap, HashSet};
+use qcx_protocol::message::{CallId, ClientMessage, LoginStatement};
+use qcx_protocol::topology::Topology;
+use qcx_protocol::*;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const MAX_SILENT_PING_COUNT: u32 = 3;
+/// A clock sample is too low by up to its round-trip time, so a slower one never lowers the offset.
+const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
+
+/// The state of a connection that has received its `Welcome`.
+struct Session {
+    challenge: Digest,
+    logged_in_keys: HashSet<KeyId>,
+    /// The unanswered ping, and when it was sent.
+    ping: Option<(CallId, Timestamp)>,
+    /// Pings since the last message from the node.
+    silent_ping_count: u32,
+}
+
+struct Node {
+    operator: OperatorId,
+    groups: Vec<GroupId>,
+    session: Option<Session>,
+    has_reported_fault: bool,
+    /// The node's clock minus the local clock, in nanoseconds. It outlives the session.
+    clock_offset: Option<i128>,
+    round_trip: Duration,
+}
+
+#[derive(Clone, Default)]
+struct Group {
+    /// Indexed by operator.
+    nodes: [Option<NodeIndex>; OPERATOR_COUNT],
+    /// Keys log in only at the groups that they use.
+    keys: HashSet<KeyId>,
+}
+
+pub(super) struct Sessions {
+    pub cluster_id: Digest,
+    pub outputs: VecDeque<ClientOutput>,
+    shard_groups: Vec<GroupId>,
+    groups: Vec<Group>,
+    nodes: Vec<Node>,
+    keys: Vec<SecretKey>,
+    key_ids: HashMap<PublicKey, KeyId>,
+    next_call: CallId,
+}
+
+impl Sessions {
+    pub fn new(
+        genesis: &Genesis,
+        cluster_id: Digest,
+        topology: &Topology,
+    ) -> Result<Self, InputError> {
+        let mut groups = vec![Group::default(); genesis.list_groups().len()];
+        let mut nodes = Vec::new();
+        for (index, address) in topology.nodes.iter().enumerate() {
+            let mut hosted_groups = Vec::new();
+            for &group in &address.groups {
+                if let Some(entry) = groups.get_mut(usize::from(group.0))
+                    && let slot @ None = &mut entry.nodes[address.operator.index()]
+                {
+                    *slot = Some(index);
+                    hosted_groups.push(group);
+                }
+            }
+            nodes.push(Node {
+                operator: address.operator,
+                groups: hosted_groups,
+                session: None,
+                has_reported_fault: false,
+                clock_offset: None,
+                round_trip: Duration::ZERO,
+            });
+        }
+        for group in genesis.list_groups() {
+            let entry = groups.get(usize::from(group.0));
+            let node_count = entry.map_or(0, |entry| entry.nodes.iter().flatten().count());
+            if node_count < QUORUM {
+                return Err(InputError::TooFewNodes { group, node_count });
+            }
+        }
+        Ok(Self {
+            cluster_id,
+            outputs: VecDeque::new(),
+            shard_groups: genesis.shard_groups.clone(),
+            groups,
+            nodes,
+            keys: Vec::new(),
+            key_ids: HashMap::default(),
+            next_call: 0,
+        })
+    }
+
+    pub fn add_key(&mut self, key: SecretKey) -> KeyId {
+        *self.key_ids.entry(key.public_key()).or_insert_with(|| {
+            self.keys.push(key);
+            KeyId(self.keys.len() as u32 - 1)
+        })
+    }
+
+    pub fn find_key(&self, key: &PublicKey) -> Result<KeyId, InputError> {
+        self.key_ids.get(key).copied().ok_or(InputError::UnknownKey)
+    }
+
+    /// `key` must have passed `log_in`.
+    pub fn get_key(&self, key: KeyId) -> &SecretKey {
+        &self.keys[key.0 as usize]
+    }
+
+    pub fn check_shard(&self, shard: ShardId) -> Result<GroupId, InputError> {
+        self.shard_groups.get(usize::from(shard.0)).copied().ok_or(InputError::UnknownShard(shard))
+    }
+
+    /// `shard` must have passed `check_shard`, as for all methods that do not return `InputError`.
+    pub fn get_group(&self, shard: ShardId) -> GroupId {
+        self.shard_groups[usize::from(shard.0)]
+    }
+
+    fn get_nodes(&self, shard: ShardId) -> [Option<NodeIndex>; OPERATOR_COUNT] {
+        self.groups[usize::from(self.get_group(shard).0)].nodes
+    }
+
+    fn iter_nodes(&self, shard: ShardId) -> impl Iterator<Item = &Node> {
+        self.get_nodes(shard).into_iter().flatten().map(|index| &self.nodes[index])
+    }
+
+    pub fn iter_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shard_groups.len() as u16).map(ShardId)
+    }
+
+    pub fn get_operator(&self, node: NodeIndex) -> OperatorId {
+        self.nodes[node].operator
+    }
+
+    pub fn has_session(&self, node: NodeIndex) -> bool {
+        self.nodes[node].session.is_some()
+    }
+
+    pub fn hosts_group(&self, node: NodeIndex, group: GroupId) -> bool {
+        self.groups.get(usize::from(group.0)).is_some_and(|group| group.nodes.contains(&Some(node)))
+    }
+
+    pub fn hosts_shard(&self, node: NodeIndex, shard: ShardId) -> bool {
+        self.hosts_group(node, self.get_group(shard))
+    }
+
+    pub fn list_connected(&self, shard: ShardId) -> OperatorSet {
+        let nodes = self.iter_nodes(shard).filter(|node| node.session.is_some());
+        nodes.map(|node| node.operator).collect()
+    }
+
+    pub fn allocate_call(&mut self) -> CallId {
+        self.next_call += 1;
+        self.next_call
+    }
+
+    /// Logs `key` in on the current and all later connections to the shard's nodes.
+    pub fn log_in(&mut self, key: KeyId, shard: ShardId) -> Result<(), InputError> {
+        let group_index = usize::from(self.check_shard(shard)?.0);
+        if key.0 as usize >= self.keys.len() {
+            return Err(InputError::UnknownKey);
+        }
+        if self.groups[group_index].keys.insert(key) {
+            for node in self.groups[group_index].nodes.into_iter().flatten() {
+                self.send_login(node, key);
+            }
+        }
+        Ok(())
+    }
+
+    fn send_login(&mut self, node: NodeIndex, key: KeyId) {
+        let Node { operator, session: Some(session), .. } = &mut self.nodes[node] else { return };
+        if session.logged_in_keys.insert(key) {
+            let key = &self.keys[key.0 as usize];
+            let statement = LoginStatement { operator: *operator, challenge: session.challenge };
+            let signature = key.sign(&self.cluster_id, &statement);
+            let login = ClientMessage::Login { key: key.public_key(), signature };
+            self.outputs.push_back(ClientOutput::Send(node, login));
+        }
+    }
+
+    pub fn open_session(
+        &mut self,
+        now: Timestamp,
+        node: NodeIndex,
+        challenge: Digest,
+        node_time: Timestamp,
+    ) {
+        let entry = &mut self.nodes[node];
+        let logged_in_keys = HashSet::default();
+        entry.session =
+            Some(Session { challenge, logged_in_keys, ping: None, silent_ping_count: 0 });
+        entry.has_reported_fault = false;
+        entry.clock_offset = Some(i128::from(node_time.0) - i128::from(now.0));
+        let groups = entry.groups.iter().map(|group| &self.groups[usize::from(group.0)]);
+        let mut keys: Vec<KeyId> = groups.flat_map(|group| group.keys.iter().copied()).collect();
+        keys.sort_unstable();
+        self.send_ping(now, node);
+        keys.into_iter().for_each(|key| self.send_login(node, key));
+    }
+
+    pub fn close_session(&mut self, node: NodeIndex) {
+        if self.nodes[node].session.take().is_some() {
+            self.outputs
+                .retain(|output| !matches!(output, ClientOutput::Send(to, _) if *to == node));
+        }
+    }
+
+    pub fn reconnect_node(&mut self, node: NodeIndex) {
+        self.close_session(node);
+        self.outputs.push_back(ClientOutput::Reconnect(node));
+    }
+
+    /// Notes a message from `node`, and returns whether the node has a session.
+    pub fn record_activity(&mut self, node: NodeIndex) -> bool {
+        let Some(session) = &mut self.nodes[node].session else { return false };
+        session.silent_ping_count = 0;
+        true
+    }
+
+    /// Returns whether this is the node's first fault since its last valid `Welcome`.
+    pub fn mark_faulty(&mut self, node: NodeIndex) -> bool {
+        !std::mem::replace(&mut self.nodes[node].has_reported_fault, true)
+    }
+
+    /// Sends `message` to those `operators` that have a session for `shard`.
+    pub fn send_message(
+        &mut self,
+        shard: ShardId,
+        operators: OperatorSet,
+        message: &ClientMessage,
+    ) {
+        for index in self.get_nodes(shard).into_iter().flatten() {
+            let node = &self.nodes[index];
+            if node.session.is_some() && operators.contains(node.operator) {
+                self.outputs.push_back(ClientOutput::Send(index, message.clone()));
+            }
+        }
+    }
+
+    pub fn ping_nodes(&mut self, now: Timestamp) {
+        (0..self.nodes.len()).for_each(|node| self.send_ping(now, node));
+    }
+
+    fn send_ping(&mut self, now: Timestamp, node: NodeIndex) {
+        let call = self.allocate_call();
+        let Some(session) = &mut self.nodes[node].session else { return };
+        if session.silent_ping_count >= MAX_SILENT_PING_COUNT {
+            return self.reconnect_node(node);
+        }
+        session.silent_ping_count += 1;
+        session.ping = Some((call, now));
+        self.outputs.push_back(ClientOutput::Send(node, ClientMessage::Ping { call }));
+    }
+
+    pub fn on_pong(&mut self, now: Timestamp, node: NodeIndex, call: CallId, time: Timestamp) {
+        let node = &mut self.nodes[node];
+        if let Some(session) = &mut node.session
+            && let Some((_, sent_at)) = session.ping.take_if(|(expected, _)| *expected == call)
+        {
+            let offset = Some(i128::from(time.0) - i128::from(now.0));
+            node.round_trip = now - sent_at;
+            if node.round_trip <= MAX_SAMPLE_ROUND_TRIP || offset > node.clock_offset {
+                node.clock_offset = offset;
+            }
+        }
+    }
+
+    /// The median of at least three replicas' clocks, which lies between two honest clocks.
+    pub fn estimate_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
+        let offset = find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset))?;
+        Some(Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64))
+    }
+
+    pub fn estimate_round_trip(&self, shard: ShardId) -> Duration {
+        let median = find_median(self.iter_nodes(shard).map(|node| node.round_trip));
+        median.unwrap_or_default().min(MAX_SAMPLE_ROUND_TRIP)
+    }
+}
+
+/// Returns the second largest of three or four samples.
+fn find_median<T: Ord + Copy>(mut samples: impl Iterator<Item = T>) -> Option<T> {
+    let mut sorted: [Option<T>; OPERATOR_COUNT] = std::array::from_fn(|_| samples.next());
+    sorted.sort_unstable();
+    sorted[1].and(sorted[2])
+}

@@ -1,0 +1,183 @@
+//! Runs cores over TLS sockets on the caller's thread.
+
+mod link;
+
+pub use link::ConnectionError;
+
+use crate::{ClientCore, ClientEvent, ClientOutput, NodeIndex};
+use link::Link;
+use mio::{Registry, Token, Waker};
+use qcx_protocol::Timestamp;
+use qcx_transport::{Clock, Poller};
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Numbers a driver's cores from 0, in the order of `Driver::add_core`.
+pub type CoreIndex = usize;
+
+/// A single-threaded event loop for any number of cores, each with its own connections.
+/// The cost of a poll is proportional to the number of cores that have work.
+pub struct Driver {
+    clock: Clock,
+    poller: Poller,
+    cores: Vec<DrivenCore>,
+    /// The link of each token.
+    tokens: Vec<(CoreIndex, NodeIndex)>,
+    active_cores: Vec<CoreIndex>,
+    timers: BTreeSet<(Timestamp, CoreIndex)>,
+}
+
+struct DrivenCore {
+    core: ClientCore,
+    links: Vec<Link>,
+    is_active: bool,
+    /// The core's entry in `Driver::timers`. It may be earlier than necessary.
+    timer: Option<Timestamp>,
+}
+
+impl Driver {
+    pub fn new() -> io::Result<Self> {
+        Self::with_clock(Clock::start())
+    }
+
+    pub fn with_clock(clock: Clock) -> io::Result<Self> {
+        let (cores, tokens, active_cores, timers) = Default::default();
+        Ok(Self { clock, poller: Poller::new(clock)?, cores, tokens, active_cores, timers })
+    }
+
+    /// The time base of deadlines.
+    pub fn now(&self) -> Timestamp {
+        self.clock.now()
+    }
+
+    /// Lets another thread end the wait of the current or next `poll`.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.poller.waker()
+    }
+
+    /// The core connects to all nodes of its topology during the following polls.
+    pub fn add_core(&mut self, core: ClientCore) -> CoreIndex {
+        let index = self.cores.len();
+        let links = (0..core.topology().nodes.len()).map(|node| {
+            self.tokens.push((index, node));
+            Link::new(&core, node, Token(self.tokens.len() - 1))
+        });
+        self.cores.push(DrivenCore { links: links.collect(), core, is_active: true, timer: None });
+        self.active_cores.push(index);
+        index
+    }
+
+    pub fn core(&self, index: CoreIndex) -> &ClientCore {
+        &self.cores[index].core
+    }
+
+    /// The next `poll` flushes the core.
+    pub fn core_mut(&mut self, index: CoreIndex) -> &mut ClientCore {
+        self.cores[index].activate(index, &mut self.active_cores);
+        &mut self.cores[index].core
+    }
+
+    /// Why the core is not connected to `node`, if an attempt has failed.
+    pub fn get_connection_error(
+        &self,
+        index: CoreIndex,
+        node: NodeIndex,
+    ) -> Option<&ConnectionError> {
+        self.cores[index].links[node].last_error.as_ref()
+    }
+
+    /// Sends what is queued, waits up to `timeout` for input, and passes the resulting events to
+    /// `handle_event`. It may return early. Timeouts below a millisecond are not rounded.
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut handle_event: impl FnMut(CoreIndex, ClientEvent),
+    ) -> io::Result<()> {
+        let mut deadline = self.clock.now() + timeout;
+        for index in self.active_cores.drain(..) {
+            let driven = &mut self.cores[index];
+            driven.is_active = false;
+            driven.send_outputs(self.clock.now(), self.poller.registry());
+            driven.deliver_events(|event| {
+                deadline = Timestamp::ZERO;
+                handle_event(index, event);
+            });
+            driven.schedule_timer(index, &mut self.timers);
+        }
+        let next_timer = self.timers.first().map_or(Timestamp::MAX, |(time, _)| *time);
+        self.poller.wait(Some(deadline.min(next_timer)))?;
+        for event in self.poller.events() {
+            let (index, node) = self.tokens[event.token().0];
+            self.cores[index].links[node].handle_event(event);
+            self.cores[index].activate(index, &mut self.active_cores);
+        }
+        let due_range = ..=(self.clock.now(), CoreIndex::MAX);
+        for (_, index) in self.timers.extract_if(due_range, |_| true) {
+            self.cores[index].timer = None;
+            self.cores[index].activate(index, &mut self.active_cores);
+        }
+        for &index in &self.active_cores {
+            self.cores[index].receive_messages(self.clock.now());
+            self.cores[index].deliver_events(|event| handle_event(index, event));
+        }
+        Ok(())
+    }
+}
+
+impl DrivenCore {
+    fn activate(&mut self, index: CoreIndex, active_cores: &mut Vec<CoreIndex>) {
+        if !std::mem::replace(&mut self.is_active, true) {
+            active_cores.push(index);
+        }
+    }
+
+    fn send_outputs(&mut self, now: Timestamp, registry: &Registry) {
+        self.core.flush(now);
+        while let Some(output) = self.core.pop_output() {
+            let (node, result) = match output {
+                ClientOutput::Send(node, message) => {
+                    (node, self.links[node].queue_message(&message))
+                }
+                ClientOutput::Reconnect(node) => (node, Err(ConnectionError::Reset)),
+            };
+            if let Err(error) = result {
+                self.links[node].close(now, &mut self.core, error);
+            }
+        }
+        for link in &mut self.links {
+            if let Err(error) = link.flush(now, registry) {
+                link.close(now, &mut self.core, error.into());
+            }
+        }
+    }
+
+    fn receive_messages(&mut self, now: Timestamp) {
+        for link in &mut self.links {
+            if let Err(error) = link.receive_messages(now, &mut self.core) {
+                link.close(now, &mut self.core, error);
+            }
+        }
+    }
+
+    fn deliver_events(&mut self, mut handle_event: impl FnMut(ClientEvent)) {
+        while let Some(event) = self.core.pop_event() {
+            if let ClientEvent::CommitteeChanged(_) = event {
+                self.links.iter_mut().for_each(|link| link.update_tls_key(&mut self.core));
+            }
+            handle_event(event);
+        }
+    }
+
+    fn schedule_timer(&mut self, index: CoreIndex, timers: &mut BTreeSet<(Timestamp, CoreIndex)>) {
+        let deadline =
+            self.links.iter().map(Link::next_deadline).fold(self.core.next_deadline(), Ord::min);
+        if self.timer.is_none_or(|timer| deadline < timer) {
+            if let Some(previous) = self.timer.replace(deadline) {
+                timers.remove(&(previous, index));
+            }
+            timers.insert((deadline, index));
+        }
+    }
+}
