@@ -1,0 +1,266 @@
+//! The events and reads of one account.
+
+use super::worker::{Reply, Worker};
+use super::{Client, Verified, extract_result};
+use crate::{ClientError, Execution, OperatorSet, Origin, Pair, SubmitOptions};
+use futures_channel::oneshot;
+use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
+use qcx_protocol::query::*;
+use qcx_protocol::request::{Approval, ApprovalStatement};
+use qcx_protocol::*;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+/// An event that is on its way. Dropping this future does not cancel the event.
+#[must_use = "the event's outcome is unknown until this future completes"]
+pub struct PendingEvent {
+    number: OrderNumber,
+    is_number_automatic: bool,
+    receiver: oneshot::Receiver<Result<Execution, ClientError>>,
+    /// Keeps the background thread running.
+    _client: Client,
+}
+
+impl PendingEvent {
+    /// The event's number. A cancellation may target it before this future completes.
+    pub fn number(&self) -> OrderNumber {
+        self.number
+    }
+}
+
+impl Future for PendingEvent {
+    type Output = Result<Execution, ClientError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Poll::Ready(match ready!(Pin::new(&mut self.receiver).poll(context)) {
+            Ok(Ok(execution)) if self.is_number_automatic && execution.is_resubmission => {
+                Err(ClientError::NumberConflict(self.number))
+            }
+            Ok(result) => result,
+            Err(oneshot::Canceled) => Err(ClientError::Stopped),
+        })
+    }
+}
+
+/// An account and a key that acts for it. Cloning is cheap.
+///
+/// Events are sent when the method is called, not when its future is polled. Those with the same
+/// shard and authorizer execute in call order.
+#[derive(Clone)]
+pub struct Account {
+    pub(super) client: Client,
+    id: AccountId,
+    key: Arc<SecretKey>,
+    options: SubmitOptions,
+}
+
+impl Account {
+    pub(super) fn new(client: Client, id: AccountId, key: SecretKey) -> Self {
+        Self { client, id, key: Arc::new(key), options: SubmitOptions::default() }
+    }
+
+    pub fn id(&self) -> AccountId {
+        self.id
+    }
+
+    /// See `Client::with_timeout`.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { client: self.client.with_timeout(timeout), ..self.clone() }
+    }
+
+    /// See `SubmitOptions::is_chained`.
+    #[must_use]
+    pub fn without_chaining(&self) -> Self {
+        Self { options: SubmitOptions { is_chained: false, ..self.options }, ..self.clone() }
+    }
+
+    /// See `SubmitOptions::recipients`.
+    #[must_use]
+    pub fn with_recipients(&self, recipients: OperatorSet) -> Self {
+        Self { options: SubmitOptions { recipients, ..self.options }, ..self.clone() }
+    }
+
+    pub(super) fn send_command(
+        &self,
+        shard: ShardId,
+        command: impl FnOnce(&mut Worker, Origin, SubmitOptions) + Send + 'static,
+    ) {
+        let (account, key, options, timeout) =
+            (self.id, self.key.clone(), self.options, self.client.timeout);
+        self.client.shared.worker.send_command(move |worker| {
+            let key = worker.core_mut().add_key(SecretKey::clone(&key));
+            let deadline = Some(worker.driver.now() + timeout);
+            command(worker, Origin { shard, account, key }, SubmitOptions { deadline, ..options });
+        });
+    }
+
+    fn create_pending(&self, number: OrderNumber) -> (Reply<Execution>, PendingEvent) {
+        let (reply, receiver) = oneshot::channel();
+        (
+            reply,
+            PendingEvent {
+                number,
+                is_number_automatic: false,
+                receiver,
+                _client: self.client.clone(),
+            },
+        )
+    }
+
+    /// Submits an event under the caller's number. If the number has executed before, at any age
+    /// and with any content, the result is the original outcome.
+    pub fn submit_event(&self, shard: ShardId, event: Event) -> PendingEvent {
+        let (reply, pending) = self.create_pending(event.number);
+        self.send_command(shard, |worker, origin, options| {
+            worker.submit_event(origin, event, options, reply)
+        });
+        pending
+    }
+
+    /// Submits an action under a number from `Client::allocate_number`.
+    pub fn submit_action(&self, shard: ShardId, action: Action) -> PendingEvent {
+        let event = Event { number: self.client.allocate_number(), action };
+        PendingEvent { is_number_automatic: true, ..self.submit_event(shard, event) }
+    }
+
+    /// Signs one custodian's or administrator's approval of `events` for this account.
+    pub fn sign_approval(
+        &self,
+        shard: ShardId,
+        events: &[Event],
+        approver: &SecretKey,
+    ) -> Approval {
+        ApprovalStatement { shard, account: self.id, events }
+            .sign(&self.client.cluster_id(), approver)
+    }
+
+    /// Submits custodian or administrator events as one request. Any key may sign it, but only a
+    /// key of the account or of the authority can obtain the outcome of a resubmission.
+    pub fn submit_approved(
+        &self,
+        shard: ShardId,
+        events: Vec<Event>,
+        approvals: Vec<Approval>,
+    ) -> Vec<PendingEvent> {
+        let (replies, pending) =
+            events.iter().map(|event| self.create_pending(event.number)).unzip();
+        self.send_command(shard, |worker, origin, options| {
+            worker.submit_approved(origin, events, approvals, options, replies);
+        });
+        pending
+    }
+
+    /// `order` comes from `pair.create_limit_order` or `pair.create_market_order`.
+    pub fn place_order(&self, pair: &Pair, order: Order) -> PendingEvent {
+        self.submit_action(pair.shard, Action::Place(order))
+    }
+
+    pub fn cancel_order(&self, pair: &Pair, target: OrderNumber) -> PendingEvent {
+        self.submit_action(pair.shard, Action::Cancel { pair: pair.pair, target })
+    }
+
+    /// Lowers the order's open quantity by `quantity` and keeps its priority.
+    pub fn reduce_order(
+        &self,
+        pair: &Pair,
+        target: OrderNumber,
+        quantity: Quantity,
+    ) -> PendingEvent {
+        self.submit_action(pair.shard, Action::Reduce { pair: pair.pair, target, quantity })
+    }
+
+    pub fn replace_order(&self, pair: &Pair, target: OrderNumber, order: Order) -> PendingEvent {
+        self.submit_action(pair.shard, Action::Replace { target, order })
+    }
+
+    pub fn cancel_all_orders(&self, pair: &Pair) -> PendingEvent {
+        self.submit_action(pair.shard, Action::CancelAll { pair: pair.pair })
+    }
+
+    /// Debits escrow. Give the receipt to the custodians. Store `number` before the call, so that
+    /// a repetition after a crash returns the same receipt instead of withdrawing again.
+    pub fn withdraw_funds(
+        &self,
+        number: OrderNumber,
+        shard: ShardId,
+        asset: AssetId,
+        amount: Amount,
+        address: String,
+    ) -> PendingEvent {
+        self.submit_event(
+            shard,
+            Event { number, action: Action::Withdraw { asset, amount, address } },
+        )
+    }
+
+    /// Adds an API key in one shard, or replaces its scopes. Requires the owner key.
+    pub fn set_api_key(&self, shard: ShardId, key: PublicKey, scopes: Scopes) -> PendingEvent {
+        self.submit_action(shard, Action::SetKey(ApiKey { key, scopes }))
+    }
+
+    pub fn revoke_api_key(&self, shard: ShardId, key: PublicKey) -> PendingEvent {
+        self.submit_action(shard, Action::RevokeKey { key })
+    }
+
+    /// Cancels the account's orders in the shard after `timeout_ms`, unless it is called again
+    /// before. `None` disarms the switch.
+    pub fn set_dead_man_switch(&self, shard: ShardId, timeout_ms: Option<u32>) -> PendingEvent {
+        self.submit_action(shard, Action::SetDeadManSwitch { timeout_ms })
+    }
+
+    async fn read_state(
+        &self,
+        shard: ShardId,
+        query: AccountQuery,
+    ) -> Result<Verified<QueryResult>, ClientError> {
+        let query = Query::Account { account: self.id, key: self.key.public_key(), query };
+        self.client.read_state(shard, query).await
+    }
+
+    /// Reads the balances, the feed index and the number of open orders.
+    pub async fn get_summary(
+        &self,
+        shard: ShardId,
+    ) -> Result<Verified<AccountSummary>, ClientError> {
+        extract_result!(self.read_state(shard, AccountQuery::Summary).await?, Summary)
+    }
+
+    /// Reads the keys and the dead-man switch.
+    pub async fn get_settings(
+        &self,
+        shard: ShardId,
+    ) -> Result<Verified<AccountSettings>, ClientError> {
+        extract_result!(self.read_state(shard, AccountQuery::Settings).await?, Settings)
+    }
+
+    pub async fn get_order_status(
+        &self,
+        shard: ShardId,
+        number: OrderNumber,
+    ) -> Result<Verified<OrderStatus>, ClientError> {
+        let query = AccountQuery::OrderStatus { authorizer: Authorizer::Account, number };
+        extract_result!(self.read_state(shard, query).await?, OrderStatus)
+    }
+
+    /// Reads all open orders in number order. Each page of 10,000 is a separate read; the height,
+    /// time and sequence number are those of the last page.
+    pub async fn list_open_orders(
+        &self,
+        shard: ShardId,
+    ) -> Result<Verified<Vec<OpenOrder>>, ClientError> {
+        let (mut orders, mut first) = (Vec::new(), OrderNumber(0));
+        loop {
+            let query = AccountQuery::OpenOrders { first, max_count: MAX_QUERY_ROWS };
+            let page = extract_result!(self.read_state(shard, query).await?, OpenOrders)?;
+            orders.extend_from_slice(&page.value);
+            let last_order = page.value.get(MAX_QUERY_ROWS as usize - 1);
+            match last_order.and_then(|order| order.number.0.checked_add(1)) {
+                Some(next) => first = OrderNumber(next),
+                None => return Ok(Verified { value: orders, ..page }),
+            }
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! The thread-safe handle for applications.
+
+mod account;
+mod subscription;
+mod transfer;
+mod worker;
+
+pub use account::{Account, PendingEvent};
+pub use subscription::{AccountFeed, BookFeed, MarketFeed};
+pub use transfer::Transfer;
+
+use crate::*;
+use futures_channel::oneshot;
+use qcx_protocol::market_data::Depth;
+use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
+use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::*;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use worker::{Reply, Worker, WorkerHandle, send_reply};
+
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Lets blocking code use the SDK: write `.wait()` where async code writes `.await`.
+pub trait Wait: Future + Sized {
+    /// Blocks the current thread until the future completes.
+    fn wait(self) -> Self::Output {
+        pollster::block_on(self)
+    }
+}
+
+impl<F: Future> Wait for F {}
+
+/// A value that two operators signed, with the state that it was read from.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Verified<T> {
+    pub value: T,
+    pub height: Height,
+    pub time: Timestamp,
+    pub sequence: Sequence,
+}
+
+/// Converts a `Verified<QueryResult>` to the contents of one variant.
+macro_rules! extract_result {
+    ($verified:expr, $variant:ident) => {
+        match $verified {
+            Verified { value: QueryResult::$variant(value), height, time, sequence } => {
+                Ok(Verified { value, height, time, sequence })
+            }
+            _ => Err(ClientError::UnexpectedAnswer),
+        }
+    };
+}
+use extract_result;
+
+#[derive(Clone, Debug)]
+pub struct ClientStatus {
+    /// Whether three nodes of every shard are connected.
+    pub is_ready: bool,
+    pub committee: Committee,
+    /// The nodes that are not connected, each with the cause.
+    pub disconnected_nodes: Vec<(NodeAddress, String)>,
+    pub statistics: ClientStatistics,
+}
+
+struct Shared {
+    genesis: Genesis,
+    cluster_id: Digest,
+    markets: Mutex<Arc<MarketDirectory>>,
+    last_number: AtomicU64,
+    worker: WorkerHandle,
+}
+
+/// A connection to a venue. Clones share one background thread, which stops with the last clone.
+/// Its futures need no particular runtime.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Returns at once and connects in the background. Calls wait for the connections they need.
+    pub fn new(
+        genesis: &Genesis,
+        topology: &Topology,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
+        genesis.validate()?;
+        let core = ClientCore::new(genesis, topology, config)?;
+        let shared = Shared {
+            genesis: genesis.clone(),
+            cluster_id: core.committee().cluster_id,
+            markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
+            last_number: AtomicU64::new(0),
+            worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
+        };
+        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// Returns a handle whose reads and submissions have `timeout` instead of `DEFAULT_TIMEOUT`.
+    /// A submission takes up to `ClientConfig::expiry_check_timeout` longer to report its result.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a handle that acts for `account` with `key`. It sends nothing.
+    pub fn open_account(&self, account: AccountId, key: SecretKey) -> Account {
+        Account::new(self.clone(), account, key)
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.shared.genesis
+    }
+
+    pub fn cluster_id(&self) -> Digest {
+        self.shared.cluster_id
+    }
+
+    /// Returns an event number: Unix time in microseconds, made strictly increasing.
+    pub fn allocate_number(&self) -> OrderNumber {
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        self.shared.last_number.fetch_max(time, Ordering::Relaxed);
+        OrderNumber(self.shared.last_number.fetch_add(1, Ordering::Relaxed) + 1)
+    }
+
+    async fn call_worker<T: Send + 'static>(
+        &self,
+        command: impl FnOnce(&mut Worker, Reply<T>) + Send + 'static,
+    ) -> Result<T, ClientError> {
+        let (reply, receiver) = oneshot::channel();
+        self.shared.worker.send_command(|worker| command(worker, reply));
+        receiver.await.unwrap_or(Err(ClientError::Stopped))
+    }
+
+    pub async fn get_status(&self) -> Result<ClientStatus, ClientError> {
+        self.call_worker(|Worker { driver, core_index, .. }, reply| {
+            let core = driver.core(*core_index);
+            let nodes = core.topology().nodes.iter().enumerate();
+            let disconnected =
+                nodes.filter(|(node, _)| !core.is_connected(*node)).map(|(node, address)| {
+                    let error = driver.get_connection_error(*core_index, node);
+                    (
+                        address.clone(),
+                        error.map_or("still connecting".to_owned(), ToString::to_string),
+                    )
+                });
+            let status = ClientStatus {
+                is_ready: core.is_ready(),
+                committee: core.committee().clone(),
+                disconnected_nodes: disconnected.collect(),
+                statistics: core.statistics(),
+            };
+            send_reply(reply, Ok::<_, ClientError>(status));
+        })
+        .await
+    }
+
+    /// Blocks until three nodes of every shard are connected. Otherwise it names each failure.
+    pub fn wait_until_ready(&self) -> Result<(), ClientError> {
+        let started_at = Instant::now();
+        loop {
+            let status = self.get_status().wait()?;
+            if status.is_ready {
+                return Ok(());
+            }
+            if started_at.elapsed() >= self.timeout {
+                let causes = status.disconnected_nodes.iter().map(|(node, cause)| {
+                    format!("operator {} at {}: {cause}", node.operator, node.client_address)
+                });
+                return Err(ClientError::Unreachable(causes.collect()));
+            }
+            std::thread::sleep(READINESS_POLL_INTERVAL);
+        }
+    }
+
+    /// Reads state that is no older than the call or any result that this client has returned.
+    pub async fn read_state(
+        &self,
+        shard: ShardId,
+        query: Query,
+    ) -> Result<Verified<QueryResult>, ClientError> {
+        let timeout = self.timeout;
+        let answer =
+            self.call_worker(move |worker, reply| worker.start_read(shard, query, timeout, reply));
+        let ReadAnswer { height, time, sequence, result, .. } = *answer.await?;
+        Ok(Verified { value: result?, height, time, sequence })
+    }
+
+    pub async fn get_depth(
+        &self,
+        pair: &Pair,
+        max_levels: u32,
+    ) -> Result<Verified<Depth>, ClientError> {
+        let query = Query::Depth { pair: pair.pair, max_levels };
+        extract_result!(self.read_state(pair.shard, query).await?, Depth)
+    }
+
+    /// Reads the shard's assets, pairs and trading rules, and adds them to `get_directory`.
+    pub async fn get_markets(&self, shard: ShardId) -> Result<Verified<ShardMarkets>, ClientError> {
+        let markets = extract_result!(self.read_state(shard, Query::Markets).await?, Markets)?;
+        Arc::make_mut(&mut self.lock_directory()).add_listings(shard, &markets.value);
+        Ok(markets)
+    }
+
+    fn lock_directory(&self) -> MutexGuard<'_, Arc<MarketDirectory>> {
+        self.shared.markets.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The pairs and assets known so far.
+    pub fn get_directory(&self) -> Arc<MarketDirectory> {
+        self.lock_directory().clone()
+    }
+
+    /// Reads the listings of all shards.
+    pub async fn refresh_directory(&self) -> Result<Arc<MarketDirectory>, ClientError> {
+        let shards = (0..self.genesis().shard_groups.len() as u16).map(ShardId);
+        let results = futures_util::future::join_all(shards.map(|shard| self.get_markets(shard)));
+        results.await.into_iter().try_for_each(|result| result.map(drop))?;
+        Ok(self.get_directory())
+    }
+
+    /// Finds a pair by name. If it is not in the directory, all shards' listings are read first.
+    pub async fn find_pair(&self, name: &str) -> Result<Pair, ClientError> {
+        if let Ok(pair) = self.get_directory().find_pair(name) {
+            return Ok(pair.clone());
+        }
+        let refresh_error = self.refresh_directory().await.err();
+        self.get_directory()
+            .find_pair(name)
+            .cloned()
+            .map_err(|error| refresh_error.unwrap_or(error))
+    }
+
+    /// Finds an asset by name. If it is not in the directory, the shard's listings are read first.
+    pub async fn find_asset(&self, shard: ShardId, name: &str) -> Result<AssetId, ClientError> {
+        if self.get_directory().find_asset(shard, name).is_err() {
+            self.get_markets(shard).await?;
+        }
+        self.get_directory().find_asset(shard, name)
+    }
+}

@@ -1,0 +1,244 @@
+//! The background thread of a `Client`.
+
+use crate::*;
+use foldhash::HashMap;
+use futures_channel::{mpsc, oneshot};
+use qcx_protocol::event::Event;
+use qcx_protocol::query::{Query, QueryError, ReadAnswer};
+use qcx_protocol::request::Approval;
+use qcx_protocol::{OrderNumber, ShardId};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+/// Commands between two polls, so that a busy caller does not starve the sockets.
+const MAX_COMMANDS_PER_POLL: usize = 4096;
+
+type Command = Box<dyn FnOnce(&mut Worker) + Send>;
+pub(super) type Reply<T> = oneshot::Sender<Result<T, ClientError>>;
+
+/// Dropping the handle stops the thread.
+pub(super) struct WorkerHandle {
+    commands: Sender<Command>,
+    waker: Arc<mio::Waker>,
+    /// Set by the first command after the worker last emptied the queue. Saves system calls.
+    is_notified: Arc<AtomicBool>,
+}
+
+impl WorkerHandle {
+    pub fn spawn(core: ClientCore) -> io::Result<Self> {
+        let mut driver = Driver::new()?;
+        let core_index = driver.add_core(core);
+        let (commands, receiver) = channel();
+        let is_notified = Arc::new(AtomicBool::new(false));
+        let handle = Self { commands, waker: driver.waker(), is_notified: is_notified.clone() };
+        let (submissions, reads, subscribers) = Default::default();
+        let worker =
+            Worker { driver, core_index, submissions, reads, subscribers, is_running: true };
+        std::thread::Builder::new().name("qcx-client".to_owned()).spawn(move || {
+            if let Err(error) = worker.run_loop(&receiver, &is_notified) {
+                tracing::error!(%error, "the client's event loop failed");
+            }
+        })?;
+        Ok(handle)
+    }
+
+    /// If the worker has stopped, `command` is dropped, which closes the channels that it holds.
+    pub fn send_command(&self, command: impl FnOnce(&mut Worker) + Send + 'static) {
+        if self.commands.send(Box::new(command)).is_ok()
+            && !self.is_notified.swap(true, Ordering::AcqRel)
+            && let Err(error) = self.waker.wake()
+        {
+            tracing::error!(%error, "cannot wake the client's thread");
+        }
+    }
+}
+
+impl Drop for WorkerHandle {
+    fn drop(&mut self) {
+        self.send_command(|worker| worker.is_running = false);
+    }
+}
+
+pub(super) struct Subscriber {
+    /// `None` for a market feed.
+    pub origin: Option<Origin>,
+    pub next_index: u64,
+    pub sender: mpsc::Sender<Result<ClientEvent, ClientError>>,
+}
+
+pub(super) struct Worker {
+    pub driver: Driver,
+    pub core_index: CoreIndex,
+    submissions: HashMap<SubmissionId, (OrderNumber, Reply<Execution>)>,
+    reads: HashMap<ReadId, Reply<Box<ReadAnswer>>>,
+    subscribers: HashMap<FeedId, Vec<Subscriber>>,
+    is_running: bool,
+}
+
+/// The caller may have dropped its future, which is not an error.
+pub(super) fn send_reply<T>(reply: Reply<T>, result: Result<T, impl Into<ClientError>>) {
+    let _ = reply.send(result.map_err(Into::into));
+}
+
+impl Worker {
+    fn run_loop(
+        mut self,
+        commands: &Receiver<Command>,
+        is_notified: &AtomicBool,
+    ) -> io::Result<()> {
+        let mut events = Vec::new();
+        loop {
+            is_notified.swap(false, Ordering::AcqRel);
+            let mut command_count = 0;
+            for command in commands.try_iter().take(MAX_COMMANDS_PER_POLL) {
+                command(&mut self);
+                command_count += 1;
+            }
+            let can_sleep = self.is_running && command_count < MAX_COMMANDS_PER_POLL;
+            let timeout = if can_sleep { Duration::from_secs(60) } else { Duration::ZERO };
+            self.driver.poll(timeout, |_, event| events.push(event))?;
+            events.drain(..).for_each(|event| self.dispatch_event(event));
+            if !self.is_running {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn core_mut(&mut self) -> &mut ClientCore {
+        self.driver.core_mut(self.core_index)
+    }
+
+    pub fn submit_event(
+        &mut self,
+        origin: Origin,
+        event: Event,
+        options: SubmitOptions,
+        reply: Reply<Execution>,
+    ) {
+        let number = event.number;
+        match self.core_mut().submit_event(origin, event, options) {
+            Ok(id) => drop(self.submissions.insert(id, (number, reply))),
+            Err(error) => send_reply(reply, Err(error)),
+        }
+    }
+
+    pub fn submit_approved(
+        &mut self,
+        origin: Origin,
+        events: Vec<Event>,
+        approvals: Vec<Approval>,
+        options: SubmitOptions,
+        replies: Vec<Reply<Execution>>,
+    ) {
+        let entries: Vec<_> = events.iter().map(|event| event.number).zip(replies).collect();
+        match self.core_mut().submit_approved(origin, events, approvals, options) {
+            Ok(ids) => self.submissions.extend(ids.into_iter().zip(entries)),
+            Err(error) => {
+                entries.into_iter().for_each(|(_, reply)| send_reply(reply, Err(error.clone())));
+            }
+        }
+    }
+
+    pub fn start_read(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+        timeout: Duration,
+        reply: Reply<Box<ReadAnswer>>,
+    ) {
+        let deadline = self.driver.now() + timeout;
+        match self.core_mut().start_read(shard, query, Some(deadline)) {
+            Ok(id) => drop(self.reads.insert(id, reply)),
+            Err(error) => send_reply(reply, Err(error)),
+        }
+    }
+
+    pub fn add_subscriber(&mut self, feed: FeedId, subscriber: Subscriber) {
+        self.subscribers.entry(feed).or_default().push(subscriber);
+        self.update_subscription(feed);
+    }
+
+    /// Makes the core follow the subscriber that is furthest behind.
+    pub fn update_subscription(&mut self, feed: FeedId) {
+        let Some(subscribers) = self.subscribers.get_mut(&feed) else { return };
+        subscribers.retain(|subscriber| !subscriber.sender.is_closed());
+        subscribers.sort_by_key(|subscriber| subscriber.next_index);
+        let core = self.driver.core_mut(self.core_index);
+        let result = match subscribers.first() {
+            Some(Subscriber { origin: Some(origin), next_index, .. }) => {
+                core.subscribe_account(*origin, FeedStart::Resume(*next_index))
+            }
+            Some(first) => core.subscribe_market(feed.shard(), FeedStart::Resume(first.next_index)),
+            None => {
+                self.subscribers.remove(&feed);
+                core.unsubscribe_feed(feed)
+            }
+        };
+        if let Err(error) = result {
+            self.fail_first_subscriber(feed, error.into());
+        }
+    }
+
+    /// The core's subscription uses the key of the first subscriber.
+    fn fail_first_subscriber(&mut self, feed: FeedId, error: ClientError) {
+        if let Some(first) = self.subscribers.get_mut(&feed).and_then(|list| list.first_mut()) {
+            // If its queue is full, the subscriber resubscribes later and gets the error then.
+            let _ = first.sender.try_send(Err(error));
+            first.sender.disconnect();
+            self.update_subscription(feed);
+        }
+    }
+
+    fn dispatch_event(&mut self, event: ClientEvent) {
+        match event {
+            ClientEvent::Completed(id, result) => {
+                if let Some((number, reply)) = self.submissions.remove(&id) {
+                    send_reply(
+                        reply,
+                        result.map_err(|failure| ClientError::Submission { number, failure }),
+                    );
+                }
+            }
+            ClientEvent::ReadCompleted(id, result) => {
+                if let Some(reply) = self.reads.remove(&id) {
+                    send_reply(reply, result);
+                }
+            }
+            ClientEvent::AccountUpdate(ref certified) => {
+                let feed = FeedId::Account(certified.update.shard, certified.update.account);
+                self.publish_update(feed, certified.update.feed_index, &event);
+            }
+            ClientEvent::MarketUpdate(ref update, _) => {
+                self.publish_update(FeedId::Market(update.shard), Some(update.feed_index), &event);
+            }
+            ClientEvent::FeedUnauthorized(feed) => {
+                self.fail_first_subscriber(feed, QueryError::Unauthorized.into());
+            }
+            ClientEvent::Refused { operator, cause, .. } => {
+                tracing::debug!(%operator, %cause, "an operator refused a request");
+            }
+            ClientEvent::CommitteeChanged(epoch) => tracing::info!(epoch, "the committee changed"),
+            ClientEvent::NodeFault(node, fault) => tracing::warn!(node, %fault, "node fault"),
+        }
+    }
+
+    /// A subscriber with a full queue is removed. It resubscribes when it has drained the queue.
+    fn publish_update(&mut self, feed: FeedId, index: Option<u64>, event: &ClientEvent) {
+        let mut has_removed = false;
+        for subscriber in self.subscribers.get_mut(&feed).into_iter().flatten() {
+            if Some(subscriber.next_index) == index {
+                subscriber.next_index += 1;
+                if subscriber.sender.try_send(Ok(event.clone())).is_err() {
+                    subscriber.sender.disconnect();
+                    has_removed = true;
+                }
+            }
+        }
+        if has_removed {
+            self.update_subscription(feed);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The errors of `Client`.
+
+use crate::{InputError, ReadTimeout, SubmissionFailure};
+use qcx_protocol::amount::AmountError;
+use qcx_protocol::genesis::GenesisError;
+use qcx_protocol::outcome::RejectReason;
+use qcx_protocol::query::QueryError;
+use qcx_protocol::{OrderNumber, ShardId};
+
+/// A rejected order is not an error: it is a certified `Outcome::Rejected`.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("event {number}: {failure}")]
+    Submission { number: OrderNumber, failure: SubmissionFailure },
+    #[error("number {0} was already used by another event of this account; nothing was executed")]
+    NumberConflict(OrderNumber),
+    #[error(transparent)]
+    ReadTimeout(#[from] ReadTimeout),
+    /// Two operators signed this error.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    #[error("two operators signed an answer of the wrong type")]
+    UnexpectedAnswer,
+    #[error("pair {0:?} is not listed")]
+    UnknownPair(String),
+    #[error("asset {0:?} is not listed")]
+    UnknownAsset(String),
+    #[error("invalid {field}: {cause}")]
+    InvalidDecimal { field: &'static str, cause: AmountError },
+    #[error("shard {shard} rejected the transfer: {reason}")]
+    TransferRejected { shard: ShardId, reason: RejectReason },
+    #[error("the receipt is not that of a successful TransferOut of this account")]
+    InvalidTransferReceipt,
+    #[error("market update {0} is inconsistent with the local book")]
+    InconsistentBook(u64),
+    #[error("fewer than 3 operators are reachable: {}", .0.join("; "))]
+    Unreachable(Vec<String>),
+    #[error(transparent)]
+    Input(#[from] InputError),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error("cannot start the client's thread: {0}")]
+    Startup(std::io::Error),
+    #[error("the client has stopped; the outcomes of its pending events are unknown")]
+    Stopped,
+}
+
+impl ClientError {
+    /// Whether the event may have executed. If so, resubmit it under the same number.
+    pub fn is_outcome_unknown(&self) -> bool {
+        use SubmissionFailure::{OutcomeInaccessible, Unknown};
+        matches!(
+            self,
+            Self::Stopped | Self::Submission { failure: Unknown { .. } | OutcomeInaccessible, .. }
+        )
+    }
+}
