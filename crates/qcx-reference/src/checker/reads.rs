@@ -6,8 +6,6 @@ use crate::ReferenceShard;
 use crate::log::{ClientId, CompletedRead, ShardLog};
 use crate::matcher::is_nonzero;
 use foldhash::HashMap;
-use qcx_protocol::event::Side;
-use qcx_protocol::market_data::Depth;
 use qcx_protocol::query::*;
 use qcx_protocol::*;
 
@@ -54,68 +52,36 @@ pub fn check_read(
     if sequence as Sequence != answer.sequence {
         report_violation!(report, WrongRead, "expected sequence {sequence} in {answer:?}");
     }
-    let expected = compute_result(answer, reference, history);
-    if !is_equivalent(&expected, &answer.result) {
+    let mut expected = reference.answer_query(&answer.read.query);
+    if let (Query::Account { account, .. }, Ok(QueryResult::Summary(summary))) =
+        (&answer.read.query, &mut expected)
+    {
+        let heights = history.feed_heights.get(account).map_or(&[][..], Vec::as_slice);
+        summary.feed_index = heights.partition_point(|height| *height <= answer.height) as u64;
+    }
+    let is_correct = match (&expected, &answer.result) {
+        (Ok(expected), Ok(actual)) => is_equivalent(expected, actual.clone()),
+        (expected, actual) => expected == actual,
+    };
+    if !is_correct {
         report_violation!(report, WrongRead, "expected {expected:?} in {answer:?}");
     }
 }
 
-fn compute_result(
-    answer: &ReadAnswer,
-    reference: &ReferenceShard,
-    history: &History,
-) -> Result<QueryResult, QueryError> {
-    match answer.read.query {
-        Query::Depth { pair, .. } if !reference.has_pair(pair) => Err(QueryError::UnknownPair),
-        Query::Depth { pair, max_levels } => Ok(QueryResult::Depth(Depth {
-            feed_index: 0,
-            bids: reference.list_levels(pair, Side::Buy, max_levels as usize),
-            asks: reference.list_levels(pair, Side::Sell, max_levels as usize),
-        })),
-        Query::Account { account, .. } if !reference.is_registered(account) => {
-            Err(QueryError::Unauthorized)
+/// Compares two results, ignoring what the record does not determine: zero balances, the market
+/// feed's index, the deduplication floor and the dead-man switch's exact deadline.
+fn is_equivalent(expected: &QueryResult, mut actual: QueryResult) -> bool {
+    match (expected, &mut actual) {
+        (_, QueryResult::Depth(depth)) => depth.feed_index = 0,
+        (_, QueryResult::BookOrders(page)) => page.feed_index = 0,
+        (_, QueryResult::Summary(summary)) => summary.balances.retain(is_nonzero),
+        (QueryResult::Settings(expected), QueryResult::Settings(settings)) => {
+            settings.dead_man_deadline = expected.dead_man_deadline;
         }
-        Query::Account { account, ref query, .. } => Ok(match *query {
-            AccountQuery::Summary => {
-                let heights = history.feed_heights.get(&account).map_or(&[][..], Vec::as_slice);
-                let open_orders = reference.iter_open_orders(account, OrderNumber(0));
-                QueryResult::Summary(AccountSummary {
-                    balances: reference.list_balances(account),
-                    feed_index: heights.partition_point(|height| *height <= answer.height) as u64,
-                    highest_number: reference.get_highest_number(account),
-                    open_order_count: open_orders.count() as u64,
-                })
-            }
-            AccountQuery::OpenOrders { first, max_count } => QueryResult::OpenOrders(
-                reference.iter_open_orders(account, first).take(max_count as usize).collect(),
-            ),
-            AccountQuery::OrderStatus { authorizer, number } => {
-                QueryResult::OrderStatus(reference.get_order_status(account, authorizer, number))
-            }
-        }),
+        (QueryResult::OrderStatus(status), QueryResult::OrderStatus(OrderStatus::BelowFloor)) => {
+            return !matches!(status, OrderStatus::Open(_));
+        }
+        _ => {}
     }
-}
-
-/// Compares two results, ignoring what the reference does not model: zero balances, the market
-/// feed's index and the position of the deduplication floor.
-fn is_equivalent(
-    expected: &Result<QueryResult, QueryError>,
-    actual: &Result<QueryResult, QueryError>,
-) -> bool {
-    let (Ok(expected_result), Ok(actual_result)) = (expected, actual) else {
-        return expected == actual;
-    };
-    match (expected_result, actual_result) {
-        (QueryResult::Depth(expected), QueryResult::Depth(actual)) => {
-            (&expected.bids, &expected.asks) == (&actual.bids, &actual.asks)
-        }
-        (QueryResult::Summary(expected), QueryResult::Summary(actual)) => {
-            let balances = actual.balances.iter().copied().filter(is_nonzero).collect();
-            *expected == AccountSummary { balances, ..actual.clone() }
-        }
-        (QueryResult::OrderStatus(expected), QueryResult::OrderStatus(OrderStatus::BelowFloor)) => {
-            !matches!(expected, OrderStatus::Open(_))
-        }
-        _ => expected == actual,
-    }
+    *expected == actual
 }

@@ -1,7 +1,6 @@
 //! The escrow balances of one shard.
 
 use foldhash::HashMap;
-use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::query::Balance;
 use qcx_protocol::*;
 use std::collections::BTreeMap;
@@ -9,8 +8,9 @@ use std::collections::BTreeMap;
 #[derive(Clone, Debug, Default)]
 pub struct Ledger {
     balances: HashMap<AccountId, BTreeMap<AssetId, Balance>>,
-    /// The sum of all balances of each asset. It fits in 128 bits, so no transfer can overflow.
+    /// The sum of each asset's balances and fees. It fits in 128 bits, so no transfer overflows.
     supplies: HashMap<AssetId, u128>,
+    fees: HashMap<AssetId, u128>,
 }
 
 impl Ledger {
@@ -30,16 +30,33 @@ impl Ledger {
         balances.copied().filter(is_nonzero).collect()
     }
 
-    pub fn deposit(
-        &mut self,
-        account: AccountId,
-        asset: AssetId,
-        amount: u128,
-    ) -> Result<(), RejectReason> {
-        let supply = self.supplies.entry(asset).or_default();
-        *supply = supply.checked_add(amount).ok_or(RejectReason::Overflow)?;
+    pub fn can_credit(&self, asset: AssetId, amount: u128) -> bool {
+        self.supplies.get(&asset).is_none_or(|supply| supply.checked_add(amount).is_some())
+    }
+
+    pub fn credit(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        *self.supplies.entry(asset).or_default() += amount;
         self.get_balance_mut(account, asset).available.0 += amount;
-        Ok(())
+    }
+
+    pub fn debit(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        *self.supplies.entry(asset).or_default() -= amount;
+        self.get_balance_mut(account, asset).available.0 -= amount;
+    }
+
+    pub fn get_fees(&self, asset: AssetId) -> u128 {
+        self.fees.get(&asset).copied().unwrap_or(0)
+    }
+
+    pub fn charge_fee(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        self.get_balance_mut(account, asset).available.0 -= amount;
+        *self.fees.entry(asset).or_default() += amount;
+    }
+
+    pub fn collect_fees(&mut self, account: AccountId, asset: AssetId) -> u128 {
+        let amount = self.fees.remove(&asset).unwrap_or(0);
+        self.get_balance_mut(account, asset).available.0 += amount;
+        amount
     }
 
     pub fn reserve(&mut self, account: AccountId, asset: AssetId, amount: u128) {

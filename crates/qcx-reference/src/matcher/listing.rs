@@ -1,35 +1,40 @@
-//! The conversion of a pair's ticks and lots to asset amounts.
+//! The conversion of a pair's ticks and lots to asset amounts and fees.
 
 use qcx_protocol::event::Side;
 use qcx_protocol::genesis::Market;
+use qcx_protocol::rules::MarketRules;
 use qcx_protocol::*;
+
+const MILLION: u128 = 1_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Listing {
     pub base: AssetId,
     pub quote: AssetId,
+    pub rules: MarketRules,
     lot_size: u128,
     tick_lot_value: u128,
 }
 
+/// Returns `notional × fee_ppm / 1,000,000`, rounded down.
+pub fn compute_fee(notional: u128, fee_ppm: u32) -> u128 {
+    notional / MILLION * u128::from(fee_ppm) + notional % MILLION * u128::from(fee_ppm) / MILLION
+}
+
 impl Listing {
     /// Returns `None` if the tick × lot value of `market` is not representable.
-    pub fn from_market(market: &Market) -> Option<Self> {
+    pub fn new(market: &Market, rules: MarketRules) -> Option<Self> {
         Some(Self {
             base: market.base,
             quote: market.quote,
+            rules,
             lot_size: market.lot_size.0,
             tick_lot_value: market.tick_lot_value()?.0,
         })
     }
 
     /// Returns `None` on overflow.
-    pub fn compute_base_amount(&self, quantity: Quantity) -> Option<u128> {
-        self.lot_size.checked_mul(quantity.0.into())
-    }
-
-    /// Returns `None` on overflow.
-    pub fn compute_quote_amount(&self, price: Price, quantity: Quantity) -> Option<u128> {
+    pub fn compute_notional(&self, price: Price, quantity: Quantity) -> Option<u128> {
         self.tick_lot_value.checked_mul(u128::from(price.0) * u128::from(quantity.0))
     }
 
@@ -41,12 +46,21 @@ impl Listing {
         }
     }
 
-    /// Returns the escrow that `quantity` lots of a validated limit order reserve.
-    pub fn compute_escrow(&self, side: Side, price: Price, quantity: Quantity) -> u128 {
-        let amount = match side {
-            Side::Buy => self.compute_quote_amount(price, quantity),
-            Side::Sell => self.compute_base_amount(quantity),
-        };
-        amount.expect("validation rejects an order whose amounts overflow")
+    /// Returns what `side` spends on a trade, or `None` on overflow. A seller's fee is not included,
+    /// because it comes out of the proceeds.
+    pub fn compute_cost(
+        &self,
+        side: Side,
+        price: Price,
+        quantity: Quantity,
+        fee_ppm: u32,
+    ) -> Option<u128> {
+        match side {
+            Side::Buy => {
+                let notional = self.compute_notional(price, quantity)?;
+                notional.checked_add(compute_fee(notional, fee_ppm))
+            }
+            Side::Sell => self.lot_size.checked_mul(quantity.0.into()),
+        }
     }
 }

@@ -5,19 +5,24 @@ mod book;
 mod ledger;
 mod listing;
 mod placement;
+mod queries;
+mod timers;
+mod venue;
 
 pub(crate) use ledger::is_nonzero;
 
-use book::{Book, OrderId};
+use book::{Book, OrderId, RestingOrder};
 use foldhash::HashMap;
 use ledger::Ledger;
 use listing::Listing;
-use qcx_protocol::event::{Action, Authorizer, Event, Side};
-use qcx_protocol::market_data::DepthLevel;
+use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
-use qcx_protocol::query::{Balance, OpenOrder, OrderStatus};
+use qcx_protocol::query::OpenOrder;
+use qcx_protocol::rules::{MarketRules, MarketStatus};
 use qcx_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use venue::{AccountKeys, require_that};
 
 /// The result of one event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,29 +33,61 @@ pub struct Execution {
     pub notifications: Vec<(AccountId, Record)>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct ReferenceShard {
-    asset_count: usize,
+    shard: ShardId,
+    shard_groups: Vec<GroupId>,
+    genesis_committee: Committee,
+    authority_keys: BTreeSet<(Authorizer, PublicKey)>,
+    assets: BTreeMap<AssetId, String>,
+    /// The genesis markets of all shards, then the markets listed in this shard.
+    markets: Vec<Market>,
     listings: HashMap<PairId, Listing>,
     book: Book,
     ledger: Ledger,
-    registered_accounts: BTreeSet<AccountId>,
+    accounts: HashMap<AccountId, AccountKeys>,
     /// Unbounded, unlike the engine's window, so the reference has no deduplication floor.
     used_numbers: HashMap<(AccountId, Authorizer), BTreeSet<OrderNumber>>,
+    sent_transfer_counts: HashMap<ShardId, u64>,
+    received_transfers: BTreeSet<(ShardId, u64)>,
+    dead_man_deadlines: BTreeMap<AccountId, Timestamp>,
+    time: Timestamp,
     sequence: Sequence,
     notifications: Vec<(AccountId, Record)>,
 }
 
 impl ReferenceShard {
     pub fn new(genesis: &Genesis, shard: ShardId) -> Self {
-        let listings = (genesis.markets.iter())
-            .filter(|market| market.shard == shard)
-            .filter_map(|market| Some((market.pair, Listing::from_market(market)?)))
-            .collect();
-        Self { asset_count: genesis.assets.len(), listings, ..Self::default() }
+        let listings =
+            (genesis.markets.iter()).filter(|market| market.shard == shard).filter_map(|market| {
+                Some((market.pair, Listing::new(market, MarketRules::default())?))
+            });
+        let custodians = genesis.custodians.keys.iter().map(|key| (Authorizer::Custodians, *key));
+        let administrators =
+            genesis.administrators.keys.iter().map(|key| (Authorizer::Administrators, *key));
+        Self {
+            shard,
+            shard_groups: genesis.shard_groups.clone(),
+            genesis_committee: Committee::from_genesis(genesis),
+            authority_keys: custodians.chain(administrators).collect(),
+            assets: (0..).map(AssetId).zip(genesis.assets.iter().cloned()).collect(),
+            markets: genesis.markets.clone(),
+            listings: listings.collect(),
+            book: Book::default(),
+            ledger: Ledger::default(),
+            accounts: HashMap::default(),
+            used_numbers: HashMap::default(),
+            sent_transfer_counts: HashMap::default(),
+            received_transfers: BTreeSet::new(),
+            dead_man_deadlines: BTreeMap::new(),
+            time: Timestamp::ZERO,
+            sequence: 0,
+            notifications: Vec::new(),
+        }
     }
 
-    /// Executes `event`. Returns `None`, and changes nothing, if its number is already used.
+    /// Executes `event` at the time of the last `advance_time`. Returns `None`, and changes nothing,
+    /// if its number is already used.
     pub fn execute_event(&mut self, account: AccountId, event: &Event) -> Option<Execution> {
         let used_numbers = self.used_numbers.entry((account, event.action.authorizer()));
         if !used_numbers.or_default().insert(event.number) {
@@ -63,41 +100,47 @@ impl ReferenceShard {
     }
 
     fn apply_action(&mut self, account: AccountId, event: &Event) -> Result<Outcome, RejectReason> {
+        let id = (account, event.number);
         match event.action {
-            Action::Place(order) => self.place_order((account, event.number), order, None),
-            Action::Replace { target, order } => {
-                let target = self.find_target(account, order.pair, target)?;
-                self.place_order((account, event.number), order, Some(target))
-            }
+            Action::Place(order) => return self.place_order(id, order, None),
+            Action::Replace { target, order } => return self.place_order(id, order, Some(target)),
             Action::Cancel { pair, target } => {
-                self.reduce_target(account, pair, target, Quantity(u64::MAX))
+                return self.reduce_target(account, pair, target, Quantity(u64::MAX));
             }
             Action::Reduce { pair, target, quantity } => {
-                self.reduce_target(account, pair, target, quantity)
+                return self.reduce_target(account, pair, target, quantity);
             }
-            Action::CancelAll { pair } => {
-                self.find_listing(pair)?;
-                let orders = self.book.list_orders_in_pair(account, pair);
-                for order in &orders {
-                    self.release_quantity((account, order.number), order.open_quantity);
-                }
-                Ok(Outcome::CancelledAll { order_count: orders.len() as u64 })
+            Action::CancelAll { pair } => return self.cancel_orders(account, pair),
+            Action::TransferOut { destination, asset, amount } => {
+                let transfer_index = self.send_transfer(account, asset, amount, destination)?;
+                return Ok(Outcome::TransferredOut { transfer_index });
             }
-            Action::Register { .. } => match self.registered_accounts.insert(account) {
-                true => Ok(Outcome::Applied),
-                false => Err(RejectReason::AlreadyRegistered),
-            },
-            Action::Deposit { asset, amount } => {
-                if asset.0 as usize >= self.asset_count {
-                    return Err(RejectReason::UnknownAsset);
-                }
-                self.ledger.deposit(account, asset, amount.0).map(|()| Outcome::Applied)
+            Action::CollectFees { asset } => {
+                return Ok(Outcome::FeesCollected { amount: self.collect_fees(account, asset)? });
             }
+            Action::Register { owner_key } => self.register_account(account, owner_key)?,
+            Action::Deposit { asset, amount } => self.deposit_funds(account, asset, amount)?,
+            Action::Withdraw { asset, amount, ref address } => {
+                self.withdraw_funds(account, asset, amount, address)?;
+            }
+            Action::TransferIn(ref proof) => self.receive_transfer(account, proof)?,
+            Action::SetKey(api_key) => self.set_key(account, api_key)?,
+            Action::RevokeKey { key } => self.revoke_key(account, key)?,
+            Action::SetDeadManSwitch { timeout_ms } => {
+                self.set_dead_man_switch(account, timeout_ms)
+            }
+            Action::ListAsset { asset, ref name } => self.add_asset(asset, name)?,
+            Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules)?,
+            Action::SetRules { pair, ref rules } => self.set_rules(pair, **rules)?,
         }
+        Ok(Outcome::Applied)
     }
 
+    /// Returns the listing of a pair that is not halted.
     fn find_listing(&self, pair: PairId) -> Result<Listing, RejectReason> {
-        self.listings.get(&pair).copied().ok_or(RejectReason::UnknownPair)
+        let listing = *self.listings.get(&pair).ok_or(RejectReason::UnknownPair)?;
+        require_that(listing.rules.status != MarketStatus::Halted, RejectReason::MarketHalted)?;
+        Ok(listing)
     }
 
     fn find_target(
@@ -119,21 +162,36 @@ impl ReferenceShard {
         quantity: Quantity,
     ) -> Result<Outcome, RejectReason> {
         let order = self.find_target(account, pair, target)?;
-        if quantity.0 == 0 {
-            return Err(RejectReason::InvalidQuantity);
-        }
+        require_that(quantity.0 > 0, RejectReason::InvalidQuantity)?;
         let cancelled_quantity = quantity.min(order.open_quantity);
-        let open_quantity = self.release_quantity((account, target), cancelled_quantity);
-        Ok(Outcome::Reduced { cancelled_quantity, open_quantity })
+        let order = self.release_quantity((account, target), cancelled_quantity).order;
+        Ok(Outcome::Reduced { cancelled_quantity, open_quantity: order.open_quantity })
     }
 
-    /// Removes `quantity` from an open order, releases its escrow, and returns the open quantity.
-    fn release_quantity(&mut self, id: OrderId, quantity: Quantity) -> Quantity {
-        let order = self.book.reduce_order(id, quantity);
-        let listing = self.listings[&order.pair];
-        let escrow = listing.compute_escrow(order.side, order.price, quantity);
-        self.ledger.release(id.0, listing.get_escrow_asset(order.side), escrow);
-        order.open_quantity
+    fn cancel_orders(&mut self, account: AccountId, pair: PairId) -> Result<Outcome, RejectReason> {
+        self.find_listing(pair)?;
+        let orders = self.book.list_orders_in_pair(account, pair);
+        for order in &orders {
+            self.release_quantity((account, order.number), order.open_quantity);
+        }
+        Ok(Outcome::CancelledAll { order_count: orders.len() as u64 })
+    }
+
+    /// Returns the escrow that `resting` reserves while its open quantity is `quantity`.
+    fn compute_reserve(&self, resting: &RestingOrder, quantity: Quantity) -> u128 {
+        let OpenOrder { pair, side, price, .. } = resting.order;
+        (self.listings[&pair].compute_cost(side, price, quantity, resting.maker_fee_ppm))
+            .expect("validation rejects an order whose cost overflows")
+    }
+
+    /// Removes `quantity` from an open order, releases its escrow, and returns the order's new value.
+    fn release_quantity(&mut self, id: OrderId, quantity: Quantity) -> RestingOrder {
+        let resting = self.book.reduce_order(id, quantity);
+        let OpenOrder { pair, side, open_quantity, .. } = resting.order;
+        let amount = self.compute_reserve(&resting, Quantity(open_quantity.0 + quantity.0))
+            - self.compute_reserve(&resting, open_quantity);
+        self.ledger.release(id.0, self.listings[&pair].get_escrow_asset(side), amount);
+        resting
     }
 
     /// Cancels an open order on the shard's initiative and notifies `account`.
@@ -143,61 +201,5 @@ impl ReferenceShard {
         let sequence = self.sequence;
         let record = Record::OrderRemoved { sequence, pair, order: number, quantity, cause };
         self.notifications.push((account, record));
-    }
-
-    /// Returns the sequence number of the latest executed event.
-    pub fn get_sequence(&self) -> Sequence {
-        self.sequence
-    }
-
-    pub fn has_pair(&self, pair: PairId) -> bool {
-        self.listings.contains_key(&pair)
-    }
-
-    pub fn is_registered(&self, account: AccountId) -> bool {
-        self.registered_accounts.contains(&account)
-    }
-
-    pub fn count_resting_orders(&self) -> usize {
-        self.book.count_orders()
-    }
-
-    /// Lists the non-zero balances of `account` in asset order.
-    pub fn list_balances(&self, account: AccountId) -> Vec<Balance> {
-        self.ledger.list_balances(account)
-    }
-
-    /// Iterates over the open orders of `account` from the number `first`, in number order.
-    pub fn iter_open_orders(
-        &self,
-        account: AccountId,
-        first: OrderNumber,
-    ) -> impl Iterator<Item = OpenOrder> {
-        self.book.iter_account(account, first)
-    }
-
-    /// Lists up to `max_levels` price levels of one side of `pair`, best first.
-    pub fn list_levels(&self, pair: PairId, side: Side, max_levels: usize) -> Vec<DepthLevel> {
-        self.book.list_levels(pair, side, max_levels)
-    }
-
-    /// Returns the largest event number that the account's own keys have used.
-    pub fn get_highest_number(&self, account: AccountId) -> Option<OrderNumber> {
-        self.used_numbers.get(&(account, Authorizer::Account))?.last().copied()
-    }
-
-    /// Never returns `OrderStatus::BelowFloor`.
-    pub fn get_order_status(
-        &self,
-        account: AccountId,
-        authorizer: Authorizer,
-        number: OrderNumber,
-    ) -> OrderStatus {
-        let used_numbers = self.used_numbers.get(&(account, authorizer));
-        match self.book.get_order((account, number)) {
-            Some(order) if authorizer == Authorizer::Account => OrderStatus::Open(order),
-            _ if used_numbers.is_some_and(|used| used.contains(&number)) => OrderStatus::Closed,
-            _ => OrderStatus::Unused,
-        }
     }
 }

@@ -2,11 +2,13 @@
 //! plan is applied only if nothing rejects it.
 
 use super::ReferenceShard;
-use super::book::OrderId;
-use super::listing::Listing;
+use super::book::{OrderId, RestingOrder};
+use super::listing::{Listing, compute_fee};
+use super::venue::require_that;
 use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::OpenOrder;
+use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::*;
 
 /// An incoming order with everything that its validation and planning depend on.
@@ -34,9 +36,13 @@ impl ReferenceShard {
         &mut self,
         (account, number): OrderId,
         order: Order,
-        replaced: Option<OpenOrder>,
+        target: Option<OrderNumber>,
     ) -> Result<Outcome, RejectReason> {
-        let taker = Taker { account, order, listing: self.find_listing(order.pair)?, replaced };
+        let listing = self.find_listing(order.pair)?;
+        require_that(listing.rules.status == MarketStatus::Open, RejectReason::CancelOnly)?;
+        let replaced =
+            target.map(|target| self.find_target(account, order.pair, target)).transpose()?;
+        let taker = Taker { account, order, listing, replaced };
         self.validate_order(&taker)?;
         let plan = self.plan_matching(&taker);
         if order.time_in_force == TimeInForce::Fok && plan.remainder.0 > 0 {
@@ -70,48 +76,58 @@ impl ReferenceShard {
     }
 
     fn validate_order(&self, taker: &Taker) -> Result<(), RejectReason> {
-        let Taker { order, listing, .. } = taker;
-        let is_post_only = order.time_in_force == TimeInForce::PostOnly;
-        if order.quantity.0 == 0 {
-            return Err(RejectReason::InvalidQuantity);
-        }
-        if order.price == Some(Price(0)) || (order.price.is_none() && is_post_only) {
-            return Err(RejectReason::InvalidPrice);
-        }
-        let base_amount = listing.compute_base_amount(order.quantity);
+        use RejectReason::*;
+        let Taker { account, order, listing, replaced } = *taker;
+        let (Order { price, quantity, time_in_force, .. }, rules) = (order, listing.rules);
+        let is_post_only = time_in_force == TimeInForce::PostOnly;
+        require_that(quantity.0 > 0, InvalidQuantity)?;
+        require_that(price.map_or(!is_post_only, |price| price.0 > 0), InvalidPrice)?;
+        require_that(get_expiry(&order).is_none_or(|time| time > self.time), AlreadyExpired)?;
+
         // A market order has no price, so a market buy requires no escrow in advance.
-        let quote_amount =
-            listing.compute_quote_amount(order.price.unwrap_or(Price(0)), order.quantity);
-        let required_escrow = match (order.side, base_amount, quote_amount) {
-            (Side::Buy, Some(_), Some(amount)) | (Side::Sell, Some(amount), Some(_)) => amount,
-            _ => return Err(RejectReason::Overflow),
+        let fee_ppm = rules.maker_fee_ppm.max(rules.taker_fee_ppm);
+        let compute_cost = |side, fee_ppm| {
+            listing.compute_cost(side, price.unwrap_or(Price(0)), quantity, fee_ppm).ok_or(Overflow)
         };
-        if required_escrow > self.compute_available_escrow(taker) {
-            return Err(RejectReason::InsufficientEscrow);
+        compute_cost(Side::Sell, 0)?;
+        let (notional, cost) = (compute_cost(Side::Buy, 0)?, compute_cost(order.side, fee_ppm)?);
+        if let Some(price) = price {
+            let is_in_band =
+                rules.price_band.is_none_or(|band| (band.min..=band.max).contains(&price));
+            require_that(is_in_band, OutsidePriceBand)?;
+            require_that(notional >= rules.min_notional.0, BelowMinNotional)?;
+            let order_count =
+                self.book.count_account_orders(account) - u64::from(replaced.is_some());
+            let is_at_limit = rules.max_open_orders.is_some_and(|max| order_count >= max.into());
+            let is_immediate = matches!(time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
+            require_that(is_immediate || !is_at_limit, TooManyOpenOrders)?;
         }
-        if is_post_only && self.iter_crossing_orders(taker).next().is_some() {
-            return Err(RejectReason::WouldCross);
-        }
-        Ok(())
+        require_that(cost <= self.compute_available_escrow(taker), InsufficientEscrow)?;
+        require_that(!is_post_only || self.iter_crossing_orders(taker).next().is_none(), WouldCross)
     }
 
     fn compute_available_escrow(&self, taker: &Taker) -> u128 {
-        let Taker { account, order, listing, replaced } = taker;
+        let Taker { account, order, listing, replaced } = *taker;
         let released = (replaced.filter(|target| target.side == order.side))
-            .map_or(0, |old| listing.compute_escrow(old.side, old.price, old.open_quantity));
-        self.ledger.get_available(*account, listing.get_escrow_asset(order.side)) + released
+            .and_then(|target| self.book.get_resting_order((account, target.number)))
+            .map_or(0, |target| self.compute_reserve(&target, target.order.open_quantity));
+        self.ledger.get_available(account, listing.get_escrow_asset(order.side)) + released
     }
 
     /// Iterates, in priority order, over the resting orders within the taker's limit price.
     fn iter_crossing_orders(&self, taker: &Taker) -> impl Iterator<Item = (AccountId, OpenOrder)> {
         let Order { pair, side, price, .. } = taker.order;
+        let band = taker.listing.rules.price_band;
         let replaced_sequence = taker.replaced.map(|target| target.sequence);
-        (self.book.iter_side(pair, side.opposite()))
+        (self.book.iter_side(pair, side.opposite(), None))
             .filter(move |(_, resting)| Some(resting.sequence) != replaced_sequence)
-            .take_while(move |(_, resting)| match (side, price) {
-                (_, None) => true,
-                (Side::Buy, Some(limit)) => resting.price <= limit,
-                (Side::Sell, Some(limit)) => resting.price >= limit,
+            .take_while(move |(_, resting)| match side {
+                Side::Buy => {
+                    price.or(band.map(|band| band.max)).is_none_or(|max| resting.price <= max)
+                }
+                Side::Sell => {
+                    price.or(band.map(|band| band.min)).is_none_or(|min| resting.price >= min)
+                }
             })
     }
 
@@ -122,26 +138,25 @@ impl ReferenceShard {
         let mut plan =
             Plan { steps: Vec::new(), remainder: order.quantity, is_taker_cancelled: false };
         for (maker, resting) in self.iter_crossing_orders(taker) {
-            let mut quantity = plan.remainder.min(resting.open_quantity);
-            let lot_cost = (taker.listing.compute_quote_amount(resting.price, Quantity(1)))
-                .expect("the resting order's quote amount does not overflow");
-            if let Some(budget) = quote_budget {
-                quantity.0 = u128::from(quantity.0).min(budget / lot_cost) as u64;
-            }
-            if quantity.0 == 0 {
+            if plan.remainder.0 == 0 || plan.is_taker_cancelled {
                 break;
             }
-            if maker != taker.account {
-                plan.steps.push(Step::Trade { maker, resting, quantity });
-                plan.remainder.0 -= quantity.0;
-                quote_budget = quote_budget.map(|left| left - lot_cost * u128::from(quantity.0));
+            if maker == taker.account {
+                if order.self_trade != SelfTradePrevention::CancelTaker {
+                    plan.steps.push(Step::CancelOwnOrder(resting));
+                }
+                plan.is_taker_cancelled = order.self_trade != SelfTradePrevention::CancelMaker;
                 continue;
             }
-            if order.self_trade != SelfTradePrevention::CancelTaker {
-                plan.steps.push(Step::CancelOwnOrder(resting));
+            let mut quantity = plan.remainder.min(resting.open_quantity);
+            if let Some(budget) = &mut quote_budget {
+                quantity = buy_affordable_lots(&taker.listing, resting.price, quantity, budget);
             }
-            if order.self_trade != SelfTradePrevention::CancelMaker {
-                plan.is_taker_cancelled = true;
+            if quantity.0 > 0 {
+                plan.steps.push(Step::Trade { maker, resting, quantity });
+                plan.remainder.0 -= quantity.0;
+            }
+            if quantity < resting.open_quantity {
                 break;
             }
         }
@@ -158,27 +173,72 @@ impl ReferenceShard {
         fill_index: u32,
     ) -> Fill {
         let OpenOrder { number, pair, side, price, .. } = resting;
-        let open_quantity = self.release_quantity((maker, number), quantity);
-        for (payer, payee, side) in
-            [(maker, taker.account, side), (taker.account, maker, side.opposite())]
-        {
-            let amount = taker.listing.compute_escrow(side, price, quantity);
-            self.ledger.transfer(payer, payee, taker.listing.get_escrow_asset(side), amount);
+        let Taker { account, listing, .. } = *taker;
+        let released = self.release_quantity((maker, number), quantity);
+        let compute_amount = |side| {
+            listing.compute_cost(side, price, quantity, 0).expect("the maker's order is valid")
+        };
+        for (payer, payee, side) in [(maker, account, side), (account, maker, side.opposite())] {
+            self.ledger.transfer(
+                payer,
+                payee,
+                listing.get_escrow_asset(side),
+                compute_amount(side),
+            );
         }
-        let fill = Fill { price, quantity, fee: Amount::ZERO };
-        let (sequence, order) = (self.sequence, number);
+        let fee_rates = [(maker, released.maker_fee_ppm), (account, listing.rules.taker_fee_ppm)];
+        let [fill, taker_fill] = fee_rates.map(|(payer, fee_ppm)| {
+            let fee = compute_fee(compute_amount(Side::Buy), fee_ppm);
+            self.ledger.charge_fee(payer, listing.quote, fee);
+            Fill { price, quantity, fee: Amount(fee) }
+        });
+        let (sequence, order, open_quantity) =
+            (self.sequence, number, released.order.open_quantity);
         let record =
             Record::MakerFill { sequence, fill_index, pair, order, side, fill, open_quantity };
         self.notifications.push((maker, record));
-        fill
+        taker_fill
     }
 
     fn rest_order(&mut self, taker: &Taker, number: OrderNumber, price: Price, quantity: Quantity) {
-        let Order { pair, side, .. } = taker.order;
-        let escrow = taker.listing.compute_escrow(side, price, quantity);
-        self.ledger.reserve(taker.account, taker.listing.get_escrow_asset(side), escrow);
-        let sequence = self.sequence;
-        let order = OpenOrder { number, pair, side, price, open_quantity: quantity, sequence };
-        self.book.insert_order(taker.account, order);
+        let (Order { pair, side, .. }, sequence) = (taker.order, self.sequence);
+        let resting = RestingOrder {
+            order: OpenOrder { number, pair, side, price, open_quantity: quantity, sequence },
+            maker_fee_ppm: taker.listing.rules.maker_fee_ppm,
+            expires_at: get_expiry(&taker.order),
+        };
+        let reserve = self.compute_reserve(&resting, quantity);
+        self.ledger.reserve(taker.account, taker.listing.get_escrow_asset(side), reserve);
+        self.book.insert_order(taker.account, resting);
     }
+}
+
+fn get_expiry(order: &Order) -> Option<Timestamp> {
+    match order.time_in_force {
+        TimeInForce::GoodTillTime(time) => Some(time),
+        _ => None,
+    }
+}
+
+/// Returns the largest quantity up to `max_quantity` that `budget` pays for, fee included, and
+/// subtracts its cost from `budget`.
+fn buy_affordable_lots(
+    listing: &Listing,
+    price: Price,
+    max_quantity: Quantity,
+    budget: &mut u128,
+) -> Quantity {
+    let (mut quantity, mut cost) = (Quantity(0), 0);
+    for bit in (0..u64::BITS).rev() {
+        let candidate = Quantity(quantity.0 | 1 << bit);
+        let candidate_cost =
+            listing.compute_cost(Side::Buy, price, candidate, listing.rules.taker_fee_ppm);
+        if let Some(candidate_cost) =
+            candidate_cost.filter(|cost| candidate <= max_quantity && cost <= budget)
+        {
+            (quantity, cost) = (candidate, candidate_cost);
+        }
+    }
+    *budget -= cost;
+    quantity
 }

@@ -1,0 +1,145 @@
+//! Reads of the reference state.
+
+use super::ReferenceShard;
+use qcx_protocol::event::{ApiKey, Authorizer, Side};
+use qcx_protocol::market_data::{BookOrder, BookOrders, Depth, DepthLevel};
+use qcx_protocol::query::*;
+use qcx_protocol::rules::Listing;
+use qcx_protocol::*;
+
+fn limit_rows(row_count: u32) -> usize {
+    row_count.min(MAX_QUERY_ROWS) as usize
+}
+
+impl ReferenceShard {
+    /// The reference has no feeds, so every `feed_index` is 0. Zero balances are omitted.
+    pub fn answer_query(&self, query: &Query) -> Result<QueryResult, QueryError> {
+        Ok(match *query {
+            Query::Depth { pair, .. } | Query::BookOrders { pair, .. }
+                if !self.listings.contains_key(&pair) =>
+            {
+                return Err(QueryError::UnknownPair);
+            }
+            Query::Depth { pair, max_levels } => QueryResult::Depth(Depth {
+                feed_index: 0,
+                bids: self.list_levels(pair, Side::Buy, limit_rows(max_levels)),
+                asks: self.list_levels(pair, Side::Sell, limit_rows(max_levels)),
+            }),
+            Query::BookOrders { pair, side, after, max_count } => {
+                let orders = self.book.iter_side(pair, side, after).take(limit_rows(max_count));
+                let orders = orders.map(|(_, order)| BookOrder {
+                    order_sequence: order.sequence,
+                    price: order.price,
+                    quantity: order.open_quantity,
+                });
+                QueryResult::BookOrders(BookOrders { feed_index: 0, orders: orders.collect() })
+            }
+            Query::Markets => QueryResult::Markets(self.describe_markets()),
+            Query::Account { account, key, ref query } => {
+                if !self.can_read(account, &key, query) {
+                    return Err(QueryError::Unauthorized);
+                }
+                self.answer_account_query(account, query)
+            }
+        })
+    }
+
+    fn can_read(&self, account: AccountId, key: &PublicKey, query: &AccountQuery) -> bool {
+        let is_authority = matches!(query, AccountQuery::OrderStatus { authorizer, .. }
+            if self.authority_keys.contains(&(*authorizer, *key)));
+        is_authority
+            || self.accounts.get(&account).is_some_and(|keys| {
+                keys.owner_key == *key || keys.api_keys.get(key).is_some_and(|scopes| scopes.read)
+            })
+    }
+
+    fn answer_account_query(&self, account: AccountId, query: &AccountQuery) -> QueryResult {
+        match *query {
+            AccountQuery::Summary => QueryResult::Summary(AccountSummary {
+                balances: self.list_balances(account),
+                feed_index: 0,
+                highest_number: self.get_highest_number(account),
+                open_order_count: self.book.count_account_orders(account),
+            }),
+            AccountQuery::OpenOrders { first, max_count } => QueryResult::OpenOrders(
+                self.iter_open_orders(account, first).take(limit_rows(max_count)).collect(),
+            ),
+            AccountQuery::OrderStatus { authorizer, number } => {
+                QueryResult::OrderStatus(self.get_order_status(account, authorizer, number))
+            }
+            AccountQuery::Settings => {
+                let keys = &self.accounts[&account];
+                let api_keys = keys.api_keys.iter().map(|(&key, &scopes)| ApiKey { key, scopes });
+                QueryResult::Settings(AccountSettings {
+                    owner_key: keys.owner_key,
+                    api_keys: api_keys.collect(),
+                    dead_man_deadline: self.dead_man_deadlines.get(&account).copied(),
+                })
+            }
+        }
+    }
+
+    fn describe_markets(&self) -> ShardMarkets {
+        let assets = self.assets.iter().map(|(&asset, name)| ListedAsset {
+            asset,
+            name: name.clone(),
+            accrued_fees: Amount(self.ledger.get_fees(asset)),
+        });
+        let listings = self.markets.iter().filter_map(|market| {
+            Some(Listing { market: market.clone(), rules: self.listings.get(&market.pair)?.rules })
+        });
+        ShardMarkets { assets: assets.collect(), listings: listings.collect() }
+    }
+
+    /// Returns the sequence number of the latest executed event.
+    pub fn get_sequence(&self) -> Sequence {
+        self.sequence
+    }
+
+    pub fn is_registered(&self, account: AccountId) -> bool {
+        self.accounts.contains_key(&account)
+    }
+
+    pub fn count_resting_orders(&self) -> usize {
+        self.book.count_orders()
+    }
+
+    /// Lists the non-zero balances of `account` in asset order.
+    pub fn list_balances(&self, account: AccountId) -> Vec<Balance> {
+        self.ledger.list_balances(account)
+    }
+
+    /// Iterates over the open orders of `account` from the number `first`, in number order.
+    pub fn iter_open_orders(
+        &self,
+        account: AccountId,
+        first: OrderNumber,
+    ) -> impl Iterator<Item = OpenOrder> {
+        self.book.iter_account(account, first)
+    }
+
+    /// Lists up to `max_levels` price levels of one side of `pair`, best first.
+    pub fn list_levels(&self, pair: PairId, side: Side, max_levels: usize) -> Vec<DepthLevel> {
+        self.book.list_levels(pair, side, max_levels)
+    }
+
+    /// Returns the largest event number that the account's own keys have used.
+    pub fn get_highest_number(&self, account: AccountId) -> Option<OrderNumber> {
+        self.used_numbers.get(&(account, Authorizer::Account))?.last().copied()
+    }
+
+    /// Never returns `OrderStatus::BelowFloor`.
+    pub fn get_order_status(
+        &self,
+        account: AccountId,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    ) -> OrderStatus {
+        let used_numbers = self.used_numbers.get(&(account, authorizer));
+        match self.book.get_order((account, number)) {
+            Some(order) if authorizer == Authorizer::Account => OrderStatus::Open(order),
+            _ if used_numbers.is_some_and(|used| used.contains(&number)) => OrderStatus::Closed,
+            _ => OrderStatus::Unused,
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Good-till-time orders and dead-man switches.
+
+use super::ReferenceShard;
+use super::book::OrderId;
+use qcx_protocol::outcome::{Record, RemovalCause};
+use qcx_protocol::*;
+use std::time::Duration;
+
+/// At equal deadlines, an expiry fires first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Expiry(OrderId),
+    DeadManSwitch(AccountId),
+}
+
+impl ReferenceShard {
+    pub(super) fn set_dead_man_switch(&mut self, account: AccountId, timeout_ms: Option<u32>) {
+        let deadline = timeout_ms.map(|timeout| self.time + Duration::from_millis(timeout.into()));
+        self.dead_man_deadlines.remove(&account);
+        self.dead_man_deadlines.extend(deadline.map(|deadline| (account, deadline)));
+    }
+
+    fn find_next_timer(&self) -> Option<(Timestamp, Timer)> {
+        let expiry = self.book.find_next_expiry().map(|(time, id)| (time, Timer::Expiry(id)));
+        let switches = self.dead_man_deadlines.iter();
+        switches.map(|(account, time)| (*time, Timer::DeadManSwitch(*account))).chain(expiry).min()
+    }
+
+    /// Sets consensus time, fires the due timers, and returns the `OrderRemoved` records.
+    pub fn advance_time(&mut self, time: Timestamp) -> Vec<(AccountId, Record)> {
+        self.time = self.time.max(time);
+        while let Some((deadline, timer)) = self.find_next_timer()
+            && deadline <= self.time
+        {
+            match timer {
+                Timer::Expiry(id) => {
+                    let order = self.book.get_order(id).expect("only open orders expire");
+                    self.remove_order(id.0, order, RemovalCause::Expired);
+                }
+                Timer::DeadManSwitch(account) => {
+                    self.dead_man_deadlines.remove(&account);
+                    for order in Vec::from_iter(self.book.iter_account(account, OrderNumber(0))) {
+                        self.remove_order(account, order, RemovalCause::DeadManSwitch);
+                    }
+                }
+            }
+        }
+        std::mem::take(&mut self.notifications)
+    }
+}

@@ -1,0 +1,199 @@
+//! Funds, keys and listings.
+
+use super::ReferenceShard;
+use super::listing::Listing;
+use qcx_protocol::event::{ApiKey, MAX_API_KEYS, MAX_TEXT_BYTES, Scopes};
+use qcx_protocol::genesis::Market;
+use qcx_protocol::outcome::RejectReason::{self, *};
+use qcx_protocol::rules::MarketRules;
+use qcx_protocol::transfer::TransferProof;
+use qcx_protocol::*;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug)]
+pub struct AccountKeys {
+    pub owner_key: PublicKey,
+    pub api_keys: BTreeMap<PublicKey, Scopes>,
+}
+
+pub fn require_that(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
+    if condition { Ok(()) } else { Err(reason) }
+}
+
+fn is_valid_text(text: &str) -> bool {
+    (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control)
+}
+
+impl ReferenceShard {
+    fn check_asset_and_account(
+        &self,
+        account: AccountId,
+        asset: AssetId,
+    ) -> Result<(), RejectReason> {
+        require_that(self.assets.contains_key(&asset), UnknownAsset)?;
+        require_that(self.is_registered(account), UnknownAccount)
+    }
+
+    fn check_credit(
+        &self,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), RejectReason> {
+        require_that(amount.0 > 0, InvalidQuantity)?;
+        require_that(self.ledger.can_credit(asset, amount.0), Overflow)?;
+        self.check_asset_and_account(account, asset)
+    }
+
+    fn check_debit(
+        &self,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), RejectReason> {
+        require_that(amount.0 > 0, InvalidQuantity)?;
+        require_that(amount.0 <= self.ledger.get_available(account, asset), InsufficientEscrow)
+    }
+
+    pub(super) fn register_account(
+        &mut self,
+        account: AccountId,
+        owner_key: PublicKey,
+    ) -> Result<(), RejectReason> {
+        require_that(!self.is_registered(account), AlreadyRegistered)?;
+        self.accounts.insert(account, AccountKeys { owner_key, api_keys: BTreeMap::new() });
+        Ok(())
+    }
+
+    pub(super) fn deposit_funds(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<(), RejectReason> {
+        self.check_credit(account, asset, amount)?;
+        self.ledger.credit(account, asset, amount.0);
+        Ok(())
+    }
+
+    pub(super) fn withdraw_funds(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+        address: &str,
+    ) -> Result<(), RejectReason> {
+        self.check_debit(account, asset, amount)?;
+        require_that(is_valid_text(address), InvalidAddress)?;
+        self.ledger.debit(account, asset, amount.0);
+        Ok(())
+    }
+
+    /// Returns the transfer's index.
+    pub(super) fn send_transfer(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        amount: Amount,
+        destination: ShardId,
+    ) -> Result<u64, RejectReason> {
+        self.check_debit(account, asset, amount)?;
+        let is_listed = usize::from(destination.0) < self.shard_groups.len();
+        require_that(is_listed && destination != self.shard, InvalidDestination)?;
+        self.ledger.debit(account, asset, amount.0);
+        let transfer_count = self.sent_transfer_counts.entry(destination).or_default();
+        *transfer_count += 1;
+        Ok(*transfer_count)
+    }
+
+    pub(super) fn receive_transfer(
+        &mut self,
+        account: AccountId,
+        proof: &TransferProof,
+    ) -> Result<(), RejectReason> {
+        self.check_credit(account, proof.asset, proof.amount)?;
+        let source_group = self.shard_groups.get(usize::from(proof.source.0));
+        let is_valid = source_group == Some(&proof.certificate.header.group)
+            && proof.to_receipt(account, self.shard).verify(&self.genesis_committee).is_ok();
+        require_that(is_valid, InvalidTransferProof)?;
+        let is_new = self.received_transfers.insert((proof.source, proof.transfer_index));
+        require_that(is_new, TransferAlreadyCredited)?;
+        self.ledger.credit(account, proof.asset, proof.amount.0);
+        Ok(())
+    }
+
+    pub(super) fn collect_fees(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+    ) -> Result<Amount, RejectReason> {
+        self.check_asset_and_account(account, asset)?;
+        Ok(Amount(self.ledger.collect_fees(account, asset)))
+    }
+
+    pub(super) fn set_key(
+        &mut self,
+        account: AccountId,
+        api_key: ApiKey,
+    ) -> Result<(), RejectReason> {
+        let ApiKey { key, scopes } = api_key;
+        let AccountKeys { owner_key, api_keys } =
+            self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
+        require_that(key != *owner_key && scopes != Scopes::default(), InvalidKey)?;
+        require_that(api_keys.contains_key(&key) || api_keys.len() < MAX_API_KEYS, TooManyKeys)?;
+        api_keys.insert(key, scopes);
+        Ok(())
+    }
+
+    pub(super) fn revoke_key(
+        &mut self,
+        account: AccountId,
+        key: PublicKey,
+    ) -> Result<(), RejectReason> {
+        let keys = self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
+        require_that(key != keys.owner_key, InvalidKey)?;
+        require_that(keys.api_keys.remove(&key).is_some(), UnknownKey)
+    }
+
+    pub(super) fn add_asset(&mut self, asset: AssetId, name: &str) -> Result<(), RejectReason> {
+        let is_listed = self
+            .assets
+            .iter()
+            .any(|(id, listed)| *id == asset || listed.eq_ignore_ascii_case(name));
+        require_that(!is_listed, AlreadyListed)?;
+        require_that(is_valid_text(name), InvalidListing)?;
+        self.assets.insert(asset, name.to_owned());
+        Ok(())
+    }
+
+    pub(super) fn add_pair(
+        &mut self,
+        market: &Market,
+        rules: MarketRules,
+    ) -> Result<(), RejectReason> {
+        let is_listed = (self.markets.iter()).any(|listed| {
+            listed.pair == market.pair || listed.name.eq_ignore_ascii_case(&market.name)
+        });
+        require_that(!is_listed, AlreadyListed)?;
+        let is_valid = is_valid_text(&market.name)
+            && market.shard == self.shard
+            && market.base != market.quote
+            && [market.base, market.quote].iter().all(|asset| self.assets.contains_key(asset));
+        let listing = Listing::new(market, rules).filter(|_| is_valid).ok_or(InvalidListing)?;
+        require_that(rules.is_valid(), InvalidRules)?;
+        self.markets.push(market.clone());
+        self.listings.insert(market.pair, listing);
+        Ok(())
+    }
+
+    pub(super) fn set_rules(
+        &mut self,
+        pair: PairId,
+        rules: MarketRules,
+    ) -> Result<(), RejectReason> {
+        let listing = self.listings.get_mut(&pair).ok_or(UnknownPair)?;
+        require_that(rules.is_valid(), InvalidRules)?;
+        listing.rules = rules;
+        Ok(())
+    }
+}
