@@ -1,5 +1,6 @@
 //! Workloads: markets, deposits and timed order events. `docs/workloads.md` defines the files.
 
+pub mod driver;
 mod listing;
 mod reader;
 mod table;

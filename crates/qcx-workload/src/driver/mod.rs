@@ -1,0 +1,168 @@
+//! The open-loop load driver: sends a workload through the SDK and measures each event's latency
+//! from its scheduled send time to its verified receipt.
+
+mod latency;
+mod phases;
+mod plan;
+mod results;
+mod types;
+mod worker;
+
+pub use latency::{LatencySummary, to_latency_us};
+pub use types::*;
+
+use crate::Workload;
+use foldhash::HashMap;
+use qcx_client::{Clock, VerificationCache};
+use qcx_protocol::hash::HashDomain;
+use qcx_protocol::request::ApprovalStatement;
+use qcx_protocol::*;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use worker::Worker;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
+/// Time for the threads to start before the first scheduled row.
+const START_DELAY: Duration = Duration::from_millis(20);
+const ACCOUNT_KEY_DOMAIN: HashDomain = HashDomain::new("qcx/1/load-account-key");
+
+/// What all threads of a run share.
+struct RunContext<'a> {
+    workload: &'a Workload,
+    target: &'a LoadTarget<'a>,
+    options: &'a LoadOptions,
+    shards: HashMap<PairId, ShardId>,
+    cluster_id: Digest,
+    /// A custodian's signature that is never sent. The accounts' keys derive from it, so they are
+    /// secret, and equal in every run and process that has the custodian's key.
+    key_secret: Signature,
+    clock: Clock,
+    cache: VerificationCache,
+}
+
+/// What all threads share during one phase.
+#[derive(Default)]
+struct PhaseState {
+    started_at: Timestamp,
+    completed_count: AtomicU64,
+    unfinished_thread_count: AtomicUsize,
+    is_cancelled: AtomicBool,
+}
+
+/// Registers and funds the accounts of `workload`, preloads the books and sends the timed rows.
+pub fn run_load(
+    workload: &Workload,
+    target: &LoadTarget,
+    options: &LoadOptions,
+    mut on_progress: impl FnMut(&Progress),
+) -> Result<LoadResult, LoadError> {
+    let context = RunContext::new(workload, target, options)?;
+    let mut workers = (plan::plan_threads(workload, &context.shards, options).into_iter())
+        .map(|plan| Worker::new(&context, plan))
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut phases = vec![Phase::Connect, Phase::Fund, Phase::Preload, Phase::Timed];
+    if options.is_recording {
+        phases.extend(options.share.map(|_| Phase::Settle));
+        phases.push(Phase::Verify);
+    }
+    let mut result = LoadResult::default();
+    for phase in phases {
+        match context.run_phase(phase, &mut workers, &mut on_progress) {
+            Err(LoadError::Stalled {
+                phase: Phase::Timed | Phase::Settle | Phase::Verify, ..
+            }) => {
+                result.stalled_phase = Some(phase);
+                break;
+            }
+            outcome => outcome?,
+        }
+    }
+    workers.into_iter().for_each(|worker| result.merge(worker.into_result()));
+    Ok(result)
+}
+
+impl<'a> RunContext<'a> {
+    fn new(
+        workload: &'a Workload,
+        target: &'a LoadTarget,
+        options: &'a LoadOptions,
+    ) -> Result<Self, LoadError> {
+        let (expected, actual) = (target.genesis.custodians.threshold, target.custodian_keys.len());
+        if actual < usize::from(expected).max(1) {
+            return Err(LoadError::TooFewCustodians { expected, actual });
+        }
+        if u32::try_from(workload.rows.len()).is_err() {
+            return Err(LoadError::TooManyRows(workload.rows.len()));
+        }
+        let cluster_id = target.genesis.compute_cluster_id();
+        let statement = ApprovalStatement { shard: ShardId(0), account: AccountId(0), events: &[] };
+        let markets = workload.listing.markets.iter();
+        Ok(Self {
+            workload,
+            target,
+            options,
+            shards: markets.map(|market| (market.pair, market.shard)).collect(),
+            cluster_id,
+            key_secret: statement.sign(&cluster_id, &target.custodian_keys[0]).signature,
+            clock: Clock::start(),
+            cache: VerificationCache::default(),
+        })
+    }
+
+    fn derive_account_key(&self, account: AccountId) -> SecretKey {
+        SecretKey::from_seed(&ACCOUNT_KEY_DOMAIN.hash_value(&(self.key_secret, account)).0)
+    }
+
+    fn choose_start_time(&self, phase: Phase) -> Result<Timestamp, LoadError> {
+        let now = self.clock.now();
+        match (phase, self.options.share) {
+            (Phase::Timed, None) => Ok(now + START_DELAY),
+            (Phase::Timed, Some(share)) if share.start_at >= now => Ok(share.start_at),
+            (Phase::Timed, Some(share)) => Err(LoadError::LateStart(now - share.start_at)),
+            _ => Ok(now),
+        }
+    }
+
+    fn run_phase(
+        &self,
+        phase: Phase,
+        workers: &mut [Worker],
+        on_progress: &mut impl FnMut(&Progress),
+    ) -> Result<(), LoadError> {
+        let initial = Progress {
+            phase,
+            completed_count: 0,
+            total_count: workers.iter().map(|worker| worker.count_tasks(phase) as u64).sum(),
+            elapsed: Duration::ZERO,
+            is_phase_finished: false,
+        };
+        on_progress(&initial);
+        let state = PhaseState {
+            started_at: self.choose_start_time(phase)?,
+            unfinished_thread_count: workers.len().into(),
+            ..PhaseState::default()
+        };
+        std::thread::scope(|scope| {
+            let threads = (workers.iter_mut())
+                .map(|worker| {
+                    let builder = std::thread::Builder::new().name("load".to_owned());
+                    builder.spawn_scoped(scope, || worker.run_phase(phase, &state))
+                })
+                .collect::<Result<Vec<_>, _>>()
+                .inspect_err(|_| state.is_cancelled.store(true, Relaxed))?;
+            let mut is_phase_finished = false;
+            while !is_phase_finished {
+                std::thread::sleep(PROGRESS_INTERVAL);
+                is_phase_finished = threads.iter().any(|thread| thread.is_finished());
+                let completed_count = state.completed_count.load(Relaxed);
+                let elapsed = self.clock.now() - state.started_at;
+                on_progress(&Progress { completed_count, elapsed, is_phase_finished, ..initial });
+            }
+            // A thread returns before the others have finished only if it fails or panics.
+            state.is_cancelled.store(true, Relaxed);
+            threads.into_iter().try_for_each(|thread| {
+                thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
+        })
+    }
+}

@@ -1,0 +1,144 @@
+//! A load thread's handling of receipts, refusals, feed updates and read answers.
+
+use super::worker::{PendingRow, PendingSubmission, Worker};
+use super::{EventSample, LoadError, to_latency_us};
+use qcx_client::*;
+use qcx_protocol::event::Authorizer;
+use qcx_protocol::outcome::Outcome;
+use qcx_protocol::query::{Query, QueryResult, ReadAnswer};
+use qcx_protocol::*;
+use std::fmt::Display;
+
+impl Worker<'_> {
+    pub fn on_client_event(
+        &mut self,
+        client: CoreIndex,
+        event: ClientEvent,
+        now: Timestamp,
+    ) -> Result<(), LoadError> {
+        match event {
+            ClientEvent::Completed(id, result) => {
+                self.last_completion_at = now;
+                let submission = self.submissions.remove(&(client, id));
+                self.on_completed(
+                    client,
+                    submission.expect("each submission completes once"),
+                    result,
+                )?;
+            }
+            ClientEvent::Refused { submissions, operator, cause } => {
+                *self.result.refusal_counts.entry(format!("{cause:?}")).or_default() += 1;
+                self.last_error = Some(format!("operator {operator}: {cause}"));
+                submissions.into_iter().for_each(|id| self.on_refused((client, id), operator));
+            }
+            ClientEvent::ReadCompleted(id, result) => {
+                self.last_completion_at = now;
+                let started_at =
+                    self.reads.remove(&(client, id)).expect("each read completes once");
+                match result {
+                    Ok(answer) => self.on_read_answer(client, started_at, *answer),
+                    Err(error) => self.count_failure(&error),
+                }
+            }
+            ClientEvent::AccountUpdate(update) => self.record_update(client, &update, now),
+            ClientEvent::FeedUnauthorized(feed) => {
+                self.last_error = Some(format!("the key is not authorized for {feed:?}"));
+            }
+            ClientEvent::NodeFault(node, fault) => {
+                self.last_error = Some(format!("node {node}: {fault}"));
+            }
+            ClientEvent::MarketUpdate(..) | ClientEvent::CommitteeChanged(_) => {}
+        }
+        Ok(())
+    }
+
+    fn on_completed(
+        &mut self,
+        client: CoreIndex,
+        submission: PendingSubmission,
+        result: Result<Execution, SubmissionFailure>,
+    ) -> Result<(), LoadError> {
+        let now = self.last_completion_at;
+        match (submission, result) {
+            (PendingSubmission::Funding((shard, account)), result) => {
+                let cause = match result.as_ref().map(Execution::outcome) {
+                    Err(failure) => failure.to_string(),
+                    Ok(Outcome::Rejected(reason)) => reason.to_string(),
+                    Ok(_) => {
+                        self.unreported_count += 1;
+                        return Ok(());
+                    }
+                };
+                return Err(LoadError::Setup { account, shard, cause });
+            }
+            (PendingSubmission::Row(PendingRow { mut sample, scheduled_at, .. }), result) => {
+                match result {
+                    Ok(execution) => {
+                        sample.receipt_latency_us = to_latency_us(now - scheduled_at);
+                        sample.is_rejected = matches!(execution.outcome(), Outcome::Rejected(_));
+                        sample.is_resubmission = execution.is_resubmission;
+                    }
+                    Err(failure) => self.count_failure(&failure),
+                }
+                self.complete_row(sample);
+            }
+            (PendingSubmission::Probe, Ok(execution)) => {
+                self.result.resubmission_count += 1;
+                self.record_update(client, execution.update(), now);
+            }
+            (PendingSubmission::Probe, Err(failure)) => self.count_failure(&failure),
+        }
+        Ok(())
+    }
+
+    pub fn complete_row(&mut self, sample: EventSample) {
+        let row = &self.context.workload.rows[sample.row_index as usize];
+        let (shard, account) = self.get_row_origin(sample.row_index);
+        let state = self.get_origin_mut((shard, account));
+        let was_delayed = state.first_refused.is_some();
+        state.pending_row_count -= 1;
+        if state.pending_row_count == 0 {
+            state.first_refused = None;
+        }
+        if was_delayed && self.context.options.is_recording {
+            self.result.log.record_delay(shard, (account, Authorizer::Account, row.number));
+        }
+        if !row.is_preload() {
+            self.result.samples.push(sample);
+        }
+        self.unreported_count += 1;
+    }
+
+    fn on_refused(&mut self, id: (CoreIndex, SubmissionId), operator: OperatorId) {
+        let Some(PendingSubmission::Row(pending)) = self.submissions.get_mut(&id) else { return };
+        pending.refusers.insert(operator);
+        // A single refusal may come from a faulty operator and delays nothing.
+        if pending.refusers.len() == WEAK_QUORUM {
+            pending.sample.is_refused = true;
+            let row_index = pending.sample.row_index;
+            let number = self.context.workload.rows[row_index as usize].number;
+            self.get_origin_mut(self.get_row_origin(row_index)).first_refused.get_or_insert(number);
+        }
+    }
+
+    fn on_read_answer(&mut self, client: CoreIndex, started_at: Timestamp, answer: ReadAnswer) {
+        let shard = answer.read.shard;
+        if let (Query::Account { account, .. }, Ok(QueryResult::Summary(summary))) =
+            (&answer.read.query, &answer.result)
+        {
+            self.feed_ends.insert((shard, *account), summary.feed_index);
+        }
+        self.sequences.insert(shard, answer.sequence);
+        let client = self.get_client_id(client);
+        self.result.log.record_read(client, started_at, self.last_completion_at, answer);
+    }
+
+    fn record_update(&mut self, client: CoreIndex, certified: &CertifiedUpdate, now: Timestamp) {
+        let client = self.get_client_id(client);
+        self.result.log.record_update(client, now, certified.header(), &certified.update);
+    }
+
+    pub fn count_failure(&mut self, cause: &dyn Display) {
+        *self.result.failure_counts.entry(cause.to_string()).or_default() += 1;
+    }
+}

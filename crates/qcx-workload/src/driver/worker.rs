@@ -1,0 +1,298 @@
+//! One load thread: its clients, its event loop and the submission of rows.
+
+use super::phases::{self, TaskSource};
+use super::plan::ThreadPlan;
+use super::*;
+use qcx_client::*;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::query::{AccountQuery, Query};
+use qcx_reference::SendInterval;
+use qcx_reference::log::ClientId;
+use rustix::time::{ClockId, clock_gettime};
+
+/// The longest wait of the event loop, which bounds the delay at the end of a phase.
+const MAX_WAIT: Duration = Duration::from_millis(10);
+
+/// An account in one shard.
+pub type OriginId = (ShardId, AccountId);
+
+pub struct OriginState {
+    pub client: CoreIndex,
+    pub origin: Origin,
+    pub public_key: PublicKey,
+    pub highest_number: Option<OrderNumber>,
+    pub pending_row_count: usize,
+    /// The first row that was refused since `pending_row_count` was last 0. Later rows wait for it.
+    pub first_refused: Option<OrderNumber>,
+}
+
+pub struct PendingRow {
+    pub sample: EventSample,
+    pub scheduled_at: Timestamp,
+    pub refusers: OperatorSet,
+}
+
+pub enum PendingSubmission {
+    Funding(OriginId),
+    Row(PendingRow),
+    Probe,
+}
+
+pub struct Worker<'a> {
+    pub context: &'a RunContext<'a>,
+    pub plan: ThreadPlan,
+    pub driver: Driver,
+    pub origins: HashMap<OriginId, OriginState>,
+    pub submissions: HashMap<(CoreIndex, SubmissionId), PendingSubmission>,
+    /// The start time of each pending read.
+    pub reads: HashMap<(CoreIndex, ReadId), Timestamp>,
+    /// The latest feed index and sequence numbers that reads have shown.
+    pub feed_ends: HashMap<OriginId, u64>,
+    pub sequences: HashMap<ShardId, Sequence>,
+    /// The rows submitted since the last flush, and whether the SDK sends each without delay.
+    unflushed_rows: Vec<(u32, bool)>,
+    /// Completed tasks that `PhaseState::completed_count` does not include yet.
+    pub unreported_count: u64,
+    pub last_completion_at: Timestamp,
+    pub last_error: Option<String>,
+    pub result: LoadResult,
+}
+
+fn measure_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(context: &'a RunContext, plan: ThreadPlan) -> Result<Self, LoadError> {
+        Ok(Self {
+            context,
+            driver: Driver::with_clock(context.clock)?,
+            origins: HashMap::default(),
+            submissions: HashMap::default(),
+            reads: HashMap::default(),
+            feed_ends: HashMap::default(),
+            sequences: HashMap::default(),
+            unflushed_rows: Vec::new(),
+            unreported_count: 0,
+            last_completion_at: Timestamp::ZERO,
+            last_error: None,
+            result: LoadResult {
+                samples: Vec::with_capacity(plan.timed_rows.len()),
+                client_count: plan.client_count as u64,
+                ..LoadResult::default()
+            },
+            plan,
+        })
+    }
+
+    /// Returns an ID that is unique across threads and processes.
+    pub fn get_client_id(&self, client: CoreIndex) -> ClientId {
+        let share = self.context.options.share;
+        let (index, count) = share.map_or((0, 1), |share| (share.index, share.count.get()));
+        ((self.plan.first_client + client) * count + index) as ClientId
+    }
+
+    pub fn create_clients(&mut self) -> Result<(), LoadError> {
+        let RunContext { target, options, cache, .. } = self.context;
+        for client in 0..self.plan.client_count {
+            let config = ClientConfig {
+                max_events_per_request: options.max_events_per_request,
+                seed: self.get_client_id(client).into(),
+                ..ClientConfig::default()
+            };
+            let core = ClientCore::new(target.genesis, target.topology, config)?;
+            self.driver.add_core(core.with_verification_cache(cache.clone()));
+        }
+        for (plan, client) in self.plan.accounts.iter().zip((0..self.plan.client_count).cycle()) {
+            let secret_key = self.context.derive_account_key(plan.account);
+            let public_key = secret_key.public_key();
+            let key = self.driver.core_mut(client).add_key(secret_key);
+            for &shard in plan.deposits.keys() {
+                let state = OriginState {
+                    client,
+                    origin: Origin { shard, account: plan.account, key },
+                    public_key,
+                    highest_number: None,
+                    pending_row_count: 0,
+                    first_refused: None,
+                };
+                self.origins.insert((shard, plan.account), state);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.submissions.len() + self.reads.len()
+    }
+
+    pub fn run_phase(&mut self, phase: Phase, state: &PhaseState) -> Result<(), LoadError> {
+        let mut source = phases::create_source(self, phase, state.started_at)?;
+        if phase != Phase::Timed {
+            return self.run_event_loop(phase, state, &mut *source);
+        }
+        self.result.refusal_counts.clear();
+        let (initial_counts, initial_cpu_time) = (self.count_signed(), measure_thread_cpu_time());
+        let outcome = self.run_event_loop(phase, state, &mut *source);
+        let counts = self.count_signed();
+        self.result.signature_count = counts.0 - initial_counts.0;
+        self.result.signed_event_count = counts.1 - initial_counts.1;
+        self.result.thread_cpu_times.push(measure_thread_cpu_time() - initial_cpu_time);
+        self.result.duration = self.last_completion_at - state.started_at;
+        outcome
+    }
+
+    /// Returns the numbers of signed requests and of their events.
+    fn count_signed(&self) -> (u64, u64) {
+        (0..self.plan.client_count).fold((0, 0), |counts, client| {
+            let statistics = self.driver.core(client).statistics();
+            (counts.0 + statistics.signed_request_count, counts.1 + statistics.signed_event_count)
+        })
+    }
+
+    /// Runs until all threads have finished, because their rows can fill this thread's orders.
+    fn run_event_loop(
+        &mut self,
+        phase: Phase,
+        state: &PhaseState,
+        source: &mut dyn TaskSource,
+    ) -> Result<(), LoadError> {
+        let RunContext { clock, options, .. } = self.context;
+        let mut events = Vec::new();
+        let (mut is_finished, mut last_idle_at) = (false, clock.now());
+        while state.unfinished_thread_count.load(Relaxed) > 0 && !state.is_cancelled.load(Relaxed) {
+            let now = clock.now();
+            let was_idle = self.count_pending() == 0;
+            let wake_at = if is_finished { None } else { source.start_tasks(self, now)? };
+            if !is_finished && wake_at.is_none() && self.count_pending() == 0 {
+                is_finished = true;
+                state.unfinished_thread_count.fetch_sub(1, Relaxed);
+            }
+            if was_idle && wake_at != phases::AFTER_NEXT_EVENT {
+                last_idle_at = now;
+            } else if now - last_idle_at.max(self.last_completion_at) > options.stall_timeout {
+                let cause = self.describe_last_error();
+                return Err(LoadError::Stalled { phase, timeout: options.stall_timeout, cause });
+            }
+            // A poll that sends rows does not wait, so that its end bounds their send time closely.
+            let max_wait = if self.unflushed_rows.is_empty() { MAX_WAIT } else { Duration::ZERO };
+            let timeout = (wake_at.unwrap_or(Timestamp::MAX) - clock.now()).min(max_wait);
+            self.driver.poll(timeout, |client, event| events.push((client, event, clock.now())))?;
+            self.record_flushed_rows(now, clock.now());
+            for (client, event, received_at) in events.drain(..) {
+                self.on_client_event(client, event, received_at)?;
+            }
+            if self.unreported_count > 0 {
+                state
+                    .completed_count
+                    .fetch_add(std::mem::take(&mut self.unreported_count), Relaxed);
+            }
+        }
+        Ok(())
+    }
+
+    fn describe_last_error(&self) -> String {
+        let mut nodes = self.context.target.topology.nodes.iter().enumerate();
+        let connection_error = nodes.find_map(|(index, node)| {
+            let error = self.driver.get_connection_error(0, index)?;
+            Some(format!("{}: {error}", node.client_address))
+        });
+        self.last_error.clone().or(connection_error).unwrap_or_else(|| "none".to_owned())
+    }
+
+    pub fn get_row_origin(&self, row_index: u32) -> OriginId {
+        let row = &self.context.workload.rows[row_index as usize];
+        (self.context.shards[&row.pair], row.account)
+    }
+
+    pub fn get_origin_mut(&mut self, origin: OriginId) -> &mut OriginState {
+        self.origins.get_mut(&origin).expect("the plan lists every origin of its rows")
+    }
+
+    pub fn submit_row(&mut self, row_index: u32, scheduled_at: Timestamp, now: Timestamp) {
+        let event = self.context.workload.rows[row_index as usize].to_event();
+        let state = self.get_origin_mut(self.get_row_origin(row_index));
+        let is_repeated = state.highest_number >= Some(event.number);
+        let is_expedited = match (&event.action, state.first_refused) {
+            (Action::Cancel { target, .. }, Some(first_refused)) => *target < first_refused,
+            _ => false,
+        };
+        let is_sent_at_once = state.first_refused.is_none()
+            && state.pending_row_count < ClientConfig::default().max_requests_in_flight;
+        state.highest_number = state.highest_number.max(Some(event.number));
+        state.pending_row_count += 1;
+        let OriginState { client, origin, .. } = *state;
+        let send_lag_us = to_latency_us(now - scheduled_at);
+        let sample = EventSample { send_lag_us, is_expedited, ..EventSample::new(row_index) };
+        let pending = PendingRow { sample, scheduled_at, refusers: OperatorSet::EMPTY };
+        let is_chained = !is_repeated && !is_expedited;
+        let options = SubmitOptions { is_chained, ..SubmitOptions::default() };
+        match self.driver.core_mut(client).submit_event(origin, event, options) {
+            Ok(id) => {
+                self.submissions.insert((client, id), PendingSubmission::Row(pending));
+                if self.context.options.is_recording {
+                    self.unflushed_rows.push((row_index, is_sent_at_once));
+                }
+            }
+            Err(error) => {
+                self.count_failure(&error);
+                self.complete_row(sample);
+            }
+        }
+    }
+
+    fn record_flushed_rows(&mut self, started_at: Timestamp, completed_at: Timestamp) {
+        for &(row_index, is_sent) in &self.unflushed_rows {
+            let (shard, account) = self.get_row_origin(row_index);
+            let event = self.context.workload.rows[row_index as usize].to_event();
+            let interval =
+                SendInterval { started_at, completed_at: is_sent.then_some(completed_at) };
+            self.result.log.record_send(interval, shard, account, &event);
+        }
+        self.unflushed_rows.clear();
+    }
+
+    /// Records an event that is not a row. It is exempt from the fair-order check.
+    pub fn record_send(&mut self, (shard, account): OriginId, event: &Event, now: Timestamp) {
+        if self.context.options.is_recording {
+            let interval = SendInterval { started_at: now, completed_at: None };
+            self.result.log.record_send(interval, shard, account, event);
+        }
+    }
+
+    pub fn start_read(
+        &mut self,
+        client: CoreIndex,
+        shard: ShardId,
+        query: Query,
+    ) -> Result<(), LoadError> {
+        let id = self.driver.core_mut(client).start_read(shard, query, None)?;
+        self.reads.insert((client, id), self.context.clock.now());
+        Ok(())
+    }
+
+    pub fn start_account_read(
+        &mut self,
+        origin @ (shard, account): OriginId,
+        query: AccountQuery,
+    ) -> Result<(), LoadError> {
+        let OriginState { client, public_key: key, .. } = self.origins[&origin];
+        self.start_read(client, shard, Query::Account { account, key, query })
+    }
+
+    pub fn into_result(mut self) -> LoadResult {
+        for submission in std::mem::take(&mut self.submissions).into_values() {
+            if let PendingSubmission::Row(pending) = submission {
+                self.complete_row(pending.sample);
+            }
+        }
+        // After a stall, the rows that were never sent count as unanswered too.
+        if self.result.samples.len() < self.plan.timed_rows.len() {
+            let sent: foldhash::HashSet<_> =
+                self.result.samples.iter().map(|sample| sample.row_index).collect();
+            let unsent = self.plan.timed_rows.iter().filter(|row_index| !sent.contains(row_index));
+            self.result.samples.extend(unsent.map(|&row_index| EventSample::new(row_index)));
+        }
+        self.result
+    }
+}
