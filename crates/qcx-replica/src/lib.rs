@@ -18,6 +18,7 @@ pub mod log_writer;
 pub mod ordering;
 pub mod stage;
 mod status_reporter;
+mod transfer;
 
 pub use context::ReplicaContext;
 pub use stage::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};

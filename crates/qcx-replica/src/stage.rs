@@ -50,6 +50,8 @@ pub enum Effect {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StageReport {
+    History(Box<crate::history::HistoryStatus>),
+    Checkpoint(Box<crate::checkpoints::CheckpointStatus>),
     Ordering(Box<crate::ordering::OrderingStatus>),
     /// Each frontend reports under the first group of its node.
     Frontend(Box<crate::frontend::FrontendStatus>),

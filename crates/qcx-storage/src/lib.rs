@@ -2,8 +2,18 @@
 //!
 //! The stores hold opaque bytes and have no clock or thread. `docs/storage.md` has the formats.
 
+pub mod checkpoint;
 pub mod disk;
+mod frame;
+pub mod history;
+pub mod index;
+pub mod names;
+mod record_file;
 pub mod wal;
 
+pub use checkpoint::CheckpointStore;
 pub use disk::{DirectoryDisk, Disk, MemoryDisk};
+pub use frame::is_data_loss;
+pub use history::HistoryStore;
+pub use index::HistoryIndex;
 pub use wal::{LogError, WriteAheadLog};

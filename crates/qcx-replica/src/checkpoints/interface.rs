@@ -1,9 +1,13 @@
-//! What the checkpoint stage receives.
+//! What the checkpoint stage receives and reports.
 
+use super::SignedManifest;
 use crate::execution::ExecutionSnapshot;
 use crate::ordering::OrderingSnapshot;
+use crate::transfer::convert_mebibytes;
+use bytes::Bytes;
 use qcx_protocol::{Height, OperatorId};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 
 #[derive(Debug)]
 pub enum CheckpointInput {
@@ -13,6 +17,10 @@ pub enum CheckpointInput {
     /// `committed_height`, if one exists.
     Fetch {
         committed_height: Height,
+    },
+    /// From history, like `OrderingInput::Archived`.
+    Archived {
+        height: Height,
     },
     Peer(OperatorId, CheckpointMessage),
 }
@@ -25,4 +33,53 @@ pub struct Snapshot {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum CheckpointMessage {}
+pub enum CheckpointMessage {
+    OfferRequest,
+    /// The sender's published checkpoints.
+    Offers(Vec<SignedManifest>),
+    ChunkRequest {
+        height: Height,
+        index: u32,
+    },
+    /// `bytes` is empty if the sender does not hold the chunk.
+    Chunk {
+        height: Height,
+        index: u32,
+        bytes: Bytes,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CheckpointConfig {
+    /// Paces the encoding and writing of this replica's own checkpoints.
+    pub write_bytes_per_second: NonZeroU64,
+    /// Limits the chunks that one peer receives.
+    pub serve_bytes_per_second: NonZeroU64,
+    /// A checkpoint is abandoned if the disk has less space available.
+    pub min_free_bytes: u64,
+}
+
+impl Default for CheckpointConfig {
+    fn default() -> Self {
+        Self {
+            write_bytes_per_second: convert_mebibytes(100),
+            serve_bytes_per_second: convert_mebibytes(64),
+            min_free_bytes: 512 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointStatus {
+    /// The newest published checkpoint, or 0.
+    pub height: Height,
+    pub size_bytes: u64,
+    pub written_count: u64,
+    /// Checkpoints that a newer one superseded or that the disk had no space for.
+    pub skipped_count: u64,
+    pub installed_count: u64,
+    /// Offers and chunks that failed verification.
+    pub invalid_response_count: u64,
+    pub is_downloading: bool,
+}

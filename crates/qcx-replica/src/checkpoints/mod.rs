@@ -1,5 +1,13 @@
 //! Writes snapshots, certifies their roots, serves them to peers and downloads them from peers.
 
+mod discovery;
+mod download;
 mod interface;
+mod manifest;
+mod published;
+mod stage;
+mod writer;
 
 pub use interface::*;
+pub use manifest::{CheckpointStatement, Manifest, SignedManifest};
+pub use stage::CheckpointStage;

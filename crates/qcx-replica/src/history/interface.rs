@@ -1,10 +1,13 @@
-//! What the history stage receives.
+//! What the history stage receives and reports.
 
 use crate::ConnectionId;
 use crate::execution::CertifiedBatch;
+use crate::transfer::convert_mebibytes;
+use bytes::Bytes;
 use qcx_protocol::message::{CallId, Lookup};
 use qcx_protocol::{Height, OperatorId};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU64;
 
 #[derive(Debug)]
 pub enum HistoryInput {
@@ -30,8 +33,60 @@ pub enum HistoryInput {
         first_height: Height,
         last_height: Height,
     },
+    /// From checkpoints: a peer's checkpoint is durable locally, so a restart needs no batch up to
+    /// `height`. The missing ones are backfilled.
+    Installed {
+        height: Height,
+    },
     Peer(OperatorId, HistoryMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum HistoryMessage {}
+pub enum HistoryMessage {
+    /// Asks for the batches from `first_height` up to, but excluding, `end_height`.
+    BatchRequest { first_height: Height, end_height: Height },
+    /// A prefix of the requested batches, from `encode_batch`. Empty if the sender lacks the first.
+    Batches { first_height: Height, records: Vec<Bytes> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HistoryConfig {
+    /// A history file is sealed at this size. A restart scans the unsealed files.
+    pub segment_bytes: u64,
+    /// Index entries are written in runs of this many. An event has about two.
+    pub memtable_entry_count: usize,
+    /// The replica refuses requests while the disk has less space available.
+    pub min_free_bytes: u64,
+    /// Limits the old blocks that one peer receives while it catches up.
+    pub chain_bytes_per_second: NonZeroU64,
+    /// Limits the batches that this replica backfills, and those that it serves to one peer.
+    pub backfill_bytes_per_second: NonZeroU64,
+}
+
+impl Default for HistoryConfig {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 256 << 20,
+            memtable_entry_count: 1 << 18,
+            min_free_bytes: 1 << 30,
+            chain_bytes_per_second: convert_mebibytes(400),
+            backfill_bytes_per_second: convert_mebibytes(48),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The batches from the latest local checkpoint up to this height are durable.
+    pub archived_height: Height,
+    pub missing_batch_count: u64,
+    pub backfilled_batch_count: u64,
+    /// Backfill responses that failed verification.
+    pub invalid_response_count: u64,
+    pub appended_bytes: u64,
+    pub index_run_count: u64,
+    pub lookup_count: u64,
+    pub queued_lookup_count: u64,
+    pub is_disk_full: bool,
+}

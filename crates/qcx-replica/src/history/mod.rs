@@ -1,5 +1,14 @@
 //! Stores certified batches, answers lookups, serves old blocks to peers and backfills gaps.
 
+mod backfill;
+mod batch;
 mod interface;
+mod keys;
+mod lookup;
+mod lookup_queue;
+mod stage;
+mod store;
 
+pub use batch::{BatchError, decode_batch, encode_batch, verify_batch};
 pub use interface::*;
+pub use stage::HistoryStage;

@@ -1,6 +1,7 @@
 //! A `Disk` on the local file system.
 
 use super::{Disk, FileReader, FileWriter};
+use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -117,7 +118,11 @@ impl FileReader for OpenFile {
 
     fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; size];
-        self.file.read_exact_at(&mut bytes, offset).map_err(add_context("read", &self.path))?;
+        let result = self.file.read_exact_at(&mut bytes, offset).map_err(|error| {
+            let is_media_error = Errno::from_io_error(&error) == Some(Errno::IO);
+            if is_media_error { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
+        });
+        result.map_err(add_context("read", &self.path))?;
         Ok(bytes)
     }
 }

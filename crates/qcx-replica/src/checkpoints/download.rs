@@ -1,0 +1,105 @@
+//! Downloads the chunks of a trusted manifest from all peers at once.
+//!
+//! Each peer has a window of outstanding requests. A missing chunk stays in the rotation, so once
+//! all have been requested, the other peers also fetch those that a stalling peer withholds.
+
+use super::Manifest;
+use crate::transfer::MAX_QUEUED_REQUESTS;
+use bytes::Bytes;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const WINDOW_SIZE: usize = MAX_QUEUED_REQUESTS / 2;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a peer gets no request after it sends a missing or invalid chunk.
+const FAILURE_BACKOFF: Duration = Duration::from_millis(500);
+/// Without progress for this long, the peers have probably replaced the checkpoint.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+struct PeerWindow {
+    /// The timeout of each outstanding request, by chunk index.
+    deadlines: BTreeMap<u32, Timestamp>,
+    backoff_until: Timestamp,
+}
+
+pub struct Download {
+    pub manifest: Manifest,
+    /// Verified chunks. Those in `missing_indexes` are empty.
+    pub chunks: Vec<Bytes>,
+    missing_indexes: BTreeSet<u32>,
+    next_index: u32,
+    windows: [PeerWindow; OPERATOR_COUNT],
+    expires_at: Timestamp,
+}
+
+impl Download {
+    pub fn new(manifest: Manifest, now: Timestamp) -> Self {
+        let chunk_count = manifest.chunk_digests.len();
+        Self {
+            manifest,
+            chunks: vec![Bytes::new(); chunk_count],
+            missing_indexes: (0..chunk_count as u32).collect(),
+            next_index: 0,
+            windows: Default::default(),
+            expires_at: now + PROGRESS_TIMEOUT,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing_indexes.is_empty()
+    }
+
+    pub fn is_expired(&self, now: Timestamp) -> bool {
+        now >= self.expires_at
+    }
+
+    /// Returns false if `bytes` is neither the chunk nor empty.
+    pub fn insert_chunk(
+        &mut self,
+        peer: OperatorId,
+        index: u32,
+        bytes: Bytes,
+        now: Timestamp,
+    ) -> bool {
+        let window = &mut self.windows[peer.index()];
+        window.deadlines.remove(&index);
+        if !self.missing_indexes.contains(&index) {
+            return true;
+        }
+        if !self.manifest.verify_chunk(index as usize, &bytes) {
+            window.backoff_until = now + FAILURE_BACKOFF;
+            return bytes.is_empty();
+        }
+        self.missing_indexes.remove(&index);
+        self.chunks[index as usize] = bytes;
+        self.expires_at = now + PROGRESS_TIMEOUT;
+        true
+    }
+
+    /// Returns the chunks to request from `peer` now.
+    pub fn select_chunks(&mut self, peer: OperatorId, now: Timestamp) -> Vec<u32> {
+        let PeerWindow { deadlines, backoff_until } = &mut self.windows[peer.index()];
+        deadlines.retain(|_, deadline| *deadline > now);
+        let free_count = if now < *backoff_until { 0 } else { WINDOW_SIZE - deadlines.len() };
+        let indexes: Vec<u32> = (self.missing_indexes.range(self.next_index..))
+            .chain(self.missing_indexes.range(..self.next_index))
+            .filter(|index| !deadlines.contains_key(index))
+            .take(free_count)
+            .copied()
+            .collect();
+        for &index in &indexes {
+            deadlines.insert(index, now + CHUNK_TIMEOUT);
+            self.next_index = index + 1;
+        }
+        indexes
+    }
+
+    pub fn get_deadline(&self, now: Timestamp) -> Timestamp {
+        (self.windows.iter())
+            .flat_map(|window| window.deadlines.values().chain([&window.backoff_until]))
+            .filter(|&&deadline| deadline > now)
+            .fold(self.expires_at, |earliest, &deadline| earliest.min(deadline))
+    }
+}

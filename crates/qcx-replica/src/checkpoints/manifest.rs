@@ -1,0 +1,84 @@
+//! A snapshot is a list of encoded parts, each split into chunks. The manifest lists the hashes of
+//! the chunks, so its hash, the checkpoint's root, covers all replicated state.
+
+use super::Snapshot;
+use crate::ReplicaContext;
+use crate::execution::ExecutionSnapshot;
+use bytes::Bytes;
+use qcx_protocol::hash::HashDomain;
+use qcx_protocol::signature::{SignatureDomain, Statement};
+use qcx_protocol::{Digest, GroupId, Height, Signature, codec};
+use serde::{Deserialize, Serialize};
+use std::io;
+
+/// Small enough that a chunk does not delay the consensus messages on its connection.
+pub(super) const CHUNK_SIZE: usize = 256 * 1024;
+pub(super) const CHUNK_DOMAIN: HashDomain = HashDomain::new("qcx/1/checkpoint-chunk");
+const MANIFEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/checkpoint-manifest");
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub cluster_id: Digest,
+    pub group: GroupId,
+    pub height: Height,
+    pub part_sizes: Vec<u64>,
+    /// The chunks of all parts, in order. Only a part's last chunk is below the full size.
+    pub chunk_digests: Vec<Digest>,
+}
+
+/// What a replica signs for a checkpoint that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct CheckpointStatement {
+    pub group: GroupId,
+    pub height: Height,
+    pub root: Digest,
+}
+
+impl Statement for CheckpointStatement {
+    const DOMAIN: SignatureDomain = SignatureDomain::Checkpoint;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedManifest {
+    pub manifest: Manifest,
+    /// The sender's signature of `manifest.compute_statement()`.
+    pub signature: Signature,
+}
+
+impl Manifest {
+    pub fn compute_statement(&self) -> CheckpointStatement {
+        let root = MANIFEST_DOMAIN.hash_value(self);
+        CheckpointStatement { group: self.group, height: self.height, root }
+    }
+
+    pub(super) fn verify_chunk(&self, index: usize, chunk: &[u8]) -> bool {
+        chunk.len() <= CHUNK_SIZE
+            && self.chunk_digests.get(index) == Some(&CHUNK_DOMAIN.hash_bytes(chunk))
+    }
+
+    /// The manifest must be trusted, and `chunks` verified against it.
+    pub(super) fn decode_snapshot(
+        &self,
+        context: &ReplicaContext,
+        chunks: Vec<Bytes>,
+    ) -> io::Result<Snapshot> {
+        let mut chunks = chunks.into_iter();
+        let mut parts = self.part_sizes.iter().map(|&size| {
+            Vec::from_iter(chunks.by_ref().take((size as usize).div_ceil(CHUNK_SIZE))).concat()
+        });
+        let ordering =
+            codec::decode(&parts.next().unwrap_or_default()).map_err(io::Error::other)?;
+        let parts: Vec<_> = parts.collect();
+        let execution = ExecutionSnapshot::decode(&context.genesis, context.group, &parts)
+            .map_err(io::Error::other)?;
+        Ok(Snapshot { ordering, execution })
+    }
+}
+
+impl Snapshot {
+    /// Returns `None` after the last part.
+    pub(super) fn encode_part(&self, index: usize) -> Option<Vec<u8>> {
+        let Some(index) = index.checked_sub(1) else { return Some(codec::encode(&self.ordering)) };
+        (index < self.execution.part_count()).then(|| self.execution.encode_part(index))
+    }
+}

@@ -1,0 +1,129 @@
+//! The checkpoints on the local disk. A file's records are the chunks, followed by the manifest.
+
+use super::{Manifest, SignedManifest, Snapshot};
+use crate::ReplicaContext;
+use bytes::Bytes;
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp, codec};
+use qcx_storage::checkpoint::{CheckpointReader, CheckpointWriter, RETAINED_CHECKPOINT_COUNT};
+use qcx_storage::{CheckpointStore, Disk, is_data_loss};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Keeps a checkpoint readable for a downloading peer, even after two newer ones replace it.
+struct PeerReader {
+    height: Height,
+    file: CheckpointReader,
+    expires_at: Timestamp,
+}
+
+pub struct PublishedCheckpoints {
+    pub store: CheckpointStore,
+    /// Newest first.
+    offers: Vec<SignedManifest>,
+    peer_readers: [Option<PeerReader>; OPERATOR_COUNT],
+}
+
+fn sign_manifest(context: &ReplicaContext, manifest: Manifest) -> SignedManifest {
+    SignedManifest { signature: context.sign(&manifest.compute_statement()), manifest }
+}
+
+fn read_manifest(context: &ReplicaContext, file: &CheckpointReader) -> io::Result<Manifest> {
+    let record = file.read_record(file.numbers().end.saturating_sub(1))?;
+    let manifest: Manifest = codec::decode(&record).map_err(io::Error::other)?;
+    if (manifest.cluster_id, manifest.group) != (context.committee.cluster_id, context.group) {
+        return Err(io::Error::other(format!(
+            "it belongs to group {} of cluster {}; expected group {} of cluster {}",
+            manifest.group, manifest.cluster_id, context.group, context.committee.cluster_id
+        )));
+    }
+    Ok(manifest)
+}
+
+fn read_chunks(manifest: &Manifest, file: &CheckpointReader) -> io::Result<Vec<Bytes>> {
+    let read_chunk = |index| match file.read_record(index as u64)? {
+        chunk if manifest.verify_chunk(index, &chunk) => Ok(chunk),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("chunk {index} is corrupt"))),
+    };
+    (0..manifest.chunk_digests.len()).map(read_chunk).collect()
+}
+
+impl PublishedCheckpoints {
+    /// Also returns the newest intact checkpoint. Newer, corrupt ones are removed.
+    pub fn open(
+        context: &ReplicaContext,
+        disk: Arc<dyn Disk>,
+    ) -> io::Result<(Self, Option<Snapshot>)> {
+        let mut store = CheckpointStore::open(disk)?;
+        let (mut offers, mut snapshot) = (Vec::new(), None);
+        for height in store.list_heights() {
+            let result = store.open_checkpoint(height).and_then(|file| {
+                let manifest = read_manifest(context, &file)?;
+                if snapshot.is_none() {
+                    let chunks = read_chunks(&manifest, &file)?;
+                    snapshot = Some(manifest.decode_snapshot(context, chunks)?);
+                }
+                Ok(manifest)
+            });
+            match result {
+                Ok(manifest) => offers.push(sign_manifest(context, manifest)),
+                Err(error) if is_data_loss(&error) => {
+                    tracing::warn!(height, %error, "removing a corrupt checkpoint");
+                    store.remove_checkpoint(height)?;
+                }
+                Err(error) => {
+                    let message = format!("cannot load the checkpoint at height {height}: {error}");
+                    return Err(io::Error::new(error.kind(), message));
+                }
+            }
+        }
+        Ok((Self { store, offers, peer_readers: Default::default() }, snapshot))
+    }
+
+    pub fn offers(&self) -> &[SignedManifest] {
+        &self.offers
+    }
+
+    pub fn get_newest_height(&self) -> Height {
+        self.offers.first().map_or(0, |offer| offer.manifest.height)
+    }
+
+    /// `file` holds the chunks of `manifest`, which is newer than every published checkpoint.
+    pub fn publish_checkpoint(
+        &mut self,
+        context: &ReplicaContext,
+        manifest: Manifest,
+        mut file: CheckpointWriter,
+    ) -> io::Result<()> {
+        file.append_record(&codec::encode(&manifest))?;
+        self.store.publish_checkpoint(file, manifest.height)?;
+        self.offers.insert(0, sign_manifest(context, manifest));
+        self.offers.truncate(RETAINED_CHECKPOINT_COUNT);
+        Ok(())
+    }
+
+    pub fn read_chunk(
+        &mut self,
+        peer: OperatorId,
+        height: Height,
+        index: u32,
+        now: Timestamp,
+    ) -> io::Result<Bytes> {
+        let slot = &mut self.peer_readers[peer.index()];
+        let file = match slot.take_if(|reader| reader.height == height) {
+            Some(reader) => reader.file,
+            None => self.store.open_checkpoint(height)?,
+        };
+        let reader =
+            slot.insert(PeerReader { height, file, expires_at: now + READER_IDLE_TIMEOUT });
+        reader.file.read_record(index.into())
+    }
+
+    pub fn close_idle_readers(&mut self, now: Timestamp) {
+        for slot in &mut self.peer_readers {
+            slot.take_if(|reader| reader.expires_at <= now);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Decides when a checkpoint is written, published, served and installed.
+
+use super::discovery::Discovery;
+use super::download::Download;
+use super::published::PublishedCheckpoints;
+use super::writer::SnapshotWriter;
+use super::*;
+use crate::execution::ExecutionInput;
+use crate::history::HistoryInput;
+use crate::ordering::OrderingInput;
+use crate::stage::StageReport;
+use crate::status_reporter::StatusReporter;
+use crate::transfer::{RateLimiter, RequestQueues};
+use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
+use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
+use qcx_storage::Disk;
+use std::io;
+use std::sync::Arc;
+
+#[derive(PartialEq)]
+enum PeerRequest {
+    Offers,
+    Chunk { height: Height, index: u32 },
+}
+
+pub struct CheckpointStage {
+    context: ReplicaContext,
+    disk: Arc<dyn Disk>,
+    min_free_bytes: u64,
+    published: PublishedCheckpoints,
+    /// The newest snapshot that is waiting for `writer`.
+    queued_snapshot: Option<Box<Snapshot>>,
+    writer: Option<SnapshotWriter>,
+    write_limiter: RateLimiter,
+    archived_height: Height,
+    /// The highest height that this replica is known to have reached without a download.
+    committed_height: Height,
+    discovery: Discovery,
+    download: Option<Download>,
+    peer_requests: RequestQueues<PeerRequest>,
+    status: CheckpointStatus,
+    reporter: StatusReporter<CheckpointStatus>,
+    is_halted: bool,
+}
+
+impl CheckpointStage {
+    /// Also returns the newest intact checkpoint on `disk`.
+    pub fn open(
+        context: ReplicaContext,
+        config: CheckpointConfig,
+        disk: Arc<dyn Disk>,
+    ) -> io::Result<(Self, Option<Snapshot>)> {
+        let (published, snapshot) = PublishedCheckpoints::open(&context, disk.clone())?;
+        let stage = Self {
+            context,
+            disk,
+            min_free_bytes: config.min_free_bytes,
+            queued_snapshot: None,
+            writer: None,
+            write_limiter: RateLimiter::new(config.write_bytes_per_second),
+            archived_height: 0,
+            committed_height: published.get_newest_height(),
+            published,
+            discovery: Discovery::default(),
+            download: None,
+            peer_requests: RequestQueues::new(config.serve_bytes_per_second),
+            status: CheckpointStatus::default(),
+            reporter: StatusReporter::default(),
+            is_halted: false,
+        };
+        Ok((stage, snapshot))
+    }
+
+    fn handle_message(&mut self, peer: OperatorId, message: CheckpointMessage, now: Timestamp) {
+        let mut is_valid = true;
+        match message {
+            CheckpointMessage::OfferRequest => {
+                self.peer_requests.push_request(peer, PeerRequest::Offers);
+            }
+            CheckpointMessage::ChunkRequest { height, index } => {
+                self.peer_requests.push_request(peer, PeerRequest::Chunk { height, index });
+            }
+            CheckpointMessage::Offers(offers) => {
+                is_valid = self.discovery.insert_offers(&self.context, peer, offers, now);
+                if let Some(manifest) = self.discovery.take_manifest(self.committed_height) {
+                    tracing::info!(manifest.height, "downloading a checkpoint");
+                    self.download = Some(Download::new(manifest, now));
+                }
+            }
+            CheckpointMessage::Chunk { height, index, bytes } => {
+                let download = self.download.as_mut();
+                if let Some(download) = download.filter(|active| active.manifest.height == height) {
+                    is_valid = download.insert_chunk(peer, index, bytes, now);
+                }
+            }
+        }
+        self.status.invalid_response_count += u64::from(!is_valid);
+    }
+
+    fn advance_committed_height(&mut self, height: Height) {
+        self.committed_height = self.committed_height.max(height);
+        self.download.take_if(|download| download.manifest.height <= height);
+    }
+
+    fn has_space(&self, byte_count: u64) -> io::Result<bool> {
+        Ok(self.disk.get_available_bytes()? >= self.min_free_bytes.saturating_add(byte_count))
+    }
+
+    fn write_snapshot(&mut self, now: Timestamp) -> io::Result<Option<Timestamp>> {
+        let newest_height = self.published.get_newest_height();
+        if self.writer.is_none()
+            && let Some(snapshot) = self.queued_snapshot.take()
+            && snapshot.ordering.height > newest_height
+        {
+            let file = self.published.store.create_checkpoint()?;
+            self.writer = Some(SnapshotWriter::new(&self.context, snapshot, file));
+        }
+        let Some(mut writer) = self.writer.take() else { return Ok(None) };
+        if !writer.is_complete() && now >= self.write_limiter.ready_at() {
+            if !self.has_space(0)? {
+                self.status.skipped_count += 1;
+                return self.published.store.discard_unpublished().map(|()| Some(now));
+            }
+            self.write_limiter.charge_bytes(writer.write_chunks()?, now);
+        }
+        // A restart does not replay the batches below its checkpoint. If all replicas lost power
+        // before their history held those batches, no replica could supply them again.
+        if writer.is_complete() && writer.manifest.height <= self.archived_height {
+            self.published.publish_checkpoint(&self.context, writer.manifest, writer.file)?;
+            self.status.written_count += 1;
+            return Ok(self.queued_snapshot.is_some().then_some(now));
+        }
+        let deadline = (!writer.is_complete()).then_some(self.write_limiter.ready_at());
+        self.writer = Some(writer);
+        Ok(deadline)
+    }
+
+    fn continue_download(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Timestamp>> {
+        if let Some(download) = self.download.take_if(|download| download.is_complete()) {
+            self.install_checkpoint(download, outbox)?;
+        }
+        self.download.take_if(|download| download.is_expired(now));
+        let Some(download) = &mut self.download else { return Ok(None) };
+        let (group, height) = (self.context.group, download.manifest.height);
+        for peer in self.context.operator.peers() {
+            for index in download.select_chunks(peer, now) {
+                let message = CheckpointMessage::ChunkRequest { height, index };
+                outbox.push(Effect::SendToPeer(group, peer, PeerMessage::Checkpoint(message)));
+            }
+        }
+        Ok(Some(download.get_deadline(now)))
+    }
+
+    /// Writes without pacing, because the replica does not vote until it has installed the state.
+    fn install_checkpoint(&mut self, download: Download, outbox: &mut Outbox) -> io::Result<()> {
+        let Download { manifest, chunks, .. } = download;
+        let height = manifest.height;
+        if !self.has_space(manifest.part_sizes.iter().sum())? {
+            tracing::warn!(height, "the disk has no space for the downloaded checkpoint");
+            self.status.skipped_count += 1;
+            return Ok(());
+        }
+        (self.writer, self.queued_snapshot) = (None, None);
+        let mut file = self.published.store.create_checkpoint()?;
+        chunks.iter().try_for_each(|chunk| file.append_record(chunk))?;
+        let Snapshot { ordering, execution } = manifest.decode_snapshot(&self.context, chunks)?;
+        self.published.publish_checkpoint(&self.context, manifest, file)?;
+        self.committed_height = height;
+        self.status.installed_count += 1;
+        let inputs = [
+            ReplicaInput::History(HistoryInput::Installed { height }),
+            ReplicaInput::Execution(ExecutionInput::Install(Box::new(execution))),
+            ReplicaInput::Ordering(OrderingInput::Install(Box::new(ordering))),
+        ];
+        outbox.extend(inputs.map(|input| Effect::Deliver(self.context.group, input)));
+        Ok(())
+    }
+
+    fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        self.published.close_idle_readers(now);
+        self.peer_requests.serve_requests(now, |peer, request| {
+            let (byte_count, message) = match request {
+                PeerRequest::Offers => {
+                    let offers = self.published.offers().to_vec();
+                    let digests = offers.iter().flat_map(|offer| &offer.manifest.chunk_digests);
+                    (digests.count() * size_of::<Digest>(), CheckpointMessage::Offers(offers))
+                }
+                PeerRequest::Chunk { height, index } => {
+                    let bytes = self.published.read_chunk(peer, height, index, now);
+                    let bytes = bytes.unwrap_or_default();
+                    (bytes.len(), CheckpointMessage::Chunk { height, index, bytes })
+                }
+            };
+            let message = PeerMessage::Checkpoint(message);
+            outbox.push(Effect::SendToPeer(self.context.group, peer, message));
+            byte_count
+        });
+        self.peer_requests.get_deadline()
+    }
+
+    fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        if let Some(SignedManifest { manifest, .. }) = self.published.offers().first() {
+            self.status.height = manifest.height;
+            self.status.size_bytes = manifest.part_sizes.iter().sum();
+        }
+        self.status.is_downloading = self.download.is_some();
+        self.reporter.report_status(self.status.clone(), now, |status| {
+            let report = StageReport::Checkpoint(Box::new(status));
+            outbox.push(Effect::Report(self.context.group, report));
+        })
+    }
+
+    fn run_due_work(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Timestamp>> {
+        let deadlines = [
+            self.continue_download(now, outbox)?,
+            self.write_snapshot(now)?,
+            self.serve_peers(now, outbox),
+            self.report_status(now, outbox),
+        ];
+        Ok(deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now)))
+    }
+}
+
+impl Stage for CheckpointStage {
+    type Input = CheckpointInput;
+
+    fn handle(&mut self, input: CheckpointInput, now: Timestamp, outbox: &mut Outbox) {
+        match input {
+            CheckpointInput::Store(snapshot) => {
+                self.advance_committed_height(snapshot.ordering.height);
+                let superseded = self.queued_snapshot.replace(snapshot);
+                self.status.skipped_count += u64::from(superseded.is_some());
+            }
+            CheckpointInput::Archived { height } => self.archived_height = height,
+            CheckpointInput::Fetch { committed_height } => {
+                self.advance_committed_height(committed_height);
+                if self.download.is_none() && self.discovery.start_request(now) {
+                    let message = PeerMessage::Checkpoint(CheckpointMessage::OfferRequest);
+                    outbox.push(Effect::Broadcast(self.context.group, message));
+                }
+            }
+            CheckpointInput::Peer(peer, message) => self.handle_message(peer, message, now),
+        }
+    }
+
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        if self.is_halted {
+            return None;
+        }
+        self.run_due_work(now, outbox).unwrap_or_else(|error| {
+            self.is_halted = true;
+            let group = self.context.group;
+            outbox.push(Effect::Halt(format!("checkpoints of group {group}: {error}")));
+            None
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! Chooses which gap to request from which peer, one request at a time.
+//!
+//! Each peer is charged the time that its responses take, and a whole timeout for a useless one.
+//! The next request goes to the peer with the lowest charge, so a lying or stalling peer gets at
+//! most a third of the time.
+
+use super::HistoryMessage;
+use crate::transfer::RateLimiter;
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::time::Duration;
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the signature verification that one response causes.
+const MAX_BATCHES_PER_REQUEST: u64 = 128;
+const BACKOFF_STEP: Duration = Duration::from_millis(20);
+const MAX_BACKOFF_STEP_COUNT: usize = 50;
+
+struct PendingRequest {
+    peer: OperatorId,
+    heights: Range<Height>,
+    sent_at: Timestamp,
+}
+
+pub struct Backfill {
+    peers: [OperatorId; OPERATOR_COUNT - 1],
+    charges: [Duration; OPERATOR_COUNT],
+    pending: Option<PendingRequest>,
+    consecutive_failure_count: usize,
+    backoff_until: Timestamp,
+    limiter: RateLimiter,
+}
+
+impl Backfill {
+    pub fn new(operator: OperatorId, bytes_per_second: NonZeroU64) -> Self {
+        Self {
+            peers: operator.peers(),
+            charges: Default::default(),
+            pending: None,
+            consecutive_failure_count: 0,
+            backoff_until: Timestamp::ZERO,
+            limiter: RateLimiter::new(bytes_per_second),
+        }
+    }
+
+    /// Returns when `create_request` is next due.
+    pub fn get_deadline(&self) -> Timestamp {
+        match &self.pending {
+            Some(request) => request.sent_at + RESPONSE_TIMEOUT,
+            None => self.backoff_until.max(self.limiter.ready_at()),
+        }
+    }
+
+    /// `gaps` is in order of priority and not empty.
+    pub fn create_request(
+        &mut self,
+        gaps: &[Range<Height>],
+        now: Timestamp,
+    ) -> Option<(OperatorId, HistoryMessage)> {
+        if now < self.get_deadline() {
+            return None;
+        }
+        if let Some(expired) = self.pending.take() {
+            self.record_failure(expired.peer, now);
+        }
+        let peer = self.peers.into_iter().min_by_key(|peer| self.charges[peer.index()])?;
+        // A gap that no peer can fill must not block the other gaps.
+        let gap = &gaps[self.consecutive_failure_count / self.peers.len() % gaps.len()];
+        let (first_height, end_height) =
+            (gap.start, gap.end.min(gap.start + MAX_BATCHES_PER_REQUEST));
+        self.pending =
+            Some(PendingRequest { peer, heights: first_height..end_height, sent_at: now });
+        Some((peer, HistoryMessage::BatchRequest { first_height, end_height }))
+    }
+
+    /// Returns the requested heights if the response answers the pending request.
+    pub fn accept_response(
+        &mut self,
+        peer: OperatorId,
+        first_height: Height,
+        now: Timestamp,
+    ) -> Option<Range<Height>> {
+        let request = (self.pending)
+            .take_if(|request| request.peer == peer && request.heights.start == first_height)?;
+        self.charges[peer.index()] += (now - request.sent_at).min(RESPONSE_TIMEOUT);
+        Some(request.heights)
+    }
+
+    pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
+        self.consecutive_failure_count = 0;
+        self.limiter.charge_bytes(byte_count, now);
+    }
+
+    pub fn record_failure(&mut self, peer: OperatorId, now: Timestamp) {
+        self.charges[peer.index()] += RESPONSE_TIMEOUT;
+        self.consecutive_failure_count += 1;
+        let step_count = self.consecutive_failure_count.min(MAX_BACKOFF_STEP_COUNT);
+        self.backoff_until = now + BACKOFF_STEP * step_count as u32;
+    }
+}

@@ -1,0 +1,90 @@
+//! The stored form of a certified batch, and the verification of one from an untrusted source.
+//!
+//! A record is an LZ4 block, preceded by its decompressed size, of `certificate ‖ leaves ‖ block`.
+//! Compression removes the request digests that the four arrival logs repeat.
+
+use crate::execution::CertifiedBatch;
+use bytes::Bytes;
+use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::committee::CertificateError;
+use qcx_protocol::header::{SignedHeader, compute_requests_digest};
+use qcx_protocol::merkle::{MerkleTree, hash_leaf};
+use qcx_protocol::{Committee, GroupId, Height};
+
+const MAX_BATCH_BYTES: usize = 1 << 30;
+/// The LZ4 format cannot exceed this ratio.
+const MAX_COMPRESSION_RATIO: usize = 255;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BatchError {
+    #[error("the record declares an invalid decompressed size of {0} bytes")]
+    InvalidSize(usize),
+    #[error("the record does not decompress: {0}")]
+    Decompress(#[from] lz4_flex::block::DecompressError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("invalid header certificate: {0}")]
+    HeaderCertificate(CertificateError),
+    #[error("invalid quorum certificate: {0}")]
+    QuorumCertificate(CertificateError),
+    #[error("the batch's {0} does not match")]
+    Mismatch(&'static str),
+}
+
+/// The part of a batch that lookups need.
+pub(super) struct BatchResults {
+    pub certificate: SignedHeader,
+    pub leaves: Vec<Bytes>,
+}
+
+pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
+    let mut encoding = Vec::with_capacity(1024 + 512 * batch.block.requests.len());
+    codec::encode_into(&(&batch.certificate, &batch.leaves, &batch.block), &mut encoding);
+    lz4_flex::block::compress_prepend_size(&encoding)
+}
+
+pub fn decode_batch(record: &[u8]) -> Result<CertifiedBatch, BatchError> {
+    let (BatchResults { certificate, leaves }, block_bytes) = decode_results(record)?;
+    Ok(CertifiedBatch { certificate, leaves, block: codec::decode(&block_bytes)? })
+}
+
+/// Also returns the encoded block.
+pub(super) fn decode_results(record: &[u8]) -> Result<(BatchResults, Bytes), BatchError> {
+    let (size, compressed) = lz4_flex::block::uncompressed_size(record)?;
+    if size > MAX_BATCH_BYTES.min(compressed.len() * MAX_COMPRESSION_RATIO) {
+        return Err(BatchError::InvalidSize(size));
+    }
+    let encoding = Bytes::from(lz4_flex::block::decompress(compressed, size)?);
+    let ((certificate, leaves), block_bytes): ((_, Vec<&[u8]>), _) =
+        postcard::take_from_bytes(&encoding).map_err(DecodeError::from)?;
+    let leaves = leaves.into_iter().map(|leaf| encoding.slice_ref(leaf)).collect();
+    Ok((BatchResults { certificate, leaves }, encoding.slice_ref(block_bytes)))
+}
+
+pub(super) fn build_outcome_tree(leaves: &[Bytes]) -> MerkleTree {
+    MerkleTree::new(leaves.iter().map(|leaf| hash_leaf(leaf)))
+}
+
+/// Checks that quorums certified every part of `batch` as the batch of `group` at `height`.
+pub fn verify_batch(
+    batch: &CertifiedBatch,
+    committee: &Committee,
+    group: GroupId,
+    height: Height,
+) -> Result<(), BatchError> {
+    let require_match =
+        |name, is_equal: bool| is_equal.then_some(()).ok_or(BatchError::Mismatch(name));
+    let (header, block) = (&batch.certificate.header, &batch.block);
+    require_match("group", header.group == group)?;
+    require_match("height", header.height == height)?;
+    batch.certificate.verify_quorum(committee).map_err(BatchError::HeaderCertificate)?;
+    let (block_id, vote) = (block.block.compute_id(), &block.certificate.statement);
+    require_match("block digest", block_id.digest == header.block)?;
+    require_match("quorum certificate", vote.block == block_id && vote.group == group)?;
+    let requests_digest = compute_requests_digest(&block.requests);
+    require_match("requests_digest", requests_digest == header.requests_digest)?;
+    let outcomes_root = build_outcome_tree(&batch.leaves).root();
+    require_match("outcomes_root", outcomes_root == header.outcomes_root)?;
+    let signatures = &block.certificate.signatures;
+    committee.verify_quorum(vote, signatures).map_err(BatchError::QuorumCertificate)
+}

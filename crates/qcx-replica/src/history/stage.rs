@@ -1,0 +1,367 @@
+//! Appends batches as they arrive. All other work runs in `poll`, in steps of bounded size.
+
+use super::backfill::Backfill;
+use super::lookup::Search;
+use super::lookup_queue::LookupQueue;
+use super::store::BatchStore;
+use super::*;
+use crate::checkpoints::CheckpointInput;
+use crate::execution::{ExecutionInput, ExecutionMessage};
+use crate::frontend::FrontendNotice;
+use crate::ordering::{OrderingInput, OrderingMessage};
+use crate::stage::StageReport;
+use crate::status_reporter::StatusReporter;
+use crate::transfer::RequestQueues;
+use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
+use bytes::Bytes;
+use qcx_protocol::{Height, OperatorId, Timestamp};
+use qcx_storage::Disk;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+const SYNC_DELAY: Duration = Duration::from_millis(50);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Paces index merges to about 100 MiB/s.
+const MERGE_INTERVAL: Duration = Duration::from_millis(10);
+const REINDEX_INTERVAL: Duration = Duration::from_millis(2);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct HistoryStage {
+    context: ReplicaContext,
+    disk: Arc<dyn Disk>,
+    min_free_bytes: u64,
+    store: BatchStore,
+    /// The highest height that was appended or installed. Missing heights up to it are gaps.
+    certified_height: Height,
+    checkpoint_height: Height,
+    lookups: LookupQueue,
+    backfill: Backfill,
+    local_chain_requests: Vec<Height>,
+    peer_chain_requests: RequestQueues<Height>,
+    batch_requests: RequestQueues<Range<Height>>,
+    certificate_requests: RequestQueues<Range<Height>>,
+    sync_at: Option<Timestamp>,
+    space_check_at: Timestamp,
+    index_work_at: Timestamp,
+    status: HistoryStatus,
+    reporter: StatusReporter<HistoryStatus>,
+    has_started: bool,
+    is_halted: bool,
+}
+
+impl HistoryStage {
+    /// `checkpoint_height` is that of the checkpoint from which the replica starts, or 0.
+    pub fn open(
+        context: ReplicaContext,
+        config: HistoryConfig,
+        disk: Arc<dyn Disk>,
+        checkpoint_height: Height,
+    ) -> io::Result<Self> {
+        let store = BatchStore::open(disk.clone(), &config)?;
+        let stored_height = store.records.stored_heights().last().map_or(0, |range| range.end - 1);
+        Ok(Self {
+            backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
+            context,
+            disk,
+            min_free_bytes: config.min_free_bytes,
+            store,
+            certified_height: stored_height.max(checkpoint_height),
+            checkpoint_height,
+            lookups: LookupQueue::default(),
+            local_chain_requests: Vec::new(),
+            peer_chain_requests: RequestQueues::new(config.chain_bytes_per_second),
+            batch_requests: RequestQueues::new(config.backfill_bytes_per_second),
+            certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
+            sync_at: None,
+            space_check_at: Timestamp::ZERO,
+            index_work_at: Timestamp::ZERO,
+            status: HistoryStatus::default(),
+            reporter: StatusReporter::default(),
+            has_started: false,
+            is_halted: false,
+        })
+    }
+
+    /// Halts the node if a write fails. The stage then does nothing, so it confirms no lost write.
+    fn run_fallible<T>(
+        &mut self,
+        outbox: &mut Outbox,
+        operation: impl FnOnce(&mut Self, &mut Outbox) -> io::Result<T>,
+    ) -> Option<T> {
+        if self.is_halted {
+            return None;
+        }
+        let result = operation(self, outbox);
+        if let Err(error) = &result {
+            self.is_halted = true;
+            outbox.push(Effect::Halt(format!("history of group {}: {error}", self.context.group)));
+        }
+        result.ok()
+    }
+
+    fn handle_input(
+        &mut self,
+        input: HistoryInput,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        match input {
+            HistoryInput::Append(batch) => {
+                self.store.append_batch(&batch)?;
+                self.schedule_sync(batch.certificate.header.height, now);
+            }
+            HistoryInput::Installed { height } => {
+                self.checkpoint_height = self.checkpoint_height.max(height);
+                self.schedule_sync(height, now);
+            }
+            HistoryInput::Lookup { connection, call, lookup, executed_height } => {
+                let search = Search::new(&lookup, executed_height);
+                self.lookups.push_lookup(connection, call, search, now, outbox);
+                self.status.lookup_count += 1;
+            }
+            HistoryInput::ReadChain { requester, first_height } => {
+                if requester == self.context.operator {
+                    self.local_chain_requests.push(first_height);
+                } else {
+                    self.peer_chain_requests.push_request(requester, first_height);
+                }
+            }
+            HistoryInput::ReadCertificates { requester, first_height, last_height } => {
+                let heights = first_height..last_height.saturating_add(1);
+                self.certificate_requests.push_request(requester, heights);
+            }
+            HistoryInput::Peer(peer, HistoryMessage::BatchRequest { first_height, end_height }) => {
+                self.batch_requests.push_request(peer, first_height..end_height);
+            }
+            HistoryInput::Peer(peer, HistoryMessage::Batches { first_height, records }) => {
+                if let Some(heights) = self.backfill.accept_response(peer, first_height, now) {
+                    self.store_backfill(peer, heights, &records, now)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule_sync(&mut self, height: Height, now: Timestamp) {
+        self.certified_height = self.certified_height.max(height);
+        self.sync_at.get_or_insert(now + SYNC_DELAY);
+    }
+
+    /// Stores the verified prefix of `records`, encoded again so that no unverified byte is kept.
+    fn store_backfill(
+        &mut self,
+        peer: OperatorId,
+        heights: Range<Height>,
+        records: &[Bytes],
+        now: Timestamp,
+    ) -> io::Result<()> {
+        let initial_bytes = self.store.appended_bytes;
+        let mut is_useful = !records.is_empty();
+        for (height, record) in heights.zip(records) {
+            let ReplicaContext { committee, group, .. } = &self.context;
+            let verified = decode_batch(record)
+                .and_then(|batch| verify_batch(&batch, committee, *group, height).map(|()| batch));
+            match verified {
+                Ok(batch) => self.store.append_batch(&batch)?,
+                Err(error) => {
+                    tracing::warn!(%peer, height, %error, "peer sent an invalid batch");
+                    self.status.invalid_response_count += 1;
+                    is_useful = false;
+                    break;
+                }
+            }
+            self.status.backfilled_batch_count += 1;
+            self.schedule_sync(height, now);
+        }
+        if is_useful {
+            self.backfill.record_success((self.store.appended_bytes - initial_bytes) as usize, now);
+        } else {
+            self.backfill.record_failure(peer, now);
+        }
+        Ok(())
+    }
+
+    fn sync_batches(&mut self, outbox: &mut Outbox) -> io::Result<()> {
+        self.store.records.sync_data()?;
+        let base_height = self.status.archived_height.max(self.checkpoint_height);
+        let successors = self.store.records.stored_heights().get(&(base_height + 1));
+        let height = successors.map_or(base_height, |heights| heights.end - 1);
+        if height > self.status.archived_height {
+            self.status.archived_height = height;
+            let inputs = [
+                ReplicaInput::Ordering(OrderingInput::Archived { height }),
+                ReplicaInput::Checkpoint(CheckpointInput::Archived { height }),
+            ];
+            outbox.extend(inputs.map(|input| Effect::Deliver(self.context.group, input)));
+        }
+        Ok(())
+    }
+
+    /// Execution certifies and appends only the batches above the reported header.
+    fn report_replay_end(&mut self, outbox: &mut Outbox) {
+        if let Some(results) =
+            ignore_read_error(self.store.read_results(self.status.archived_height))
+        {
+            let input = ExecutionInput::Archived(results.certificate.header);
+            outbox.push(Effect::Deliver(self.context.group, ReplicaInput::Execution(input)));
+        }
+    }
+
+    /// An idle replica with free space sets no timer.
+    fn check_space(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Timestamp>> {
+        if now >= self.space_check_at {
+            self.space_check_at = now + SPACE_CHECK_INTERVAL;
+            let hysteresis = if self.status.is_disk_full { self.min_free_bytes / 8 } else { 0 };
+            let is_full =
+                self.disk.get_available_bytes()?.saturating_sub(hysteresis) < self.min_free_bytes;
+            if std::mem::replace(&mut self.status.is_disk_full, is_full) != is_full {
+                tracing::warn!(is_full, self.min_free_bytes, "available disk space changed");
+                let notice = FrontendNotice::DiskFull(is_full);
+                outbox.push(Effect::NotifyFrontends(self.context.group, notice));
+            }
+        }
+        Ok(self.status.is_disk_full.then_some(self.space_check_at))
+    }
+
+    /// A block that is only in the archive ends the replay: a peer's checkpoint is then faster.
+    fn serve_local_chain(&mut self, outbox: &mut Outbox) {
+        for first_height in self.local_chain_requests.drain(..) {
+            let (blocks, _) = ignore_read_error(self.store.read_chain(first_height));
+            let input = ReplicaInput::Ordering(OrderingInput::LocalChain(blocks));
+            outbox.push(Effect::Deliver(self.context.group, input));
+        }
+    }
+
+    fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let group = self.context.group;
+        self.peer_chain_requests.serve_requests(now, |peer, first_height| {
+            let (blocks, byte_count) = ignore_read_error(self.store.read_chain(first_height));
+            let message = OrderingMessage::Chain { first_height, blocks };
+            outbox.push(Effect::SendToPeer(group, peer, PeerMessage::Ordering(message)));
+            byte_count
+        });
+        self.certificate_requests.serve_requests(now, |peer, heights| {
+            let (headers, byte_count) = ignore_read_error(self.store.read_certificates(heights));
+            if !headers.is_empty() {
+                let message = PeerMessage::Execution(ExecutionMessage::Headers(headers));
+                outbox.push(Effect::SendToPeer(group, peer, message));
+            }
+            byte_count
+        });
+        self.batch_requests.serve_requests(now, |peer, heights| {
+            let first_height = heights.start;
+            let records = ignore_read_error(self.store.read_records(heights));
+            let byte_count = records.iter().map(Bytes::len).sum();
+            let message = HistoryMessage::Batches { first_height, records };
+            outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
+            byte_count
+        });
+    }
+
+    fn request_backfill(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        let heights = 1..self.certified_height + 1;
+        let mut gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
+        self.status.missing_batch_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        if gaps.is_empty() || self.status.is_disk_full {
+            return None;
+        }
+        // The newest gap comes first, because it may be what holds back `archived_height`.
+        gaps.reverse();
+        gaps[0].start = match self.status.archived_height.max(self.checkpoint_height) + 1 {
+            next_height if gaps[0].contains(&next_height) => next_height,
+            _ => gaps[0].start,
+        };
+        if let Some((peer, message)) = self.backfill.create_request(&gaps, now) {
+            outbox.push(Effect::SendToPeer(
+                self.context.group,
+                peer,
+                PeerMessage::History(message),
+            ));
+        }
+        Some(self.backfill.get_deadline())
+    }
+
+    fn maintain_index(&mut self, now: Timestamp) -> io::Result<Option<Timestamp>> {
+        let unindexed_heights = self.store.find_unindexed_heights();
+        if unindexed_heights.is_none() && !self.store.index.has_merge_work() {
+            return Ok(None);
+        }
+        if now >= self.index_work_at {
+            self.store.index.merge_runs(self.min_free_bytes)?;
+            self.index_work_at = now + MERGE_INTERVAL;
+            if let Some(heights) = unindexed_heights {
+                let records = ignore_read_error(self.store.read_records(heights.clone()));
+                self.store.index_records(heights.start, &records)?;
+                let delay = if records.is_empty() { READ_RETRY_INTERVAL } else { REINDEX_INTERVAL };
+                self.index_work_at = now + delay;
+            }
+        }
+        Ok(Some(self.index_work_at))
+    }
+
+    fn run_due_work(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Timestamp>> {
+        if !std::mem::replace(&mut self.has_started, true) {
+            self.sync_batches(outbox)?;
+            self.report_replay_end(outbox);
+        }
+        if self.sync_at.take_if(|sync_at| *sync_at <= now).is_some() {
+            self.sync_batches(outbox)?;
+        }
+        self.serve_local_chain(outbox);
+        self.serve_peers(now, outbox);
+        // Reads precede backfill and indexing, which repair the damage that the reads find.
+        let deadlines = [
+            self.sync_at,
+            self.peer_chain_requests.get_deadline(),
+            self.batch_requests.get_deadline(),
+            self.certificate_requests.get_deadline(),
+            self.check_space(now, outbox)?,
+            self.lookups.run_lookups(&mut self.store, self.certified_height, now, outbox),
+            self.maintain_index(now)?,
+            self.request_backfill(now, outbox),
+            self.report_status(now, outbox),
+        ];
+        Ok(deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now)))
+    }
+
+    fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        self.status.appended_bytes = self.store.appended_bytes;
+        self.status.index_run_count = self.store.index.run_count() as u64;
+        self.status.queued_lookup_count = self.lookups.lookup_count() as u64;
+        self.reporter.report_status(self.status.clone(), now, |status| {
+            outbox.push(Effect::Report(self.context.group, StageReport::History(Box::new(status))));
+        })
+    }
+}
+
+/// A failed read gives an empty answer. The requester then asks again or asks another replica.
+fn ignore_read_error<T: Default>(result: io::Result<T>) -> T {
+    result.unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::WouldBlock {
+            tracing::warn!(%error, "cannot read history");
+        }
+        T::default()
+    })
+}
+
+impl Stage for HistoryStage {
+    type Input = HistoryInput;
+
+    fn handle(&mut self, input: HistoryInput, now: Timestamp, outbox: &mut Outbox) {
+        self.run_fallible(outbox, |stage, outbox| stage.handle_input(input, now, outbox));
+    }
+
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        self.run_fallible(outbox, |stage, outbox| stage.run_due_work(now, outbox)).flatten()
+    }
+}

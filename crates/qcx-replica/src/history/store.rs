@@ -1,0 +1,129 @@
+//! Certified batches on disk, with their index.
+
+use super::HistoryConfig;
+use super::batch::{self, BatchError, BatchResults};
+use super::keys::visit_leaf_keys;
+use crate::execution::{CertifiedBatch, MAX_HEADERS_PER_MESSAGE};
+use crate::ordering::CertifiedBlock;
+use bytes::Bytes;
+use qcx_protocol::Height;
+use qcx_protocol::header::SignedHeader;
+use qcx_storage::{Disk, HistoryIndex, HistoryStore};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A range read ends with the record that reaches this size.
+const MAX_READ_BYTES: usize = 1 << 20;
+const MAX_READ_RECORD_COUNT: usize = MAX_HEADERS_PER_MESSAGE;
+
+pub struct BatchStore {
+    pub records: HistoryStore,
+    pub index: HistoryIndex,
+    pub appended_bytes: u64,
+    key_hashes: Vec<u64>,
+}
+
+/// A record with a valid checksum fails to decode only if another version wrote it.
+fn convert_decode_error(error: BatchError) -> io::Error {
+    io::Error::new(io::ErrorKind::Unsupported, error)
+}
+
+impl BatchStore {
+    pub fn open(disk: Arc<dyn Disk>, config: &HistoryConfig) -> io::Result<Self> {
+        let records = HistoryStore::open(disk.clone(), config.segment_bytes)?;
+        let index = HistoryIndex::open(disk, config.memtable_entry_count)?;
+        Ok(Self { records, index, appended_bytes: 0, key_hashes: Vec::new() })
+    }
+
+    /// Stores and indexes `batch`, unless that is already done.
+    pub fn append_batch(&mut self, batch: &CertifiedBatch) -> io::Result<()> {
+        let height = batch.certificate.header.height;
+        if !self.records.stored_heights().contains(&height) {
+            let record = batch::encode_batch(batch);
+            self.appended_bytes += record.len() as u64;
+            self.records.append_record(height, &record)?;
+        }
+        self.index_leaves(height, &batch.leaves)
+    }
+
+    /// Returns the records of a bounded prefix of `heights`, up to the first gap or failed read.
+    /// Fails only if the first read fails.
+    pub fn read_records(&mut self, heights: Range<Height>) -> io::Result<Vec<Bytes>> {
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        for height in heights.take(MAX_READ_RECORD_COUNT) {
+            match self.records.read_record(height) {
+                Ok(Some(record)) => {
+                    byte_count += record.len();
+                    records.push(record);
+                }
+                Err(error) if records.is_empty() => return Err(error),
+                Ok(None) | Err(_) => break,
+            }
+            if byte_count >= MAX_READ_BYTES {
+                break;
+            }
+        }
+        Ok(records)
+    }
+
+    /// Returns consecutive blocks from `first_height`, and the size of their records.
+    pub fn read_chain(
+        &mut self,
+        first_height: Height,
+    ) -> io::Result<(Vec<Arc<CertifiedBlock>>, usize)> {
+        self.read_decoded(
+            first_height..Height::MAX,
+            |record| Ok(batch::decode_batch(record)?.block),
+        )
+    }
+
+    /// Returns the certificates of a prefix of `heights`, and the size of their records.
+    pub fn read_certificates(
+        &mut self,
+        heights: Range<Height>,
+    ) -> io::Result<(Vec<SignedHeader>, usize)> {
+        self.read_decoded(heights, |record| Ok(batch::decode_results(record)?.0.certificate))
+    }
+
+    fn read_decoded<T>(
+        &mut self,
+        heights: Range<Height>,
+        decode: impl Fn(&Bytes) -> Result<T, BatchError>,
+    ) -> io::Result<(Vec<T>, usize)> {
+        let records = self.read_records(heights)?;
+        let values: Result<_, _> = records.iter().map(decode).collect();
+        Ok((values.map_err(convert_decode_error)?, records.iter().map(Bytes::len).sum()))
+    }
+
+    /// Returns stored heights that the index lacks, as after a restart or damage to an index file.
+    pub fn find_unindexed_heights(&self) -> Option<Range<Height>> {
+        let indexed_heights = self.index.indexed_heights();
+        let mut stored_ranges = self.records.stored_heights().iter().rev();
+        stored_ranges.find_map(|heights| indexed_heights.gaps(heights).last())
+    }
+
+    /// Indexes `records`, which are those of consecutive heights from `first_height`.
+    pub fn index_records(&mut self, first_height: Height, records: &[Bytes]) -> io::Result<()> {
+        (first_height..).zip(records).try_for_each(|(height, record)| {
+            let (results, _) = batch::decode_results(record).map_err(convert_decode_error)?;
+            self.index_leaves(height, &results.leaves)
+        })
+    }
+
+    pub fn read_results(&mut self, height: Height) -> io::Result<Option<BatchResults>> {
+        let Some(record) = self.records.read_record(height)? else { return Ok(None) };
+        Ok(Some(batch::decode_results(&record).map_err(convert_decode_error)?.0))
+    }
+
+    fn index_leaves(&mut self, height: Height, leaves: &[Bytes]) -> io::Result<()> {
+        if self.index.indexed_heights().contains(&height) {
+            return Ok(());
+        }
+        self.key_hashes.clear();
+        for leaf in leaves {
+            visit_leaf_keys(leaf, |key| self.key_hashes.push(key.compute_hash()));
+        }
+        self.index.insert_keys(height, &self.key_hashes)
+    }
+}

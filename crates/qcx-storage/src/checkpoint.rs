@@ -1,0 +1,76 @@
+//! Checkpoint files: records numbered from 0, which become visible all at once.
+
+use crate::Disk;
+use crate::names::FileName;
+pub use crate::record_file::RecordReader as CheckpointReader;
+use crate::record_file::RecordWriter;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+const TEMPORARY_NAME: &str = "checkpoint.tmp";
+/// The older checkpoint is the fallback if the newer one is corrupt.
+pub const RETAINED_CHECKPOINT_COUNT: usize = 2;
+
+pub struct CheckpointStore {
+    disk: Arc<dyn Disk>,
+    record_counts: BTreeMap<u64, u64>,
+}
+
+/// An unpublished checkpoint. A store has at most one at a time.
+pub struct CheckpointWriter(RecordWriter);
+
+impl CheckpointWriter {
+    pub fn append_record(&mut self, record: &[u8]) -> io::Result<()> {
+        self.0.append_record(record)
+    }
+}
+
+impl CheckpointStore {
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let mut store = Self { disk, record_counts: BTreeMap::new() };
+        store.discard_unpublished()?;
+        for name in FileName::list_files(&*store.disk)? {
+            if let FileName::Checkpoint { height, record_count } = name {
+                store.record_counts.insert(height, record_count);
+            }
+        }
+        Ok(store)
+    }
+
+    /// Returns the heights of the published checkpoints, newest first.
+    pub fn list_heights(&self) -> Vec<u64> {
+        self.record_counts.keys().rev().copied().collect()
+    }
+
+    /// The reader remains usable after the checkpoint is removed.
+    pub fn open_checkpoint(&self, height: u64) -> io::Result<CheckpointReader> {
+        let &record_count = self.record_counts.get(&height).ok_or(io::ErrorKind::NotFound)?;
+        let name = FileName::Checkpoint { height, record_count };
+        CheckpointReader::open(&*self.disk, &name.to_string(), 0..record_count)
+    }
+
+    pub fn create_checkpoint(&self) -> io::Result<CheckpointWriter> {
+        self.discard_unpublished()?;
+        RecordWriter::open(&*self.disk, TEMPORARY_NAME, 0).map(CheckpointWriter)
+    }
+
+    pub fn discard_unpublished(&self) -> io::Result<()> {
+        self.disk.remove_file(TEMPORARY_NAME)
+    }
+
+    /// Makes the checkpoint durable and visible, then removes all but the newest two.
+    pub fn publish_checkpoint(&mut self, writer: CheckpointWriter, height: u64) -> io::Result<()> {
+        let record_count = writer.0.numbers().end;
+        let name = FileName::Checkpoint { height, record_count };
+        writer.0.seal_file(&*self.disk, &name.to_string())?;
+        self.record_counts.insert(height, record_count);
+        let mut obsolete_heights = self.list_heights().into_iter().skip(RETAINED_CHECKPOINT_COUNT);
+        obsolete_heights.try_for_each(|height| self.remove_checkpoint(height))
+    }
+
+    pub fn remove_checkpoint(&mut self, height: u64) -> io::Result<()> {
+        let Some(record_count) = self.record_counts.remove(&height) else { return Ok(()) };
+        self.disk.remove_file(&FileName::Checkpoint { height, record_count }.to_string())
+    }
+}

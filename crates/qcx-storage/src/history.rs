@@ -1,0 +1,184 @@
+//! One record for each height, in segment files of consecutive heights.
+//!
+//! Heights may arrive in any order. A record that fails its checksum becomes a gap, and storing the
+//! height again repairs it with a new segment. No segment that holds a record is ever deleted.
+
+use crate::names::FileName;
+use crate::record_file::{RecordReader, RecordWriter};
+use crate::{Disk, is_data_loss};
+use bytes::Bytes;
+use rangemap::{RangeMap, RangeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// One for new batches, one for backfill and one for a repair.
+const MAX_WRITER_COUNT: usize = 3;
+const MAX_CACHED_READER_COUNT: usize = 4;
+
+/// Must not be used after a failed write or sync.
+pub struct HistoryStore {
+    disk: Arc<dyn Disk>,
+    segment_bytes: u64,
+    stored_heights: RangeSet<u64>,
+    /// Maps a height to the full range of the sealed segment that holds it.
+    sealed_segments: RangeMap<u64, Range<u64>>,
+    /// Least recently used first, as is `cached_readers`.
+    writers: Vec<OpenSegment>,
+    cached_readers: Vec<RecordReader>,
+    /// The open segments of a read-only store.
+    scanned_readers: Vec<RecordReader>,
+}
+
+struct OpenSegment {
+    file: RecordWriter,
+    is_synced: bool,
+}
+
+impl HistoryStore {
+    /// Seals the segments that were open, so that every stored record is durable. A new segment is
+    /// sealed once it has `segment_bytes`.
+    pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> io::Result<Self> {
+        for name in FileName::list_files(&*disk)? {
+            let FileName::OpenSegment { first_height } = name else { continue };
+            let file = RecordWriter::open(&*disk, &name.to_string(), first_height)?;
+            let heights = file.numbers();
+            if heights.is_empty() {
+                disk.remove_file(&name.to_string())?;
+            } else {
+                file.seal_file(&*disk, &FileName::SealedSegment { heights }.to_string())?;
+            }
+        }
+        Ok(Self { segment_bytes, ..Self::open_read_only(disk)? })
+    }
+
+    /// Changes no file, so a node may be running. The caller must not append.
+    pub fn open_read_only(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let mut scanned_readers = Vec::new();
+        for name in FileName::list_files(&*disk)? {
+            let FileName::OpenSegment { first_height } = name else { continue };
+            match RecordReader::scan_file(&*disk, &name.to_string(), first_height) {
+                Ok(reader) if reader.numbers().is_empty() => {}
+                // The node has sealed it, so the next listing has it.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => scanned_readers.push(result?),
+            }
+        }
+        let mut ranges = Vec::new();
+        for name in FileName::list_files(&*disk)? {
+            if let FileName::SealedSegment { heights } = name {
+                ranges.push(heights);
+            }
+        }
+        // A repair is shorter than the segment that it overlaps, and must replace its mapping.
+        ranges.sort_by_key(|heights| std::cmp::Reverse(heights.end - heights.start));
+        let scanned_ranges = scanned_readers.iter().map(RecordReader::numbers);
+        Ok(Self {
+            disk,
+            segment_bytes: 0,
+            stored_heights: ranges.iter().cloned().chain(scanned_ranges).collect(),
+            sealed_segments: ranges.into_iter().map(|heights| (heights.clone(), heights)).collect(),
+            writers: Vec::new(),
+            cached_readers: Vec::new(),
+            scanned_readers,
+        })
+    }
+
+    /// Includes heights that are not durable until the next `sync_data`.
+    pub fn stored_heights(&self) -> &RangeSet<u64> {
+        &self.stored_heights
+    }
+
+    /// Does nothing if `height` is stored.
+    pub fn append_record(&mut self, height: u64, record: &[u8]) -> io::Result<()> {
+        if self.stored_heights.contains(&height) {
+            return Ok(());
+        }
+        let index = self.writers.iter().position(|writer| writer.file.numbers().end == height);
+        let mut file = match index {
+            Some(index) => self.writers.remove(index).file,
+            None => self.create_segment(height)?,
+        };
+        file.append_record(record)?;
+        self.stored_heights.insert(height..height + 1);
+        if file.size() >= self.segment_bytes || self.stored_heights.contains(&(height + 1)) {
+            return self.seal_segment(file);
+        }
+        self.writers.push(OpenSegment { file, is_synced: false });
+        Ok(())
+    }
+
+    pub fn sync_data(&mut self) -> io::Result<()> {
+        for writer in self.writers.iter_mut().filter(|writer| !writer.is_synced) {
+            writer.file.sync_data()?;
+            writer.is_synced = true;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for a gap, which includes a record that this call finds damaged. After an
+    /// error, the record is still considered stored.
+    pub fn read_record(&mut self, height: u64) -> io::Result<Option<Bytes>> {
+        if !self.stored_heights.contains(&height) {
+            return Ok(None);
+        }
+        match self.read_stored_record(height) {
+            Err(error) if is_data_loss(&error) => {
+                tracing::warn!(height, %error, "history record is lost");
+                let is_file_missing = error.kind() == io::ErrorKind::NotFound;
+                self.stored_heights.remove(match self.sealed_segments.get_key_value(&height) {
+                    Some((heights, _)) if is_file_missing => heights.clone(),
+                    _ => height..height + 1,
+                });
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    fn read_stored_record(&mut self, height: u64) -> io::Result<Bytes> {
+        let mut open_files = self.writers.iter().map(|writer| &writer.file);
+        if let Some(file) = open_files.find(|file| file.numbers().contains(&height)) {
+            return file.read_record(height);
+        }
+        let mut scanned_readers = self.scanned_readers.iter();
+        if let Some(reader) = scanned_readers.find(|reader| reader.numbers().contains(&height)) {
+            return reader.read_record(height);
+        }
+        let heights = self.sealed_segments.get(&height).ok_or(io::ErrorKind::NotFound)?.clone();
+        let index = self.cached_readers.iter().position(|reader| reader.numbers() == heights);
+        let reader = match index {
+            Some(index) => self.cached_readers.remove(index),
+            None => {
+                let name = FileName::SealedSegment { heights: heights.clone() };
+                RecordReader::open(&*self.disk, &name.to_string(), heights)?
+            }
+        };
+        let record = reader.read_record(height);
+        if self.cached_readers.len() == MAX_CACHED_READER_COUNT {
+            self.cached_readers.remove(0);
+        }
+        self.cached_readers.push(reader);
+        record
+    }
+
+    fn create_segment(&mut self, first_height: u64) -> io::Result<RecordWriter> {
+        // An open segment with a damaged copy of the height is sealed, so the repair overrides it.
+        let damaged_index =
+            self.writers.iter().position(|writer| writer.file.numbers().contains(&first_height));
+        let evicted_index = (self.writers.len() == MAX_WRITER_COUNT).then_some(0);
+        if let Some(index) = damaged_index.or(evicted_index) {
+            let writer = self.writers.remove(index);
+            self.seal_segment(writer.file)?;
+        }
+        let name = FileName::OpenSegment { first_height };
+        RecordWriter::open(&*self.disk, &name.to_string(), first_height)
+    }
+
+    fn seal_segment(&mut self, file: RecordWriter) -> io::Result<()> {
+        let heights = file.numbers();
+        self.cached_readers.retain(|reader| reader.numbers() != heights);
+        self.sealed_segments.insert(heights.clone(), heights.clone());
+        file.seal_file(&*self.disk, &FileName::SealedSegment { heights }.to_string())
+    }
+}

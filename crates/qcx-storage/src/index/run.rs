@@ -1,0 +1,162 @@
+//! A run: an immutable file of sorted entries for a range of heights, one frame to a page.
+
+use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
+use crate::frame::{self, FRAME_HEADER_SIZE};
+use crate::names::FileName;
+use crate::record_file::WRITE_SIZE;
+use std::io;
+use std::ops::Range;
+
+const ENTRY_SIZE: usize = 12;
+const HEIGHT_BITS: u32 = 44;
+pub const FINGERPRINT_BITS: u32 = 8 * ENTRY_SIZE as u32 - HEIGHT_BITS;
+pub const ENTRIES_PER_PAGE: usize = (PAGE_SIZE - FRAME_HEADER_SIZE) / ENTRY_SIZE;
+/// Bisection follows, so that keys chosen to skew the distribution cost only a logarithmic search.
+const MAX_INTERPOLATION_COUNT: u32 = 4;
+
+/// The high bits of a key's hash, followed by a height.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry(u128);
+
+pub fn compute_fingerprint(key_hash: u64) -> u64 {
+    key_hash >> (u64::BITS - FINGERPRINT_BITS)
+}
+
+impl Entry {
+    pub fn new(fingerprint: u64, height: u64) -> Self {
+        assert!(height >> HEIGHT_BITS == 0, "height {height} exceeds {HEIGHT_BITS} bits");
+        Self(u128::from(fingerprint) << HEIGHT_BITS | u128::from(height))
+    }
+
+    fn fingerprint(self) -> u64 {
+        (self.0 >> HEIGHT_BITS) as u64
+    }
+}
+
+pub fn filter_heights(entries: &[Entry], fingerprint: u64) -> impl Iterator<Item = u64> {
+    let matches = entries.iter().filter(move |entry| entry.fingerprint() == fingerprint);
+    matches.map(|entry| entry.0 as u64 & ((1 << HEIGHT_BITS) - 1))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub heights: Range<u64>,
+    pub page_count: u64,
+}
+
+impl Run {
+    pub fn to_file_name(&self) -> String {
+        FileName::IndexRun { heights: self.heights.clone(), page_count: self.page_count }
+            .to_string()
+    }
+
+    /// Fingerprints are uniform, so interpolation finds the page without an in-memory directory.
+    pub fn find_heights(&self, disk: &dyn Disk, fingerprint: u64) -> io::Result<Vec<u64>> {
+        let file = disk.open_reader(&self.to_file_name())?;
+        let (mut pages, mut bounds) = (0..self.page_count, 0..1 << FINGERPRINT_BITS);
+        let mut probe_count = 0;
+        while !pages.is_empty() {
+            let page_count = u128::from(pages.end - pages.start);
+            let distance = if probe_count < MAX_INTERPOLATION_COUNT {
+                page_count * u128::from(fingerprint - bounds.start)
+                    / u128::from(bounds.end - bounds.start)
+            } else {
+                page_count / 2
+            };
+            probe_count += 1;
+            let index = pages.start + distance as u64;
+            let entries = read_pages(&*file, index..index + 1)?;
+            let (first, last) =
+                (entries[0].fingerprint(), entries[entries.len() - 1].fingerprint());
+            if last < fingerprint {
+                (pages.start, bounds.start) = (index + 1, last);
+            } else if first >= fingerprint {
+                (pages.end, bounds.end) = (index, first + 1);
+            } else if last > fingerprint {
+                return Ok(filter_heights(&entries, fingerprint).collect());
+            } else {
+                pages = index..index;
+            }
+        }
+        let mut heights = Vec::new();
+        for index in pages.start..self.page_count {
+            let entries = read_pages(&*file, index..index + 1)?;
+            heights.extend(filter_heights(&entries, fingerprint));
+            if entries[entries.len() - 1].fingerprint() > fingerprint {
+                break;
+            }
+        }
+        Ok(heights)
+    }
+}
+
+/// Every page has at least one entry.
+pub fn read_pages(file: &dyn FileReader, pages: Range<u64>) -> io::Result<Vec<Entry>> {
+    let page_count = (pages.end - pages.start) as usize;
+    let bytes = file.read_range(pages.start * PAGE_SIZE as u64, page_count * PAGE_SIZE)?;
+    let mut entries = Vec::with_capacity(page_count * ENTRIES_PER_PAGE);
+    for (index, page) in pages.zip(bytes.chunks(PAGE_SIZE)) {
+        let (encoded_entries, _) = frame::parse_frame(page, index)?.as_chunks::<ENTRY_SIZE>();
+        entries.extend(encoded_entries.iter().map(|encoded| {
+            let mut bytes = [0; size_of::<u128>()];
+            bytes[..ENTRY_SIZE].copy_from_slice(encoded);
+            Entry(u128::from_le_bytes(bytes))
+        }));
+    }
+    Ok(entries)
+}
+
+pub struct RunWriter {
+    temporary_name: &'static str,
+    file: Box<dyn FileWriter>,
+    payload: Vec<u8>,
+    buffer: PageBuffer,
+    page_count: u64,
+}
+
+impl RunWriter {
+    pub fn create(disk: &dyn Disk, temporary_name: &'static str) -> io::Result<Self> {
+        let file = disk.open_writer(temporary_name)?;
+        let (payload, buffer) = Default::default();
+        Ok(Self { temporary_name, file, payload, buffer, page_count: 0 })
+    }
+
+    /// The entries of all calls must be in ascending order.
+    pub fn append_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
+        for entry in entries {
+            self.payload.extend_from_slice(&entry.0.to_le_bytes()[..ENTRY_SIZE]);
+            if self.payload.len() == ENTRIES_PER_PAGE * ENTRY_SIZE {
+                self.finish_page();
+                if self.buffer.len() == WRITE_SIZE {
+                    self.write_buffer()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn publish_run(mut self, disk: &dyn Disk, heights: Range<u64>) -> io::Result<Run> {
+        if !self.payload.is_empty() {
+            self.finish_page();
+        }
+        self.write_buffer()?;
+        self.file.sync_data()?;
+        let run = Run { heights, page_count: self.page_count };
+        disk.rename_file(self.temporary_name, &run.to_file_name())?;
+        Ok(run)
+    }
+
+    fn finish_page(&mut self) {
+        frame::append_frame(&mut self.buffer, self.page_count, &self.payload);
+        self.buffer.pad_to_page();
+        self.payload.clear();
+        self.page_count += 1;
+    }
+
+    fn write_buffer(&mut self) -> io::Result<()> {
+        let offset = self.page_count * PAGE_SIZE as u64 - self.buffer.len() as u64;
+        self.file.write_pages(offset, &self.buffer)?;
+        self.buffer.clear();
+        Ok(())
+    }
+}

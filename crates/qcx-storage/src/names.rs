@@ -1,0 +1,67 @@
+//! File names. They describe the contents, so a restart opens no complete file.
+
+use crate::Disk;
+use std::ops::Range;
+use std::{fmt, io};
+
+/// Index runs of at least this many pages (512 MiB) are not merged further.
+pub(crate) const FINAL_RUN_PAGE_COUNT: u64 = 1 << 17;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FileName {
+    OpenSegment { first_height: u64 },
+    SealedSegment { heights: Range<u64> },
+    IndexRun { heights: Range<u64>, page_count: u64 },
+    Checkpoint { height: u64, record_count: u64 },
+}
+
+impl FileName {
+    pub fn parse(name: &str) -> Option<Self> {
+        let (stem, extension) = name.split_once('.')?;
+        let numbers: Vec<u64> =
+            stem.split('-').map(|field| field.parse().ok()).collect::<Option<_>>()?;
+        let parsed = match (extension, &numbers[..]) {
+            ("open", &[first_height]) => Self::OpenSegment { first_height },
+            ("history", &[start, end]) if start < end => {
+                Self::SealedSegment { heights: start..end }
+            }
+            ("index", &[start, end, page_count]) if start < end => {
+                Self::IndexRun { heights: start..end, page_count }
+            }
+            ("checkpoint", &[height, record_count]) => Self::Checkpoint { height, record_count },
+            _ => return None,
+        };
+        (parsed.to_string() == name).then_some(parsed)
+    }
+
+    /// Returns the recognized files. Those of one kind are in ascending order of height.
+    pub fn list_files(disk: &dyn Disk) -> io::Result<Vec<Self>> {
+        Ok(disk.list_files()?.iter().filter_map(|name| Self::parse(name)).collect())
+    }
+
+    /// Whether the file is kept unchanged forever, so that it can move to an archive.
+    pub fn is_permanent(&self) -> bool {
+        match self {
+            Self::SealedSegment { .. } => true,
+            Self::IndexRun { page_count, .. } => *page_count >= FINAL_RUN_PAGE_COUNT,
+            Self::OpenSegment { .. } | Self::Checkpoint { .. } => false,
+        }
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::OpenSegment { first_height } => write!(formatter, "{first_height:014}.open"),
+            Self::SealedSegment { heights: Range { start, end } } => {
+                write!(formatter, "{start:014}-{end:014}.history")
+            }
+            Self::IndexRun { heights: Range { start, end }, page_count } => {
+                write!(formatter, "{start:014}-{end:014}-{page_count}.index")
+            }
+            Self::Checkpoint { height, record_count } => {
+                write!(formatter, "{height:014}-{record_count}.checkpoint")
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! An append-only file of consecutively numbered records, completed by a table of their locations.
+//!
+//! Each write is padded to a page boundary, so a torn write cannot damage a synced record.
+
+use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
+use crate::frame::{self, FRAME_HEADER_SIZE};
+use bytes::Bytes;
+use std::io;
+use std::ops::Range;
+use zerocopy::little_endian::U64;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+/// Larger writes would occupy the device long enough to delay the write-ahead log.
+pub const WRITE_SIZE: usize = 512 * 1024;
+
+/// Needs no checksum: a wrong location yields a frame that does not verify.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Location {
+    offset: U64,
+    size: U64,
+}
+
+fn read_frame(file: &dyn FileReader, location: Location, number: u64) -> io::Result<Bytes> {
+    if location.offset.get().saturating_add(location.size.get()) > file.get_size()? {
+        let message = format!("record {number} extends beyond the end of its file");
+        return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+    }
+    let bytes = Bytes::from(file.read_range(location.offset.get(), location.size.get() as usize)?);
+    Ok(bytes.slice_ref(frame::parse_frame(&bytes, number)?))
+}
+
+/// Returns the location of record `number` if it is intact at `offset` or after the padding there.
+fn find_frame(file: &dyn FileReader, offset: u64, number: u64) -> io::Result<Option<Location>> {
+    for offset in [offset, offset.next_multiple_of(PAGE_SIZE as u64)] {
+        let result = file.read_range(offset, FRAME_HEADER_SIZE).and_then(|header| {
+            let size = frame::get_frame_size(&header).ok_or(io::ErrorKind::InvalidData)?;
+            let location = Location { offset: offset.into(), size: size.into() };
+            read_frame(file, location, number).map(|_| location)
+        });
+        if !result.as_ref().is_err_and(frame::is_data_loss) {
+            return result.map(Some);
+        }
+    }
+    Ok(None)
+}
+
+/// Reads a complete file through its table, or an incomplete one through a scan.
+pub struct RecordReader {
+    file: Box<dyn FileReader>,
+    numbers: Range<u64>,
+    scanned_locations: Vec<Location>,
+}
+
+impl RecordReader {
+    pub fn open(disk: &dyn Disk, name: &str, numbers: Range<u64>) -> io::Result<Self> {
+        Ok(Self { file: disk.open_reader(name)?, numbers, scanned_locations: Vec::new() })
+    }
+
+    /// Finds the intact prefix of a file that has no table.
+    pub fn scan_file(disk: &dyn Disk, name: &str, first_number: u64) -> io::Result<Self> {
+        let mut reader = Self::open(disk, name, first_number..first_number)?;
+        let mut offset = 0;
+        while let Some(location) = find_frame(&*reader.file, offset, reader.numbers.end)? {
+            offset = location.offset.get() + location.size.get();
+            reader.scanned_locations.push(location);
+            reader.numbers.end += 1;
+        }
+        Ok(reader)
+    }
+
+    pub fn numbers(&self) -> Range<u64> {
+        self.numbers.clone()
+    }
+
+    pub fn read_record(&self, number: u64) -> io::Result<Bytes> {
+        if !self.numbers.contains(&number) {
+            let message = format!("record {number} is outside the file's range {:?}", self.numbers);
+            return Err(io::Error::new(io::ErrorKind::NotFound, message));
+        }
+        let index = (number - self.numbers.start) as usize;
+        let location = match self.scanned_locations.get(index) {
+            Some(&location) => location,
+            None => self.read_location(index)?,
+        };
+        read_frame(&*self.file, location, number)
+    }
+
+    fn read_location(&self, index: usize) -> io::Result<Location> {
+        let table_size = (self.numbers.end - self.numbers.start) as usize * size_of::<Location>();
+        let distance = table_size.next_multiple_of(PAGE_SIZE) - index * size_of::<Location>();
+        let offset = self.file.get_size()?.saturating_sub(distance as u64);
+        let bytes = self.file.read_range(offset, size_of::<Location>())?;
+        Location::read_from_bytes(&bytes).map_err(|_| io::ErrorKind::UnexpectedEof.into())
+    }
+}
+
+/// Must not be used after an error.
+pub struct RecordWriter {
+    name: String,
+    file: Box<dyn FileWriter>,
+    reader: RecordReader,
+    buffer: PageBuffer,
+    buffer_offset: u64,
+}
+
+impl RecordWriter {
+    /// Creates the file. If it exists, the writer may only seal its intact records.
+    pub fn open(disk: &dyn Disk, name: &str, first_number: u64) -> io::Result<Self> {
+        let file = disk.open_writer(name)?;
+        let reader = RecordReader::scan_file(disk, name, first_number)?;
+        let buffer_offset = reader.file.get_size()?.next_multiple_of(PAGE_SIZE as u64);
+        let buffer = PageBuffer::default();
+        Ok(Self { name: name.to_owned(), file, reader, buffer, buffer_offset })
+    }
+
+    pub fn numbers(&self) -> Range<u64> {
+        self.reader.numbers()
+    }
+
+    pub fn size(&self) -> u64 {
+        self.buffer_offset + self.buffer.len() as u64
+    }
+
+    pub fn append_record(&mut self, record: &[u8]) -> io::Result<()> {
+        let offset = self.size();
+        frame::append_frame(&mut self.buffer, self.reader.numbers.end, record);
+        let location = Location { offset: offset.into(), size: (self.size() - offset).into() };
+        self.reader.scanned_locations.push(location);
+        self.reader.numbers.end += 1;
+        if self.buffer.len() >= WRITE_SIZE / 2 { self.write_buffer() } else { Ok(()) }
+    }
+
+    /// `number` must be in `numbers`.
+    pub fn read_record(&self, number: u64) -> io::Result<Bytes> {
+        let location = self.reader.scanned_locations[(number - self.numbers().start) as usize];
+        match location.offset.get().checked_sub(self.buffer_offset) {
+            Some(start) => frame::parse_frame(&self.buffer[start as usize..], number)
+                .map(Bytes::copy_from_slice),
+            None => self.reader.read_record(number),
+        }
+    }
+
+    pub fn sync_data(&mut self) -> io::Result<()> {
+        self.write_buffer()?;
+        self.file.sync_data()
+    }
+
+    /// Appends the table, makes the file durable and renames it.
+    pub fn seal_file(mut self, disk: &dyn Disk, sealed_name: &str) -> io::Result<()> {
+        self.buffer.pad_to_page();
+        self.buffer.append_bytes(self.reader.scanned_locations.as_bytes());
+        self.sync_data()?;
+        disk.rename_file(&self.name, sealed_name)
+    }
+
+    fn write_buffer(&mut self) -> io::Result<()> {
+        self.buffer.pad_to_page();
+        for pages in self.buffer.chunks(WRITE_SIZE) {
+            self.file.write_pages(self.buffer_offset, pages)?;
+            self.buffer_offset += pages.len() as u64;
+        }
+        self.buffer.clear();
+        Ok(())
+    }
+}
