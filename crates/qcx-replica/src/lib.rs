@@ -16,9 +16,11 @@ pub mod frontend;
 pub mod history;
 pub mod log_writer;
 pub mod ordering;
+pub mod replica;
 pub mod stage;
 mod status_reporter;
 mod transfer;
 
 pub use context::ReplicaContext;
+pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use stage::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};

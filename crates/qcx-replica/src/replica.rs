@@ -1,0 +1,102 @@
+//! Creates a replica's disk, and opens its stages from that disk.
+
+use crate::checkpoints::{CheckpointConfig, CheckpointInput, CheckpointStage};
+use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInput};
+use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
+use crate::log_writer::{LogInput, LogRecord, LogWriter, VotingState};
+use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
+use crate::{ReplicaContext, Stage};
+use qcx_consensus::Certificates;
+use qcx_protocol::codec::{self, DecodeError};
+use qcx_storage::{Disk, LogError, WriteAheadLog};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicaConfig {
+    pub ordering: OrderingConfig,
+    pub execution: ExecutionConfig,
+    pub history: HistoryConfig,
+    pub checkpoints: CheckpointConfig,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    #[error("the data directory is not empty: it holds {0}")]
+    AlreadyInitialized(String),
+    #[error("write-ahead log record {sequence}: {source}")]
+    UnreadableRecord { sequence: u64, source: DecodeError },
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Execution(#[from] ExecutionError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+pub struct Replica {
+    pub ordering: Box<dyn Stage<Input = OrderingInput>>,
+    pub log: Box<dyn Stage<Input = LogInput>>,
+    pub execution: Box<dyn Stage<Input = ExecutionInput>>,
+    pub history: Box<dyn Stage<Input = HistoryInput>>,
+    pub checkpoints: Box<dyn Stage<Input = CheckpointInput>>,
+}
+
+impl Replica {
+    /// Records on an empty disk that this replica has never signed anything. A disk without such a
+    /// record belongs to a replica that may have forgotten its votes.
+    pub fn initialize(disk: Arc<dyn Disk>, context: &ReplicaContext) -> Result<(), ReplicaError> {
+        if let Some(file_name) = disk.list_files()?.pop() {
+            return Err(ReplicaError::AlreadyInitialized(file_name));
+        }
+        let record =
+            LogRecord::new(Some(VotingState::default()), Certificates::genesis(context.group));
+        Ok(WriteAheadLog::reset(disk)?.write_group(&[(0, &codec::encode(&record))])?)
+    }
+
+    /// `seed` must be secret, and different for each start.
+    pub fn open(
+        context: ReplicaContext,
+        config: ReplicaConfig,
+        disk: Arc<dyn Disk>,
+        seed: [u8; 32],
+    ) -> Result<Self, ReplicaError> {
+        let group = context.group;
+        let (log, encoded_records) = match WriteAheadLog::open(disk.clone()) {
+            Err(error @ LogError::Corrupt(_)) => {
+                tracing::error!(%group, %error, "discarding the write-ahead log and rejoining");
+                (WriteAheadLog::reset(disk.clone())?, Vec::new())
+            }
+            result => result?,
+        };
+        let records =
+            encoded_records.into_iter().map(|(sequence, bytes)| match codec::decode(&bytes) {
+                Ok(record) => Ok((sequence, record)),
+                Err(source) => Err(ReplicaError::UnreadableRecord { sequence, source }),
+            });
+        let records = records.collect::<Result<_, _>>()?;
+
+        let (checkpoints, snapshot) =
+            CheckpointStage::open(context.clone(), config.checkpoints, disk.clone())?;
+        let (ordering_state, execution_state) =
+            snapshot.map(|snapshot| (snapshot.ordering, snapshot.execution)).unzip();
+        let ordering_state = ordering_state.unwrap_or_default();
+        let history =
+            HistoryStage::open(context.clone(), config.history, disk, ordering_state.height)?;
+        let execution = Execution::new(context.clone(), config.execution, execution_state)?;
+        Ok(Self {
+            ordering: Box::new(Ordering::new(
+                context,
+                config.ordering,
+                ordering_state,
+                records,
+                seed,
+            )),
+            log: Box::new(LogWriter::new(group, log)),
+            execution: Box::new(execution),
+            history: Box::new(history),
+            checkpoints: Box::new(checkpoints),
+        })
+    }
+}
