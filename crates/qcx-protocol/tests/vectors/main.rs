@@ -1,0 +1,115 @@
+//! Checks the implementation against vectors that `generate.py` derives from `docs/protocol.md`.
+//! After a change to a wire type, update the schema on that page and run the script.
+
+use qcx_protocol::{
+    committee::*, event::*, genesis::*, header::*, market_data::*, merkle::*, message::*,
+    outcome::*, query::*, receipt::*, request::*, rules::*, signature::*, transfer::*, *,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use std::sync::LazyLock;
+
+static VECTORS: LazyLock<Value> =
+    LazyLock::new(|| serde_json::from_str(include_str!("protocol.json")).unwrap());
+
+type ReadResult = Result<QueryResult, QueryError>;
+
+fn parse_value<T: DeserializeOwned>(value: &Value) -> T {
+    T::deserialize(value).unwrap_or_else(|error| panic!("{error}: {value}"))
+}
+
+fn parse_hex(value: &Value) -> Vec<u8> {
+    hex::decode(value.as_str().unwrap()).unwrap()
+}
+
+fn parse_key(vector: &Value) -> SecretKey {
+    SecretKey::from_seed(&parse_hex(&vector["secret_seed"]).try_into().unwrap())
+}
+
+fn check_encodings<T: Serialize + DeserializeOwned + std::fmt::Debug>(name: &str) {
+    let examples = VECTORS["encodings"][name].as_array().expect(name);
+    for example in examples {
+        let bytes = parse_hex(&example["bytes"]);
+        let value: T = codec::decode(&bytes).expect(name);
+        assert_eq!(codec::encode(&value), bytes, "{name}: {value:?}");
+        assert_eq!(json!(value), example["value"], "{name}");
+    }
+    // For an enum, serde's error quotes the unknown name and then each variant in backticks.
+    let error = T::deserialize(json!("?")).unwrap_err().to_string();
+    if error.starts_with("unknown variant") {
+        let variant_count = error.matches('`').count() / 2 - 1;
+        assert_eq!(examples.len(), variant_count, "docs/protocol.md omits a variant of {name}");
+    }
+}
+
+#[test]
+fn every_type_and_variant_encodes_as_documented() {
+    macro_rules! check_types {
+        ($($name:ident)*) => { $(check_encodings::<$name>(stringify!($name));)* };
+    }
+    check_types! {
+        Genesis Operator Authority Market ClientMessage Lookup NodeMessage RefusalCause Request
+        Approval Event Action Authorizer Order Side TimeInForce SelfTradePrevention ApiKey Scopes
+        MarketRules MarketStatus PriceBand TransferProof Receipt ProvenLeaves ProvenLeaf
+        MerkleProof SignedHeader Header OperatorSignature CommitteeChange CertifiedCommitteeChange
+        Leaf AccountUpdate Record Outcome Fill RemovalCause SkipCause RejectReason MarketUpdate
+        BookChange BookChangeKind Read Query AccountQuery ReadAnswer ReadResult QueryError
+        QueryResult Depth DepthLevel AccountSummary Balance OpenOrder OrderStatus ShardMarkets
+        ListedAsset Listing BookOrders BookOrder AccountSettings
+    }
+}
+
+#[test]
+fn genesis_hashes_to_the_cluster_id() {
+    let genesis: Genesis = parse_value(&VECTORS["genesis"]);
+    assert_eq!(genesis.validate(), Ok(()));
+    assert_eq!(genesis.compute_cluster_id(), parse_value(&VECTORS["cluster_id"]));
+}
+
+#[test]
+fn every_statement_is_signed_as_documented() {
+    fn check_signature(name: &str, statement: &impl Statement) {
+        let vector = &VECTORS["signatures"][name];
+        let signature = parse_key(vector).sign(&parse_value(&VECTORS["cluster_id"]), statement);
+        assert_eq!(signature, parse_value(&vector["signature"]), "{name}");
+    }
+    let get_statement = |name: &str| &VECTORS["signatures"][name]["statement"];
+    check_signature("Header", &parse_value::<Header>(get_statement("Header")));
+    check_signature("ReadAnswer", &parse_value::<ReadAnswer>(get_statement("ReadAnswer")));
+    check_signature(
+        "CommitteeChange",
+        &parse_value::<CommitteeChange>(get_statement("CommitteeChange")),
+    );
+    let login = get_statement("LoginStatement");
+    let (operator, challenge) = (parse_value(&login["operator"]), parse_value(&login["challenge"]));
+    check_signature("LoginStatement", &LoginStatement { operator, challenge });
+    let approval = get_statement("ApprovalStatement");
+    let (shard, account) = (parse_value(&approval["shard"]), parse_value(&approval["account"]));
+    let events: &Vec<Event> = &parse_value(&approval["events"]);
+    check_signature("ApprovalStatement", &ApprovalStatement { shard, account, events });
+}
+
+#[test]
+fn request_has_the_documented_bytes_digest_and_frame() {
+    let (vector, cluster_id) = (&VECTORS["signed_request"], parse_value(&VECTORS["cluster_id"]));
+    let signed =
+        SignedRequest::sign(parse_value(&vector["request"]), &cluster_id, &parse_key(vector))
+            .unwrap();
+    assert_eq!(signed.as_bytes(), parse_hex(&vector["bytes"]));
+    assert_eq!(signed.digest(), parse_value(&vector["digest"]));
+    let payload = codec::encode(&ClientMessage::Submit(signed));
+    let frame = [&(payload.len() as u32).to_le_bytes()[..], &payload].concat();
+    assert_eq!(frame, parse_hex(&vector["frame"]));
+}
+
+#[test]
+fn only_the_valid_receipts_verify() {
+    let committee = Committee::from_genesis(&parse_value(&VECTORS["genesis"]));
+    for (section, is_valid) in [("valid_receipts", true), ("invalid_receipts", false)] {
+        for (name, receipt) in VECTORS[section].as_object().unwrap() {
+            let result = parse_value::<Receipt>(receipt).verify(&committee);
+            assert_eq!(result.is_ok(), is_valid, "{name}: {result:?}");
+        }
+    }
+}
