@@ -1,11 +1,13 @@
 //! Workloads: markets, deposits and timed order events. `docs/workloads.md` defines the files.
 
+mod account_keys;
 pub mod driver;
 mod listing;
 mod reader;
 mod table;
 mod workload;
 
-pub use listing::Listing;
+pub use account_keys::AccountKeys;
+pub use listing::{Listing, check_name};
 pub use table::WorkloadError;
 pub use workload::{Deposit, PRELOAD_TIME_US, Row, RowAction, RowTimeInForce, Workload};

@@ -96,16 +96,19 @@ pub(crate) fn parse_shard(field: Field<'_>) -> Result<ShardId, String> {
     }
 }
 
-/// Names reach terminals, URLs and spreadsheets, so they exclude control and formula characters.
 fn parse_name(field: Field<'_>) -> Result<&str, String> {
     let name = field.require_text()?;
+    check_name(name).map(|()| name).map_err(|cause| field.describe_error(cause))
+}
+
+/// Names reach terminals, URLs and spreadsheets, so they exclude control and formula characters.
+pub fn check_name(name: &str) -> Result<(), String> {
+    let is_alphanumeric = |character: char| character.is_ascii_alphanumeric();
     let is_valid = name.len() <= MAX_NAME_BYTES
-        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_./".contains(&byte));
-    is_valid.then_some(name).ok_or_else(|| {
-        field.describe_error(format_args!(
-            "a name starts with a letter or digit and has up to {MAX_NAME_BYTES} ASCII letters, \
-             digits or characters of \"-_./\""
-        ))
+        && name.starts_with(is_alphanumeric)
+        && name.ends_with(is_alphanumeric)
+        && name.chars().all(|character| is_alphanumeric(character) || "-_./".contains(character));
+    is_valid.then_some(()).ok_or_else(|| {
+        format!("a name has 1 to {MAX_NAME_BYTES} ASCII letters and digits, with \"-_./\" only between them")
     })
 }

@@ -1,7 +1,7 @@
 //! CSV tables with columns found by header name, as editors and spreadsheets save them.
 
 use csv::{ByteRecord, ReaderBuilder};
-use qcx_protocol::Amount;
+use qcx_protocol::amount::{Amount, AmountError};
 use std::cell::Cell;
 use std::fmt::Display;
 use std::fs::File;
@@ -23,6 +23,8 @@ pub enum WorkloadError {
     InvalidRow { path: PathBuf, line: u64, cause: String },
     #[error("{path} has no data row; at least one market is required")]
     NoMarkets { path: PathBuf },
+    #[error("pair {pair} of the workload {cause}")]
+    MarketMismatch { pair: String, cause: &'static str },
 }
 
 /// Calls `parse_row` with the fields of `columns` for each non-empty row below the header.
@@ -149,6 +151,23 @@ fn matches_keyword(text: &[u8], keyword: &str) -> bool {
         .eq(keyword.bytes().filter(is_significant))
 }
 
+/// Also accepts a negative exponent, as programs write small tick and lot sizes (1e-05). A positive
+/// exponent is an error, because spreadsheets drop digits when they write large numbers that way.
+fn parse_decimal(text: &str) -> Result<Amount, AmountError> {
+    text.parse().or_else(|error| {
+        let parts =
+            text.split_once("e-").or(text.split_once("E-")).and_then(|(mantissa, exponent)| {
+                Some((
+                    mantissa.parse::<Amount>().ok()?.0,
+                    10u128.checked_pow(exponent.parse().ok()?)?,
+                ))
+            });
+        let (mantissa, divisor) = parts.ok_or(error)?;
+        (mantissa.is_multiple_of(divisor).then(|| Amount(mantissa / divisor)))
+            .ok_or_else(|| AmountError::TooPrecise(text.to_owned()))
+    })
+}
+
 /// One trimmed value. Its errors name the column, the value and the cause.
 #[derive(Clone, Copy)]
 pub(crate) struct Field<'a> {
@@ -204,9 +223,9 @@ impl<'a> Field<'a> {
         let mark = text.bytes().find(|byte| b".,".contains(byte));
         let parsed = if mark == Some(b',') {
             self.check_decimal_comma(text)?;
-            text.replace(',', ".").parse::<Amount>()
+            parse_decimal(&text.replace(',', "."))
         } else {
-            text.parse()
+            parse_decimal(text)
         };
         let amount = parsed.map_err(|error| self.describe_error(error))?;
         if mark.is_some() && self.decimal_mark.replace(mark).is_some_and(|old| Some(old) != mark) {

@@ -1,6 +1,6 @@
 //! The in-memory form of a workload.
 
-use crate::Listing;
+use crate::{Listing, WorkloadError};
 use qcx_protocol::event::{Action, Event, Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::*;
 
@@ -124,6 +124,36 @@ impl Workload {
     /// Returns the number of preload rows, which is also the index of the first timed row.
     pub fn count_preload_rows(&self) -> usize {
         self.rows.partition_point(Row::is_preload)
+    }
+
+    /// Gives pairs and assets the IDs that their names have in `genesis`.
+    pub fn map_to_genesis(mut self, genesis: &Genesis) -> Result<Self, WorkloadError> {
+        let mut pair_ids = foldhash::HashMap::default();
+        let mut asset_ids = foldhash::HashMap::default();
+        for market in &self.listing.markets {
+            let create_error =
+                |cause| WorkloadError::MarketMismatch { pair: market.name.clone(), cause };
+            let listed = genesis
+                .find_market(&market.name)
+                .ok_or_else(|| create_error("is not in the genesis file"))?;
+            let map_asset =
+                |asset: AssetId| genesis.find_asset(&self.listing.assets[asset.0 as usize]);
+            if [market.base, market.quote].map(map_asset) != [listed.base, listed.quote].map(Some) {
+                return Err(create_error("has another base or quote in the genesis file"));
+            }
+            if (market.shard, market.tick_size, market.lot_size)
+                != (listed.shard, listed.tick_size, listed.lot_size)
+            {
+                return Err(create_error(
+                    "has another shard, tick_size or lot_size in the genesis file",
+                ));
+            }
+            pair_ids.insert(market.pair, listed.pair);
+            asset_ids.extend([(market.base, listed.base), (market.quote, listed.quote)]);
+        }
+        self.rows.iter_mut().for_each(|row| row.pair = pair_ids[&row.pair]);
+        self.deposits.iter_mut().for_each(|deposit| deposit.asset = asset_ids[&deposit.asset]);
+        Ok(Self { listing: Listing::from_genesis(genesis), ..self })
     }
 
     /// Sets `Listing::expected_loads` to each market's number of timed rows.

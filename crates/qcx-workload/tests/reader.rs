@@ -55,7 +55,8 @@ fn converts_every_action_to_its_event() {
 #[test]
 fn reads_saved_variants_like_the_clean_files() {
     let expected = read_modified(str::to_owned).unwrap();
-    let variants: [fn(&str) -> String; 10] = [
+    let variants: [fn(&str) -> String; 11] = [
+        |text| text.replace("0.0001", "1e-04").replace("0.25", "2.5E-1"),
         |text| format!("\u{feff}{}", text.replace('\n', "\r\n")),
         |text| text.replace('\n', "\r"),
         |text| text.replace(',', ";").replace('.', ","),
@@ -92,7 +93,7 @@ fn errors_name_the_file_line_value_and_cause() {
         ("lot_size", "lot", "markets.csv", "no column \"lot_size\""),
         ("amount", "amount,Amount", "deposits.csv", "more than once"),
         ("0.0001", "0.00000000000000001", "markets.csv, line 2", "18 decimal places"),
-        ("BTC,USD", "=BTC,USD", "markets.csv, line 2: base \"=BTC\"", "starts with a letter"),
+        ("BTC,USD", "=BTC,USD", "markets.csv, line 2: base \"=BTC\"", "letters and digits"),
         ("gtc,", "gtc,\"", "orders.csv", "not closed"),
     ];
     for (original, replacement, location, cause) in cases {
@@ -103,4 +104,18 @@ fn errors_name_the_file_line_value_and_cause() {
             assert!(message.contains(location) && message.contains(cause), "{message}");
         }
     }
+}
+
+#[test]
+fn maps_pairs_and_assets_to_a_genesis_by_name() {
+    let workload = read_modified(|text| text.replace("BTC", "A1")).unwrap();
+    let mut genesis = testing::create_test_genesis(2, 1);
+    let error = workload.clone().map_to_genesis(&genesis).unwrap_err();
+    assert!(error.to_string().contains("A1-USD of the workload has another shard, tick_size"));
+
+    genesis.markets[1].tick_size = workload.listing.markets[0].tick_size;
+    genesis.markets[1].lot_size = workload.listing.markets[0].lot_size;
+    let workload = workload.map_to_genesis(&genesis).unwrap();
+    assert!(workload.rows.iter().all(|row| row.pair == PairId(1)));
+    assert_eq!([0, 1].map(|index| workload.deposits[index].asset), [AssetId(0), AssetId(2)]);
 }
