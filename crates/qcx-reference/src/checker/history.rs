@@ -138,6 +138,7 @@ impl History {
                 maker: (notification.account, order),
                 price: fill.price,
                 quantity: fill.quantity,
+                taker_received_at: taker.received_at,
                 maker_received_at: notification.received_at,
             };
             Some(((sequence, fill_index), trade))

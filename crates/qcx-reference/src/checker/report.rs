@@ -62,6 +62,7 @@ pub struct Trade {
     pub maker: (AccountId, OrderNumber),
     pub price: Price,
     pub quantity: Quantity,
+    pub taker_received_at: Timestamp,
     pub maker_received_at: Timestamp,
 }
 

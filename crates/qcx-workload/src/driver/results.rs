@@ -27,7 +27,7 @@ impl Worker<'_> {
                 )?;
             }
             ClientEvent::Refused { submissions, operator, cause } => {
-                *self.result.refusal_counts.entry(format!("{cause:?}")).or_default() += 1;
+                self.count_refusal(&format!("{cause:?}"));
                 self.last_error = Some(format!("operator {operator}: {cause}"));
                 submissions.into_iter().for_each(|id| self.on_refused((client, id), operator));
             }
@@ -136,6 +136,10 @@ impl Worker<'_> {
     fn record_update(&mut self, client: CoreIndex, certified: &CertifiedUpdate, now: Timestamp) {
         let client = self.get_client_id(client);
         self.result.log.record_update(client, now, certified.header(), &certified.update);
+    }
+
+    pub fn count_refusal(&mut self, cause: &str) {
+        *self.result.refusal_counts.entry(cause.to_owned()).or_default() += 1;
     }
 
     pub fn count_failure(&mut self, cause: &dyn Display) {

@@ -145,7 +145,7 @@ pub struct LoadResult {
     /// Includes the SDK's retries, as `signed_event_count` does.
     pub signature_count: u64,
     pub signed_event_count: u64,
-    /// Refusals of a request by an operator, by cause.
+    /// Refusals of a request by an operator, and of an event by the SDK's queue limit, by cause.
     pub refusal_counts: BTreeMap<String, u64>,
     /// Submissions and reads that failed, by cause.
     pub failure_counts: BTreeMap<String, u64>,

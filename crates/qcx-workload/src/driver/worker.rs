@@ -234,6 +234,10 @@ impl<'a> Worker<'a> {
                     self.unflushed_rows.push((row_index, is_sent_at_once));
                 }
             }
+            Err(InputError::TooManyPending(_)) => {
+                self.count_refusal("TooManyPending");
+                self.complete_row(EventSample { is_refused: true, ..sample });
+            }
             Err(error) => {
                 self.count_failure(&error);
                 self.complete_row(sample);

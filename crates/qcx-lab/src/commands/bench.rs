@@ -1,0 +1,67 @@
+//! `qcx-lab bench`
+
+use crate::options::{DriverOptions, WorkloadOptions};
+use crate::report::{Observations, OutputOptions, Run};
+use crate::testbed::fault::{FaultInjector, FaultOptions};
+use crate::testbed::resources::ResourceMonitor;
+use crate::testbed::{ClusterOptions, Testbed};
+use anyhow::Result;
+use qcx_workload::driver::{LoadOptions, Phase};
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Ignore the send times and make each shard execute its rows in file order
+    #[arg(long)]
+    ordered: bool,
+    #[command(flatten)]
+    source: WorkloadOptions,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    #[command(flatten)]
+    fault: FaultOptions,
+    #[command(flatten)]
+    driver: DriverOptions,
+    #[command(flatten)]
+    output: OutputOptions,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { ordered: is_ordered, source, cluster, fault, driver, output } = arguments;
+    let round_trip = cluster.get_conditions()?.round_trip;
+    output.create_files()?;
+    let workload = source.load_workload()?;
+    let mut testbed =
+        Testbed::create(&cluster, &workload.listing, |route| fault.is_route_affected(route))?;
+    fault.install_adversary(&mut testbed)?;
+
+    let schedule = (!is_ordered).then(|| &workload.rows[workload.count_preload_rows()..]);
+    let mut injector = FaultInjector { options: &fault, schedule, report: None };
+    let (mut running_monitor, mut resources) = (None, None);
+    let options = LoadOptions { is_ordered, ..driver.to_load_options(&source) };
+    let result = testbed.run_workload(&workload, &options, |testbed, progress| {
+        if progress.phase != Phase::Timed {
+            return Ok(());
+        }
+        let cluster = &mut testbed.cluster;
+        let mut monitor = (running_monitor.take())
+            .unwrap_or_else(|| ResourceMonitor::start(cluster, fault.get_healthy_operator()));
+        if progress.is_phase_finished {
+            resources = Some(monitor.finish(cluster, progress.completed_count));
+        } else {
+            monitor.take_sample_if_due(cluster);
+            running_monitor = Some(monitor);
+        }
+        injector.on_progress(testbed, progress)
+    })?;
+
+    let failures =
+        testbed.list_exited_nodes(injector.report.and_then(|fault| fault.killed_operator))?;
+    let genesis = &testbed.cluster.genesis.clone();
+    drop(testbed);
+    let (source, workload, result, clock_tolerance) = (&source, &workload, &result, Duration::ZERO);
+    Run { source, workload, genesis, result, round_trip, clock_tolerance }.check_and_report(
+        &output,
+        Observations { resources, fault: injector.report, chaos: None, failures },
+    )
+}

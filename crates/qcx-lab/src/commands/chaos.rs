@@ -1,0 +1,92 @@
+//! `qcx-lab chaos`
+
+use crate::options::{DriverOptions, WorkloadOptions};
+use crate::report::{ChaosReport, Observations, OutputOptions, Run};
+use crate::testbed::nemesis::{ChaosFault, Episode, Nemesis};
+use crate::testbed::{ClusterOptions, Testbed};
+use anyhow::Result;
+use clap::ValueEnum;
+use qcx_workload::Workload;
+use qcx_workload::driver::{LoadOptions, LoadResult, Phase};
+use std::time::{Duration, Instant};
+
+#[derive(clap::Args)]
+#[command(mut_group("source", |group| group.required(false)))]
+#[command(mut_arg("profile", |profile| profile.help("A generated workload [default: small]")))]
+#[command(mut_arg("seconds", |seconds| seconds.default_value("60").help("Length of the timed phase")))]
+#[command(mut_arg("probes_per_second", |probes| probes.default_value("300")))]
+#[command(mut_arg("checkpoint_interval", |interval| interval.default_value("50000")))]
+pub struct Arguments {
+    /// The faults to draw from, separated by commas
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    #[arg(value_enum, default_values_t = ChaosFault::value_variants().to_vec())]
+    faults: Vec<ChaosFault>,
+    /// Longest duration of one fault
+    #[arg(long, value_name = "N", default_value_t = 4000)]
+    max_fault_ms: u32,
+    #[command(flatten)]
+    source: WorkloadOptions,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+    #[command(flatten)]
+    driver: DriverOptions,
+    #[command(flatten)]
+    output: OutputOptions,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { faults, max_fault_ms, source, cluster, driver, output } = arguments;
+    let round_trip = cluster.get_conditions()?.round_trip;
+    output.create_files()?;
+    eprintln!("seed {}", source.seed);
+    let workload = source.load_workload()?;
+    let end_us = workload.rows.last().map_or(0, |row| row.time_us);
+    let mut testbed = Testbed::create(&cluster, &workload.listing, |_| true)?;
+
+    let max_fault_duration = Duration::from_millis(max_fault_ms.into());
+    let mut nemesis = Nemesis::new(faults, max_fault_duration, source.seed);
+    let options = driver.to_load_options(&source);
+    let options =
+        LoadOptions { stall_timeout: options.stall_timeout + max_fault_duration, ..options };
+    let mut started_at = Instant::now();
+    let result = testbed.run_workload(&workload, &options, |testbed, progress| {
+        if progress.phase == Phase::Timed {
+            started_at = Instant::now() - progress.elapsed;
+        }
+        let may_inject =
+            progress.phase == Phase::Timed && (progress.elapsed.as_micros() as i64) < end_us;
+        nemesis.advance_time(testbed, started_at.elapsed().as_secs_f64(), may_inject)
+    })?;
+    while !nemesis.is_healthy() {
+        std::thread::sleep(Duration::from_millis(20));
+        nemesis.advance_time(&mut testbed, started_at.elapsed().as_secs_f64(), false)?;
+    }
+
+    let failures = testbed.list_exited_nodes(None)?;
+    let genesis = &testbed.cluster.genesis.clone();
+    drop(testbed);
+    let max_wait_with_quorum_ms = 1000.0 * compute_max_wait(&workload, &result, &nemesis.episodes);
+    let chaos = Some(ChaosReport { episodes: nemesis.episodes, max_wait_with_quorum_ms });
+    let (source, workload, result, clock_tolerance) = (&source, &workload, &result, Duration::ZERO);
+    Run { source, workload, genesis, result, round_trip, clock_tolerance }
+        .check_and_report(&output, Observations { chaos, failures, ..Observations::default() })
+}
+
+/// Returns the longest time, in seconds, for which an event waited while a quorum was possible
+/// without interruption.
+fn compute_max_wait(workload: &Workload, result: &LoadResult, episodes: &[Episode]) -> f64 {
+    let outages: Vec<_> =
+        episodes.iter().filter(|episode| episode.fault.prevents_quorum()).collect();
+    let mut max_wait = 0.0;
+    for sample in result.samples.iter().filter(|sample| sample.is_certified()) {
+        let mut waiting_since = workload.rows[sample.row_index as usize].time_us as f64 / 1e6;
+        let received_at = waiting_since + f64::from(sample.receipt_latency_us) / 1e6;
+        let first = outages.partition_point(|outage| outage.healed_at <= waiting_since);
+        for outage in outages[first..].iter().take_while(|outage| outage.started_at < received_at) {
+            max_wait = f64::max(max_wait, outage.started_at - waiting_since);
+            waiting_since = outage.healed_at;
+        }
+        max_wait = f64::max(max_wait, received_at - waiting_since);
+    }
+    max_wait
+}

@@ -1,0 +1,90 @@
+//! `qcx-lab load`
+
+use crate::options::{DriverOptions, WorkloadOptions, print_finished_phase};
+use anyhow::{Context, Result, ensure};
+use qcx_config::KeyFile;
+use qcx_protocol::*;
+use qcx_workload::driver::*;
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+#[command(mut_arg("profile", |profile| profile.requires("seed")))]
+pub struct Arguments {
+    /// The genesis file of a cluster that has executed no event yet
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The cluster's topology file
+    #[arg(long, value_name = "FILE")]
+    topology: PathBuf,
+    /// A custodian's key file. Repeat it up to the threshold, in the same order on all machines
+    #[arg(long = "custodian-key", value_name = "FILE", required = true)]
+    custodian_keys: Vec<PathBuf>,
+    /// This machine's index among the load generators, from 0
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    share_index: usize,
+    /// The number of load generators
+    #[arg(long, value_name = "N", default_value_t = NonZeroUsize::MIN)]
+    share_count: NonZeroUsize,
+    /// The Unix time, in seconds, at which all load generators start the timed phase
+    #[arg(long, value_name = "SECONDS")]
+    start_at: u64,
+    /// Where to save the record for `qcx-lab check`
+    #[arg(long, value_name = "FILE")]
+    record: PathBuf,
+    #[command(flatten)]
+    source: WorkloadOptions,
+    #[command(flatten)]
+    driver: DriverOptions,
+}
+
+/// What all shares of a run have in common.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct RunIdentity {
+    pub genesis: Genesis,
+    pub source: WorkloadOptions,
+    pub share_count: NonZeroUsize,
+}
+
+/// A temporary file that only the same build of `qcx-lab check` reads.
+#[derive(Serialize, Deserialize)]
+pub struct ShareRecord {
+    pub identity: RunIdentity,
+    pub share_index: usize,
+    pub result: LoadResult,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { share_index, share_count, mut source, record: path, .. } = arguments;
+    ensure!(
+        share_index < share_count.get(),
+        "--share-index {share_index} is not below --share-count {share_count}"
+    );
+    let genesis = qcx_config::load_genesis(&arguments.genesis)?;
+    let topology = qcx_config::load_topology(&arguments.topology)?;
+    let custodian_keys = (arguments.custodian_keys.iter())
+        .map(|path| Ok(KeyFile::load(path)?.to_secret_key()))
+        .collect::<Result<Vec<_>>>()?;
+    let describe_failure = || format!("cannot write {}", path.display());
+    let mut file = std::fs::File::create(&path).with_context(describe_failure)?;
+    if source.workload.is_some() {
+        // The seed is unused, and its random default differs between the machines.
+        source.seed = 0;
+    }
+    let workload = source.load_workload()?.map_to_genesis(&genesis)?;
+
+    let start_at = Timestamp::ZERO + Duration::from_secs(arguments.start_at);
+    let share = Some(LoadShare { index: share_index, count: share_count, start_at });
+    let options = LoadOptions { share, ..arguments.driver.to_load_options(&source) };
+    let target =
+        LoadTarget { genesis: &genesis, topology: &topology, custodian_keys: &custodian_keys };
+    let result = run_load(&workload, &target, &options, print_finished_phase)?;
+    let (rate, latency) = (result.compute_events_per_second(), result.summarize_latency());
+    println!("share {share_index}, unchecked: {rate:.0} events/s, {latency}");
+    let record =
+        ShareRecord { identity: RunIdentity { genesis, source, share_count }, share_index, result };
+    file.write_all(&codec::encode(&record)).with_context(describe_failure)
+}

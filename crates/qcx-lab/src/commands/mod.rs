@@ -1,0 +1,35 @@
+//! One module per subcommand.
+
+mod bench;
+mod chaos;
+mod check;
+mod load;
+mod markets;
+
+/// Benchmarks, fault injection and checks for qcx
+#[derive(clap::Parser)]
+#[command(version)]
+pub enum Command {
+    /// Start a local cluster, send a workload, check every answer and report the latency
+    Bench(bench::Arguments),
+    /// Run a local cluster under load and random faults, and check what its clients observe
+    Chaos(chaos::Arguments),
+    /// Print a workload's markets.csv with expected loads, for the genesis of a remote cluster
+    Markets(markets::Arguments),
+    /// Send one share of a workload to a running cluster and save the clients' record
+    Load(load::Arguments),
+    /// Merge and check the records of `load`, and report the latency
+    Check(check::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Bench(arguments) => bench::run(arguments),
+            Self::Chaos(arguments) => chaos::run(arguments),
+            Self::Markets(arguments) => markets::run(arguments),
+            Self::Load(arguments) => load::run(arguments),
+            Self::Check(arguments) => check::run(arguments),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Seeded synthetic workloads. `docs/benchmark.md` describes their traffic.
+
+mod profile;
+mod schedule;
+mod shard;
+
+pub use profile::{Profile, ProfileName};
+
+use qcx_protocol::genesis::Market;
+use qcx_protocol::*;
+use qcx_workload::{Listing, Workload};
+use rayon::prelude::*;
+use schedule::{SLOTS_PER_SECOND, create_slot_rates};
+use shard::ShardGenerator;
+
+const QUOTE_ASSET: AssetId = AssetId(0);
+
+/// The result depends only on `profile` and `seed`.
+pub fn generate_workload(profile: &Profile, seed: u64) -> Workload {
+    let listing = create_listing(profile);
+    let mut generators: Vec<_> = (0..profile.shard_count)
+        .map(|shard| ShardGenerator::new(profile, &listing, ShardId(shard), seed))
+        .collect();
+    let deposits = generators.iter().flat_map(ShardGenerator::list_deposits).collect();
+    let slot_rates = create_slot_rates(profile, seed);
+    let expected_row_count = profile.resting_order_count as f64 + slot_rates.iter().sum::<f64>();
+    let mut rows = Vec::with_capacity((expected_row_count * 1.1) as usize);
+    rows.par_extend(generators.par_iter_mut().flat_map_iter(ShardGenerator::generate_preload));
+    for (second, rates) in slot_rates.chunks(SLOTS_PER_SECOND).enumerate() {
+        let first_row = rows.len();
+        rows.par_extend(
+            generators.par_iter_mut().with_max_len(1).flat_map_iter(|generator| {
+                generator.generate_slots(second * SLOTS_PER_SECOND, rates)
+            }),
+        );
+        rows[first_row..].par_sort_by_key(|row| row.time_us);
+    }
+    let mut workload = Workload { listing, deposits, rows };
+    workload.update_expected_loads();
+    workload
+}
+
+/// Lists the pairs from the busiest to the quietest, round-robin over the shards.
+fn create_listing(profile: &Profile) -> Listing {
+    let create_market = |index: u32| Market {
+        pair: PairId(index),
+        name: format!("A{index}-USD"),
+        shard: ShardId((index % u32::from(profile.shard_count)) as u16),
+        base: AssetId(index + 1),
+        quote: QUOTE_ASSET,
+        tick_size: Amount(Amount::ONE.0 / 100),
+        lot_size: Amount(Amount::ONE.0 / 1000),
+    };
+    let base_assets = (0..profile.pair_count).map(|index| format!("A{index}"));
+    Listing {
+        assets: std::iter::once("USD".to_owned()).chain(base_assets).collect(),
+        markets: (0..profile.pair_count).map(create_market).collect(),
+        expected_loads: Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::event::{Action, Event};
+    use qcx_protocol::outcome::Outcome;
+    use qcx_protocol::testing::create_test_genesis;
+    use qcx_reference::ReferenceShard;
+
+    /// Returns the outcomes of the timed rows in file order, and the final number of resting orders.
+    fn execute_workload(workload: &Workload) -> (Vec<Outcome>, usize) {
+        let Listing { assets, markets, .. } = workload.listing.clone();
+        let shard_count = workload.listing.count_shards() as u16;
+        let genesis = Genesis { assets, markets, ..create_test_genesis(shard_count, 1) };
+        let mut shards: Vec<_> =
+            (0..shard_count).map(|shard| ReferenceShard::new(&genesis, ShardId(shard))).collect();
+        for (number, deposit) in (0..).map(OrderNumber).zip(&workload.deposits) {
+            let action = Action::Deposit { asset: deposit.asset, amount: deposit.amount };
+            let shard = &mut shards[usize::from(deposit.shard.0)];
+            shard.execute_event(deposit.account, &Event { number, action });
+        }
+        let mut outcomes = Vec::new();
+        for row in &workload.rows {
+            let shard = &mut shards[usize::from(genesis.markets[row.pair.0 as usize].shard.0)];
+            let execution = shard.execute_event(row.account, &row.to_event()).unwrap();
+            outcomes.extend((!row.is_preload()).then_some(execution.outcome));
+        }
+        (outcomes, shards.iter().map(ReferenceShard::count_resting_orders).sum())
+    }
+
+    fn count_fills(outcome: &Outcome) -> usize {
+        if let Outcome::Placed { fills, .. } = outcome { fills.len() } else { 0 }
+    }
+
+    #[test]
+    fn seed_determines_the_workload() {
+        let profile = Profile::from(ProfileName::Small);
+        assert!(generate_workload(&profile, 1) == generate_workload(&profile, 1));
+        assert!(generate_workload(&profile, 1) != generate_workload(&profile, 2));
+    }
+
+    #[test]
+    fn traffic_holds_the_rate_and_the_book_size() {
+        let profile = Profile { rate: 20_000, seconds: 20, ..ProfileName::Small.into() };
+        let workload = generate_workload(&profile, 1);
+        assert!(workload.rows.is_sorted_by_key(|row| row.time_us));
+        let (outcomes, resting_order_count) = execute_workload(&workload);
+        assert!(outcomes.len().abs_diff(400_000) < 100, "{} events", outcomes.len());
+        let preload_count = workload.count_preload_rows();
+        let drift = resting_order_count.abs_diff(preload_count);
+        assert!(drift < preload_count / 10, "{preload_count} became {resting_order_count}");
+        let is_rejected = |outcome: &&Outcome| matches!(outcome, Outcome::Rejected(_));
+        let rejection_count = outcomes.iter().filter(is_rejected).count();
+        assert!(rejection_count < outcomes.len() / 15, "{rejection_count} rejections");
+        assert!(outcomes.iter().any(|outcome| count_fills(outcome) >= 15));
+    }
+
+    #[test]
+    fn bursts_profile_has_the_large_events() {
+        let profile = Profile { has_extreme_bursts: true, ..ProfileName::Small.into() };
+        let (outcomes, _) = execute_workload(&generate_workload(&profile, 1));
+        assert!(outcomes.iter().any(|outcome| count_fills(outcome) == 20_000));
+        assert!(outcomes.contains(&Outcome::CancelledAll { order_count: 100_000 }));
+    }
+}

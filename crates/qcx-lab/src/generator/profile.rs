@@ -1,0 +1,81 @@
+//! The parameters of the named workloads.
+
+use qcx_protocol::request::MAX_EVENTS_PER_REQUEST;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProfileName {
+    /// 250,000 events/s, 400 pairs, 64 shards, 30,000 accounts, 2,000,000 resting orders
+    Peak,
+    /// The peak, with one signature per event
+    SingleSignature,
+    /// 500,000 events/s on one shard
+    HotShard,
+    /// The peak, with 8× and 2× bursts, a 20,000-fill sweep and a 100,000-order cancel_all
+    Bursts,
+    /// 1,000,000 events/s at about 4 events per signature
+    Capacity,
+    /// Twice the rate of `capacity`
+    Overload,
+    /// 40,000 events/s on one shard of 2,000,000 resting orders
+    CatchUp,
+    /// 2,000 events/s on 4 shards for 3 s, for tests
+    Small,
+}
+
+#[derive(Clone, Debug)]
+pub struct Profile {
+    /// Mean events per second, before `has_extreme_bursts` adds to it.
+    pub rate: u64,
+    pub seconds: u32,
+    pub shard_count: u16,
+    pub pair_count: u32,
+    pub account_count: u64,
+    pub resting_order_count: u64,
+    /// The probability that an account schedules 2 to 8 events at one instant instead of 1.
+    pub batch_probability: f64,
+    pub max_events_per_request: usize,
+    pub has_extreme_bursts: bool,
+}
+
+impl From<ProfileName> for Profile {
+    fn from(name: ProfileName) -> Self {
+        let peak = Self {
+            rate: 250_000,
+            seconds: 60,
+            shard_count: 64,
+            pair_count: 400,
+            account_count: 30_000,
+            resting_order_count: 2_000_000,
+            batch_probability: 0.15,
+            max_events_per_request: MAX_EVENTS_PER_REQUEST,
+            has_extreme_bursts: false,
+        };
+        let capacity = Self { rate: 1_000_000, batch_probability: 0.72, ..peak };
+        match name {
+            ProfileName::Peak => peak,
+            ProfileName::SingleSignature => Self { max_events_per_request: 1, ..peak },
+            ProfileName::HotShard => Self {
+                rate: 500_000,
+                shard_count: 1,
+                pair_count: 6,
+                resting_order_count: 300_000,
+                ..capacity
+            },
+            ProfileName::Bursts => Self { has_extreme_bursts: true, ..peak },
+            ProfileName::Capacity => capacity,
+            ProfileName::Overload => Self { rate: 2_000_000, seconds: 10, ..capacity },
+            ProfileName::CatchUp => Self { rate: 40_000, shard_count: 1, pair_count: 6, ..peak },
+            ProfileName::Small => Self {
+                rate: 2_000,
+                seconds: 3,
+                shard_count: 4,
+                pair_count: 8,
+                account_count: 100,
+                resting_order_count: 5_000,
+                ..peak
+            },
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Throughput and latency of the timed phase, as the clients measured them.
+
+use super::RowIndex;
+use qcx_reference::checker::Trade;
+use qcx_workload::Row;
+use qcx_workload::driver::{EventSample, LatencySummary, LoadResult, to_latency_us};
+use rayon::prelude::*;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Debug, Serialize)]
+pub struct Performance {
+    pub events_offered: u64,
+    pub events_certified: u64,
+    pub events_rejected: u64,
+    pub events_refused: u64,
+    pub seconds: f64,
+    pub events_per_second: f64,
+    /// Counts only the receipts that arrived before the end of the schedule.
+    pub goodput_events_per_second: f64,
+    pub latency_ms: LatencySummary,
+    /// Counts a refused event at its receipt after the SDK's retries.
+    pub latency_with_retries_ms: LatencySummary,
+    pub worst_shard_p99_ms: f64,
+    pub maker_latency_ms: LatencySummary,
+    pub send_lag_ms: LatencySummary,
+    /// By the second of the scheduled send time.
+    pub latency_ms_by_second: BTreeMap<i64, LatencySummary>,
+    pub events_per_signature: f64,
+    pub refusals: BTreeMap<String, u64>,
+    pub expedited_cancellations: u64,
+    pub expedited_cancellations_refused: u64,
+    pub client_count: u64,
+    pub shared_verification_cache: &'static str,
+    pub generator_cpu_cores: f64,
+    pub busiest_generator_thread_cores: f64,
+}
+
+fn summarize_by_key(
+    samples: &[EventSample],
+    rows: &[Row],
+    get_key: impl Fn(&Row) -> i64,
+) -> BTreeMap<i64, LatencySummary> {
+    let mut groups = foldhash::HashMap::<i64, Vec<u32>>::default();
+    for sample in samples {
+        let key = get_key(&rows[sample.row_index as usize]);
+        groups.entry(key).or_default().push(sample.get_latency_us());
+    }
+    groups.into_par_iter().map(|(key, latencies)| (key, latencies.into_iter().collect())).collect()
+}
+
+/// Measures from the taker's scheduled send time to the maker's verified receipt.
+fn summarize_maker_latency(
+    result: &LoadResult,
+    index: &RowIndex,
+    trades: &[Trade],
+) -> LatencySummary {
+    let mut taker_latencies = vec![None; index.rows.len()];
+    for sample in result.samples.iter().filter(|sample| sample.is_certified()) {
+        taker_latencies[sample.row_index as usize] = Some(sample.receipt_latency_us);
+    }
+    let latencies = trades.par_iter().filter_map(|trade| {
+        let (row_index, _) = index.find_rows(trade.shard, trade.taker.0, trade.taker.1).next()?;
+        let taker_latency = Duration::from_micros(taker_latencies[row_index as usize]?.into());
+        Some(to_latency_us(trade.maker_received_at + taker_latency - trade.taker_received_at))
+    });
+    latencies.collect::<Vec<_>>().into_iter().collect()
+}
+
+impl Performance {
+    pub fn compute(result: &LoadResult, index: &RowIndex, trades: &[Trade]) -> Self {
+        let (samples, rows) = (&result.samples, index.rows);
+        let by_shard = summarize_by_key(samples, rows, |row| index.shards[&row.pair].0.into());
+        let end_us = rows.last().map_or(0, |row| row.time_us).max(1);
+        let timely_count = result.count_samples(|sample| {
+            let time_us = rows[sample.row_index as usize].time_us;
+            sample.is_certified() && time_us + i64::from(sample.receipt_latency_us) <= end_us
+        });
+        let seconds = result.duration.as_secs_f64();
+        let thread_cores = result.thread_cpu_times.iter().map(|time| time.as_secs_f64() / seconds);
+        Self {
+            events_offered: samples.len() as u64,
+            events_certified: result.count_samples(EventSample::is_certified),
+            events_rejected: result.count_samples(|sample| sample.is_rejected),
+            events_refused: result.count_samples(|sample| sample.is_refused),
+            seconds,
+            events_per_second: result.compute_events_per_second(),
+            goodput_events_per_second: timely_count as f64 * 1e6 / end_us as f64,
+            latency_ms: result.summarize_latency(),
+            latency_with_retries_ms: samples
+                .iter()
+                .map(|sample| sample.receipt_latency_us)
+                .collect(),
+            worst_shard_p99_ms: by_shard.values().map(|latency| latency.p99).fold(0.0, f64::max),
+            maker_latency_ms: summarize_maker_latency(result, index, trades),
+            send_lag_ms: samples.iter().map(|sample| sample.send_lag_us).collect(),
+            latency_ms_by_second: summarize_by_key(samples, rows, |row| row.time_us / 1_000_000),
+            events_per_signature: result.signed_event_count as f64
+                / result.signature_count.max(1) as f64,
+            refusals: result.refusal_counts.clone(),
+            expedited_cancellations: result.count_samples(|sample| sample.is_expedited),
+            expedited_cancellations_refused: result
+                .count_samples(|sample| sample.is_expedited && sample.is_refused),
+            client_count: result.client_count,
+            shared_verification_cache: "header signatures, once per load generator process",
+            generator_cpu_cores: thread_cores.clone().sum(),
+            busiest_generator_thread_cores: thread_cores.fold(0.0, f64::max),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The single fault of a benchmark run.
+
+use super::{Route, Testbed};
+use anyhow::Result;
+use clap::ValueEnum;
+use qcx_cluster::{Node, NodeCommand};
+use qcx_protocol::OperatorId;
+use qcx_workload::Row;
+use qcx_workload::driver::Progress;
+use serde::Serialize;
+
+const TRIGGER_FILE: &str = "adversary-trigger";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// SIGKILL
+    Kill,
+    /// SIGSTOP
+    Pause,
+    /// No traffic to or from the operator
+    Partition,
+    /// SIGKILL and an immediate restart with an empty disk
+    Wipe,
+    SlowLeader,
+    Reorder,
+    Censor,
+    Equivocate,
+    Forge,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Fault")]
+pub struct FaultOptions {
+    /// A fault of one operator, a third of the way into the timed phase
+    #[arg(long, value_name = "NAME")]
+    fault: Option<Fault>,
+    /// The faulty operator
+    #[arg(long, value_name = "INDEX", default_value = "3", value_parser = parse_operator)]
+    fault_operator: OperatorId,
+    /// With `--fault wipe`, kill another operator as soon as the wiped one votes again
+    #[arg(long, requires = "fault")]
+    kill_after_recovery: bool,
+}
+
+fn parse_operator(text: &str) -> Result<OperatorId> {
+    Ok(text.parse::<u8>()?.try_into()?)
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct FaultReport {
+    pub name: Fault,
+    pub operator: OperatorId,
+    pub at_seconds: f64,
+    /// Events that were due and had no receipt when the fault began. 0 with `--ordered`.
+    pub events_in_flight: u64,
+    /// From a wipe until all of the operator's replicas voted again, if they did during the load.
+    pub recovery_seconds: Option<f64>,
+    pub killed_operator: Option<OperatorId>,
+}
+
+impl FaultOptions {
+    pub fn is_route_affected(&self, route: Route) -> bool {
+        self.fault == Some(Fault::Partition) && route.has_endpoint(self.fault_operator)
+    }
+
+    /// An operator that no fault affects.
+    pub fn get_healthy_operator(&self) -> OperatorId {
+        self.fault_operator.peers()[0]
+    }
+
+    /// For a Byzantine fault, makes the operator's nodes run the adversary, dormant until triggered.
+    pub fn install_adversary(&self, testbed: &mut Testbed) -> Result<()> {
+        use Fault::*;
+        let adversary =
+            self.fault.filter(|fault| !matches!(fault, Kill | Pause | Partition | Wipe));
+        let Some(name) = adversary.and_then(|fault| fault.to_possible_value()) else {
+            return Ok(());
+        };
+        let mut arguments =
+            ["node", "--adversary", name.get_name(), "--trigger-file"].map(Into::into).to_vec();
+        arguments.push(testbed.cluster.directory.join(TRIGGER_FILE).into());
+        let command = NodeCommand { executable: std::env::current_exe()?, arguments };
+        for node in testbed.cluster.iter_operator_nodes(self.fault_operator) {
+            node.command = command.clone();
+        }
+        Ok(())
+    }
+}
+
+pub struct FaultInjector<'a> {
+    pub options: &'a FaultOptions,
+    /// The timed rows, or `None` if their send times are ignored.
+    pub schedule: Option<&'a [Row]>,
+    pub report: Option<FaultReport>,
+}
+
+impl FaultInjector<'_> {
+    /// `progress` is of the timed phase.
+    pub fn on_progress(&mut self, testbed: &mut Testbed, progress: &Progress) -> Result<()> {
+        let Some(name) = self.options.fault else { return Ok(()) };
+        let (operator, seconds) = (self.options.fault_operator, progress.elapsed.as_secs_f64());
+        if let Some(report) = &mut self.report {
+            let is_recovering = name == Fault::Wipe && report.recovery_seconds.is_none();
+            if is_recovering && testbed.is_operator_ready(operator) {
+                report.recovery_seconds = Some(seconds - report.at_seconds);
+                if self.options.kill_after_recovery {
+                    let killed = *report.killed_operator.insert(operator.peers()[2]);
+                    testbed.control_operator(killed, Node::kill)?;
+                }
+            }
+        } else if let Some(events_in_flight) = self.count_in_flight_if_due(progress) {
+            self.inject_fault(testbed, name)?;
+            self.report = Some(FaultReport {
+                name,
+                operator,
+                at_seconds: seconds,
+                events_in_flight,
+                recovery_seconds: None,
+                killed_operator: (name == Fault::Kill).then_some(operator),
+            });
+        }
+        Ok(())
+    }
+
+    fn count_in_flight_if_due(&self, progress: &Progress) -> Option<u64> {
+        let Some(rows) = self.schedule else {
+            return (progress.completed_count >= progress.total_count / 3).then_some(0);
+        };
+        let elapsed_us = progress.elapsed.as_micros() as i64;
+        let due_count = rows.partition_point(|row| row.time_us <= elapsed_us) as u64;
+        let is_due = elapsed_us > rows.last()?.time_us / 3;
+        is_due.then_some(due_count.saturating_sub(progress.completed_count))
+    }
+
+    fn inject_fault(&self, testbed: &mut Testbed, fault: Fault) -> Result<()> {
+        let operator = self.options.fault_operator;
+        match fault {
+            Fault::Kill => testbed.control_operator(operator, Node::kill),
+            Fault::Pause => testbed.control_operator(operator, Node::pause),
+            Fault::Partition => testbed.block_routes(|route| route.has_endpoint(operator)),
+            Fault::Wipe => {
+                testbed.control_operator(operator, Node::wipe)?;
+                testbed.control_operator(operator, Node::start)
+            }
+            Fault::SlowLeader
+            | Fault::Reorder
+            | Fault::Censor
+            | Fault::Equivocate
+            | Fault::Forge => Ok(std::fs::write(testbed.cluster.directory.join(TRIGGER_FILE), "")?),
+        }
+    }
+}

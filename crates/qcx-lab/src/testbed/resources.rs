@@ -1,0 +1,162 @@
+//! The nodes' use of CPU, memory and disk during the timed phase, as the kernel reports it.
+
+use super::stages::{StageHistograms, StageLatency};
+use procfs::process::Process;
+use qcx_cluster::Cluster;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant};
+use walkdir::WalkDir;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ResourceReport {
+    pub node_process_count: usize,
+    pub group_count: usize,
+    /// The sum over all nodes.
+    pub node_cpu_cores: f64,
+    /// The sum over all nodes by thread name, without the name's numeric suffix.
+    pub node_cpu_cores_by_thread: BTreeMap<String, f64>,
+    pub busiest_node_thread: (String, f64),
+    pub proxy_cpu_cores: f64,
+    /// The peak resident memory of one operator.
+    pub node_memory_bytes: u64,
+    pub node_memory_bytes_by_second: Vec<u64>,
+    /// The growth of one operator's data directories, and all of its writes.
+    pub disk_bytes_per_event: f64,
+    pub disk_written_bytes_per_event: f64,
+    /// The latency histograms of one operator.
+    pub stage_latencies: BTreeMap<String, StageLatency>,
+}
+
+struct ThreadUsage {
+    name: String,
+    initial_ticks: u64,
+    ticks: u64,
+}
+
+/// The cumulative counters of the observed operator.
+struct OperatorCounters {
+    retained_bytes: u64,
+    written_bytes: u64,
+    histograms: StageHistograms,
+}
+
+pub struct ResourceMonitor {
+    started_at: Instant,
+    observed_operator: OperatorId,
+    initial_counters: OperatorCounters,
+    /// By thread ID. A thread that has exited keeps its last sample.
+    node_threads: BTreeMap<i32, ThreadUsage>,
+    own_threads: BTreeMap<i32, ThreadUsage>,
+    memory_samples: Vec<u64>,
+}
+
+fn open_process(node: &mut qcx_cluster::Node) -> Option<Process> {
+    Process::new(node.find_pid().ok()??.try_into().ok()?).ok()
+}
+
+fn read_counters(cluster: &mut Cluster, operator: OperatorId) -> OperatorCounters {
+    let (mut retained_bytes, mut written_bytes, mut histograms) =
+        (0, 0, StageHistograms::default());
+    for node in cluster.iter_operator_nodes(operator) {
+        let entries = WalkDir::new(node.data_directory()).into_iter().flatten();
+        retained_bytes +=
+            entries.flat_map(|entry| entry.metadata()).map(|file| file.blocks() * 512).sum::<u64>();
+        written_bytes +=
+            open_process(node).and_then(|process| process.io().ok()).map_or(0, |io| io.write_bytes);
+        histograms.add_node(node);
+    }
+    OperatorCounters { retained_bytes, written_bytes, histograms }
+}
+
+fn sample_threads(process: &Process, threads: &mut BTreeMap<i32, ThreadUsage>, is_initial: bool) {
+    for stat in process.tasks().into_iter().flatten().flat_map(|task| task?.stat()) {
+        let ticks = stat.utime + stat.stime;
+        let initial_ticks = if is_initial { ticks } else { 0 };
+        let usage = ThreadUsage { name: stat.comm, initial_ticks, ticks };
+        threads.entry(stat.pid).or_insert(usage).ticks = ticks;
+    }
+}
+
+impl ResourceMonitor {
+    pub fn start(cluster: &mut Cluster, observed_operator: OperatorId) -> Self {
+        let mut monitor = Self {
+            observed_operator,
+            initial_counters: read_counters(cluster, observed_operator),
+            started_at: Instant::now(),
+            node_threads: BTreeMap::new(),
+            own_threads: BTreeMap::new(),
+            memory_samples: Vec::new(),
+        };
+        monitor.take_sample(cluster);
+        monitor
+    }
+
+    pub fn take_sample_if_due(&mut self, cluster: &mut Cluster) {
+        if self.started_at.elapsed() >= SAMPLE_INTERVAL * self.memory_samples.len() as u32 {
+            self.take_sample(cluster);
+        }
+    }
+
+    fn take_sample(&mut self, cluster: &mut Cluster) {
+        let is_initial = self.memory_samples.is_empty();
+        let mut resident_pages = [0; OPERATOR_COUNT];
+        for node in &mut cluster.nodes {
+            if let Some(process) = open_process(node) {
+                sample_threads(&process, &mut self.node_threads, is_initial);
+                resident_pages[node.info.operator.index()] +=
+                    process.statm().map_or(0, |memory| memory.resident);
+            }
+        }
+        if let Ok(process) = Process::myself() {
+            sample_threads(&process, &mut self.own_threads, is_initial);
+        }
+        self.memory_samples
+            .extend(resident_pages.iter().max().map(|pages| pages * procfs::page_size()));
+    }
+
+    pub fn finish(mut self, cluster: &mut Cluster, event_count: u64) -> ResourceReport {
+        let ticks_per_core =
+            self.started_at.elapsed().as_secs_f64() * procfs::ticks_per_second() as f64;
+        self.take_sample(cluster);
+        let compute_cores = |usage: &ThreadUsage| {
+            usage.ticks.saturating_sub(usage.initial_ticks) as f64 / ticks_per_core
+        };
+        let mut cores_by_thread = BTreeMap::<String, f64>::new();
+        let mut busiest_node_thread = (String::new(), 0.0);
+        for usage in self.node_threads.values() {
+            let name = usage.name.trim_end_matches(|character: char| !character.is_alphabetic());
+            *cores_by_thread.entry(name.to_owned()).or_default() += compute_cores(usage);
+            if compute_cores(usage) > busiest_node_thread.1 {
+                busiest_node_thread = (usage.name.clone(), compute_cores(usage));
+            }
+        }
+        let proxies =
+            self.own_threads.values().filter(|usage| usage.name == crate::proxy::THREAD_NAME);
+        let (initial, current) =
+            (&self.initial_counters, read_counters(cluster, self.observed_operator));
+        let compute_per_event = |current: u64, initial: u64| {
+            (current as f64 - initial as f64) / event_count.max(1) as f64
+        };
+        ResourceReport {
+            node_process_count: cluster.nodes.len(),
+            group_count: cluster.genesis.list_groups().len(),
+            node_cpu_cores: cores_by_thread.values().sum(),
+            node_cpu_cores_by_thread: cores_by_thread,
+            busiest_node_thread,
+            proxy_cpu_cores: proxies.map(compute_cores).fold(0.0, |sum, cores| sum + cores),
+            node_memory_bytes: self.memory_samples.iter().copied().max().unwrap_or(0),
+            node_memory_bytes_by_second: self.memory_samples,
+            disk_bytes_per_event: compute_per_event(current.retained_bytes, initial.retained_bytes),
+            disk_written_bytes_per_event: compute_per_event(
+                current.written_bytes,
+                initial.written_bytes,
+            ),
+            stage_latencies: current.histograms.summarize_since(&initial.histograms),
+        }
+    }
+}
