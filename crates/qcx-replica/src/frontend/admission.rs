@@ -77,7 +77,8 @@ struct GroupAdmission {
     load: OrderingLoad,
     /// The node's backlog as it affects this group. See `Admission::set_load`.
     effective_backlog: u64,
-    /// Events admitted since `load` arrived, which it cannot include.
+    /// Events admitted since `load` arrived, which it cannot include. Ordering answers every
+    /// admission with a new load.
     unreported_event_count: u64,
     is_disk_full: bool,
     /// For each account key, the number of the group's shards in which it is valid.
@@ -252,7 +253,7 @@ impl Admission {
         }
     }
 
-    pub fn remove_stale_state(&mut self, now: Timestamp) {
+    pub fn remove_idle_senders(&mut self, now: Timestamp) {
         if now < self.next_cleanup {
             return;
         }
@@ -263,8 +264,6 @@ impl Admission {
                 || usage.cancellations.offered.get_rate(now) > IDLE_RATE
                 || !usage.bucket.has_tokens(limit.burst, limit, now)
         });
-        // Requests that ordering drops as duplicates need not change its load.
-        self.groups.values_mut().for_each(|state| state.unreported_event_count = 0);
     }
 }
 

@@ -15,17 +15,21 @@ pub struct Session {
     pub invalid_signature_count: u32,
     /// Whether a key of a registered account has submitted a request on this connection.
     pub has_account: bool,
-    keys: HashSet<PublicKey>,
+    keys: Vec<PublicKey>,
     subscribed_shards: HashSet<ShardId>,
 }
 
-impl Session {
-    pub fn is_logged_in(&self, key: &PublicKey) -> bool {
-        self.keys.contains(key)
-    }
-}
-
+/// Each list is sorted.
 type ConnectionIndex<K> = HashMap<K, SmallVec<[ConnectionId; 1]>>;
+
+/// Returns whether `added` was absent.
+fn add_to_index<K: Eq + Hash>(index: &mut ConnectionIndex<K>, key: K, added: ConnectionId) -> bool {
+    let connections = index.entry(key).or_default();
+    connections
+        .binary_search(&added)
+        .map_err(|position| connections.insert(position, added))
+        .is_err()
+}
 
 fn remove_from_index<K: Eq + Hash>(index: &mut ConnectionIndex<K>, key: K, removed: ConnectionId) {
     if let Entry::Occupied(mut entry) = index.entry(key) {
@@ -52,7 +56,7 @@ impl Sessions {
             valid_signature_count: 0,
             invalid_signature_count: 0,
             has_account: false,
-            keys: HashSet::default(),
+            keys: Vec::new(),
             subscribed_shards: HashSet::default(),
         };
         self.sessions.insert(connection, session);
@@ -80,16 +84,22 @@ impl Sessions {
     }
 
     pub fn add_login(&mut self, connection: ConnectionId, key: PublicKey) {
-        if self.get_mut(connection).is_some_and(|session| session.keys.insert(key)) {
-            self.connections_by_key.entry(key).or_default().push(connection);
+        if let Some(session) = self.sessions.get_mut(&connection)
+            && add_to_index(&mut self.connections_by_key, key, connection)
+        {
+            session.keys.push(key);
             self.login_count += 1;
         }
+    }
+
+    pub fn is_logged_in(&self, connection: ConnectionId, key: &PublicKey) -> bool {
+        self.find_connections(key).binary_search(&connection).is_ok()
     }
 
     pub fn set_subscription(&mut self, connection: ConnectionId, shard: ShardId, is_enabled: bool) {
         let Some(session) = self.get_mut(connection) else { return };
         if is_enabled && session.subscribed_shards.insert(shard) {
-            self.subscribers_by_shard.entry(shard).or_default().push(connection);
+            add_to_index(&mut self.subscribers_by_shard, shard, connection);
         } else if !is_enabled && session.subscribed_shards.remove(&shard) {
             remove_from_index(&mut self.subscribers_by_shard, shard, connection);
         }

@@ -134,7 +134,7 @@ impl Frontend {
             .filter_map(|(connection, key, signature)| {
                 let session = self.sessions.get(connection)?;
                 let statement = LoginStatement { operator, challenge: session.challenge };
-                let is_new = !session.is_logged_in(&key);
+                let is_new = !self.sessions.is_logged_in(connection, &key);
                 is_new.then(|| (connection, key, signature, codec::encode(&statement)))
             })
             .collect();
@@ -166,12 +166,12 @@ impl Frontend {
         let mut messages = std::mem::take(&mut self.queued_messages);
         let mut submissions = Vec::with_capacity(messages.len());
         for (connection, message, received_at) in messages.drain(..) {
-            let Some(session) = self.sessions.get_mut(connection) else { continue };
             let ClientMessage::Submit(request) = message else {
                 self.process_call(connection, message, now, outbox);
                 continue;
             };
-            let is_logged_in = session.is_logged_in(&request.key);
+            let is_logged_in = self.sessions.is_logged_in(connection, &request.key);
+            let Some(session) = self.sessions.get_mut(connection) else { continue };
             match self.admission.classify_request(&request, is_logged_in, now) {
                 Ok((group, sender)) => {
                     session.has_account |= matches!(sender, Sender::Account(_));
@@ -198,6 +198,7 @@ impl Frontend {
         outbox: &mut Outbox,
     ) {
         let (call, route, input) = match message {
+            _ if self.sessions.get(connection).is_none() => return,
             ClientMessage::Read { call, read } => {
                 let route = self.route_read(connection, &read, now);
                 (call, route, ExecutionInput::Read { connection, call, read })
@@ -257,9 +258,9 @@ impl Frontend {
         now: Timestamp,
     ) -> Result<GroupId, RefusalCause> {
         let group = self.admission.find_group(shard)?;
-        let session = (self.sessions.get_mut(connection))
-            .filter(|session| key.is_none_or(|key| session.is_logged_in(key)))
-            .ok_or(RefusalCause::Unauthorized)?;
+        let is_logged_in = key.is_none_or(|key| self.sessions.is_logged_in(connection, key));
+        let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
+        let session = session.ok_or(RefusalCause::Unauthorized)?;
         if !session.call_bucket.has_tokens(1, self.config.call_limit, now) {
             return Err(RefusalCause::RateLimited);
         }
@@ -397,7 +398,7 @@ impl Stage for Frontend {
 
     /// On return, every request passed to `handle` has been admitted or refused.
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
-        self.admission.remove_stale_state(now);
+        self.admission.remove_idle_senders(now);
         self.process_logins(outbox);
         let mut submissions = self.process_messages(now, outbox);
         self.verify_approvals(&mut submissions, outbox);

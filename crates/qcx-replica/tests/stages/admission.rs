@@ -1,0 +1,117 @@
+//! Intake limits and rate limits.
+
+use crate::fixture::*;
+use crate::frontend_harness::*;
+use qcx_protocol::message::RefusalCause::*;
+use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
+use qcx_protocol::*;
+use qcx_replica::frontend::*;
+use std::time::Duration;
+
+fn create_limited_harness() -> FrontendHarness {
+    FrontendHarness::new(FrontendConfig {
+        account_limit: RateLimit { per_second: 100, burst: 20 },
+        // Enough for one registration: 3 events and 2 approvals.
+        approved_limit: RateLimit { per_second: 1, burst: 50 },
+        anonymous_limit: RateLimit { per_second: 1, burst: 5 },
+        ..FrontendConfig::default()
+    })
+}
+
+#[test]
+fn expires_at_is_bounded_by_the_horizon_and_the_log_clock() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let (clock_offset, horizon) = (Duration::from_secs(100), START_TIME - Duration::from_secs(50));
+    let load = OrderingLoad { is_accepting: true, clock_offset, horizon, ..Default::default() };
+    harness.send_notice(0, FrontendNotice::Load(load));
+    let connection = harness.connect_registered_account(1);
+    let (max_time, step) =
+        (START_TIME + clock_offset + MAX_REQUEST_LIFETIME, Duration::from_nanos(1));
+    let requests =
+        [horizon - step, horizon, max_time, max_time + step, Timestamp::MAX].map(|expires_at| {
+            let request = Request { expires_at, ..create_request(0, 1, 1, [create_place()]) };
+            harness.venue.sign_request(request, &derive_account_key(1))
+        });
+    let expected = [Err(Expired), Ok(()), Ok(()), Err(TooFarAhead), Err(TooFarAhead)];
+    assert_eq!(harness.submit_requests(connection, &requests), expected);
+}
+
+#[test]
+fn refusals_name_the_state_of_the_shard() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    harness.send_notice(0, FrontendNotice::Load(OrderingLoad::default()));
+    harness.send_notice(1, FrontendNotice::DiskFull(true));
+    assert_eq!(harness.submit_action(connection, 4, 1, create_place()), Err(UnknownShard));
+    assert_eq!(harness.submit_action(connection, 0, 1, create_place()), Err(Unavailable));
+    assert_eq!(harness.submit_action(connection, 1, 1, create_place()), Err(DiskFull));
+    assert_eq!(harness.submit_action(connection, 1, 1, create_cancel()), Ok(()));
+}
+
+#[test]
+fn account_limit_spans_connections_and_refills() {
+    let mut harness = create_limited_harness();
+    let (first, second) = (harness.connect_registered_account(1), harness.log_in_accounts([1]));
+    let other = harness.connect_registered_account(2);
+    assert_eq!(harness.submit_orders(first, 1, 30), 20);
+    assert_eq!(harness.submit_action(second, 1, 1, create_place()), Err(RateLimited));
+    assert_eq!(harness.submit_orders(other, 2, 30), 20);
+    harness.now = START_TIME + Duration::from_millis(105);
+    assert_eq!(harness.submit_orders(first, 1, 30), 10);
+}
+
+#[test]
+fn forged_replayed_and_foreign_key_requests_leave_the_allowance_intact() {
+    let mut harness = create_limited_harness();
+    let (victim, other) =
+        (harness.connect_registered_account(1), harness.connect_registered_account(2));
+    let replayed = harness.sign_orders(1, 30);
+    let forged: Vec<_> = replayed.iter().map(corrupt_signature).collect();
+    let foreign: Vec<_> = (replayed.iter())
+        .map(|request| harness.venue.sign_request(Request::clone(request), &derive_account_key(2)))
+        .collect();
+    // Requests beyond the anonymous burst are refused without verification.
+    let expected = [vec![Err(InvalidSignature); 5], vec![Err(RateLimited); 85]].concat();
+    assert_eq!(harness.submit_requests(other, &[forged, replayed, foreign].concat()), expected);
+    assert_eq!(harness.submit_orders(victim, 1, 20), 20);
+}
+
+#[test]
+fn unknown_keys_share_one_allowance() {
+    let mut harness = create_limited_harness();
+    let admitted_counts = (0..20).map(|account| {
+        let connection = harness.log_in_accounts([account]);
+        harness.submit_orders(connection, account, 2)
+    });
+    assert_eq!(admitted_counts.sum::<usize>(), 5);
+}
+
+#[test]
+fn key_is_anonymous_once_every_shard_has_revoked_it() {
+    let mut harness = create_limited_harness();
+    let connection = harness.connect_registered_account(1);
+    harness.change_account_key(1, true);
+    harness.change_account_key(1, false);
+    assert_eq!(harness.submit_orders(connection, 1, 10), 10);
+    harness.change_account_key(1, false);
+    assert_eq!(harness.submit_orders(connection, 1, 10), 5);
+}
+
+#[test]
+fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
+    let mut harness = create_limited_harness();
+    let (custodian, flooder) = (harness.log_in_accounts([]), harness.log_in_accounts([]));
+    assert_eq!(harness.submit_orders(flooder, 9, 10), 5);
+    let registration = harness.venue.sign_registration(0, 1);
+    let mut forged = Request::clone(&registration);
+    forged.approvals[1].signature.0[40] ^= 1;
+    let mut repeated = Request::clone(&registration);
+    repeated.approvals[1] = repeated.approvals[0];
+    let requests = [forged, repeated]
+        .map(|request| harness.venue.sign_request(request, &derive_account_key(9)));
+    assert_eq!(
+        harness.submit_requests(flooder, &requests),
+        [Err(InvalidSignature), Err(RateLimited)]
+    );
+    assert_eq!(harness.submit_requests(custodian, &[registration]), [Ok(())]);
+}

@@ -1,0 +1,266 @@
+//! Group state, snapshots, reads and lookups.
+
+use crate::execution_harness::*;
+use crate::fixture::*;
+use qcx_protocol::event::{Action, Order, Side, TimeInForce};
+use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
+use qcx_protocol::query::{Query, Read};
+use qcx_protocol::*;
+use qcx_replica::execution::*;
+use qcx_replica::frontend::FrontendNotice;
+use qcx_replica::history::HistoryInput;
+use qcx_replica::ordering::{CommittedBlock, OrderingInput};
+use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const SHARD_COUNT: u16 = 12;
+const ACCOUNT_COUNT: u64 = 4;
+
+/// Registrations, then blocks of uneven size whose orders trade, rest and expire.
+fn generate_blocks(venue: &TestVenue) -> Vec<CommittedBlock> {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let registrations = (0..SHARD_COUNT).flat_map(|shard| {
+        (0..ACCOUNT_COUNT).map(move |account| venue.sign_registration(shard, account))
+    });
+    let mut blocks = vec![create_block(1, registrations.collect())];
+    for height in 2..60 {
+        let hot_shard = rng.random_range(0..SHARD_COUNT);
+        let requests = (0..rng.random_range(0..8u64).pow(2)).map(|index| {
+            let shard = if rng.random() { hot_shard } else { rng.random_range(0..SHARD_COUNT) };
+            let side = if rng.random() { Side::Buy } else { Side::Sell };
+            let time_in_force = TimeInForce::GoodTillTime(compute_block_time(height + 5));
+            let order =
+                Order { time_in_force, ..create_order(shard, side, rng.random_range(95..105)) };
+            let account = rng.random_range(0..ACCOUNT_COUNT);
+            let request =
+                create_request(shard, account, height * 100 + index, [Action::Place(order)]);
+            venue.sign_request(request, &derive_account_key(account))
+        });
+        blocks.push(create_block(height, requests.collect()));
+    }
+    blocks
+}
+
+fn execute_block(state: &mut GroupState, block: &CommittedBlock) -> ExecutedBatch {
+    state.execute_block(&block.certified, 0, block.time)
+}
+
+fn encode_state(state: &GroupState) -> Vec<Vec<u8>> {
+    encode_parts(&state.create_snapshot())
+}
+
+fn encode_parts(snapshot: &ExecutionSnapshot) -> Vec<Vec<u8>> {
+    (0..snapshot.part_count()).map(|index| snapshot.encode_part(index)).collect()
+}
+
+#[test]
+fn parallel_execution_equals_serial_execution() {
+    let venue = TestVenue::new(SHARD_COUNT, 1);
+    let blocks = generate_blocks(&venue);
+    for (thread_count, min_events_per_thread) in [(1, 1), (3, 8), (20, 0)] {
+        let [mut serial, mut parallel] = [0, 1].map(|_| GroupState::new(&venue.genesis, GROUP));
+        parallel.start_workers(thread_count, min_events_per_thread).unwrap();
+        for block in &blocks {
+            let (expected, actual) =
+                (execute_block(&mut serial, block), execute_block(&mut parallel, block));
+            assert_eq!((actual.header, actual.leaves), (expected.header, expected.leaves));
+            assert_eq!(actual.recipients, expected.recipients);
+            assert_eq!(actual.market_leaves, expected.market_leaves);
+            assert_eq!(actual.key_changes, expected.key_changes);
+        }
+        assert_eq!(encode_state(&parallel), encode_state(&serial));
+    }
+}
+
+#[test]
+fn state_restored_from_an_encoded_snapshot_continues_identically() {
+    let venue = TestVenue::new(SHARD_COUNT, 1);
+    let blocks = generate_blocks(&venue);
+    let (earlier, later) = blocks.split_at(30);
+    let list_headers = |state: &mut GroupState, blocks: &[CommittedBlock]| -> Vec<_> {
+        blocks.iter().map(|block| execute_block(state, block).header).collect()
+    };
+    let mut original = GroupState::new(&venue.genesis, GROUP);
+    list_headers(&mut original, earlier);
+    let snapshot = original.create_snapshot();
+    let expected = list_headers(&mut original, later);
+    let decoded =
+        ExecutionSnapshot::decode(&venue.genesis, GROUP, &encode_parts(&snapshot)).unwrap();
+    let mut restored = GroupState::restore(&venue.genesis, decoded).unwrap();
+    assert_eq!(list_headers(&mut restored, later), expected);
+    assert_eq!(encode_state(&restored), encode_state(&original));
+}
+
+#[test]
+fn snapshot_with_missing_reordered_or_stale_parts_is_refused() {
+    let venue = TestVenue::new(2, 1);
+    let mut state = GroupState::new(&venue.genesis, GROUP);
+    let [stale, parts] = [1, 2].map(|height| {
+        execute_block(&mut state, &create_block(height, vec![venue.sign_registration(0, height)]));
+        encode_state(&state)
+    });
+    let decode_parts = |parts: &[&Vec<u8>]| ExecutionSnapshot::decode(&venue.genesis, GROUP, parts);
+    for selection in [&[][..], &[&parts[0], &parts[1]], &[&parts[0], &parts[2], &parts[1]]] {
+        assert_eq!(decode_parts(selection).unwrap_err(), SnapshotError::WrongShards(GROUP));
+    }
+    let mixed = decode_parts(&[&parts[0], &stale[1], &parts[2]]).unwrap();
+    assert!(matches!(
+        GroupState::restore(&venue.genesis, mixed),
+        Err(SnapshotError::WrongStateRoot { .. })
+    ));
+}
+
+#[test]
+fn request_for_a_foreign_shard_has_no_effect() {
+    let venue = TestVenue::new(2, 2);
+    let block =
+        create_block(1, vec![venue.sign_registration(1, 1), venue.sign_registration(999, 1)]);
+    assert!(execute_block(&mut GroupState::new(&venue.genesis, GROUP), &block).leaves.is_empty());
+}
+
+#[test]
+fn install_skips_covered_blocks_and_republishes_the_keys() {
+    let mut harness = ExecutionHarness::new();
+    harness.execute_empty_blocks(&[1, 2, 3], 1..=4);
+    harness.execute_block(
+        &[1, 2, 3],
+        &create_checkpoint_block(5, vec![harness.venue.sign_registration(0, 1)]),
+    );
+    harness.advance_time(50);
+    let snapshot = Box::new(harness.replicas[1].list_snapshots().remove(0));
+    harness.handle_input(0, ExecutionInput::Install(snapshot.clone()));
+    harness.execute_empty_blocks(&[0, 1, 2], 1..=6);
+    harness.handle_input(0, ExecutionInput::Install(snapshot));
+    harness.advance_time(50);
+    assert_eq!(harness.replicas[0].list_stored_heights(), [6]);
+    assert!(harness.replicas[0].effects.iter().any(|effect| matches!(
+        effect,
+        Effect::NotifyFrontends(_, FrontendNotice::Keys { changes, is_complete: true })
+            if changes.len() == 1
+    )));
+}
+
+#[test]
+fn gap_in_heights_halts() {
+    let mut harness = ExecutionHarness::new();
+    harness.execute_empty_blocks(&[0], 2..=2);
+    assert!(harness.replicas[0].find_halt_message().unwrap().contains("expected height 1"));
+}
+
+fn get_reported_deadline(harness: &ExecutionHarness) -> Option<Timestamp> {
+    let deadline = harness.replicas[0].effects.iter().rev().find_map(|effect| match effect {
+        Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Executed { deadline, .. })) => {
+            Some(*deadline)
+        }
+        _ => None,
+    });
+    deadline.expect("execution reports its progress at start")
+}
+
+#[test]
+fn engine_deadline_is_reported_and_fires_in_an_empty_block() {
+    let mut harness = ExecutionHarness::new();
+    let time_in_force = TimeInForce::GoodTillTime(compute_block_time(3));
+    let order = Action::Place(Order { time_in_force, ..create_order(2, Side::Buy, 100) });
+    let request =
+        harness.venue.sign_request(create_request(2, 1, 1, [order]), &derive_account_key(1));
+    harness.execute_block(
+        &[0],
+        &create_block(1, vec![harness.venue.sign_registration(2, 1), request]),
+    );
+    harness.execute_empty_blocks(&[0], 2..=2);
+    assert_eq!(get_reported_deadline(&harness), Some(compute_block_time(3)));
+    let state_root = harness.replicas[0].stage.get_status().state_root;
+    harness.execute_empty_blocks(&[0], 3..=3);
+    assert_eq!(get_reported_deadline(&harness), None);
+    assert_ne!(harness.replicas[0].stage.get_status().state_root, state_root);
+}
+
+fn send_read(harness: &mut ExecutionHarness, serial: u64, min_height: Height, min_time: Timestamp) {
+    let query = Query::Depth { pair: PairId(0), max_levels: 10 };
+    let read = Read { shard: ShardId(0), min_height, min_time, query };
+    let connection = ConnectionId { frontend_index: 0, serial };
+    harness.handle_input(0, ExecutionInput::Read { connection, call: 1, read });
+}
+
+/// Removes replica 0's replies. Returns the height of each verified answer or forwarded lookup.
+fn take_replies(harness: &mut ExecutionHarness) -> Vec<Result<Height, RefusalCause>> {
+    let mut replies = Vec::new();
+    harness.replicas[0].effects.retain(|effect| {
+        replies.push(match effect {
+            Effect::SendToClient(_, NodeMessage::ReadReply { answer, signature, .. }) => {
+                let committee = &harness.venue.committee;
+                committee.verify_signature(OperatorId::ALL[0], &**answer, signature).unwrap();
+                Ok(answer.height)
+            }
+            Effect::Deliver(
+                _,
+                ReplicaInput::History(HistoryInput::Lookup { executed_height, .. }),
+            ) => Ok(*executed_height),
+            Effect::SendToClient(_, NodeMessage::CallRefused { cause, .. }) => Err(*cause),
+            _ => return true,
+        });
+        false
+    });
+    replies
+}
+
+#[test]
+fn read_is_answered_from_the_first_state_that_satisfies_both_bounds() {
+    let mut harness = ExecutionHarness::new();
+    send_read(&mut harness, 1, 0, Timestamp::ZERO);
+    send_read(&mut harness, 1, 0, compute_block_time(2));
+    send_read(&mut harness, 1, 3, compute_block_time(1));
+    send_read(&mut harness, 1, 1, compute_block_time(4));
+    assert_eq!(take_replies(&mut harness), [Ok(0)]);
+    assert_eq!(get_reported_deadline(&harness), Some(compute_block_time(2)));
+    harness.execute_empty_blocks(&[0], 1..=5);
+    assert_eq!(take_replies(&mut harness), [Ok(2), Ok(3), Ok(4)]);
+    assert_eq!(get_reported_deadline(&harness), None);
+}
+
+#[test]
+fn waiting_reads_are_bounded_per_connection_and_time_out() {
+    let mut harness = ExecutionHarness::new();
+    (0..=MAX_READS_PER_CONNECTION).for_each(|_| send_read(&mut harness, 1, 1, Timestamp::ZERO));
+    send_read(&mut harness, 2, Height::MAX, Timestamp::ZERO);
+    assert_eq!(take_replies(&mut harness), [Err(RefusalCause::Overloaded)]);
+    harness.execute_empty_blocks(&[0], 1..=2);
+    harness.advance_time(1);
+    assert_eq!(take_replies(&mut harness), [Ok(1); MAX_READS_PER_CONNECTION]);
+    harness.advance_time(12_000);
+    assert_eq!(take_replies(&mut harness), [Err(RefusalCause::Unavailable)]);
+    assert_eq!(harness.replicas[0].stage.get_status().waiting_read_count, 0);
+}
+
+#[test]
+fn replica_that_is_not_ready_refuses_new_and_waiting_reads() {
+    let mut harness = ExecutionHarness::new();
+    send_read(&mut harness, 1, 1, Timestamp::ZERO);
+    harness.handle_input(0, ExecutionInput::SetReady(false));
+    send_read(&mut harness, 1, 0, Timestamp::ZERO);
+    harness.execute_empty_blocks(&[0], 1..=1);
+    assert_eq!(take_replies(&mut harness), [Err(RefusalCause::Unavailable); 2]);
+}
+
+#[test]
+fn lookup_needs_a_key_that_may_read_the_account() {
+    let mut harness = ExecutionHarness::new();
+    let registrations = [1, 2].map(|account| harness.venue.sign_registration(0, account));
+    harness.execute_block(&[0], &create_block(1, registrations.to_vec()));
+    let (shard, account, connection) =
+        (ShardId(0), AccountId(1), ConnectionId { frontend_index: 0, serial: 1 });
+    for (key_owner, expected) in [(1, Ok(1)), (2, Err(RefusalCause::Unauthorized))] {
+        let (key, authorizer) =
+            (derive_account_key(key_owner).public_key(), event::Authorizer::Account);
+        for lookup in [
+            Lookup::Outcome { shard, account, key, authorizer, number: OrderNumber(1) },
+            Lookup::AccountFeed { shard, account, key, first_index: 1 },
+            Lookup::MarketFeed { shard, first_index: 1 },
+        ] {
+            harness.handle_input(0, ExecutionInput::Lookup { connection, call: 1, lookup });
+        }
+        assert_eq!(take_replies(&mut harness), [expected, expected, Ok(1)]);
+    }
+}

@@ -1,0 +1,130 @@
+//! A test venue that signs requests and builds committed blocks without consensus.
+
+use qcx_consensus::{Block, BlockId, QuorumCertificate};
+use qcx_protocol::event::{Action, Event, Order, Side};
+use qcx_protocol::message::{ClientMessage, LoginStatement};
+use qcx_protocol::request::{ApprovalStatement, Request};
+use qcx_protocol::testing::{create_test_genesis, derive_test_key};
+use qcx_protocol::*;
+use qcx_replica::ReplicaContext;
+use qcx_replica::frontend::FrontendContext;
+use qcx_replica::ordering::{CertifiedBlock, CommittedBlock};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000_000);
+pub const GROUP: GroupId = GroupId(0);
+
+pub struct TestVenue {
+    pub genesis: Arc<Genesis>,
+    pub committee: Committee,
+}
+
+impl TestVenue {
+    pub fn new(shard_count: u16, group_count: u16) -> Self {
+        let genesis = Arc::new(create_test_genesis(shard_count, group_count));
+        Self { committee: Committee::from_genesis(&genesis), genesis }
+    }
+
+    pub fn create_replica_context(&self, operator_index: usize) -> ReplicaContext {
+        ReplicaContext {
+            genesis: self.genesis.clone(),
+            committee: self.committee.clone(),
+            group: GROUP,
+            operator: OperatorId::ALL[operator_index],
+            signing_key: derive_test_key("operator", operator_index as u64),
+        }
+    }
+
+    /// The context of operator 0's node, which hosts every group.
+    pub fn create_frontend_context(&self) -> FrontendContext {
+        FrontendContext {
+            genesis: self.genesis.clone(),
+            cluster_id: self.committee.cluster_id,
+            operator: OperatorId::ALL[0],
+            groups: self.genesis.list_groups(),
+            committee_changes: Vec::new(),
+        }
+    }
+
+    pub fn sign_login(&self, key: &SecretKey, challenge: Digest) -> ClientMessage {
+        let statement = LoginStatement { operator: OperatorId::ALL[0], challenge };
+        let signature = key.sign(&self.committee.cluster_id, &statement);
+        ClientMessage::Login { key: key.public_key(), signature }
+    }
+
+    pub fn sign_request(&self, request: Request, key: &SecretKey) -> SignedRequest {
+        let request = Request { key: key.public_key(), ..request };
+        SignedRequest::sign(request, &self.committee.cluster_id, key).unwrap()
+    }
+
+    /// Returns an approved request that registers `account` in `shard` and funds both its assets.
+    pub fn sign_registration(&self, shard: u16, account: u64) -> SignedRequest {
+        let key = derive_account_key(account);
+        let amount = Amount::from_integer(1_000_000_000_000);
+        let actions = [
+            Action::Register { owner_key: key.public_key() },
+            Action::Deposit { asset: AssetId(0), amount },
+            Action::Deposit { asset: AssetId(u32::from(shard) + 1), amount },
+        ];
+        let mut request = create_request(shard, account, 1, actions);
+        let Request { shard, account, ref events, .. } = request;
+        let statement = ApprovalStatement { shard, account, events };
+        let custodians = (0..2).map(|index| derive_test_key("custodian", index));
+        request.approvals =
+            custodians.map(|key| statement.sign(&self.committee.cluster_id, &key)).collect();
+        self.sign_request(request, &key)
+    }
+}
+
+pub fn derive_account_key(account: u64) -> SecretKey {
+    derive_test_key("account", account)
+}
+
+/// Events are numbered from `first_number`. `TestVenue::sign_request` sets the key.
+pub fn create_request(
+    shard: u16,
+    account: u64,
+    first_number: u64,
+    actions: impl IntoIterator<Item = Action>,
+) -> Request {
+    let create_event = |(number, action)| Event { number: OrderNumber(number), action };
+    Request {
+        shard: ShardId(shard),
+        account: AccountId(account),
+        key: PublicKey([0; 32]),
+        after: None,
+        expires_at: START_TIME + Duration::from_secs(5),
+        events: (first_number..).zip(actions).map(create_event).collect(),
+        approvals: Vec::new(),
+    }
+}
+
+/// A limit order for one lot of the pair of `shard`.
+pub fn create_order(shard: u16, side: Side, price: u64) -> Order {
+    Order {
+        pair: PairId(shard.into()),
+        side,
+        price: Some(Price(price)),
+        quantity: Quantity(1),
+        time_in_force: Default::default(),
+        self_trade: Default::default(),
+    }
+}
+
+/// Consensus time advances by 1 ms for each height.
+pub fn compute_block_time(height: Height) -> Timestamp {
+    START_TIME + Duration::from_millis(height)
+}
+
+pub fn create_block(height: Height, requests: Vec<SignedRequest>) -> CommittedBlock {
+    let block = Arc::new(Block {
+        view: height,
+        author: OperatorId::ALL[0],
+        parent: BlockId::GENESIS,
+        extensions: Default::default(),
+    });
+    let certificate = QuorumCertificate::genesis(GROUP);
+    let certified = Arc::new(CertifiedBlock { block, certificate, requests });
+    CommittedBlock { height, time: compute_block_time(height), certified, snapshot: None }
+}

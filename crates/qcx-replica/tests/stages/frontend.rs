@@ -1,0 +1,211 @@
+//! Logins, calls, signature verification and result delivery.
+
+use crate::fixture::*;
+use crate::frontend_harness::*;
+use qcx_protocol::committee::OperatorSignature;
+use qcx_protocol::event::{Action, Side};
+use qcx_protocol::message::{ClientMessage, Lookup, NodeMessage, RefusalCause};
+use qcx_protocol::outcome::Leaf;
+use qcx_protocol::query::{AccountQuery, Query, Read};
+use qcx_protocol::*;
+use qcx_replica::execution::GroupState;
+use qcx_replica::frontend::*;
+use qcx_replica::ordering::OrderingInput;
+use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+use std::sync::Arc;
+use std::time::Duration;
+
+fn list_disconnections(effects: &[Effect]) -> Vec<ConnectionId> {
+    let get_connection = |effect: &Effect| match effect {
+        Effect::DisconnectClient(connection) => Some(*connection),
+        _ => None,
+    };
+    effects.iter().filter_map(get_connection).collect()
+}
+
+/// Sends a read and a lookup for `account`, and returns whether each is forwarded to execution.
+fn send_calls(
+    harness: &mut FrontendHarness,
+    connection: ConnectionId,
+    account: u64,
+) -> Vec<Verdict> {
+    let (shard, key) = (ShardId(1), derive_account_key(account).public_key());
+    let account = AccountId(account);
+    let query = Query::Account { account, key, query: AccountQuery::Summary };
+    let read = Read { shard, min_height: 0, min_time: Timestamp::ZERO, query };
+    harness.send_message(connection, ClientMessage::Read { call: 1, read });
+    let lookup = Lookup::AccountFeed { shard, account, key, first_index: 1 };
+    harness.send_message(connection, ClientMessage::Lookup { call: 2, lookup });
+    let verdicts = harness.poll_effects().into_iter().map(|effect| match effect {
+        Effect::Deliver(GroupId(1), ReplicaInput::Execution(_)) => Ok(()),
+        Effect::SendToClient(_, NodeMessage::CallRefused { cause, .. }) => Err(cause),
+        other => panic!("unexpected effect {other:?}"),
+    });
+    verdicts.collect()
+}
+
+#[test]
+fn login_authorizes_later_calls_of_its_own_connection_only() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let (first, second) = (harness.log_in_accounts(0..2_000), harness.log_in_accounts([2_000]));
+    assert_eq!(send_calls(&mut harness, first, 1_999), [Ok(()); 2]);
+    assert_eq!(send_calls(&mut harness, second, 1_999), [Err(RefusalCause::Unauthorized); 2]);
+    harness.handle_input(FrontendInput::Disconnected(first));
+    harness.poll_effects();
+    assert_eq!(harness.frontend.get_status().login_count, 1);
+}
+
+#[test]
+fn replayed_login_closes_only_the_replaying_connection() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let ((owner, challenge), (replayer, _)) =
+        (harness.open_connection(), harness.open_connection());
+    let login = harness.venue.sign_login(&derive_account_key(1), challenge);
+    harness.send_message(replayer, login.clone());
+    harness.send_message(owner, login);
+    assert_eq!(list_disconnections(&harness.poll_effects()), [replayer]);
+    assert_eq!(send_calls(&mut harness, owner, 1), [Ok(()); 2]);
+    assert_eq!(send_calls(&mut harness, replayer, 1), []);
+}
+
+#[test]
+fn excess_logins_evict_a_connection_without_an_account() {
+    let mut harness = FrontendHarness::new(FrontendConfig { max_logins: 10, ..Default::default() });
+    harness.change_account_key(0, true);
+    let broker = harness.log_in_accounts(0..8);
+    assert_eq!(harness.submit_orders(broker, 0, 1), 1);
+    let unregistered = harness.log_in_accounts(100..103);
+    assert_eq!(list_disconnections(&harness.poll_effects()), [unregistered]);
+}
+
+#[test]
+fn calls_are_rate_limited_per_connection() {
+    let call_limit = RateLimit { per_second: 1, burst: 3 };
+    let mut harness = FrontendHarness::new(FrontendConfig { call_limit, ..Default::default() });
+    let (first, second) = (harness.log_in_accounts([1]), harness.log_in_accounts([1]));
+    assert_eq!(send_calls(&mut harness, first, 1), [Ok(()); 2]);
+    assert_eq!(send_calls(&mut harness, first, 1), [Ok(()), Err(RefusalCause::RateLimited)]);
+    assert_eq!(send_calls(&mut harness, second, 1), [Ok(()); 2]);
+}
+
+#[test]
+fn pong_carries_the_log_clock() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let clock_offset = Duration::from_secs(60);
+    harness
+        .send_notice(0, FrontendNotice::Load(OrderingLoad { clock_offset, ..Default::default() }));
+    let (connection, _) = harness.open_connection();
+    harness.send_message(connection, ClientMessage::Ping { call: 9 });
+    let expected = NodeMessage::Pong { call: 9, time: START_TIME + clock_offset };
+    assert!(
+        matches!(&harness.poll_effects()[..], [Effect::SendToClient(_, pong)] if *pong == expected)
+    );
+}
+
+#[test]
+fn request_keeps_its_arrival_time_and_survives_a_disconnection() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let request = harness.sign_actions(3, 1, vec![create_cancel()]);
+    harness.queue_requests(connection, &[request]);
+    harness.now = START_TIME + Duration::from_millis(3);
+    harness.handle_input(FrontendInput::Disconnected(connection));
+    let effects = harness.poll_effects();
+    let [Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::Admit(admitted)))] =
+        &effects[..]
+    else {
+        panic!("unexpected effects {effects:?}");
+    };
+    assert_eq!(admitted[0].received_at, START_TIME);
+}
+
+#[test]
+fn invalid_signature_at_any_position_costs_only_its_request() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    harness.change_account_key(1, true);
+    for invalid_index in 0..20 {
+        let connection = harness.log_in_accounts([1]);
+        let (mut requests, mut expected) = (harness.sign_orders(1, 20), [Ok(()); 20]);
+        requests[invalid_index] = corrupt_signature(&requests[invalid_index]);
+        expected[invalid_index] = Err(RefusalCause::InvalidSignature);
+        assert_eq!(harness.submit_requests(connection, &requests), expected);
+        assert_eq!(harness.submit_orders(connection, 1, 5), 5);
+    }
+}
+
+#[test]
+fn flood_of_invalid_signatures_disconnects_its_sender_only() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let (honest, flooder) = (harness.connect_registered_account(1), harness.log_in_accounts([]));
+    let requests = harness.sign_orders(1, 300);
+    for request in &requests {
+        harness.queue_requests(flooder, &[corrupt_signature(request)]);
+        harness.queue_requests(honest, std::slice::from_ref(request));
+    }
+    let effects = harness.poll_effects();
+    let verdicts = collect_verdicts(&effects);
+    assert!(requests.iter().all(|request| verdicts[&request.digest()].is_ok()));
+    assert_eq!(harness.frontend.get_status().admitted_request_count, 300);
+    assert_eq!(list_disconnections(&effects), [flooder]);
+}
+
+#[test]
+fn each_connection_receives_one_message_with_exactly_its_leaves() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let venue = &harness.venue;
+    let sign_order = |account, side| {
+        let request = create_request(0, account, 1, [Action::Place(create_order(0, side, 100))]);
+        venue.sign_request(request, &derive_account_key(account))
+    };
+    let (maker, taker) = (1, 2);
+    let mut state = GroupState::new(&venue.genesis, GROUP);
+    let mut setup = [maker, taker].map(|account| venue.sign_registration(0, account)).to_vec();
+    setup.push(sign_order(maker, Side::Sell));
+    state.execute_block(&create_block(1, setup).certified, 0, START_TIME);
+    let trade = create_block(2, vec![sign_order(taker, Side::Buy)]);
+    let batch = Arc::new(state.execute_block(&trade.certified, 0, START_TIME));
+    let context = venue.create_replica_context(0);
+    let signature =
+        OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };
+
+    let [broker, maker_only, subscriber, unrelated] =
+        [vec![maker, taker], vec![maker], vec![], vec![3]]
+            .map(|accounts| harness.log_in_accounts(accounts));
+    for (connection, shard, is_enabled) in [
+        (subscriber, 0, true),
+        (subscriber, 0, true),
+        (unrelated, 2, true),
+        (unrelated, 0, true),
+        (unrelated, 0, false),
+    ] {
+        harness.send_message(
+            connection,
+            ClientMessage::SubscribeMarket { shard: ShardId(shard), is_enabled },
+        );
+    }
+    harness.send_notice(0, FrontendNotice::Batch(batch.clone(), signature));
+
+    let deliveries = harness.poll_effects().into_iter().map(|effect| {
+        let Effect::SendToClient(connection, NodeMessage::Batch(proven)) = effect else {
+            panic!("unexpected effect {effect:?}");
+        };
+        assert_eq!(
+            (proven.header.header, proven.header.signatures),
+            (batch.header, vec![signature])
+        );
+        let accounts = proven.leaves.iter().map(|leaf| {
+            assert!(leaf.proof.verify(&leaf.bytes, &batch.header.outcomes_root));
+            match codec::decode(&leaf.bytes).unwrap() {
+                Leaf::Account(update) => Some(update.account.0),
+                Leaf::Market(_) => None,
+            }
+        });
+        (connection, accounts.collect::<Vec<_>>())
+    });
+    let expected = [
+        (broker, vec![Some(maker), Some(taker)]),
+        (maker_only, vec![Some(maker)]),
+        (subscriber, vec![None]),
+    ];
+    assert_eq!(deliveries.collect::<Vec<_>>(), expected);
+}

@@ -1,0 +1,10 @@
+//! Tests of the frontend and execution stages through their inputs and effects.
+
+mod admission;
+mod certification;
+mod execution;
+mod execution_harness;
+mod fixture;
+mod frontend;
+mod frontend_harness;
+mod overload;

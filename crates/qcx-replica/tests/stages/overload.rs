@@ -1,0 +1,226 @@
+//! Load shedding, against a model of ordering: a queue that drains at a fixed capacity.
+
+use crate::fixture::*;
+use crate::frontend_harness::*;
+use qcx_protocol::event::Action;
+use qcx_protocol::message::RefusalCause::Overloaded;
+use qcx_protocol::request::Request;
+use qcx_replica::frontend::FrontendConfig;
+use std::time::Duration;
+
+const CAPACITY_PER_MILLISECOND: u64 = 1_000;
+
+/// An account's open-loop traffic of one kind of action.
+struct Flow {
+    account: u64,
+    action: Action,
+    events_per_second: u64,
+    events_per_request: u64,
+    offered_count: u64,
+    admitted_count: u64,
+}
+
+impl Flow {
+    fn new(account: u64, action: Action, events_per_second: u64) -> Self {
+        let events_per_request = (events_per_second / 50).clamp(1, 250);
+        Self {
+            account,
+            action,
+            events_per_second,
+            events_per_request,
+            offered_count: 0,
+            admitted_count: 0,
+        }
+    }
+}
+
+struct LoadModel {
+    harness: FrontendHarness,
+    backlog: u64,
+    max_backlog: u64,
+}
+
+impl LoadModel {
+    fn new() -> Self {
+        Self {
+            harness: FrontendHarness::new(FrontendConfig::default()),
+            backlog: 0,
+            max_backlog: 0,
+        }
+    }
+
+    /// Replaces the counts in `flows` with those of this run.
+    fn run_flows(&mut self, flows: &mut [Flow], duration_ms: u64) {
+        for flow in flows.iter_mut() {
+            self.harness.change_account_key(flow.account, true);
+            (flow.offered_count, flow.admitted_count) = (0, 0);
+        }
+        let connection = self.harness.log_in_accounts(flows.iter().map(|flow| flow.account));
+        for elapsed_ms in 1..=duration_ms {
+            self.harness.now = self.harness.now + Duration::from_millis(1);
+            self.backlog = self.backlog.saturating_sub(CAPACITY_PER_MILLISECOND);
+            self.harness.set_backlog(0, self.backlog);
+            for flow in flows.iter_mut() {
+                let event_count = flow.events_per_request;
+                while flow.offered_count + event_count
+                    <= flow.events_per_second * elapsed_ms / 1_000
+                {
+                    flow.offered_count += event_count;
+                    let actions = vec![flow.action.clone(); event_count as usize];
+                    let request = self.harness.sign_actions(0, flow.account, actions);
+                    if self.harness.submit_requests(connection, &[request]) == [Ok(())] {
+                        flow.admitted_count += event_count;
+                        self.backlog += event_count;
+                    }
+                }
+            }
+            self.max_backlog = self.max_backlog.max(self.backlog);
+        }
+    }
+}
+
+#[test]
+fn bursts_and_a_preload_are_admitted_completely() {
+    let mut model = LoadModel::new();
+    let phases =
+        [(5, 2_000_000, 10), (5, 500_000, 1_000), (5, 1_000_000, 500), (1, 1_000_000, 2_000)];
+    for (account_count, total_rate, duration_ms) in phases {
+        let create_flow = |account| Flow::new(account, create_place(), total_rate / account_count);
+        let mut flows: Vec<_> = (0..account_count).map(create_flow).collect();
+        model.run_flows(&mut flows, duration_ms);
+        let admitted_count: u64 = flows.iter().map(|flow| flow.admitted_count).sum();
+        assert_eq!(admitted_count, total_rate * duration_ms / 1_000);
+    }
+}
+
+#[test]
+fn twice_capacity_is_shared_fairly_with_a_bounded_backlog() {
+    let mut flows: Vec<_> =
+        ([450_000, 450_000, 400_000, 300_000, 300_000, 90_000, 1_000, 10].into_iter().zip(0..))
+            .map(|(rate, account)| Flow::new(account, create_place(), rate))
+            .chain([Flow::new(0, create_cancel(), 9_000)])
+            .collect();
+    let mut model = LoadModel::new();
+    model.run_flows(&mut flows, 1_000);
+    model.run_flows(&mut flows, 1_000);
+    let admitted: Vec<_> = flows.iter().map(|flow| flow.admitted_count).collect();
+    println!("admitted per second: {admitted:?}; largest backlog: {}", model.max_backlog);
+    let (heavy, light) = flows.split_at(5);
+    // The light flows take 100,000 events/s, which leaves 180,000 for each heavy flow.
+    assert!(heavy.iter().all(|flow| (150_000..210_000).contains(&flow.admitted_count)));
+    assert!(light.iter().all(|flow| flow.admitted_count == flow.offered_count));
+    assert!(admitted.iter().sum::<u64>() >= 950 * CAPACITY_PER_MILLISECOND);
+    assert!(model.max_backlog < FrontendConfig::default().max_backlog_events);
+}
+
+#[test]
+fn flood_of_cancellations_does_not_starve_orders() {
+    let mut flows: Vec<_> =
+        (1..5).map(|account| Flow::new(account, create_cancel(), 450_000)).collect();
+    flows.push(Flow::new(0, create_place(), 5_000));
+    LoadModel::new().run_flows(&mut flows, 1_000);
+    assert!(flows[0].admitted_count < flows[0].offered_count);
+    assert_eq!(flows[4].admitted_count, 5_000);
+}
+
+#[test]
+fn cancellations_are_shed_last() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    harness.set_backlog(0, 260_000);
+    assert_eq!(harness.submit_action(connection, 0, 1, create_place()), Err(Overloaded));
+    assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Ok(()));
+    let mixed = harness.sign_actions(0, 1, vec![create_cancel(), create_place()]);
+    assert_eq!(harness.submit_requests(connection, &[mixed]), [Err(Overloaded)]);
+    harness.set_backlog(0, 300_000);
+    assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Err(Overloaded));
+}
+
+#[test]
+fn backlogs_add_up_but_a_stalled_group_does_not_affect_a_healthy_one() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    harness.set_backlog(0, 400_000);
+    harness.set_backlog(1, 1_000);
+    assert_eq!(harness.submit_action(connection, 1, 1, create_place()), Ok(()));
+    harness.set_backlog(1, 150_000);
+    assert_eq!(harness.submit_action(connection, 1, 1, create_place()), Err(Overloaded));
+}
+
+#[test]
+fn admission_is_bounded_between_load_notices() {
+    let config = FrontendConfig {
+        shedding_backlog_events: 50,
+        max_backlog_events: 100,
+        ..Default::default()
+    };
+    let mut harness = FrontendHarness::new(config);
+    let connection = harness.connect_registered_account(1);
+    let admitted_counts = (0..5).map(|_| {
+        harness.now = harness.now + Duration::from_secs(2);
+        harness.submit_orders(connection, 1, 200)
+    });
+    assert!((50..=100).contains(&admitted_counts.sum::<usize>()));
+}
+
+/// Relay orders the union of the admitted sets, so it must be no larger than the largest set.
+#[test]
+fn replicas_with_different_backlogs_and_clocks_admit_nested_sets() {
+    let mut replicas = [0, 1].map(|_| FrontendHarness::new(FrontendConfig::default()));
+    let connections = replicas.each_mut().map(|replica| replica.connect_registered_account(1));
+    let mut admitted_counts = [0, 0];
+    for elapsed_ms in 0..1_500 {
+        replicas[0].now = START_TIME + Duration::from_millis(elapsed_ms);
+        replicas[1].now = replicas[0].now + Duration::from_millis(333);
+        let requests = replicas[0].sign_orders(1, 1);
+        let is_admitted = [(0, 175_000), (1, 178_000)].map(|(index, backlog)| {
+            replicas[index].set_backlog(0, backlog);
+            let is_admitted =
+                replicas[index].submit_requests(connections[index], &requests) == [Ok(())];
+            admitted_counts[index] += u32::from(is_admitted);
+            is_admitted
+        });
+        assert_ne!(is_admitted, [false, true]);
+    }
+    assert!(300 < admitted_counts[1] && admitted_counts[0] < 1_400, "{admitted_counts:?}");
+}
+
+#[test]
+fn reusing_a_favourable_expires_at_gains_at_most_twice_the_threshold() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    // This backlog sets the threshold to about 40 events/s.
+    let mut submit_for_two_seconds = |fixed_expiry: Option<_>| {
+        let admitted_expiries = (0..2_000).filter_map(|_| {
+            harness.now = harness.now + Duration::from_millis(1);
+            harness.set_backlog(0, 200_000);
+            let mut request = Request::clone(&harness.sign_orders(1, 1)[0]);
+            request.expires_at = fixed_expiry.unwrap_or(request.expires_at);
+            let request = [harness.venue.sign_request(request, &derive_account_key(1))];
+            harness.submit_requests(connection, &request)[0].ok().map(|()| request[0].expires_at)
+        });
+        admitted_expiries.collect::<Vec<_>>()
+    };
+    let favourable_expiry = submit_for_two_seconds(None).pop();
+    let admitted_count = submit_for_two_seconds(favourable_expiry).len();
+    assert!((80..=200).contains(&admitted_count), "{admitted_count}");
+}
+
+#[test]
+fn saturated_frontend_keeps_cancellations_and_light_senders() {
+    let mut harness =
+        FrontendHarness::new(FrontendConfig { max_requests_per_poll: 100, ..Default::default() });
+    let (heavy, light) =
+        (harness.connect_registered_account(1), harness.connect_registered_account(2));
+    let (flood, light_orders) = (harness.sign_orders(1, 500), harness.sign_orders(2, 2));
+    let cancellation = [harness.sign_actions(0, 1, vec![create_cancel()])];
+    harness.queue_requests(heavy, &flood);
+    harness.queue_requests(heavy, &cancellation);
+    harness.queue_requests(light, &light_orders);
+    let verdicts = collect_verdicts(&harness.poll_effects());
+    assert!(
+        cancellation.iter().chain(&light_orders).all(|request| verdicts[&request.digest()].is_ok())
+    );
+    let status = harness.frontend.get_status();
+    assert_eq!((status.admitted_request_count, status.overloaded_request_count), (100, 403));
+}
