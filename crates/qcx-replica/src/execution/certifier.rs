@@ -13,11 +13,15 @@ use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, QUORUM, Timestamp, WEAK_Q
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// Signatures for heights further above the executed height are dropped, and requested later.
 const MAX_EARLY_HEIGHTS: u64 = 1_024;
 /// Bounds the duration of one `certify_headers` call to about 2 ms.
 const MAX_HEIGHTS_PER_VERIFICATION: usize = 128;
+/// A peer's headers are ignored for this long after it sent an invalid signature. Otherwise its
+/// forgeries would fail every batch, and hide that a valid signature must be requested.
+const QUARANTINE_DURATION: Duration = Duration::from_secs(1);
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/header-coefficients");
 
 /// Proof that this replica's state is wrong: an honest operator computed another header.
@@ -54,6 +58,7 @@ pub struct Certifier {
     /// Indexed by sender.
     invalid_signature_counts: [u64; OPERATOR_COUNT],
     conflicting_header_counts: [u64; OPERATOR_COUNT],
+    quarantine_end_times: [Timestamp; OPERATOR_COUNT],
 }
 
 impl Certifier {
@@ -65,6 +70,7 @@ impl Certifier {
             early_headers: BTreeMap::new(),
             invalid_signature_counts: [0; OPERATOR_COUNT],
             conflicting_header_counts: [0; OPERATOR_COUNT],
+            quarantine_end_times: Default::default(),
         }
     }
 
@@ -120,7 +126,7 @@ impl Certifier {
             && entry.key().0 == height
         {
             let ((_, sender), signed) = entry.remove_entry();
-            self.add_peer_header(sender, signed)?;
+            self.add_peer_header(sender, signed, now)?;
         }
         Ok(())
     }
@@ -129,22 +135,25 @@ impl Certifier {
         &mut self,
         sender: OperatorId,
         headers: Vec<SignedHeader>,
+        now: Timestamp,
     ) -> Result<(), Box<Divergence>> {
         let mut headers = headers.into_iter().take(MAX_HEADERS_PER_MESSAGE);
-        headers.try_for_each(|signed| self.add_peer_header(sender, signed))
+        headers.try_for_each(|signed| self.add_peer_header(sender, signed, now))
     }
 
     fn add_peer_header(
         &mut self,
         sender: OperatorId,
         signed: SignedHeader,
+        now: Timestamp,
     ) -> Result<(), Box<Divergence>> {
         let Header { epoch, group, height, .. } = signed.header;
         // A valid certificate of another group or epoch must not be taken for a divergence.
         let is_relevant = (group, epoch) == (self.context.group, self.context.committee.epoch)
             && height > self.certified_height
             && height <= self.executed_height() + MAX_EARLY_HEIGHTS;
-        if !is_relevant || signed.signatures.len() > OPERATOR_COUNT {
+        let is_quarantined = now < self.quarantine_end_times[sender.index()];
+        if !is_relevant || is_quarantined || signed.signatures.len() > OPERATOR_COUNT {
             return Ok(());
         }
         let index = (height - self.certified_height - 1) as usize;
@@ -153,7 +162,7 @@ impl Certifier {
             return Ok(());
         };
         if signed.header != pending.signed.header {
-            return self.check_conflict(index, sender, signed);
+            return self.check_conflict(index, sender, signed, now);
         }
         for signature in signed.signatures {
             let slot = (sender, signature.operator);
@@ -164,18 +173,18 @@ impl Certifier {
     }
 
     /// Fails if two operators, and so an honest one, signed a header that differs from this
-    /// replica's. A sender's conflicts are ignored after its first invalid signature, which bounds
-    /// the verifications that it can cause.
+    /// replica's.
     fn check_conflict(
         &mut self,
         index: usize,
         sender: OperatorId,
         signed: SignedHeader,
+        now: Timestamp,
     ) -> Result<(), Box<Divergence>> {
         self.conflicting_header_counts[sender.index()] += 1;
         let (pending, expected) = (&mut self.pending[index], signed.header);
         pending.conflicts.insert(sender, signed);
-        pending.conflicts.retain(|sender, _| self.invalid_signature_counts[sender.index()] == 0);
+        let own = pending.signed.header;
         let mut shares = Vec::new();
         for (&sender, signed) in &pending.conflicts {
             if signed.header == expected {
@@ -188,13 +197,25 @@ impl Certifier {
         }
         shares.retain(|&Share { sender, signature: OperatorSignature { operator, signature } }| {
             let result = self.context.committee.verify_signature(operator, &expected, &signature);
-            self.invalid_signature_counts[sender.index()] += u64::from(result.is_err());
-            result.is_ok()
+            result.inspect_err(|_| self.quarantine_peer(sender, now)).is_ok()
         });
         if count_signers(&shares) < WEAK_QUORUM {
             return Ok(());
         }
-        Err(Box::new(Divergence { own: pending.signed.header, expected }))
+        Err(Box::new(Divergence { own, expected }))
+    }
+
+    /// Counts an invalid signature from `peer` and drops everything unverified that it sent.
+    fn quarantine_peer(&mut self, peer: OperatorId, now: Timestamp) {
+        self.invalid_signature_counts[peer.index()] += 1;
+        if now < self.quarantine_end_times[peer.index()] {
+            return;
+        }
+        self.quarantine_end_times[peer.index()] = now + QUARANTINE_DURATION;
+        for pending in &mut self.pending {
+            pending.shares.retain(|share| share.sender != peer);
+            pending.conflicts.remove(&peer);
+        }
     }
 
     /// Whether the lowest uncertified header has enough shares for `certify_headers` to try.
@@ -220,20 +241,20 @@ impl Certifier {
     }
 
     /// Verifies shares of the lowest heights, and returns the new certificates in height order.
-    pub fn certify_headers(&mut self) -> Vec<SignedHeader> {
+    pub fn certify_headers(&mut self, now: Timestamp) -> Vec<SignedHeader> {
         let selections: Vec<_> = (self.pending.iter().take(MAX_HEIGHTS_PER_VERIFICATION))
             .map_while(|pending| {
                 Some((codec::encode(&pending.signed.header), self.select_shares(pending)?))
             })
             .collect();
         let mut verdicts = self.verify_shares(&selections).into_iter();
-        for (pending, (_, shares)) in self.pending.iter_mut().zip(selections) {
-            pending.shares.retain(|share| !shares.contains(share));
+        for (index, (_, shares)) in selections.into_iter().enumerate() {
+            self.pending[index].shares.retain(|share| !shares.contains(share));
             for (share, is_valid) in shares.into_iter().zip(verdicts.by_ref()) {
                 if is_valid {
-                    pending.signed.signatures.push(share.signature);
+                    self.pending[index].signed.signatures.push(share.signature);
                 } else {
-                    self.invalid_signature_counts[share.sender.index()] += 1;
+                    self.quarantine_peer(share.sender, now);
                 }
             }
         }

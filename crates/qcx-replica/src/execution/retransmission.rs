@@ -65,6 +65,7 @@ impl Retransmission {
     }
 
     pub fn queue_request(&mut self, peer: OperatorId, first_height: Height, last_height: Height) {
+        let first_height = first_height.max(1);
         let max_height = first_height.saturating_add(MAX_HEADERS_PER_MESSAGE as u64 - 1);
         self.peer_requests[peer.index()].range = Some((first_height, last_height.min(max_height)));
     }

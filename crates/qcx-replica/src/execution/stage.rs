@@ -164,7 +164,14 @@ impl Execution {
             _ if self.is_halted => {}
             ExecutionInput::Execute(block) => self.execute_block(block, now, outbox)?,
             ExecutionInput::SetReady(is_ready) => self.is_ready = is_ready,
-            ExecutionInput::Peer(sender, message) => self.process_peer_message(sender, message)?,
+            ExecutionInput::Peer(sender, message) => match message {
+                ExecutionMessage::Headers(headers) => {
+                    self.certifier.add_peer_headers(sender, headers, now)?;
+                }
+                ExecutionMessage::RequestHeaders { first_height, last_height } => {
+                    self.retransmission.queue_request(sender, first_height, last_height);
+                }
+            },
             ExecutionInput::Read { connection, call, read } => {
                 let caller = Caller { connection, call };
                 match self.reads.add_read(caller, read, &self.config, now) {
@@ -180,22 +187,6 @@ impl Execution {
                 if last_header.height > self.state.height() {
                     self.replay = Some(Replay { last_header, newest_snapshot: None });
                 }
-            }
-        }
-        Ok(())
-    }
-
-    fn process_peer_message(
-        &mut self,
-        sender: OperatorId,
-        message: ExecutionMessage,
-    ) -> Result<(), ExecutionError> {
-        match message {
-            ExecutionMessage::Headers(headers) => {
-                self.certifier.add_peer_headers(sender, headers)?
-            }
-            ExecutionMessage::RequestHeaders { first_height, last_height } => {
-                self.retransmission.queue_request(sender, first_height, last_height);
             }
         }
         Ok(())
@@ -323,7 +314,7 @@ impl Execution {
     fn certify_batches(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         if now >= self.next_verification_time && self.certifier.has_verifiable_shares() {
             self.next_verification_time = now + CERTIFICATION_INTERVAL;
-            for certificate in self.certifier.certify_headers() {
+            for certificate in self.certifier.certify_headers(now) {
                 self.store_batch(certificate, outbox);
             }
             // A replica that is catching up serves no client that further batches could delay.

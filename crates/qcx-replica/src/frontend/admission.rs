@@ -8,6 +8,7 @@ use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_t
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
 use foldhash::HashMap;
 use qcx_protocol::event::{Action, Authorizer};
+use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
 use qcx_protocol::{
@@ -17,6 +18,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+const APPROVALS_DOMAIN: HashDomain = HashDomain::new("qcx/1/admission-approvals");
 /// A request costs at least one event for this many bytes.
 const BYTES_PER_EVENT: usize = 256;
 /// The cost, in events, of a signature that execution verifies.
@@ -34,9 +36,9 @@ const IDLE_RATE: f64 = 0.001;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Sender {
     Account(AccountId),
-    /// Custodians or administrators, acting on this account. Unproven until the request's
-    /// approvals are verified.
-    Approved(AccountId),
+    /// The hash of a request's approvals and of what they approve. Approvals never expire, so
+    /// their replays need a limit. A forgery has another hash, and is charged to nobody else.
+    Approved(u64),
     Anonymous,
 }
 
@@ -184,7 +186,7 @@ impl Admission {
         self.check_upper_time_bound(group, request.expires_at, now)?;
         let account_key = (request.account, request.key);
         let sender = if self.has_authority_threshold(request) {
-            Sender::Approved(request.account)
+            Sender::Approved(hash_approvals(request))
         } else if is_logged_in && state.key_shard_counts.contains_key(&account_key) {
             Sender::Account(request.account)
         } else {
@@ -245,8 +247,12 @@ impl Admission {
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }
 
-    /// Removes an admitted request from the backlog because it will not reach ordering.
-    pub fn revoke_admission(&mut self, request: &SignedRequest, group: GroupId) {
+    /// Removes an admitted request from the backlog because it will not reach ordering. Anyone
+    /// can copy approvals into a request with an invalid signature, so their tokens are refunded.
+    pub fn revoke_admission(&mut self, request: &SignedRequest, group: GroupId, sender: Sender) {
+        if let (Sender::Approved(_), Some(usage)) = (sender, self.senders.get_mut(&sender)) {
+            usage.bucket.refund_tokens(compute_cost(request));
+        }
         if let Some(state) = self.groups.get_mut(&group) {
             let event_count = request.events.len() as u64;
             state.unreported_event_count = state.unreported_event_count.saturating_sub(event_count);
@@ -265,6 +271,11 @@ impl Admission {
                 || !usage.bucket.has_tokens(limit.burst, limit, now)
         });
     }
+}
+
+fn hash_approvals(request: &SignedRequest) -> u64 {
+    let content = (request.shard, request.account, &request.events, &request.approvals);
+    u64::from_le_bytes(APPROVALS_DOMAIN.hash_value(&content).0.as_chunks().0[0])
 }
 
 /// Returns the cost of a request in events, including its size and its work in execution.

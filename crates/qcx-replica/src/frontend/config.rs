@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct FrontendConfig {
     /// Events of one account, signed by its own logged-in keys.
     pub account_limit: RateLimit,
-    /// Events that custodians or administrators approved for one account.
+    /// Repeated submissions of the same events with the same custodian or administrator approvals.
     pub approved_limit: RateLimit,
     /// All other events together: those whose key is unknown or not logged in.
     pub anonymous_limit: RateLimit,
@@ -38,7 +38,7 @@ impl Default for FrontendConfig {
     fn default() -> Self {
         Self {
             account_limit: RateLimit { per_second: 500_000, burst: 2_000_000 },
-            approved_limit: RateLimit { per_second: 20_000, burst: 100_000 },
+            approved_limit: RateLimit { per_second: 200, burst: 10_000 },
             anonymous_limit: RateLimit { per_second: 2_000, burst: 20_000 },
             call_limit: RateLimit { per_second: 20_000, burst: 50_000 },
             shedding_backlog_events: 100_000,

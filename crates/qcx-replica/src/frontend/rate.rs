@@ -19,7 +19,10 @@ impl TokenBucket {
         self.consumed_tokens + token_count as f64 <= limit.burst as f64
     }
 
-    /// May overdraw the bucket.
+    pub fn refund_tokens(&mut self, token_count: u64) {
+        self.consumed_tokens -= token_count as f64;
+    }
+
     pub fn consume_tokens(&mut self, token_count: u64) {
         self.consumed_tokens += token_count as f64;
     }

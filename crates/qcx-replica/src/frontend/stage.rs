@@ -268,7 +268,7 @@ impl Frontend {
         Ok(group)
     }
 
-    /// Removes the submissions with a forged approval, before they are charged to the authority.
+    /// Removes the submissions with a forged approval, which would bypass `anonymous_limit`.
     fn verify_approvals(&mut self, submissions: &mut Vec<Submission>, outbox: &mut Outbox) {
         let is_approved =
             |submission: &Submission| matches!(submission.sender, Sender::Approved(_));
@@ -288,11 +288,11 @@ impl Frontend {
         let verdicts =
             self.verifier.verify_signatures(SignatureDomain::Approval, &items, &mut self.sessions);
         let mut verdicts = verdicts.into_iter();
-        submissions.retain(|submission @ Submission { connection, request, .. }| {
+        submissions.retain(|submission @ Submission { request, .. }| {
             let approval_count = if is_approved(submission) { request.approvals.len() } else { 0 };
             let valid_count = verdicts.by_ref().take(approval_count).filter(|&valid| valid).count();
             if valid_count < approval_count {
-                self.refuse_request(*connection, request, RefusalCause::InvalidSignature, outbox);
+                self.revoke_admission(submission, RefusalCause::InvalidSignature, outbox);
             }
             valid_count == approval_count
         });
@@ -352,7 +352,7 @@ impl Frontend {
         cause: RefusalCause,
         outbox: &mut Outbox,
     ) {
-        self.admission.revoke_admission(&submission.request, submission.group);
+        self.admission.revoke_admission(&submission.request, submission.group, submission.sender);
         self.refuse_request(submission.connection, &submission.request, cause, outbox);
     }
 
@@ -401,8 +401,8 @@ impl Stage for Frontend {
         self.admission.remove_idle_senders(now);
         self.process_logins(outbox);
         let mut submissions = self.process_messages(now, outbox);
-        self.verify_approvals(&mut submissions, outbox);
         self.shed_load(&mut submissions, now, outbox);
+        self.verify_approvals(&mut submissions, outbox);
         self.verify_and_forward(submissions, outbox);
         for connection in self.closed_connections.drain(..) {
             self.sessions.close(connection);

@@ -11,8 +11,6 @@ use qcx_protocol::Digest;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes, verify_batch};
 use rand_chacha::ChaCha20Rng;
 
-/// Larger batches are hardly cheaper per signature, and cost more to bisect.
-const MAX_BATCH_SIZE: usize = 2_048;
 /// Valid signatures after which a connection is established. To make one established batch fail, a
 /// sender must first spend about as much time on signing as bisecting a typical batch takes.
 const ESTABLISHED_SIGNATURE_COUNT: u64 = 256;
@@ -22,6 +20,16 @@ enum BatchClass {
     Established,
     New,
     Quarantined(ConnectionId),
+}
+
+impl BatchClass {
+    /// A larger batch is cheaper per signature, and costs more to bisect.
+    fn get_max_batch_size(self) -> usize {
+        match self {
+            Self::Established => 2_048,
+            Self::New | Self::Quarantined(_) => 64,
+        }
+    }
 }
 
 pub struct Verifier {
@@ -63,7 +71,8 @@ impl Verifier {
         let verdicts = vec![false; items.len()];
         let mut verification = Verification { domain, items, sessions, verdicts };
         for class in classified.chunk_by(|left, right| left.0 == right.0) {
-            let batch_size = class.len().div_ceil(class.len().div_ceil(MAX_BATCH_SIZE));
+            let batch_count = class.len().div_ceil(class[0].0.get_max_batch_size());
+            let batch_size = class.len().div_ceil(batch_count);
             for batch in class.chunks(batch_size) {
                 self.bisect_batch(batch.iter().map(|item| item.1).collect(), &mut verification);
             }

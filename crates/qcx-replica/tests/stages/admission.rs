@@ -113,5 +113,10 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
         harness.submit_requests(flooder, &requests),
         [Err(InvalidSignature), Err(RateLimited)]
     );
-    assert_eq!(harness.submit_requests(custodian, &[registration]), [Ok(())]);
+    let copied = [corrupt_signature(&registration)];
+    assert_eq!(harness.submit_requests(flooder, &copied), [Err(InvalidSignature)]);
+    let replayed =
+        harness.venue.sign_request(Request::clone(&registration), &derive_account_key(9));
+    let requests = [registration, replayed, harness.venue.sign_registration(2, 1)];
+    assert_eq!(harness.submit_requests(custodian, &requests), [Ok(()), Err(RateLimited), Ok(())]);
 }

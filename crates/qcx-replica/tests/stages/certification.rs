@@ -88,7 +88,7 @@ fn liar_that_arrives_first_neither_certifies_nor_blocks() {
     }
     assert_eq!(harness.replicas[0].history, [harness.sign_header(header, &[0, 1, 2])]);
     let invalid_counts = harness.replicas[0].stage.get_status().invalid_signature_counts;
-    assert!(matches!(invalid_counts, [0, 0, 0, 1..]));
+    assert!(matches!(invalid_counts, [0, 0, 0, count] if count > 0));
 }
 
 #[test]
@@ -197,4 +197,30 @@ fn restart_of_all_replicas_completes_histories_of_different_lengths() {
         assert_eq!(replica.list_stored_heights(), Vec::from_iter(1..=3_000));
         assert!(replica.sent_message_count < 30, "{} messages", replica.sent_message_count);
     }
+}
+
+#[test]
+fn forged_shares_do_not_suppress_the_request_for_a_lost_signature() {
+    let mut harness = ExecutionHarness::new();
+    harness.replicas[2].is_connected = false;
+    harness.execute_empty_blocks(&[0, 1, 2], 1..=1);
+    harness.replicas[2].is_connected = true;
+    let forged = corrupt_signatures(harness.sign_header(compute_first_header(&harness), &[2, 3]));
+    for _ in 0..150 {
+        harness.send_headers(3, 0, vec![forged.clone()]);
+        harness.advance_time(1);
+    }
+    assert_eq!(harness.replicas[0].list_stored_heights(), [1]);
+}
+
+#[test]
+fn former_liar_can_complete_a_quorum() {
+    let mut harness = ExecutionHarness::new();
+    harness.execute_empty_blocks(&[0, 1], 1..=1);
+    let forged = corrupt_signatures(harness.sign_header(compute_first_header(&harness), &[3]));
+    harness.send_headers(3, 0, vec![forged]);
+    harness.advance_time(20);
+    harness.execute_empty_blocks(&[3], 1..=1);
+    harness.advance_time(1_200);
+    assert_eq!(harness.replicas[0].list_stored_heights(), [1]);
 }

@@ -1,0 +1,8 @@
+//! Tests of everything that verifies or decodes untrusted input.
+
+mod amount;
+mod decoders;
+mod fixture;
+mod merkle;
+mod receipt;
+mod signature;
