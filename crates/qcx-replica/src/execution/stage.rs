@@ -14,7 +14,7 @@ use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::message::{Lookup, RefusalCause};
-use qcx_protocol::{Height, OperatorId, Timestamp};
+use qcx_protocol::{Height, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
