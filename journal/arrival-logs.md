@@ -1,0 +1,32 @@
+# What a vote vouches for, and what the sequencer remembers
+
+## Every request of a block must be held
+
+The starting design asks a voter for the bodies that *two* logs hold. That needs a speculative count
+over the committed state, the uncommitted ancestors and the block, in the leader and in the voter. It
+also lets a liar commit digests of nothing, which needs a per-log cap in the replicated state.
+
+We ask for every body instead. A leader includes a segment only if it holds all its requests, so
+junk blocks only its author's log. Every committed entry is then a valid request that two honest
+voters have logged too. The count and the cap are gone. The price: a request that reached one
+replica delays that replica's whole log by the relay delay and a round trip.
+
+A first idea for bounding relays, at most Q unreleased requests per source, deadlocks on paper: a liar
+gives each honest replica Q different requests, and each then needs 2Q from a peer to commit a prefix
+of its log. The quota is a rate instead, and what one peer spends is credited to the others. So two
+honest peers are never limited, and a liar gets little more than they use.
+
+## Tombstones
+
+At 250,000 requests/s and a 3 s lifetime there are 750,000 tombstones. One hash table would miss
+the cache on every access, pause to grow, and be copied for each checkpoint. The key contains the
+expiry time, so a ring of 128 small tables by expiry gives a hot table that fits the cache, O(1)
+expiry and a checkpoint of 128 pointers. A tombstone lost early is harmless, because the engine
+deduplicates by order ID. That is also why relay checks no upper bound on the expiry: such a check
+depends on the local clock, and would let clock skew block an honest log.
+
+## Incarnations are labels
+
+A numbered incarnation lets a liar claim the largest number and disable its seat for a successor.
+An incarnation is a random label, and a new one always extends the committed tip. For the same reason
+a log's watermark may go down; only the horizon is monotonic.
