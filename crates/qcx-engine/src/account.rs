@@ -15,13 +15,15 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(60);
 
 /// A position in `Accounts`. Accounts are never removed.
 pub(crate) type AccountIndex = u32;
-pub(crate) type Accounts = PagedVec<Account, 8>;
+pub(crate) type Accounts = PagedVec<Account, 9>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Account {
     pub id: AccountId,
     /// `None` until registration. An approved event can use a number before that.
     pub owner_key: Option<PublicKey>,
+    /// In key order. Every leaf reads them, and `None` saves most accounts that cache miss.
+    api_keys: Option<Arc<Vec<ApiKey>>>,
     pub feed_index: u64,
     order_numbers: NumberSet,
     retention_period_end: Timestamp,
@@ -30,22 +32,13 @@ pub(crate) struct Account {
     pub settings: Arc<Settings>,
 }
 
-/// The fields that an order signed by the owner key does not use.
+/// The fields that an order does not use.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Settings {
-    /// In key order.
-    pub api_keys: Vec<ApiKey>,
     pub dead_man_deadline: Option<Timestamp>,
     management_numbers: NumberSet,
     custodian_numbers: NumberSet,
     administrator_numbers: NumberSet,
-}
-
-impl Settings {
-    /// Returns the index of `key` in `api_keys`, or the index at which to insert it.
-    pub fn find_key(&self, key: &PublicKey) -> Result<usize, usize> {
-        self.api_keys.binary_search_by(|api_key| api_key.key.cmp(key))
-    }
 }
 
 impl Account {
@@ -57,6 +50,19 @@ impl Account {
         Arc::make_mut(&mut self.settings)
     }
 
+    pub fn api_keys(&self) -> &[ApiKey] {
+        self.api_keys.as_ref().map_or(&[], |keys| keys)
+    }
+
+    pub fn api_keys_mut(&mut self) -> &mut Vec<ApiKey> {
+        Arc::make_mut(self.api_keys.get_or_insert_default())
+    }
+
+    /// Returns the index of `key` in `api_keys`, or the index at which to insert it.
+    pub fn find_key(&self, key: &PublicKey) -> Result<usize, usize> {
+        self.api_keys().binary_search_by(|api_key| api_key.key.cmp(key))
+    }
+
     pub fn is_owner(&self, key: &PublicKey) -> bool {
         self.owner_key.as_ref() == Some(key)
     }
@@ -66,14 +72,18 @@ impl Account {
         if self.is_owner(key) {
             return Scopes::ALL;
         }
-        let index = self.settings.find_key(key);
-        index.map(|index| self.settings.api_keys[index].scopes).unwrap_or_default()
+        let index = self.find_key(key);
+        index.map(|index| self.api_keys()[index].scopes).unwrap_or_default()
     }
 
     /// Lists the owner key and then the API keys.
     pub fn list_keys(&self) -> impl Iterator<Item = ApiKey> {
         let owner = self.owner_key.map(|key| ApiKey { key, scopes: Scopes::ALL });
-        owner.into_iter().chain(self.settings.api_keys.iter().copied())
+        owner.into_iter().chain(self.api_keys().iter().copied())
+    }
+
+    pub fn order_numbers(&self) -> &NumberSet {
+        &self.order_numbers
     }
 
     pub fn get_used_numbers(&self, authorizer: Authorizer) -> &NumberSet {
@@ -121,12 +131,11 @@ impl Account {
 
     /// Checks a decoded account.
     pub fn is_valid(&self) -> bool {
-        let Settings {
-            api_keys, management_numbers, custodian_numbers, administrator_numbers, ..
-        } = &*self.settings;
+        let Settings { management_numbers, custodian_numbers, administrator_numbers, .. } =
+            &*self.settings;
         let sets =
             [&self.order_numbers, management_numbers, custodian_numbers, administrator_numbers];
         sets.into_iter().all(NumberSet::is_valid)
-            && api_keys.is_sorted_by(|left, right| left.key < right.key)
+            && self.api_keys().is_sorted_by(|left, right| left.key < right.key)
     }
 }

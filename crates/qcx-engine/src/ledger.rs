@@ -4,8 +4,8 @@
 //! an amount between two fields, and the supply fits 128 bits, so no credit can overflow. A debit
 //! that exceeds its field is a broken invariant and stops the replica in every build profile.
 
-use crate::collections::{PagedVec, PartitionedMap};
-use crate::state_root::{MerkleRecord, MerkleVec, RecordBytes};
+use crate::collections::SlotIndex;
+use crate::state_root::{MerkleRecord, MerkleVec, RecordBytes, RecordVec};
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::query::Balance;
 use qcx_protocol::{AccountId, Amount, AssetId};
@@ -38,8 +38,8 @@ impl MerkleRecord for BalanceEntry {
 
 pub(crate) struct Ledger {
     pub entries: MerkleVec<BalanceEntry>,
-    /// The fast path of `slots`, for accounts.
-    account_slots: PartitionedMap<(AccountId, AssetId)>,
+    pub index: SlotIndex<(Owner, AssetId)>,
+    /// The contents of `index` in key order, for queries.
     slots: BTreeMap<(Owner, AssetId), BalanceSlot>,
     supplies: BTreeMap<AssetId, u128>,
 }
@@ -50,10 +50,10 @@ fn debit_field(field: &mut u128, amount: u128) {
 
 impl Ledger {
     /// The sum of `entries` must fit 128 bits for each asset.
-    pub fn new(entries: PagedVec<BalanceEntry, 16>) -> Self {
+    pub fn new(entries: RecordVec<BalanceEntry>) -> Self {
         let mut ledger = Self {
             entries: MerkleVec::new(entries),
-            account_slots: PartitionedMap::default(),
+            index: SlotIndex::default(),
             slots: BTreeMap::new(),
             supplies: BTreeMap::new(),
         };
@@ -64,17 +64,15 @@ impl Ledger {
     fn index_entry(&mut self, slot: BalanceSlot) {
         let BalanceEntry { owner, asset, available, reserved } = self.entries[slot];
         self.slots.insert((owner, asset), slot);
-        if let Some(account) = owner {
-            self.account_slots.insert((account, asset), slot);
-        }
+        self.index.insert((owner, asset), slot);
         *self.supplies.entry(asset).or_default() += available + reserved;
     }
 
     pub fn find_slot(&self, owner: Owner, asset: AssetId) -> Option<BalanceSlot> {
-        match owner {
-            Some(account) => self.account_slots.get((account, asset)),
-            None => self.slots.get(&(None, asset)).copied(),
-        }
+        self.index.find((owner, asset), |slot| {
+            let entry = &self.entries[slot];
+            (entry.owner, entry.asset) == (owner, asset)
+        })
     }
 
     pub fn find_or_create_slot(&mut self, owner: Owner, asset: AssetId) -> BalanceSlot {

@@ -1,8 +1,8 @@
 //! The state machine of one shard: order books, escrow, keys, deduplication and the state root.
-//! It has no I/O, clock, thread or randomness. `docs/matching.md` specifies its results.
+//! It is deterministic and has no I/O or thread. `docs/matching.md` specifies its results.
 //!
 //! For each committed block, a replica calls, in this order:
-//! 1. [`ShardEngine::execute_request`] for each released request,
+//! 1. [`execute_requests`] with the released requests,
 //! 2. [`ShardEngine::finish_batch`] for each shard, which appends its leaves to a [`LeafBuffer`],
 //! 3. [`StateHasher::update_roots`] once for all shards.
 //!
@@ -20,7 +20,7 @@ mod state_root;
 mod venue;
 mod waiting;
 
-pub use engine::ShardEngine;
+pub use engine::{ShardEngine, execute_requests};
 pub use output::{EncodedLeaf, KeyChange, LeafBuffer, Recipients};
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::StateHasher;

@@ -1,6 +1,7 @@
 //! The shard's assets and pairs, and the conversion of ticks and lots to amounts.
 
 use crate::Venue;
+use crate::collections::prefetch;
 use qcx_protocol::event::{MAX_TEXT_BYTES, Side};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::hash::HashDomain;
@@ -133,7 +134,8 @@ impl Catalog {
 /// The catalog with its indexes.
 pub(crate) struct Markets {
     catalog: Arc<Catalog>,
-    indexes: BTreeMap<PairId, MarketIndex>,
+    /// In pair order.
+    indexes: Vec<(PairId, MarketIndex)>,
     units: Vec<Units>,
     /// `None` after a change of `catalog`.
     digest: Option<Digest>,
@@ -142,7 +144,9 @@ pub(crate) struct Markets {
 impl Markets {
     pub fn new(catalog: Arc<Catalog>) -> Self {
         let markets = catalog.listings.iter().map(|listing| &listing.market);
-        let indexes = markets.clone().map(|market| market.pair).zip(0..=MarketIndex::MAX).collect();
+        let mut indexes: Vec<_> =
+            markets.clone().map(|market| market.pair).zip(0..=MarketIndex::MAX).collect();
+        indexes.sort_unstable();
         let units =
             markets.map(|market| Units::new(market).expect("market was validated")).collect();
         Self { catalog, indexes, units, digest: None }
@@ -162,7 +166,22 @@ impl Markets {
     }
 
     pub fn find_pair(&self, pair: PairId) -> Option<MarketIndex> {
-        self.indexes.get(&pair).copied()
+        let position = self.indexes.binary_search_by_key(&pair, |&(pair, _)| pair).ok()?;
+        Some(self.indexes[position].1)
+    }
+
+    pub fn list_indexes(&self) -> impl Iterator<Item = MarketIndex> + use<> {
+        (0..=MarketIndex::MAX).take(self.units.len())
+    }
+
+    pub fn prefetch_pairs(&self) {
+        self.indexes.first().inspect(|&entry| prefetch(entry));
+        prefetch(&self.catalog.listings);
+    }
+
+    pub fn prefetch_market(&self, market: MarketIndex) {
+        prefetch(self.get_units(market));
+        prefetch(&self.catalog.listings[usize::from(market)]);
     }
 
     pub fn get_pair(&self, market: MarketIndex) -> PairId {
@@ -217,7 +236,8 @@ impl Markets {
         if !rules.is_valid() {
             return Err(RejectReason::InvalidRules);
         }
-        self.indexes.insert(market.pair, index);
+        self.indexes.push((market.pair, index));
+        self.indexes.sort();
         self.units.push(units);
         self.catalog_mut().listings.push(Listing { market: market.clone(), rules: *rules });
         Ok(())

@@ -29,6 +29,12 @@ pub(crate) fn append_encoding(value: &impl Serialize, buffer: &mut Vec<u8>) {
             Ok(())
         }
 
+        #[inline]
+        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            self.0.extend_from_slice(bytes);
+            Ok(())
+        }
+
         fn finalize(self) -> postcard::Result<()> {
             Ok(())
         }

@@ -7,6 +7,7 @@ use crate::collections::{NumberSet, PagedVec};
 use crate::ledger::BalanceEntry;
 use crate::market::{Catalog, MarketIndex, Units};
 use crate::output::append_encoding;
+use crate::state_root::RecordVec;
 use crate::waiting::WaitingSlots;
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::rules::MAX_FEE_PPM;
@@ -45,8 +46,8 @@ pub(crate) struct ShardState {
     pub market_feed_index: u64,
     pub catalog: Arc<Catalog>,
     pub accounts: Accounts,
-    pub balances: PagedVec<BalanceEntry, 16>,
-    pub order_slots: PagedVec<Slot, 16>,
+    pub balances: RecordVec<BalanceEntry>,
+    pub order_slots: RecordVec<Slot>,
     pub first_vacant: OrderSlot,
     pub transfers: Arc<BTreeMap<ShardId, TransferChannel>>,
     pub waiting: WaitingSlots,

@@ -4,7 +4,7 @@
 //! at a time, which fills the SIMD lanes.
 
 use crate::ShardEngine;
-use crate::collections::PagedVec;
+use crate::collections::{PagedVec, prefetch};
 use qcx_protocol::Digest;
 use qcx_protocol::hash::HashDomain;
 
@@ -13,8 +13,10 @@ const NODE_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-node");
 const ROOT_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-root");
 const RECORDS_PER_LEAF: u32 = 2;
 const ARITY: u32 = 4;
+const NODES_PER_PAGE: usize = 32;
 const LANE_COUNT: usize = 16;
 
+pub(crate) type RecordVec<T> = PagedVec<T, 31>;
 pub(crate) type RecordBytes = [u8; 64];
 
 pub(crate) trait MerkleRecord: Clone + Default {
@@ -33,10 +35,34 @@ impl Default for Node {
     }
 }
 
+/// The nodes of one height. Snapshots do not hold them, so the pages are not shared.
+#[derive(Default)]
+struct TreeLevel {
+    pages: Vec<Box<[Node]>>,
+}
+
+impl TreeLevel {
+    /// Grows the level with zeroed nodes as needed.
+    #[inline]
+    fn get_mut(&mut self, index: u32) -> &mut Node {
+        let page = index as usize / NODES_PER_PAGE;
+        if page >= self.pages.len() {
+            self.pages.resize_with(page + 1, || vec![Node::default(); NODES_PER_PAGE].into());
+        }
+        &mut self.pages[page][index as usize % NODES_PER_PAGE]
+    }
+
+    fn prefetch(&self, index: u32) {
+        if let Some(page) = self.pages.get(index as usize / NODES_PER_PAGE) {
+            prefetch(&page[index as usize % NODES_PER_PAGE]);
+        }
+    }
+}
+
 #[derive(Default)]
 struct Tree {
     /// The digests at each height below the root, leaves first, grouped by parent.
-    levels: Vec<PagedVec<Node, 16>>,
+    levels: Vec<TreeLevel>,
     /// Indexes of the digests to recompute. Between updates, these are leaves.
     dirty_indexes: Vec<u32>,
     /// During an update, the number of digests at the current height.
@@ -54,33 +80,35 @@ impl Tree {
         }
         if height == self.levels.len() {
             // The tree grows: its previous root becomes the first child of a new node.
-            let mut node = Node::default();
-            node.0[..32].copy_from_slice(&self.root);
-            self.levels.push(PagedVec::default());
-            self.levels[height].push(node);
+            self.levels.push(TreeLevel::default());
+            self.levels[height].get_mut(0).0[..32].copy_from_slice(&self.root);
         }
         let parents = &mut self.levels[height];
         self.width = self.width.div_ceil(ARITY);
-        while parents.len() < self.width {
-            parents.push(Node::default());
-        }
         for (index, digest) in self.dirty_indexes.iter_mut().zip(digests) {
-            parents[*index / ARITY].0.as_chunks_mut().0[(*index % ARITY) as usize] = *digest;
+            parents.get_mut(*index / ARITY).0.as_chunks_mut().0[(*index % ARITY) as usize] =
+                *digest;
             *index /= ARITY;
         }
         self.dirty_indexes.dedup();
-        inputs.extend(self.dirty_indexes.iter().map(|&index| parents[index]));
+        inputs.extend(self.dirty_indexes.iter().map(|&index| *parents.get_mut(index)));
+    }
+
+    fn prefetch_parents(&self, height: usize) {
+        if let Some(parents) = self.levels.get(height) {
+            self.dirty_indexes.iter().for_each(|index| parents.prefetch(index / ARITY));
+        }
     }
 }
 
 /// A vector of records that tracks which of them the state root does not cover yet.
 pub(crate) struct MerkleVec<T> {
-    records: PagedVec<T, 16>,
+    records: RecordVec<T>,
     tree: Tree,
 }
 
 impl<T> std::ops::Deref for MerkleVec<T> {
-    type Target = PagedVec<T, 16>;
+    type Target = RecordVec<T>;
 
     fn deref(&self) -> &Self::Target {
         &self.records
@@ -88,7 +116,7 @@ impl<T> std::ops::Deref for MerkleVec<T> {
 }
 
 impl<T: MerkleRecord> MerkleVec<T> {
-    pub fn new(records: PagedVec<T, 16>) -> Self {
+    pub fn new(records: RecordVec<T>) -> Self {
         let dirty_indexes = (0..records.len().div_ceil(RECORDS_PER_LEAF)).collect();
         Self { records, tree: Tree { dirty_indexes, ..Tree::default() } }
     }
@@ -102,6 +130,13 @@ impl<T: MerkleRecord> MerkleVec<T> {
     pub fn get_mut(&mut self, index: u32) -> &mut T {
         self.mark_dirty(index);
         &mut self.records[index]
+    }
+
+    /// Prefetches both records of the leaf that holds `index`.
+    #[inline]
+    pub fn prefetch_leaf(&self, index: u32) {
+        self.records.prefetch(index);
+        self.records.prefetch(index ^ 1);
     }
 
     /// For changes to fields that `MerkleRecord::write_record` ignores.
@@ -167,6 +202,7 @@ impl StateHasher {
         while !self.inputs.is_empty() {
             self.hash_inputs(if height == 0 { &LEAF_DOMAIN } else { &NODE_DOMAIN });
             trees.retain(|tree| !tree.dirty_indexes.is_empty());
+            trees.iter().for_each(|tree| tree.prefetch_parents(height));
             let mut remaining = &self.digests[..];
             for tree in &mut trees {
                 let digests;

@@ -1,6 +1,8 @@
 //! Times the engine alone, on one thread, with 2,000,000 resting orders.
 //!
 //! `cargo run --release -p qcx-engine --example engine_benchmark -- [SHARD_COUNT] [SEED]`
+//!
+//! Set `MIMALLOC_PURGE_DELAY=-1`, so that freed memory is not returned to the kernel.
 
 mod workload;
 
@@ -36,11 +38,9 @@ impl Replica {
         let Self { engines, leaves, hasher, time } = self;
         *time = *time + Duration::from_millis(1);
         leaves.clear();
-        let execute = |request: &SignedRequest| {
-            engines[usize::from(request.shard.0)].execute_request(request, *time)
-        };
+        let requests = requests.iter().map(|request| (usize::from(request.shard.0), request));
         [
-            measure(|| requests.iter().for_each(execute)).1,
+            measure(|| qcx_engine::execute_requests(engines, requests, *time)).1,
             measure(|| engines.iter_mut().for_each(|engine| engine.finish_batch(*time, leaves))).1,
             measure(|| hasher.update_roots(engines)).1,
         ]
@@ -74,6 +74,12 @@ fn read_resident_bytes() -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let line = status.lines().find(|line| line.starts_with("VmRSS")).unwrap();
     1024 * line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap()
+}
+
+/// Keeps first-touch page faults, which the preload includes, out of the later measurements.
+fn prefault_heap() {
+    let blocks = vec![vec![1u8; 1 << 20]; 1_536];
+    drop(std::hint::black_box(blocks));
 }
 
 fn measure_snapshot(venue: &Arc<Venue>, replica: &mut Replica, workload: &mut Workload) {
@@ -150,6 +156,7 @@ fn main() {
         (read_resident_bytes() - initial_bytes) / RESTING_ORDER_COUNT,
         account_bytes / RESTING_ORDER_COUNT
     );
+    prefault_heap();
     replica.measure_blocks("zipf", 8_000, || workload.generate_request(false, false));
     replica.measure_blocks("uniform", 4_000, || workload.generate_request(true, false));
     measure_snapshot(&venue, &mut replica, &mut workload);

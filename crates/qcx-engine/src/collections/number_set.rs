@@ -3,6 +3,7 @@
 //! Consecutive numbers form one range. The highest range is stored inline, so an increasing
 //! counter allocates nothing. Lower ranges are delta-encoded, at 1 to 4 bytes each for usual gaps.
 
+use super::prefetch;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use triomphe::Arc;
@@ -40,6 +41,14 @@ impl NumberSet {
     /// Every number below the floor counts as contained.
     pub fn floor(&self) -> u64 {
         self.lower.as_ref().map_or(0, |lower| lower.floor)
+    }
+
+    pub fn prefetch_ranges(&self) {
+        self.lower.as_deref().inspect(|&lower| prefetch(lower));
+    }
+
+    pub fn prefetch_last_chunk(&self) {
+        self.lower.as_ref().and_then(|lower| lower.chunks.back()).inspect(|&chunk| prefetch(chunk));
     }
 
     pub fn contains(&self, number: u64) -> bool {

@@ -1,5 +1,6 @@
 //! A copy-on-write vector.
 
+use super::prefetch;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::{Index, IndexMut};
@@ -11,6 +12,7 @@ type Page<T, const PAGE_LEN: usize> = Arc<[T; PAGE_LEN]>;
 type Directory<T, const PAGE_LEN: usize> = Arc<[Page<T, PAGE_LEN>; PAGES_PER_DIRECTORY]>;
 
 /// A clone shares all pages. The first write to a shared page copies that page and its directory.
+/// Choose `PAGE_LEN` so that a page with its reference count just fits a power of two of bytes.
 #[derive(Clone, Default)]
 pub(crate) struct PagedVec<T, const PAGE_LEN: usize> {
     directories: Vec<Directory<T, PAGE_LEN>>,
@@ -36,6 +38,17 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &T> {
         (0..self.len).map(|index| &self[index])
+    }
+
+    /// Prefetches what a write to `index` reads. Does nothing if `index` is out of bounds.
+    #[inline]
+    pub fn prefetch(&self, index: u32) {
+        if index < self.len {
+            let (directory, page, element) = self.split_index(index);
+            let page = &self.directories[directory][page];
+            super::prefetch_line(page.heap_ptr().cast());
+            prefetch(&page[element]);
+        }
     }
 
     /// Returns the directory, the page in it, and the element in that.

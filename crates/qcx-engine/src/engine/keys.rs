@@ -35,14 +35,13 @@ impl ShardEngine {
         let account = &mut self.accounts[index];
         let is_invalid = account.is_owner(&api_key.key) || api_key.scopes == Scopes::default();
         reject_if(is_invalid, RejectReason::InvalidKey)?;
-        let settings = account.settings_mut();
-        let could_sign = match settings.find_key(&api_key.key) {
+        let could_sign = match account.find_key(&api_key.key) {
             Ok(key_index) => {
-                can_sign(&std::mem::replace(&mut settings.api_keys[key_index], api_key))
+                can_sign(&std::mem::replace(&mut account.api_keys_mut()[key_index], api_key))
             }
             Err(key_index) => {
-                reject_if(settings.api_keys.len() >= MAX_API_KEYS, RejectReason::TooManyKeys)?;
-                settings.api_keys.insert(key_index, api_key);
+                reject_if(account.api_keys().len() >= MAX_API_KEYS, RejectReason::TooManyKeys)?;
+                account.api_keys_mut().insert(key_index, api_key);
                 false
             }
         };
@@ -53,9 +52,9 @@ impl ShardEngine {
     }
 
     pub(super) fn revoke_key(&mut self, index: AccountIndex, key: PublicKey) -> ActionResult {
-        let settings = self.accounts[index].settings_mut();
-        let key_index = settings.find_key(&key).map_err(|_| RejectReason::UnknownKey)?;
-        if can_sign(&settings.api_keys.remove(key_index)) {
+        let account = &mut self.accounts[index];
+        let key_index = account.find_key(&key).map_err(|_| RejectReason::UnknownKey)?;
+        if can_sign(&account.api_keys_mut().remove(key_index)) {
             self.report_key_change(index, key, false);
         }
         Ok(Outcome::Applied)

@@ -2,7 +2,7 @@
 
 use super::{ShardEngine, reject_if};
 use crate::account::AccountIndex;
-use crate::book::{OrderSlot, RestingOrder};
+use crate::book::{LevelKey, OrderSlot, RestingOrder};
 use crate::ledger::BalanceSlot;
 use crate::market::{MarketIndex, Units, compute_fee};
 use crate::output::Routing;
@@ -88,7 +88,14 @@ impl ShardEngine {
         };
         match taker.order.time_in_force {
             TimeInForce::PostOnly => {
-                reject_if(list_crossed_orders().next().is_some(), RejectReason::WouldCross)
+                // The best price is in the cache, and usually decides without reading an order.
+                let best =
+                    self.books.levels.get_best_price(taker.market, taker.order.side.opposite());
+                let may_cross = best.is_some_and(|price| taker.accepts_price(price));
+                reject_if(
+                    may_cross && list_crossed_orders().next().is_some(),
+                    RejectReason::WouldCross,
+                )
             }
             TimeInForce::Fok => {
                 let can_fill =
@@ -146,10 +153,12 @@ impl ShardEngine {
         let mut fills = Vec::new();
         let mut remaining = taker.order.quantity.0;
         let is_remainder_open = loop {
-            let best = self.books.get_best_order(taker.market, side.opposite());
-            let Some((price, slot)) = best.filter(|&(price, _)| taker.accepts_price(price)) else {
+            let best = self.books.levels.get_best_price(taker.market, side.opposite());
+            let Some(price) = best.filter(|&price| taker.accepts_price(price)) else {
                 break taker.can_rest();
             };
+            let slot =
+                self.books.get_first_order(LevelKey::new(taker.market, side.opposite(), price));
             let maker = self.books.get_order(slot);
             if maker.account == taker.account {
                 if self_trade != SelfTradePrevention::CancelTaker {

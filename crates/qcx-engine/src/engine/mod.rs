@@ -5,12 +5,15 @@ mod deadlines;
 mod keys;
 mod matching;
 mod orders;
+mod prefetch;
 mod queries;
 mod requests;
 
+pub use prefetch::execute_requests;
+
 use crate::account::{AccountIndex, Accounts};
 use crate::book::Books;
-use crate::collections::PartitionedMap;
+use crate::collections::SlotIndex;
 use crate::ledger::Ledger;
 use crate::market::Markets;
 use crate::output::BatchOutput;
@@ -38,7 +41,7 @@ pub struct ShardEngine {
     time: Timestamp,
     market_feed_index: u64,
     accounts: Accounts,
-    account_indexes: PartitionedMap<AccountId>,
+    account_indexes: SlotIndex<AccountId>,
     pub(crate) markets: Markets,
     pub(crate) ledger: Ledger,
     pub(crate) books: Books,
@@ -59,7 +62,7 @@ impl ShardEngine {
     /// Rebuilds the indexes and the state root from `snapshot`.
     pub fn restore(venue: &Arc<Venue>, snapshot: ShardSnapshot) -> Self {
         let state = snapshot.0;
-        let mut account_indexes = PartitionedMap::default();
+        let mut account_indexes = SlotIndex::default();
         let mut dead_man_deadlines = BTreeSet::new();
         for (index, account) in (0..).zip(state.accounts.iter()) {
             account_indexes.insert(account.id, index);
@@ -87,7 +90,7 @@ impl ShardEngine {
         engine
     }
 
-    /// Takes time in proportion to one 1,024th of the number of orders.
+    /// Takes time in proportion to one 2,000th of the number of orders.
     ///
     /// # Panics
     /// If a request has produced output since the last `finish_batch`.
@@ -119,6 +122,10 @@ impl ShardEngine {
                 leaves,
             );
         }
+    }
+
+    fn find_account(&self, id: AccountId) -> Option<AccountIndex> {
+        self.account_indexes.find(id, |index| self.accounts[index].id == id)
     }
 
     pub fn shard(&self) -> ShardId {

@@ -122,8 +122,12 @@ impl ShardEngine {
         let market = self.find_active_market(pair)?;
         let orders: Vec<_> =
             self.books.list_account_orders(account, market, OrderNumber(0)).collect();
-        for &(_, slot) in &orders {
-            self.cancel_order(slot);
+        for window in orders.chunks(64) {
+            window.iter().for_each(|&(_, slot)| self.books.slots.prefetch(slot));
+            window.iter().for_each(|&(_, slot)| self.books.prefetch_neighbours(slot));
+            for &(_, slot) in window {
+                self.cancel_order(slot);
+            }
         }
         Ok(Outcome::CancelledAll { order_count: orders.len() as u64 })
     }

@@ -16,7 +16,7 @@ fn limit_row_count(max_count: u32) -> usize {
 impl ShardEngine {
     /// Whether `key` may read the balances, orders and history of `account`.
     pub fn can_read(&self, account: AccountId, key: &PublicKey) -> bool {
-        let index = self.account_indexes.get(account);
+        let index = self.find_account(account);
         index.is_some_and(|index| self.accounts[index].get_scopes(key).read)
     }
 
@@ -113,7 +113,7 @@ impl ShardEngine {
             return Err(QueryError::Unauthorized);
         }
         // Only an approver's status query is authorized for an account that does not exist.
-        let Some(index) = self.account_indexes.get(id) else {
+        let Some(index) = self.find_account(id) else {
             return Ok(QueryResult::OrderStatus(OrderStatus::Unused));
         };
         let account = &self.accounts[index];
@@ -135,7 +135,7 @@ impl ShardEngine {
             }
             AccountQuery::Settings => QueryResult::Settings(AccountSettings {
                 owner_key: account.owner_key.ok_or(QueryError::Unauthorized)?,
-                api_keys: account.settings.api_keys.clone(),
+                api_keys: account.api_keys().to_vec(),
                 dead_man_deadline: account.settings.dead_man_deadline,
             }),
         })
@@ -147,7 +147,7 @@ impl ShardEngine {
         account: AccountIndex,
         first: OrderNumber,
     ) -> impl Iterator<Item = OpenOrder> {
-        let by_market = (self.books.list_markets())
+        let by_market = (self.markets.list_indexes())
             .map(|market| self.books.list_account_orders(account, market, first));
         itertools::kmerge(by_market).map(|(_, slot)| self.describe_order(slot))
     }

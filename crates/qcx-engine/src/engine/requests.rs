@@ -40,7 +40,7 @@ impl ShardEngine {
     }
 
     fn create_context<'a>(&self, request: &'a SignedRequest) -> RequestContext<'a> {
-        let account = self.account_indexes.get(request.account);
+        let account = self.find_account(request.account);
         RequestContext {
             request,
             account,
@@ -186,7 +186,7 @@ impl ShardEngine {
             }
             Action::ListPair { ref market, ref rules } => {
                 self.markets.add_pair(&self.venue, self.shard, market, rules)?;
-                self.books.add_market();
+                self.books.levels.add_market();
                 Ok(Outcome::Applied)
             }
             Action::SetRules { pair, ref rules } => {

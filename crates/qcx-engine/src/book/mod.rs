@@ -1,0 +1,250 @@
+//! Resting orders, with their indexes by price, by account and by expiry.
+
+mod levels;
+mod order;
+
+pub(crate) use levels::LevelKey;
+pub(crate) use order::{NO_SLOT, OrderSlot, RestingOrder, Slot};
+
+use crate::account::AccountIndex;
+use crate::collections::{PagedVec, SortedMap};
+use crate::market::MarketIndex;
+use crate::state_root::{MerkleVec, RecordVec};
+use levels::Levels;
+use order::QueueLinks;
+use qcx_protocol::event::Side;
+use qcx_protocol::{OrderNumber, Sequence, Timestamp};
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+/// Identifies an order within its account. Packed, so that a key and a slot take 16 bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(Rust, packed(4))]
+struct OrderKey {
+    market: MarketIndex,
+    number: OrderNumber,
+}
+
+impl Ord for OrderKey {
+    /// Compares `(market, number)` as one integer, which needs no branch.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let to_integer = |key: &Self| u128::from(key.market) << 64 | u128::from(key.number.0);
+        to_integer(self).cmp(&to_integer(other))
+    }
+}
+
+impl PartialOrd for OrderKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+pub(crate) struct Books {
+    pub slots: MerkleVec<Slot>,
+    first_vacant: OrderSlot,
+    pub levels: Levels,
+    by_account: PagedVec<SortedMap<OrderKey, OrderSlot>, 73>,
+    by_expiry: BTreeMap<(Timestamp, Sequence), OrderSlot>,
+}
+
+impl Books {
+    pub fn new(
+        slots: RecordVec<Slot>,
+        first_vacant: OrderSlot,
+        market_count: usize,
+        account_count: u32,
+    ) -> Self {
+        let mut by_priority: Vec<_> = (slots.iter().zip(0..))
+            .filter_map(|(contents, slot)| Some((contents.as_order()?.sequence, slot)))
+            .collect();
+        by_priority.sort_unstable();
+        let mut books = Self {
+            slots: MerkleVec::new(slots),
+            first_vacant,
+            levels: Levels::default(),
+            by_account: PagedVec::default(),
+            by_expiry: BTreeMap::new(),
+        };
+        (0..market_count).for_each(|_| books.levels.add_market());
+        (0..account_count).for_each(|_| books.add_account());
+        for window in by_priority.chunks(64) {
+            let slots = window.iter().map(|&(_, slot)| slot);
+            books.prefetch_index_entries(slots.clone());
+            slots.for_each(|slot| books.index_order(slot));
+        }
+        books
+    }
+
+    pub fn add_account(&mut self) {
+        self.by_account.push(SortedMap::default());
+    }
+
+    pub fn first_vacant(&self) -> OrderSlot {
+        self.first_vacant
+    }
+
+    #[inline]
+    pub fn get_order(&self, slot: OrderSlot) -> &RestingOrder {
+        self.slots[slot].as_order().expect("an indexed order slot is vacant")
+    }
+
+    pub fn insert_order(&mut self, order: RestingOrder) {
+        let mut slot = self.first_vacant;
+        if slot == NO_SLOT {
+            slot = self.slots.push(Slot::Occupied(order));
+        } else {
+            let previous = std::mem::replace(self.slots.get_mut(slot), Slot::Occupied(order));
+            let Slot::Vacant { next_vacant } = previous else { panic!("a free slot is occupied") };
+            self.first_vacant = next_vacant;
+            self.slots.prefetch_leaf(next_vacant);
+        }
+        self.index_order(slot);
+    }
+
+    /// Appends the order in `slot` to its price level and adds it to the other indexes.
+    fn index_order(&mut self, slot: OrderSlot) {
+        let order = self.slots.get_unhashed_mut(slot).as_order_mut();
+        self.by_account[order.account]
+            .insert(OrderKey { market: order.market, number: order.number }, slot);
+        if order.expires_at != Timestamp::ZERO {
+            self.by_expiry.insert((order.expires_at, order.sequence), slot);
+        }
+        let level = self.levels.get_or_insert(order.level_key());
+        level.lot_count += u128::from(order.quantity);
+        let previous = std::mem::replace(&mut level.last, slot);
+        order.links = QueueLinks { previous, next: NO_SLOT };
+        match previous {
+            NO_SLOT => level.first = slot,
+            _ => self.slots.get_unhashed_mut(previous).as_order_mut().links.next = slot,
+        }
+    }
+
+    /// Lowers the open quantity by `quantity`, which must not exceed it. Removes the order at 0.
+    pub fn reduce_order(&mut self, slot: OrderSlot, quantity: u64) {
+        let contents = self.slots.get_mut(slot);
+        let order = contents.as_order_mut();
+        order.quantity = order.quantity.checked_sub(quantity).expect("quantity exceeds the order");
+        let level_slot = self.levels.get_slot(order.level_key());
+        let level = &mut self.levels.slots[level_slot];
+        level.lot_count -= u128::from(quantity);
+        if order.quantity > 0 {
+            return;
+        }
+
+        self.by_account[order.account]
+            .remove(OrderKey { market: order.market, number: order.number });
+        if order.expires_at != Timestamp::ZERO {
+            self.by_expiry.remove(&(order.expires_at, order.sequence));
+        }
+        let QueueLinks { previous, next } = order.links;
+        *contents = Slot::Vacant { next_vacant: std::mem::replace(&mut self.first_vacant, slot) };
+        match previous {
+            NO_SLOT => level.first = next,
+            _ => self.slots.get_unhashed_mut(previous).as_order_mut().links.next = next,
+        }
+        match next {
+            NO_SLOT => level.last = previous,
+            _ => self.slots.get_unhashed_mut(next).as_order_mut().links.previous = previous,
+        }
+        if level.first == NO_SLOT {
+            self.levels.remove(level_slot);
+        }
+    }
+
+    /// Returns the oldest order of a level that exists.
+    pub fn get_first_order(&self, key: LevelKey) -> OrderSlot {
+        self.levels.slots[self.levels.get_slot(key)].first
+    }
+
+    /// Lists each level's price and lot count, best first.
+    pub fn list_levels(
+        &self,
+        market: MarketIndex,
+        side: Side,
+    ) -> impl Iterator<Item = (u64, u128)> {
+        self.levels.iter_side(market, side, None).map(|(price, level)| (price, level.lot_count))
+    }
+
+    /// Lists orders in priority order, from `first_price` or else from the best price.
+    pub fn list_orders(
+        &self,
+        market: MarketIndex,
+        side: Side,
+        first_price: Option<u64>,
+    ) -> impl Iterator<Item = &RestingOrder> {
+        self.levels.iter_side(market, side, first_price).flat_map(|(_, level)| {
+            std::iter::successors(Some(self.get_order(level.first)), |order| {
+                (order.links.next != NO_SLOT).then(|| self.get_order(order.links.next))
+            })
+        })
+    }
+
+    pub fn find_order(
+        &self,
+        account: AccountIndex,
+        market: MarketIndex,
+        number: OrderNumber,
+    ) -> Option<OrderSlot> {
+        self.by_account[account].get(OrderKey { market, number })
+    }
+
+    pub fn count_account_orders(&self, account: AccountIndex) -> usize {
+        self.by_account[account].len()
+    }
+
+    /// Lists the account's orders in `market` with a number of at least `first`, in number order.
+    pub fn list_account_orders(
+        &self,
+        account: AccountIndex,
+        market: MarketIndex,
+        first: OrderNumber,
+    ) -> impl Iterator<Item = (OrderNumber, OrderSlot)> {
+        let orders = self.by_account[account].iter_from(OrderKey { market, number: first });
+        orders
+            .take_while(move |(key, _)| key.market == market)
+            .map(|(key, slot)| (key.number, slot))
+    }
+
+    pub fn get_next_expiry(&self) -> Option<(Timestamp, OrderSlot)> {
+        self.by_expiry.first_key_value().map(|(&(time, _), &slot)| (time, slot))
+    }
+
+    pub fn prefetch_account(&self, account: AccountIndex) {
+        self.by_account.prefetch(account);
+    }
+
+    pub fn prefetch_account_order(
+        &self,
+        account: AccountIndex,
+        market: MarketIndex,
+        number: OrderNumber,
+    ) {
+        self.by_account[account].prefetch(OrderKey { market, number });
+    }
+
+    /// Prefetches the orders next to the one in `slot`, and the index bucket of their level.
+    pub fn prefetch_neighbours(&self, slot: OrderSlot) {
+        let order = self.get_order(slot);
+        self.slots.prefetch(order.links.previous);
+        self.slots.prefetch(order.links.next);
+        self.levels.index.prefetch(order.level_key());
+    }
+
+    /// Prefetches what `index_order` reads for each of `slots`, one dependent load per pass.
+    fn prefetch_index_entries(&self, slots: impl Iterator<Item = OrderSlot> + Clone) {
+        slots.clone().for_each(|slot| self.slots.prefetch(slot));
+        let orders = slots.map(|slot| self.get_order(slot));
+        for order in orders.clone() {
+            self.prefetch_account(order.account);
+            self.levels.index.prefetch(order.level_key());
+        }
+        let levels =
+            orders.clone().filter_map(|order| self.levels.index.find_candidate(order.level_key()));
+        levels.clone().for_each(|slot| self.levels.slots.prefetch(slot));
+        orders.for_each(|order| {
+            self.prefetch_account_order(order.account, order.market, order.number)
+        });
+        levels.for_each(|slot| self.slots.prefetch(self.levels.slots[slot].last));
+    }
+}

@@ -1,0 +1,98 @@
+//! A resting order and the slot that stores it.
+
+use super::LevelKey;
+use crate::account::AccountIndex;
+use crate::ledger::BalanceSlot;
+use crate::market::{MarketIndex, Units};
+use crate::state_root::{MerkleRecord, RecordBytes};
+use qcx_protocol::event::Side;
+use qcx_protocol::{OrderNumber, Sequence, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// A position in `Books::slots`.
+pub(crate) type OrderSlot = u32;
+/// Terminates the free list and the queue of a price level.
+pub(crate) const NO_SLOT: OrderSlot = u32::MAX;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[repr(align(64))]
+pub(crate) struct RestingOrder {
+    pub number: OrderNumber,
+    /// Time priority: the sequence number of the event that placed the order.
+    pub sequence: Sequence,
+    pub price: u64,
+    pub quantity: u64,
+    /// `Timestamp::ZERO` if the order does not expire.
+    pub expires_at: Timestamp,
+    pub account: AccountIndex,
+    /// The balance that holds the order's reserved escrow.
+    pub funding_slot: BalanceSlot,
+    pub fee_ppm: u32,
+    pub market: MarketIndex,
+    pub side: Side,
+    #[serde(skip)]
+    pub links: QueueLinks,
+}
+
+/// An order's neighbours in its price level. They follow from `RestingOrder::sequence`, so they
+/// are neither hashed nor encoded.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct QueueLinks {
+    pub(super) previous: OrderSlot,
+    pub(super) next: OrderSlot,
+}
+
+impl RestingOrder {
+    pub fn level_key(&self) -> LevelKey {
+        LevelKey::new(self.market, self.side, self.price)
+    }
+
+    /// The escrow that this order reserves when `open_quantity` lots of it are open.
+    pub fn compute_reserve(&self, units: &Units, open_quantity: u64) -> u128 {
+        let escrow = units.compute_escrow(self.side, self.price, open_quantity, self.fee_ppm);
+        escrow.expect("the escrow of a resting order fits 128 bits")
+    }
+}
+
+/// The free list is replicated state, because an order's slot is its position in the Merkle tree.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Slot {
+    Vacant { next_vacant: OrderSlot },
+    Occupied(RestingOrder),
+}
+
+const _: () = assert!(size_of::<Slot>() == 64);
+
+impl Default for Slot {
+    fn default() -> Self {
+        Self::Vacant { next_vacant: NO_SLOT }
+    }
+}
+
+impl Slot {
+    pub fn as_order(&self) -> Option<&RestingOrder> {
+        if let Self::Occupied(order) = self { Some(order) } else { None }
+    }
+
+    pub(super) fn as_order_mut(&mut self) -> &mut RestingOrder {
+        let Self::Occupied(order) = self else { panic!("an indexed order slot is vacant") };
+        order
+    }
+}
+
+impl MerkleRecord for Slot {
+    /// `funding_slot` commits to the account ID through the balance tree, and `market` to the pair
+    /// through the catalog. A vacant slot is all zeros, which no order is.
+    fn write_record(&self, bytes: &mut RecordBytes) {
+        let Self::Occupied(order) = self else { return };
+        bytes[..8].copy_from_slice(&order.number.0.to_le_bytes());
+        bytes[8..16].copy_from_slice(&order.sequence.to_le_bytes());
+        bytes[16..24].copy_from_slice(&order.price.to_le_bytes());
+        bytes[24..32].copy_from_slice(&order.quantity.to_le_bytes());
+        bytes[32..40].copy_from_slice(&order.expires_at.0.to_le_bytes());
+        bytes[40..44].copy_from_slice(&order.funding_slot.to_le_bytes());
+        bytes[44..48].copy_from_slice(&order.fee_ppm.to_le_bytes());
+        bytes[48..50].copy_from_slice(&order.market.to_le_bytes());
+        bytes[50] = order.side as u8;
+    }
+}

@@ -1,0 +1,134 @@
+//! A hash index from keys to the slots of records that are stored elsewhere.
+//!
+//! A bucket holds 32 bits of the key's hash and the slot, so the caller compares the key in the
+//! record. Growth rehashes one partition at a time. The seed differs between processes because
+//! clients choose keys; there is no iteration, so it cannot reach the replicated state.
+
+use super::prefetch;
+use foldhash::quality::RandomState;
+use std::hash::{BuildHasher, Hash};
+use std::marker::PhantomData;
+
+const PARTITION_COUNT: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(align(8))]
+struct Bucket {
+    hash: u32,
+    slot: u32,
+}
+
+/// A `PagedVec` has no index `u32::MAX`.
+const EMPTY: Bucket = Bucket { hash: 0, slot: u32::MAX };
+
+/// Linear probing in a power-of-two number of buckets, of which at most 5/8 are occupied.
+struct Partition {
+    buckets: Box<[Bucket]>,
+    occupied_count: usize,
+}
+
+impl Partition {
+    fn with_capacity(bucket_count: usize) -> Self {
+        Self { buckets: vec![EMPTY; bucket_count].into(), occupied_count: 0 }
+    }
+
+    #[inline]
+    fn wrap_index(&self, index: usize) -> usize {
+        index & (self.buckets.len() - 1)
+    }
+
+    /// Returns the index of the first bucket for `hash` that is empty or satisfies `is_match`.
+    #[inline]
+    fn probe_buckets(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> usize {
+        let mut index = self.wrap_index(hash as usize);
+        loop {
+            let bucket = self.buckets[index];
+            if bucket == EMPTY || (bucket.hash == hash && is_match(bucket.slot)) {
+                return index;
+            }
+            index = self.wrap_index(index + 1);
+        }
+    }
+
+    fn insert(&mut self, bucket: Bucket) {
+        if 8 * (self.occupied_count + 1) > 5 * self.buckets.len() {
+            let previous = std::mem::replace(self, Self::with_capacity(2 * self.buckets.len()));
+            let occupied = previous.buckets.into_iter().filter(|&bucket| bucket != EMPTY);
+            occupied.for_each(|bucket| self.insert(bucket));
+        }
+        self.buckets[self.probe_buckets(bucket.hash, |_| false)] = bucket;
+        self.occupied_count += 1;
+    }
+
+    /// Shifts later buckets back, so that no probe sequence has a gap.
+    fn remove(&mut self, bucket: Bucket) {
+        let mut vacant = self.probe_buckets(bucket.hash, |slot| slot == bucket.slot);
+        assert!(self.buckets[vacant] == bucket, "the removed slot is not in the index");
+        let mut index = self.wrap_index(vacant + 1);
+        while self.buckets[index] != EMPTY {
+            let measure_distance = |start: usize| self.wrap_index(index.wrapping_sub(start));
+            if measure_distance(self.buckets[index].hash as usize) >= measure_distance(vacant) {
+                self.buckets[vacant] = self.buckets[index];
+                vacant = index;
+            }
+            index = self.wrap_index(index + 1);
+        }
+        self.buckets[vacant] = EMPTY;
+        self.occupied_count -= 1;
+    }
+}
+
+pub(crate) struct SlotIndex<K> {
+    partitions: [Partition; PARTITION_COUNT],
+    hasher: RandomState,
+    key_type: PhantomData<K>,
+}
+
+impl<K> Default for SlotIndex<K> {
+    fn default() -> Self {
+        let partitions = std::array::from_fn(|_| Partition::with_capacity(2));
+        Self { partitions, hasher: RandomState::default(), key_type: PhantomData }
+    }
+}
+
+impl<K: Hash> SlotIndex<K> {
+    /// Returns the partition of `key` and its hash within that.
+    #[inline]
+    fn hash_key(&self, key: K) -> (usize, u32) {
+        let hash = self.hasher.hash_one(key);
+        ((hash >> 32) as usize % PARTITION_COUNT, hash as u32)
+    }
+
+    /// `has_key` tells whether the record in a slot has `key`.
+    #[inline]
+    pub fn find(&self, key: K, has_key: impl Fn(u32) -> bool) -> Option<u32> {
+        let (partition, hash) = self.hash_key(key);
+        let partition = &self.partitions[partition];
+        let bucket = partition.buckets[partition.probe_buckets(hash, has_key)];
+        (bucket != EMPTY).then_some(bucket.slot)
+    }
+
+    /// Reads no record, so it can return the slot of another key. For prefetching only.
+    #[inline]
+    pub fn find_candidate(&self, key: K) -> Option<u32> {
+        self.find(key, |_| true)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: K) {
+        let (partition, hash) = self.hash_key(key);
+        let partition = &self.partitions[partition];
+        prefetch(&partition.buckets[partition.wrap_index(hash as usize)]);
+    }
+
+    /// The index must not contain `key`.
+    pub fn insert(&mut self, key: K, slot: u32) {
+        let (partition, hash) = self.hash_key(key);
+        self.partitions[partition].insert(Bucket { hash, slot });
+    }
+
+    pub fn remove(&mut self, key: K, slot: u32) {
+        let (partition, hash) = self.hash_key(key);
+        self.partitions[partition].remove(Bucket { hash, slot });
+    }
+}

@@ -1,0 +1,81 @@
+//! Each container against its counterpart in the standard library.
+
+use super::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use qcx_protocol::codec;
+use std::collections::{BTreeMap, BTreeSet};
+
+fn generate_number() -> impl Strategy<Value = u64> {
+    prop_oneof![6 => 0..700u64, 1 => u64::MAX - 20..=u64::MAX, 1 => any::<u64>()]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn number_set_matches_btree_set(
+        numbers in prop_oneof![vec(generate_number(), 0..1500), vec(0..500u64, 0..1500)],
+        retained_count in 0..400u64,
+    ) {
+        let (mut set, mut expected) = (NumberSet::default(), BTreeSet::new());
+        for number in numbers {
+            let floor = set.floor();
+            prop_assert_eq!(set.insert(number), number >= floor && expected.insert(number));
+            set.raise_floor(retained_count);
+            prop_assert!(set.is_valid() && set.floor() >= floor);
+        }
+        let decoded: NumberSet = codec::decode(&codec::encode(&set)).unwrap();
+        prop_assert_eq!(codec::encode(&decoded), codec::encode(&set));
+        prop_assert_eq!(decoded.highest(), expected.last().copied());
+        prop_assert!(set.floor() == 0 || expected.range(set.floor()..).count() as u64 > retained_count);
+        for number in expected.iter().flat_map(|&used| [used.wrapping_sub(1), used, used.wrapping_add(1)]) {
+            let is_expected = number < set.floor() || expected.contains(&number);
+            prop_assert_eq!(decoded.contains(number), is_expected);
+        }
+    }
+
+    #[test]
+    fn maps_match_btree_map(keys in vec(0..400u32, 0..3000), first in 0..400u32) {
+        let (mut sorted, mut index) = (SortedMap::default(), SlotIndex::default());
+        let mut expected = BTreeMap::new();
+        for (slot, &key) in (0..).zip(&keys) {
+            let previous = expected.remove(&key);
+            prop_assert_eq!(sorted.get(key), previous);
+            prop_assert_eq!(index.find(key, |slot| keys[slot as usize] == key), previous);
+            if let Some(slot) = previous {
+                sorted.remove(key);
+                index.remove(key, slot);
+            } else if slot < 1500 || key % 50 == 0 {
+                sorted.insert(key, slot);
+                index.insert(key, slot);
+                expected.insert(key, slot);
+            }
+        }
+        prop_assert_eq!(sorted.len(), expected.len());
+        prop_assert!(sorted.iter_from(first).eq(expected.split_off(&first)));
+    }
+
+    #[test]
+    fn paged_vec_clones_are_isolated(values in vec(any::<u32>(), 0..600)) {
+        let (mut paged, mut expected) = (PagedVec::<u32, 3>::default(), Vec::new());
+        let mut clones = Vec::new();
+        for value in values {
+            expected.push(value);
+            let index = value % (paged.push(value) + 1);
+            paged[index] ^= 1;
+            expected[index as usize] ^= 1;
+            clones.push((paged.clone(), expected.clone()));
+        }
+        prop_assert!(clones.iter().all(|(paged, expected)| paged.iter().eq(expected)));
+    }
+}
+
+#[test]
+fn number_set_merges_ranges_when_gaps_close() {
+    let mut set = NumberSet::default();
+    for index in 0..10_000 {
+        assert!(set.insert(index * 7_919 % 10_000));
+    }
+    assert!(codec::encode(&set).len() < 16);
+}

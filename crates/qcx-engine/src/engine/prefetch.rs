@@ -1,0 +1,166 @@
+//! Executes many requests with their cache misses overlapped.
+//!
+//! An event follows several chains of up to six dependent loads, and a cache miss costs 20 times
+//! as much alone as among independent ones. Each pass here advances every chain of a window of
+//! events by one load. The passes only read, so they cannot change a result.
+
+use super::ShardEngine;
+use crate::account::AccountIndex;
+use crate::book::{LevelKey, OrderSlot};
+use crate::collections::prefetch;
+use crate::market::MarketIndex;
+use qcx_protocol::event::{Action, Event, Side};
+use qcx_protocol::request::Request;
+use qcx_protocol::{AccountId, AssetId, OrderNumber, SignedRequest, Timestamp};
+
+/// A window's cache lines must stay in the level 2 cache until it executes.
+const REQUESTS_PER_WINDOW: usize = 32;
+const EVENTS_PER_WINDOW: usize = 64;
+
+/// Equivalent to `engines[index].execute_request(request, time)` for each `(index, request)` in
+/// order, and faster when the state is larger than the processor's caches.
+pub fn execute_requests<'a>(
+    engines: &mut [ShardEngine],
+    requests: impl IntoIterator<Item = (usize, &'a SignedRequest)>,
+    time: Timestamp,
+) {
+    let requests: Vec<_> = requests.into_iter().collect();
+    for mut requests in requests.chunks(REQUESTS_PER_WINDOW) {
+        requests.iter().for_each(|(_, request)| prefetch::<Request>(request));
+        while !requests.is_empty() {
+            let request_count = prefetch_window(engines, requests);
+            let window;
+            (window, requests) = requests.split_at(request_count);
+            window
+                .iter()
+                .for_each(|&(index, request)| engines[index].execute_request(request, time));
+        }
+    }
+}
+
+/// Prefetches for a non-empty prefix of `requests` and returns its length.
+fn prefetch_window(engines: &[ShardEngine], requests: &[(usize, &SignedRequest)]) -> usize {
+    let (mut request_count, mut event_count) = (0, 0);
+    while let Some(&(index, request)) =
+        requests.get(request_count).filter(|_| event_count < EVENTS_PER_WINDOW)
+    {
+        prefetch(&request.events[..]);
+        engines[index].account_indexes.prefetch(request.account);
+        engines[index].markets.prefetch_pairs();
+        request_count += 1;
+        event_count += request.events.len();
+    }
+    let mut lookups = Vec::with_capacity(event_count);
+    for &(index, request) in &requests[..request_count] {
+        let events = request.events.iter();
+        lookups.extend(
+            events.filter_map(|event| EventLookup::new(&engines[index], request.account, event)),
+        );
+    }
+    lookups.retain_mut(EventLookup::prefetch_account);
+    lookups.iter_mut().for_each(EventLookup::prefetch_account_contents);
+    lookups.iter_mut().for_each(EventLookup::prefetch_target);
+    lookups.retain(|lookup| lookup.target_slot.is_some());
+    let targets = lookups.iter().filter_map(|lookup| Some((lookup.engine, lookup.target_slot?)));
+    for (engine, slot) in targets.clone() {
+        engine.books.prefetch_neighbours(slot);
+        engine.ledger.entries.prefetch_leaf(engine.books.get_order(slot).funding_slot);
+    }
+    for (engine, slot) in targets {
+        prefetch_level(engine, engine.books.get_order(slot).level_key());
+    }
+    request_count
+}
+
+fn prefetch_level(engine: &ShardEngine, key: LevelKey) -> Option<u32> {
+    let levels = &engine.books.levels;
+    levels.index.find_candidate(key).inspect(|&slot| levels.slots.prefetch(slot))
+}
+
+/// What the passes so far have found for one order event.
+struct EventLookup<'a> {
+    engine: &'a ShardEngine,
+    account_id: AccountId,
+    market: MarketIndex,
+    /// The number, side and level of the order that the event places.
+    placement: Option<(OrderNumber, Side, LevelKey)>,
+    target: Option<OrderNumber>,
+    account: AccountIndex,
+    funding_asset: AssetId,
+    level_slot: Option<u32>,
+    target_slot: Option<OrderSlot>,
+}
+
+impl<'a> EventLookup<'a> {
+    fn new(engine: &'a ShardEngine, account_id: AccountId, event: &Event) -> Option<Self> {
+        let (pair, order, target) = match event.action {
+            Action::Place(ref order) => (order.pair, Some(order), None),
+            Action::Replace { target, ref order } => (order.pair, Some(order), Some(target)),
+            Action::Cancel { pair, target } | Action::Reduce { pair, target, .. } => {
+                (pair, None, Some(target))
+            }
+            _ => return None,
+        };
+        let market = engine.markets.find_pair(pair)?;
+        engine.markets.prefetch_market(market);
+        let placement = order.map(|order| {
+            let key = LevelKey::new(market, order.side, order.price.unwrap_or_default().0);
+            engine.books.levels.index.prefetch(key);
+            engine.books.levels.prefetch_best_price(market, order.side.opposite());
+            engine.books.slots.prefetch_leaf(engine.books.first_vacant());
+            (event.number, order.side, key)
+        });
+        Some(Self {
+            engine,
+            account_id,
+            market,
+            placement,
+            target,
+            account: 0,
+            funding_asset: AssetId(0),
+            level_slot: None,
+            target_slot: None,
+        })
+    }
+
+    /// Returns whether the account exists.
+    fn prefetch_account(&mut self) -> bool {
+        let engine = self.engine;
+        let Some(account) = engine.account_indexes.find_candidate(self.account_id) else {
+            return false;
+        };
+        self.account = account;
+        engine.accounts.prefetch(account);
+        engine.books.prefetch_account(account);
+        if let Some((_, side, key)) = self.placement {
+            self.funding_asset = engine.markets.get_units(self.market).get_funding_asset(side);
+            engine.ledger.index.prefetch((Some(self.account_id), self.funding_asset));
+            self.level_slot = prefetch_level(engine, key);
+        }
+        true
+    }
+
+    fn prefetch_account_contents(&mut self) {
+        let ShardEngine { accounts, books, ledger, .. } = self.engine;
+        accounts[self.account].order_numbers().prefetch_ranges();
+        if let Some(target) = self.target {
+            books.prefetch_account_order(self.account, self.market, target);
+        }
+        if let Some((number, ..)) = self.placement {
+            books.prefetch_account_order(self.account, self.market, number);
+            let slot = ledger.index.find_candidate((Some(self.account_id), self.funding_asset));
+            slot.inspect(|&slot| ledger.entries.prefetch_leaf(slot));
+        }
+        if let Some(level_slot) = self.level_slot {
+            books.slots.prefetch(books.levels.slots[level_slot].last);
+        }
+    }
+
+    fn prefetch_target(&mut self) {
+        let ShardEngine { accounts, books, .. } = self.engine;
+        accounts[self.account].order_numbers().prefetch_last_chunk();
+        self.target_slot =
+            self.target.and_then(|target| books.find_order(self.account, self.market, target));
+        self.target_slot.inspect(|&slot| books.slots.prefetch_leaf(slot));
+    }
+}

@@ -1,0 +1,205 @@
+//! Approvals, deposits, withdrawals and transfers between shards.
+
+use crate::harness::*;
+use RejectReason::*;
+use qcx_protocol::committee::{
+    CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature,
+};
+use qcx_protocol::header::{Header, SignedHeader};
+use qcx_protocol::merkle::{MerkleTree, hash_leaf};
+use qcx_protocol::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
+use qcx_protocol::signature::Statement;
+use qcx_protocol::transfer::TransferProof;
+
+fn create_deposit(amount: u128) -> Action {
+    Action::Deposit { asset: QUOTE, amount: Amount(amount) }
+}
+
+/// Seat 0 has the operator key 0 in epoch 0, and the key 10 in epoch 1.
+fn sign_as_quorum(statement: &impl Statement, epoch: Epoch) -> Vec<OperatorSignature> {
+    let signers = OperatorId::ALL.into_iter().zip([10 * u64::from(epoch), 1, 2]);
+    let sign =
+        |index| derive_test_key("operator", index).sign(&GENESIS.compute_cluster_id(), statement);
+    signers
+        .map(|(operator, index)| OperatorSignature { operator, signature: sign(index) })
+        .collect()
+}
+
+/// Sends `amount` from A to shard 1, between two other events of A, and certifies the block.
+fn send_transfer(source: &mut TestShard, amount: u128, epoch: Epoch) -> TransferProof {
+    let action =
+        Action::TransferOut { destination: ShardId(1), asset: QUOTE, amount: Amount(amount) };
+    let other = Action::CancelAll { pair: PAIR };
+    let request = source.create_request(A, [other.clone(), action, other]);
+    source.execute_block(&[request]);
+    let tree = MerkleTree::new(source.leaves.iter().map(|leaf| hash_leaf(leaf.bytes)));
+    let header = Header {
+        epoch,
+        group: GroupId(0),
+        height: 1,
+        parent: Digest::ZERO,
+        block: Digest::ZERO,
+        requests_digest: Digest::ZERO,
+        time: source.time,
+        outcomes_root: tree.root(),
+        state_root: source.engine.state_root(),
+    };
+    let [signing_key, tls_key] =
+        ["operator", "tls"].map(|role| derive_test_key(role, 10).public_key());
+    let operator = Operator { name: "replacement".into(), signing_key, tls_key };
+    let change = CommitteeChange { epoch: 1, seat: OperatorId::ALL[0], operator };
+    let change = CertifiedCommitteeChange { signatures: sign_as_quorum(&change, 0), change };
+    let receipt = Receipt {
+        format_version: RECEIPT_FORMAT_VERSION,
+        update: source.updates[1].clone(),
+        proof: tree.prove_leaf(1),
+        certificate: SignedHeader { header, signatures: sign_as_quorum(&header, epoch) },
+        committee_changes: vec![change; epoch as usize],
+    };
+    TransferProof::from_receipt(&receipt).unwrap().1
+}
+
+fn create_claim(proof: &TransferProof) -> Action {
+    Action::TransferIn(Box::new(proof.clone()))
+}
+
+fn create_shard(index: u16) -> TestShard {
+    let mut shard = TestShard::new(&GENESIS, index);
+    [A, B].into_iter().for_each(|account| shard.register_account(account, &[(QUOTE, 1_000)]));
+    shard
+}
+
+#[test]
+fn deposit_requires_a_threshold_of_distinct_valid_custodian_approvals() {
+    let mut shard = create_shard(0);
+    let request = shard.create_request(A, [create_deposit(5)]);
+    let statement = ApprovalStatement { shard: ShardId(0), account: A, events: &request.events };
+    let by_administrator = statement.sign(&shard.cluster_id, &derive_test_key("administrator", 0));
+    let mutations: [&dyn Fn(&mut Request); 7] = [
+        &|request| request.approvals.truncate(1),
+        &|request| request.approvals[1] = request.approvals[0],
+        &|request| request.approvals[1] = by_administrator,
+        &|request| request.approvals[1].signature.0[0] ^= 1,
+        &|request| request.events[0].action = create_deposit(6),
+        &|request| request.events[0].number.0 += 1,
+        &|request| request.account = B,
+    ];
+    for mutate in mutations {
+        let mut altered = request.clone();
+        mutate(&mut altered);
+        assert_eq!(shard.execute_block(&[altered]), [Err(SkipCause::Unauthorized)]);
+    }
+    let replayed = Request { shard: ShardId(1), ..request.clone() };
+    assert_eq!(create_shard(1).execute_block(&[replayed]), [Err(SkipCause::Unauthorized)]);
+    let resubmitted = Request { key: get_owner_key(C), ..request.clone() };
+    assert_eq!(
+        shard.execute_block(&[request, resubmitted]),
+        [Ok(Outcome::Applied), Err(SkipCause::Duplicate)]
+    );
+    assert_eq!(shard.get_balance(A, QUOTE), (1_005, 0));
+}
+
+#[test]
+fn custodian_reads_only_the_status_of_custodian_events() {
+    let (shard, key) = (create_shard(0), GENESIS.custodians.keys[2]);
+    for (account, authorizer, expected) in [
+        (A, Authorizer::Custodians, Ok(OrderStatus::Closed)),
+        (C, Authorizer::Custodians, Ok(OrderStatus::Unused)),
+        (A, Authorizer::Account, Err(QueryError::Unauthorized)),
+        (A, Authorizer::Administrators, Err(QueryError::Unauthorized)),
+    ] {
+        let query = AccountQuery::OrderStatus { authorizer, number: OrderNumber(1) };
+        let result = shard.engine.answer_query(&Query::Account { account, key, query });
+        assert_eq!(result, expected.map(QueryResult::OrderStatus));
+    }
+}
+
+#[test]
+fn invalid_registrations_and_deposits_are_rejected() {
+    let mut shard = create_shard(0);
+    shard.assert_rejected(A, Action::Register { owner_key: get_owner_key(B) }, AlreadyRegistered);
+    shard.assert_rejected(C, create_deposit(1), UnknownAccount);
+    shard.assert_rejected(A, create_deposit(0), InvalidQuantity);
+    shard.assert_rejected(
+        A,
+        Action::Deposit { asset: AssetId(4), amount: Amount(1) },
+        UnknownAsset,
+    );
+    shard.assert_applied(A, create_deposit(u128::MAX - 2_000));
+    shard.assert_rejected(B, create_deposit(1), Overflow);
+}
+
+#[test]
+fn withdrawal_takes_only_available_escrow_and_has_its_own_leaf() {
+    let mut shard = create_shard(0);
+    shard.rest_order(A, create_buy(4, 100));
+    let create_withdrawal = |amount, address: &str| Action::Withdraw {
+        asset: QUOTE,
+        amount: Amount(amount),
+        address: address.into(),
+    };
+    shard.assert_rejected(A, create_withdrawal(601, "x"), InsufficientEscrow);
+    for address in ["", "x\ny", &"x".repeat(129)] {
+        shard.assert_rejected(A, create_withdrawal(1, address), InvalidAddress);
+    }
+    let request = shard.create_request(A, vec![create_withdrawal(300, "x"); 2]);
+    shard.execute_block(&[request]);
+    assert_eq!((shard.updates.len(), shard.get_balance(A, QUOTE)), (2, (0, 400)));
+}
+
+#[test]
+fn transfers_are_credited_once_in_any_order_at_any_age_and_epoch() {
+    let [mut source, mut destination, mut other_source] = [0, 1, 2].map(create_shard);
+    let mut proofs: Vec<_> =
+        (0..5).map(|index| send_transfer(&mut source, 10, index / 3)).collect();
+    proofs.push(send_transfer(&mut other_source, 10, 0));
+    for index in [4, 2, 5, 0, 3, 1] {
+        destination.advance_time(Duration::from_secs(1 << 25));
+        destination.assert_applied(A, create_claim(&proofs[index]));
+    }
+    for proof in &proofs {
+        destination.assert_rejected(A, create_claim(proof), TransferAlreadyCredited);
+    }
+    assert_eq!((source.get_balance(A, QUOTE).0, destination.get_balance(A, QUOTE).0), (950, 1_060));
+}
+
+#[test]
+fn transfer_proof_is_bound_to_its_fields_and_survives_a_rejection() {
+    let [mut source, mut destination, mut other] = [0, 1, 2].map(create_shard);
+    let proof = send_transfer(&mut source, 10, 1);
+    let mutations: [fn(&mut TransferProof); 6] = [
+        |proof| proof.amount.0 += 1,
+        |proof| proof.asset = BASE,
+        |proof| proof.transfer_index += 1,
+        |proof| proof.source = ShardId(2),
+        |proof| proof.certificate.signatures.truncate(2),
+        |proof| proof.committee_changes.clear(),
+    ];
+    for mutate in mutations {
+        let mut altered = proof.clone();
+        mutate(&mut altered);
+        destination.assert_rejected(A, create_claim(&altered), InvalidTransferProof);
+    }
+    for (shard, account) in [(&mut destination, B), (&mut other, A), (&mut source, A)] {
+        shard.assert_rejected(account, create_claim(&proof), InvalidTransferProof);
+    }
+    destination.assert_applied(B, create_deposit(u128::MAX - 2_000));
+    destination.assert_rejected(A, create_claim(&proof), Overflow);
+    destination.assert_applied(
+        B,
+        Action::Withdraw { asset: QUOTE, amount: Amount(10), address: "x".into() },
+    );
+    destination.assert_applied(A, create_claim(&proof));
+}
+
+#[test]
+fn transfer_requires_another_existing_shard() {
+    let mut shard = create_shard(0);
+    for destination in [0, 3].map(ShardId) {
+        shard.assert_rejected(
+            A,
+            Action::TransferOut { destination, asset: QUOTE, amount: Amount(1) },
+            InvalidDestination,
+        );
+    }
+}

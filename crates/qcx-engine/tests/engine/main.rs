@@ -1,0 +1,9 @@
+//! Tests of the engine through its public API. `harness` checks the invariants after every block.
+
+mod custody;
+mod harness;
+mod matching_rules;
+mod reference;
+mod requests;
+mod state;
+mod venue_rules;

@@ -1,0 +1,202 @@
+//! Random events, executed by the engine and by the independent plain matcher.
+
+use crate::harness::*;
+use proptest::collection::vec;
+use proptest::option::weighted;
+use proptest::prelude::*;
+use proptest::sample::select;
+use qcx_reference::ReferenceShard;
+
+const ACCOUNTS: [AccountId; 3] = [A, B, C];
+
+/// Pair 0 trades asset 1 for asset 0, and pair 1 trades asset 2 for asset 1, so they share escrow.
+fn create_genesis() -> Genesis {
+    let mut genesis = GENESIS.clone();
+    let market = &mut genesis.markets[1];
+    (market.shard, market.quote) = (ShardId(0), BASE);
+    (market.tick_size, market.lot_size) = ("0.75".parse().unwrap(), Amount(4));
+    genesis
+}
+
+fn generate_count(usual: std::ops::Range<u64>) -> impl Strategy<Value = u64> {
+    prop_oneof![60 => usual, 1 => Just(0), 1 => Just(u64::MAX), 1 => any::<u64>()]
+}
+
+fn generate_pair() -> impl Strategy<Value = PairId> {
+    prop_oneof![40 => Just(0), 20 => Just(1), 1 => Just(2)].prop_map(PairId)
+}
+
+/// A good-till-time value is an offset from the block's time.
+fn generate_order() -> impl Strategy<Value = Order> {
+    use {SelfTradePrevention::*, TimeInForce::*};
+    let time_in_force = prop_oneof![
+        5 => Just(Gtc),
+        4 => select(vec![Ioc, Fok, PostOnly]),
+        1 => (0..20u64).prop_map(|milliseconds| GoodTillTime(Timestamp(1_000_000 * milliseconds))),
+    ];
+    let side = select(vec![Side::Buy, Side::Sell]);
+    let price = weighted(0.9, generate_count(60..68).prop_map(Price));
+    let quantity = generate_count(1..12).prop_map(Quantity);
+    let self_trade = select(vec![CancelMaker, CancelTaker, CancelBoth]);
+    (generate_pair(), side, price, quantity, time_in_force, self_trade).prop_map(
+        |(pair, side, price, quantity, time_in_force, self_trade)| Order {
+            pair,
+            side,
+            price,
+            quantity,
+            time_in_force,
+            self_trade,
+        },
+    )
+}
+
+prop_compose! {
+    fn generate_rules()(
+        status in weighted(0.1, select(vec![MarketStatus::CancelOnly, MarketStatus::Halted])),
+        maker_fee_ppm in 0..105_000u32,
+        taker_fee_ppm in 0..105_000u32,
+        band in weighted(0.3, (60..64u64, 62..68u64)),
+        min_notional in 0..150u128,
+        max_open_orders in weighted(0.3, 0..6u32),
+    ) -> Box<MarketRules> {
+        Box::new(MarketRules {
+            status: status.unwrap_or_default(),
+            maker_fee_ppm,
+            taker_fee_ppm,
+            price_band: band.map(|(min, max)| PriceBand { min: Price(min), max: Price(max) }),
+            min_notional: Amount(min_notional),
+            max_open_orders,
+        })
+    }
+}
+
+/// A target is an index into the account's open orders.
+fn generate_action() -> impl Strategy<Value = Action> {
+    let generate_target = || (0..3u64).prop_map(OrderNumber);
+    let generate_funds = || {
+        let amount = prop_oneof![9 => 0..3_000u128, 1 => any::<u128>()];
+        ((0..5u32).prop_map(AssetId), amount.prop_map(Amount))
+    };
+    prop_oneof![
+        60 => generate_order().prop_map(Action::Place),
+        20 => (generate_target(), generate_order())
+            .prop_map(|(target, order)| Action::Replace { target, order }),
+        4 => (generate_pair(), generate_target())
+            .prop_map(|(pair, target)| Action::Cancel { pair, target }),
+        6 => (generate_pair(), generate_target(), generate_count(1..8).prop_map(Quantity))
+            .prop_map(|(pair, target, quantity)| Action::Reduce { pair, target, quantity }),
+        1 => generate_pair().prop_map(|pair| Action::CancelAll { pair }),
+        2 => generate_funds().prop_map(|(asset, amount)| Action::Deposit { asset, amount }),
+        2 => generate_funds()
+            .prop_map(|(asset, amount)| Action::Withdraw { asset, amount, address: "x".into() }),
+        1 => generate_funds().prop_map(|(asset, _)| Action::CollectFees { asset }),
+        2 => (generate_pair(), generate_rules())
+            .prop_map(|(pair, rules)| Action::SetRules { pair, rules }),
+        1 => weighted(0.8, 0..20u32).prop_map(|timeout_ms| Action::SetDeadManSwitch { timeout_ms }),
+    ]
+}
+
+/// Replaces the relative target and expiry of a generated action with absolute values.
+fn resolve_action(
+    action: &mut Action,
+    account: AccountId,
+    reference: &ReferenceShard,
+    time: Timestamp,
+) {
+    if let Action::Cancel { target, .. }
+    | Action::Reduce { target, .. }
+    | Action::Replace { target, .. } = action
+        && let Some(order) =
+            reference.iter_open_orders(account, OrderNumber(0)).nth(target.0 as usize)
+    {
+        *target = order.number;
+    }
+    if let Action::Place(order) | Action::Replace { order, .. } = action
+        && let TimeInForce::GoodTillTime(expiry) = &mut order.time_in_force
+    {
+        expiry.0 += time.0;
+    }
+}
+
+fn compare_block(
+    shard: &mut TestShard,
+    reference: &mut ReferenceShard,
+    events: Vec<(AccountId, u64, Action)>,
+) {
+    let (mut requests, mut expected) = (Vec::new(), reference.advance_time(shard.time));
+    for (account, number, mut action) in events {
+        resolve_action(&mut action, account, reference, shard.time);
+        let event = Event { number: OrderNumber(number), action };
+        let request = shard.wrap_events(account, vec![event.clone()]);
+        let record = match reference.execute_event(account, &event) {
+            Some(execution) => {
+                expected.extend(execution.notifications);
+                Record::Executed { sequence: execution.sequence, event, outcome: execution.outcome }
+            }
+            None => Record::Skipped {
+                request: encode_request(&request).digest(),
+                event,
+                cause: SkipCause::Duplicate,
+            },
+        };
+        expected.push((account, record));
+        expected.extend(reference.advance_time(shard.time));
+        requests.push(request);
+    }
+    expected.sort_by_key(|(account, record)| (matches!(record, Record::Skipped { .. }), *account));
+    shard.execute_block(&requests);
+    let actual: Vec<_> =
+        shard.list_records().map(|(account, record)| (account, record.clone())).collect();
+    assert_eq!(actual, expected);
+}
+
+fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
+    for account in ACCOUNTS {
+        assert_eq!(shard.list_balances(account), reference.list_balances(account));
+        for (first, max_count) in [(OrderNumber(0), 1_000), (OrderNumber(300), 2)] {
+            let expected =
+                reference.iter_open_orders(account, first).take(max_count as usize).collect();
+            let actual =
+                shard.query_account(account, AccountQuery::OpenOrders { first, max_count });
+            assert_eq!(actual, Ok(QueryResult::OpenOrders(expected)));
+        }
+        for number in (0..30).map(OrderNumber) {
+            let authorizer = Authorizer::Account;
+            let expected = reference.get_order_status(account, authorizer, number);
+            let actual =
+                shard.query_account(account, AccountQuery::OrderStatus { authorizer, number });
+            assert_eq!(actual, Ok(QueryResult::OrderStatus(expected)));
+        }
+    }
+    for side in [Side::Buy, Side::Sell] {
+        let levels = reference.list_levels(PAIR, side, usize::MAX);
+        let expected: Vec<_> =
+            levels.iter().map(|level| (level.lot_count, level.price.0)).collect();
+        assert_eq!(shard.list_levels(side), expected);
+    }
+}
+
+proptest! {
+    #[test]
+    fn engine_matches_the_reference_matcher(
+        initial_escrow in select(vec![700, 5_000, u128::MAX / 4]),
+        blocks in vec(vec((select(&ACCOUNTS[..]), 0..600u64, generate_action()), 0..10), 0..60),
+    ) {
+        let genesis = create_genesis();
+        let mut shard = TestShard::new(&genesis, 0);
+        let mut reference = ReferenceShard::new(&genesis, ShardId(0));
+        let mut setup = Vec::new();
+        for account in ACCOUNTS {
+            setup.push((account, 1_000, Action::Register { owner_key: get_owner_key(account) }));
+            for (number, asset) in (1_001..).zip((0..3).map(AssetId)) {
+                let amount = Amount(initial_escrow);
+                setup.push((account, number, Action::Deposit { asset, amount }));
+            }
+        }
+        for events in [setup].into_iter().chain(blocks) {
+            shard.time = shard.time + Duration::from_millis(1);
+            compare_block(&mut shard, &mut reference, events);
+            compare_queries(&shard, &reference);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The state root and snapshots.
+
+use crate::harness::*;
+use qcx_protocol::hash::HashDomain;
+use std::collections::BTreeMap;
+
+fn concatenate_padded(fields: &[&[u8]], size: usize) -> Vec<u8> {
+    let mut bytes = fields.concat();
+    bytes.resize(size, 0);
+    bytes
+}
+
+fn compute_tree_root(records: &[Vec<u8>]) -> Vec<u8> {
+    let hash_groups = |label, values: &[Vec<u8>], arity| -> Vec<_> {
+        let inputs = values.chunks(arity).map(|group| concatenate_padded(&[&group.concat()], 128));
+        inputs.map(|input| HashDomain::new(label).hash_bytes(&input).0.to_vec()).collect()
+    };
+    let mut level = hash_groups("qcx/1/state-leaf", records, 2);
+    while level.len() > 1 {
+        level = hash_groups("qcx/1/state-node", &level, 4);
+    }
+    level.remove(0)
+}
+
+/// Computes the root from the definition in `docs/matching.md`, without the engine's tree code,
+/// while the order tree grows from 1 to 5 levels.
+#[test]
+fn incremental_root_matches_its_documented_definition() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    shard.register_account(A, &[(BASE, 1_000)]);
+    let rules = Box::new(MarketRules { maker_fee_ppm: 7, ..MarketRules::default() });
+    shard.assert_applied(A, Action::SetRules { pair: PAIR, rules });
+    let catalog = (BTreeMap::<AssetId, String>::new(), shard.get_markets().listings);
+    let markets_digest = HashDomain::new("qcx/1/state-markets").hash_value(&catalog);
+    let mut orders = Vec::new();
+    for order_count in 1..=140u32 {
+        let (price, time_in_force) =
+            (u64::from(100 + order_count % 7), TimeInForce::GoodTillTime(Timestamp::MAX));
+        let number = shard.rest_order(A, Order { time_in_force, ..create_sell(2, price) });
+        let sequence = shard.engine.sequence();
+        let integers = [number.0, sequence, price, 2, u64::MAX].map(u64::to_le_bytes).concat();
+        orders.push(concatenate_padded(&[&integers, &[0; 4], &7u32.to_le_bytes(), &[0, 0, 1]], 64));
+        let reserved = u128::from(2 * order_count);
+        let amounts = [1_000 - reserved, reserved].map(u128::to_le_bytes).concat();
+        let balance =
+            concatenate_padded(&[&amounts, &A.0.to_le_bytes(), &BASE.0.to_le_bytes(), &[1]], 64);
+        let roots = [compute_tree_root(&orders), compute_tree_root(&[balance])].concat();
+        let counts = [order_count, 1].map(u32::to_le_bytes).concat();
+        let input =
+            concatenate_padded(&[&roots, &markets_digest.0, &sequence.to_le_bytes(), &counts], 128);
+        assert_eq!(
+            shard.engine.state_root(),
+            HashDomain::new("qcx/1/state-root").hash_bytes(&input)
+        );
+    }
+}
+
+fn create_populated_shard() -> TestShard {
+    let mut shard = TestShard::with_escrow(10_000);
+    for (index, account) in (0..9).zip([A, B, C].into_iter().cycle()) {
+        shard.rest_order(account, create_sell(3, 101 + index % 2));
+        shard.rest_order(account, create_buy(3, 99 - index % 2));
+    }
+    shard.execute_action(B, Action::CancelAll { pair: PAIR });
+    shard.assert_applied(C, Action::SetDeadManSwitch { timeout_ms: Some(500) });
+    let request = shard.create_request(A, [Action::CancelAll { pair: PAIR }]);
+    shard.execute_block(&[Request { after: Some(OrderNumber(999)), ..request }]);
+    shard
+}
+
+#[test]
+fn snapshot_is_isolated_from_later_blocks() {
+    let mut shard = create_populated_shard();
+    let (snapshot, root) = (shard.engine.create_snapshot(), shard.engine.state_root());
+    let bytes = snapshot.encode();
+    shard.place_order(B, create_buy(10, 200));
+    shard.advance_time(Duration::from_secs(5));
+    assert_ne!(shard.engine.state_root(), root);
+    assert_eq!(snapshot.encode(), bytes);
+    assert_eq!(ShardEngine::restore(&shard.venue, snapshot).state_root(), root);
+}
+
+#[test]
+fn corrupt_snapshot_is_refused_or_still_consistent() {
+    let mut shard = create_populated_shard();
+    let bytes = shard.engine.create_snapshot().encode();
+    let sweeps = encode_request(
+        &shard.create_request(B, [create_buy(30, 200), create_sell(30, 1)].map(Action::Place)),
+    );
+    let decode = |bytes: &[u8]| ShardSnapshot::decode(&shard.venue, bytes);
+    assert_eq!(decode(&[2]).unwrap_err(), SnapshotError::UnsupportedVersion(2));
+    for index in 0..bytes.len() {
+        assert!(decode(&bytes[..index]).is_err());
+        for bit in 0..8 {
+            let mut corrupt = bytes.clone();
+            corrupt[index] ^= 1 << bit;
+            let Ok(snapshot) = decode(&corrupt) else { continue };
+            let mut engine = ShardEngine::restore(&shard.venue, snapshot);
+            engine.execute_request(&sweeps, shard.time);
+            engine.finish_batch(Timestamp::MAX, &mut LeafBuffer::default());
+            decode(&engine.create_snapshot().encode()).unwrap();
+        }
+    }
+}
