@@ -48,11 +48,9 @@ impl ShardEngine {
 
     fn trigger_dead_man_switch(&mut self, account: AccountIndex) {
         self.accounts[account].settings_mut().dead_man_deadline = None;
-        for market in self.markets.list_indexes() {
-            let orders = self.books.list_account_orders(account, market, OrderNumber(0));
-            for (_, slot) in orders.collect::<Vec<_>>() {
-                self.remove_order(slot, RemovalCause::DeadManSwitch);
-            }
+        let slots: Vec<_> = self.list_order_slots(account, OrderNumber(0)).collect();
+        for slot in slots {
+            self.remove_order(slot, RemovalCause::DeadManSwitch);
         }
     }
 }

@@ -128,7 +128,10 @@ impl ShardEngine {
                 open_order_count: self.books.count_account_orders(index) as u64,
             }),
             AccountQuery::OpenOrders { first, max_count } => QueryResult::OpenOrders(
-                self.list_open_orders(index, first).take(limit_row_count(max_count)).collect(),
+                self.list_order_slots(index, first)
+                    .map(|slot| self.describe_order(slot))
+                    .take(limit_row_count(max_count))
+                    .collect(),
             ),
             AccountQuery::OrderStatus { authorizer, number } => {
                 QueryResult::OrderStatus(self.get_order_status(index, authorizer, number))
@@ -142,14 +145,14 @@ impl ShardEngine {
     }
 
     /// Lists the account's orders with a number of at least `first`, in number order.
-    fn list_open_orders(
+    pub(super) fn list_order_slots(
         &self,
         account: AccountIndex,
         first: OrderNumber,
-    ) -> impl Iterator<Item = OpenOrder> {
+    ) -> impl Iterator<Item = OrderSlot> {
         let by_market = (self.markets.list_indexes())
             .map(|market| self.books.list_account_orders(account, market, first));
-        itertools::kmerge(by_market).map(|(_, slot)| self.describe_order(slot))
+        itertools::kmerge(by_market).map(|(_, slot)| slot)
     }
 
     fn describe_order(&self, slot: OrderSlot) -> OpenOrder {
@@ -172,10 +175,10 @@ impl ShardEngine {
     ) -> OrderStatus {
         let used_numbers = self.accounts[account].get_used_numbers(authorizer);
         if authorizer == Authorizer::Account
-            && let Some(order) = self.list_open_orders(account, number).next()
-            && order.number == number
+            && let Some(slot) = self.list_order_slots(account, number).next()
+            && self.books.get_order(slot).number == number
         {
-            OrderStatus::Open(order)
+            OrderStatus::Open(self.describe_order(slot))
         } else if number.0 < used_numbers.floor() {
             OrderStatus::BelowFloor
         } else if used_numbers.contains(number.0) {

@@ -60,10 +60,11 @@ pub struct Partition<'a> {
 
 impl Partition<'_> {
     pub fn execute_requests(self, requests: &[SignedRequest], time: Timestamp) -> PartitionOutput {
-        for (engine, work) in self.engines.iter_mut().zip(self.work) {
-            for &index in &work.request_indices {
-                engine.execute_request(&requests[index as usize], time);
-            }
+        let routed_requests = self.work.iter().enumerate().flat_map(|(engine_index, work)| {
+            work.request_indices.iter().map(move |&index| (engine_index, &requests[index as usize]))
+        });
+        qcx_engine::execute_requests(self.engines, routed_requests, time);
+        for engine in self.engines.iter_mut() {
             // Also for a shard without requests, because one of its deadlines may be due.
             engine.finish_batch(time, &mut self.scratch.leaves);
         }
