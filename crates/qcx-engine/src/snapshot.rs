@@ -11,7 +11,7 @@ use crate::state_root::RecordVec;
 use crate::waiting::WaitingSlots;
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::rules::MAX_FEE_PPM;
-use qcx_protocol::{Sequence, ShardId, Timestamp};
+use qcx_protocol::{Amount, AssetId, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use triomphe::Arc;
@@ -67,6 +67,13 @@ impl std::fmt::Debug for ShardSnapshot {
 impl ShardSnapshot {
     pub fn shard(&self) -> ShardId {
         self.0.shard
+    }
+
+    /// Returns the available and the reserved amount of every balance, including accrued fees.
+    pub fn list_holdings(&self) -> impl Iterator<Item = (AssetId, Amount)> {
+        self.0.balances.iter().flat_map(|entry| {
+            [entry.available, entry.reserved].map(|amount| (entry.asset, Amount(amount)))
+        })
     }
 
     /// Replicas that executed the same batches return equal bytes, with or without a restore.

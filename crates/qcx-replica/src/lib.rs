@@ -9,6 +9,7 @@
 //! A stage has no socket, clock or thread of its own. The node runs each stage on a thread, and
 //! the simulator runs the same stages in one event loop. See `stage` for the contract.
 
+pub mod audit;
 pub mod checkpoints;
 pub mod context;
 pub mod execution;

@@ -89,6 +89,11 @@ impl HistoryStore {
         &self.stored_heights
     }
 
+    /// Returns 0 if the store is empty.
+    pub fn get_last_height(&self) -> u64 {
+        self.stored_heights.last().map_or(0, |heights| heights.end - 1)
+    }
+
     /// Does nothing if `height` is stored.
     pub fn append_record(&mut self, height: u64, record: &[u8]) -> io::Result<()> {
         if self.stored_heights.contains(&height) {

@@ -39,6 +39,15 @@ impl FileName {
         Ok(disk.list_files()?.iter().filter_map(|name| Self::parse(name)).collect())
     }
 
+    /// Returns the heights in ascending order.
+    pub fn list_checkpoint_heights(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+        let heights = Self::list_files(disk)?.into_iter().filter_map(|name| match name {
+            Self::Checkpoint { height, .. } => Some(height),
+            _ => None,
+        });
+        Ok(heights.collect())
+    }
+
     /// Whether the file is kept unchanged forever, so that it can move to an archive.
     pub fn is_permanent(&self) -> bool {
         match self {

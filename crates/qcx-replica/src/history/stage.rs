@@ -60,7 +60,7 @@ impl HistoryStage {
         checkpoint_height: Height,
     ) -> io::Result<Self> {
         let store = BatchStore::open(disk.clone(), &config)?;
-        let stored_height = store.records.stored_heights().last().map_or(0, |range| range.end - 1);
+        let stored_height = store.records.get_last_height();
         Ok(Self {
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
             context,

@@ -1,0 +1,158 @@
+//! Replays a group's stored history from genesis, trusting nothing but the genesis file.
+//!
+//! Signatures are verified on all cores, one window of batches ahead of the sequential replay.
+
+mod conservation;
+mod replay;
+
+use crate::execution::CertifiedBatch;
+use crate::history::{BatchError, decode_batch, verify_batch};
+use bytes::Bytes;
+use qcx_protocol::header::Header;
+use qcx_protocol::signature::{SignatureDomain, verify_each};
+use qcx_protocol::{Amount, AssetId, Committee, Digest, Genesis, GroupId, Height, ShardId};
+use qcx_storage::names::FileName;
+use qcx_storage::{Disk, HistoryStore};
+use rayon::prelude::*;
+use replay::Replay;
+use serde::Serialize;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+const WINDOW_BYTES: usize = 16 << 20;
+const SIGNATURE_BATCH_SIZE: usize = 1024;
+
+/// What a successful audit covered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct AuditReport {
+    pub group: GroupId,
+    pub height: Height,
+    /// The digest of the header at `height`, which covers the whole history.
+    pub header_digest: Option<Digest>,
+    pub request_count: u64,
+    pub event_count: u64,
+    pub fill_count: u64,
+    /// The escrow and fees that each shard holds at `height`.
+    pub supplies: Vec<Supply>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Supply {
+    pub shard: ShardId,
+    pub asset: AssetId,
+    pub amount: Amount,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuditError {
+    #[error("the batch at height {0} is missing or corrupt")]
+    MissingBatch(Height),
+    #[error("violation at height {height}: {violation}")]
+    Violation { height: Height, violation: Violation },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Violation {
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error("request {0} has an invalid signature")]
+    RequestSignature(Digest),
+    #[error("the block does not extend the preceding block")]
+    BrokenChain,
+    #[error("the executed requests differ from the fair order of the arrival logs")]
+    UnfairOrder,
+    #[error("the certified header is {certified:?}; the replay gives {replayed:?}")]
+    WrongHeader { certified: Box<Header>, replayed: Box<Header> },
+    #[error("the balances of asset {asset} in shard {shard} differ from its net deposits")]
+    NotConserved { shard: ShardId, asset: AssetId },
+    #[error(transparent)]
+    InvalidState(#[from] qcx_engine::SnapshotError),
+}
+
+impl Violation {
+    fn into_error(self, height: Height) -> AuditError {
+        AuditError::Violation { height, violation: self }
+    }
+}
+
+/// Checks every certificate, request signature, result and state root, the fair order, and the
+/// conservation of assets. It changes no file, so a node may be running on `disk`.
+/// `report_progress` receives the audited height and the last height.
+pub fn audit_group(
+    genesis: &Genesis,
+    group: GroupId,
+    disk: Arc<dyn Disk>,
+    mut report_progress: impl FnMut(Height, Height),
+) -> Result<AuditReport, AuditError> {
+    let checkpoint_height = FileName::list_checkpoint_heights(&*disk)?.pop().unwrap_or(0);
+    let mut store = HistoryStore::open_read_only(disk)?;
+    let last_height = store.get_last_height().max(checkpoint_height);
+    let committee = Committee::from_genesis(genesis);
+    let mut replay = Replay::new(genesis, group)?;
+    let (mut unread_heights, mut batches) = (1..last_height + 1, Vec::new());
+    while !unread_heights.is_empty() || !batches.is_empty() {
+        let first_height = unread_heights.start;
+        let (replay_result, next_batches) = rayon::join(
+            || replay.replay_batches(batches),
+            || {
+                let records = read_window(&mut store, &mut unread_heights)?;
+                verify_window(&committee, group, first_height, records)
+            },
+        );
+        batches = replay_result.and(next_batches)?;
+        report_progress(first_height - 1, last_height);
+    }
+    replay.finish_audit().map_err(|violation| violation.into_error(last_height))
+}
+
+fn read_window(
+    store: &mut HistoryStore,
+    heights: &mut Range<Height>,
+) -> Result<Vec<Bytes>, AuditError> {
+    let (mut records, mut byte_count) = (Vec::new(), 0);
+    while byte_count < WINDOW_BYTES
+        && let Some(height) = heights.next()
+    {
+        let record = store.read_record(height)?.ok_or(AuditError::MissingBatch(height))?;
+        byte_count += record.len();
+        records.push(record);
+    }
+    Ok(records)
+}
+
+fn verify_window(
+    committee: &Committee,
+    group: GroupId,
+    first_height: Height,
+    records: Vec<Bytes>,
+) -> Result<Vec<CertifiedBatch>, AuditError> {
+    let verify_record = |(index, record): (usize, Bytes)| {
+        let height = first_height + index as Height;
+        decode_batch(&record)
+            .and_then(|batch| verify_batch(&batch, committee, group, height).map(|()| batch))
+            .map_err(|error| Violation::from(error).into_error(height))
+    };
+    // Collected in two steps, so that the reported error is the one at the lowest height.
+    let results: Vec<_> = records.into_par_iter().enumerate().map(verify_record).collect();
+    let batches = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let requests: Vec<_> = (batches.iter().zip(first_height..))
+        .flat_map(|(batch, height)| {
+            batch.block.requests.iter().map(move |request| (height, request))
+        })
+        .collect();
+    let forgery = requests.par_chunks(SIGNATURE_BATCH_SIZE).find_map_first(|chunk| {
+        let items: Vec<_> = chunk.iter().map(|(_, request)| request.as_signed_bytes()).collect();
+        let verdicts =
+            verify_each(SignatureDomain::Request, &committee.cluster_id, &items, &mut rand::rng());
+        verdicts.iter().position(|is_valid| !is_valid).map(|index| chunk[index])
+    });
+    match forgery {
+        Some((height, request)) => {
+            Err(Violation::RequestSignature(request.digest()).into_error(height))
+        }
+        None => Ok(batches),
+    }
+}

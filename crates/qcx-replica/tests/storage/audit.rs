@@ -1,0 +1,72 @@
+use crate::chain::{CONTEXTS, Chain, DEPOSIT, GROUP, sign_by_quorum};
+use qcx_protocol::{Amount, Digest, SignedRequest};
+use qcx_replica::audit::{AuditError, AuditReport, Violation, audit_group};
+use qcx_replica::history::encode_batch;
+use qcx_storage::{HistoryStore, MemoryDisk};
+use std::sync::Arc;
+
+fn audit_chain(chain: &Chain) -> Result<AuditReport, AuditError> {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = HistoryStore::open(disk.clone(), 10_000).unwrap();
+    for batch in &chain.batches {
+        store.append_record(batch.certificate.header.height, &encode_batch(batch)).unwrap();
+    }
+    store.sync_data().unwrap();
+    audit_group(&CONTEXTS[0].genesis, GROUP, disk, |_, _| {})
+}
+
+/// `append_fault` receives a chain of height 10 and a trade, and appends height 11.
+fn find_violation(append_fault: impl FnOnce(&mut Chain, Vec<SignedRequest>)) -> Violation {
+    let mut chain = Chain::new(10);
+    let requests = chain.create_trade();
+    append_fault(&mut chain, requests);
+    match audit_chain(&chain) {
+        Err(AuditError::Violation { height: 11, violation }) => violation,
+        result => panic!("expected a violation at height 11; got {result:?}"),
+    }
+}
+
+#[test]
+fn a_complete_history_passes_and_one_with_a_gap_fails() {
+    let mut chain = Chain::new(30);
+    let report = audit_chain(&chain).unwrap();
+    assert_eq!((report.height, report.request_count, report.fill_count), (30, 60, 29));
+    let amounts: Vec<_> = report.supplies.iter().map(|supply| supply.amount).collect();
+    assert_eq!(amounts, [Amount(2 * DEPOSIT.0); 2]);
+    chain.batches.remove(6);
+    assert!(matches!(audit_chain(&chain), Err(AuditError::MissingBatch(7))));
+}
+
+#[test]
+fn reordering_is_detected_even_if_a_quorum_certified_it() {
+    let violation = find_violation(|chain, requests| {
+        chain.append_block_with_arrivals(&requests, requests.iter().rev().cloned().collect());
+    });
+    assert!(matches!(violation, Violation::UnfairOrder));
+}
+
+#[test]
+fn a_forged_request_is_detected_even_if_a_quorum_certified_it() {
+    let violation = find_violation(|chain, requests| {
+        let mut bytes = requests[0].as_bytes().to_vec();
+        bytes[0] ^= 1;
+        chain.append_block(vec![SignedRequest::from_bytes(&bytes).unwrap()]);
+    });
+    assert!(matches!(violation, Violation::RequestSignature(_)));
+}
+
+#[test]
+fn a_wrong_state_root_is_detected_with_and_without_a_quorum() {
+    let [uncertified, certified] = [false, true].map(|is_certified| {
+        find_violation(|chain, requests| {
+            chain.append_block(requests);
+            let certificate = &mut chain.batches[10].certificate;
+            certificate.header.state_root = Digest::ZERO;
+            if is_certified {
+                certificate.signatures = sign_by_quorum(&certificate.header);
+            }
+        })
+    });
+    assert!(matches!(uncertified, Violation::Batch(_)));
+    assert!(matches!(certified, Violation::WrongHeader { .. }));
+}

@@ -1,0 +1,207 @@
+use crate::chain::{CONTEXTS, Chain, create_order};
+use crate::driver::{Driver, TICK};
+use qcx_protocol::event::Side;
+use qcx_protocol::{Height, OperatorId};
+use qcx_replica::checkpoints::*;
+use qcx_replica::execution::ExecutionInput;
+use qcx_replica::history::HistoryInput;
+use qcx_replica::ordering::OrderingInput;
+use qcx_replica::{Effect, PeerMessage, ReplicaInput};
+use qcx_storage::{Disk, MemoryDisk};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+type Checkpoints = Driver<CheckpointStage>;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The snapshots at heights 1 to 4. Those above height 1 have several chunks of orders.
+static SNAPSHOTS: LazyLock<[Box<Snapshot>; 4]> = LazyLock::new(|| {
+    let (mut chain, mut numbers) = (Chain::new(1), 1..);
+    std::array::from_fn(|index| {
+        if index > 0 {
+            let requests = (0..200).map(|_| {
+                let orders =
+                    numbers.by_ref().take(200).map(|number| create_order(number, Side::Buy));
+                chain.sign_request(1, orders.collect())
+            });
+            chain.append_block(requests.collect());
+        }
+        chain.create_snapshot()
+    })
+});
+
+fn open_checkpoints(index: usize, disk: &MemoryDisk) -> (Checkpoints, Option<Height>) {
+    let (context, disk) = (CONTEXTS[index].clone(), Arc::new(disk.clone()));
+    let (stage, snapshot) =
+        CheckpointStage::open(context, CheckpointConfig::default(), disk).unwrap();
+    let height = snapshot.map(|Snapshot { ordering, execution }| {
+        let expected = &SNAPSHOTS[ordering.height as usize - 1].execution;
+        assert!(execution.encode_part(1) == expected.encode_part(1));
+        ordering.height
+    });
+    (Driver::new(stage), height)
+}
+
+fn load_height(disk: &MemoryDisk) -> Option<Height> {
+    open_checkpoints(0, &disk.copy_contents()).1
+}
+
+fn store_checkpoint(stage: &mut Checkpoints, height: Height) -> Vec<Effect> {
+    stage.send_input(CheckpointInput::Store(SNAPSHOTS[height as usize - 1].clone()));
+    stage.send_input(CheckpointInput::Archived { height });
+    stage.advance_time(SECOND)
+}
+
+/// Operator 0 fetches for `tick_count` ticks from peers that hold the checkpoints at `heights`.
+/// `filter_message` may alter a peer's message, and returns whether it arrives.
+fn run_fetch(
+    disk: &MemoryDisk,
+    heights: [Height; 3],
+    tick_count: usize,
+    mut filter_message: impl FnMut(usize, &mut Checkpoints, &mut CheckpointMessage) -> bool,
+) -> Vec<ReplicaInput> {
+    let operator = OperatorId::ALL[0];
+    let (mut client, mut inputs) = (open_checkpoints(0, disk).0, Vec::new());
+    let mut servers = [1, 2, 3].map(|index| open_checkpoints(index, &MemoryDisk::new()).0);
+    for (server, height) in servers.iter_mut().zip(heights) {
+        store_checkpoint(server, height);
+    }
+    for _ in 0..tick_count {
+        client.send_input(CheckpointInput::Fetch { committed_height: 0 });
+        for effect in client.advance_time(TICK) {
+            let (indexes, message) = match effect {
+                Effect::Broadcast(_, PeerMessage::Checkpoint(message)) => (0..3, message),
+                Effect::SendToPeer(_, peer, PeerMessage::Checkpoint(message)) => {
+                    (peer.index() - 1..peer.index(), message)
+                }
+                Effect::Deliver(_, input) => {
+                    inputs.push(input);
+                    continue;
+                }
+                _ => continue,
+            };
+            for server in &mut servers[indexes] {
+                server.send_input(CheckpointInput::Peer(operator, message.clone()));
+            }
+        }
+        for (server, peer) in servers.iter_mut().zip(operator.peers()) {
+            for effect in server.advance_time(TICK) {
+                if let Effect::SendToPeer(_, _, PeerMessage::Checkpoint(mut message)) = effect
+                    && filter_message(peer.index(), server, &mut message)
+                {
+                    client.send_input(CheckpointInput::Peer(peer, message));
+                }
+            }
+        }
+    }
+    inputs
+}
+
+fn assert_installed(disk: &MemoryDisk, inputs: &[ReplicaInput], expected: Height) {
+    let [
+        ReplicaInput::History(HistoryInput::Installed { height }),
+        ReplicaInput::Execution(ExecutionInput::Install(execution)),
+        ReplicaInput::Ordering(OrderingInput::Install(ordering)),
+    ] = inputs
+    else {
+        panic!("unexpected inputs: {inputs:?}");
+    };
+    assert_eq!([*height, execution.height, ordering.height], [expected; 3]);
+    disk.lose_power(0);
+    assert_eq!(load_height(disk), Some(expected));
+}
+
+#[test]
+fn a_checkpoint_is_published_only_once_history_is_durable() {
+    let disk = MemoryDisk::new();
+    let (mut stage, _) = open_checkpoints(0, &disk);
+    store_checkpoint(&mut stage, 1);
+    stage.send_input(CheckpointInput::Store(SNAPSHOTS[1].clone()));
+    stage.advance_time(SECOND);
+    assert_eq!(load_height(&disk), Some(1));
+    stage.send_input(CheckpointInput::Archived { height: 2 });
+    stage.advance_time(SECOND);
+    assert_eq!(load_height(&disk), Some(2));
+    assert!(stage.is_idle());
+}
+
+#[test]
+fn two_checkpoints_are_kept_and_a_corrupt_one_is_skipped() {
+    let disk = MemoryDisk::new();
+    let (mut stage, _) = open_checkpoints(0, &disk);
+    (1..=3).for_each(|height| drop(store_checkpoint(&mut stage, height)));
+    let [older, newer] = &disk.list_files().unwrap()[..] else { panic!("{disk:?}") };
+    assert_eq!(load_height(&disk), Some(3));
+    disk.corrupt_byte(newer, 100_000);
+    assert_eq!(load_height(&disk), Some(2));
+    disk.corrupt_byte(older, 0);
+    assert_eq!(load_height(&disk), None);
+}
+
+#[test]
+fn a_failed_sync_halts_and_a_full_disk_skips_the_checkpoint() {
+    for sync_count in 0..5 {
+        let disk = MemoryDisk::new();
+        let (mut stage, _) = open_checkpoints(0, &disk);
+        store_checkpoint(&mut stage, 1);
+        let is_sync_failure = sync_count < 4;
+        if is_sync_failure {
+            disk.fail_syncs_after(sync_count)
+        } else {
+            disk.set_capacity(Some(1 << 20))
+        }
+        let effects = store_checkpoint(&mut stage, 2);
+        assert_eq!(matches!(effects.last(), Some(Effect::Halt(_))), is_sync_failure);
+        disk.lose_power(sync_count);
+        assert_eq!(load_height(&disk), Some(1));
+    }
+}
+
+#[test]
+fn a_lying_or_stalling_peer_does_not_delay_a_download() {
+    let faults: [fn(&mut CheckpointMessage) -> bool; 3] = [
+        |_| false,
+        |message| matches!(message, CheckpointMessage::Offers(_)),
+        |message| {
+            if let CheckpointMessage::Chunk { bytes, .. } = message {
+                *bytes = vec![1; bytes.len()].into();
+            }
+            true
+        },
+    ];
+    for (fault, claimed_height) in faults.into_iter().flat_map(|fault| [(fault, 3), (fault, 4)]) {
+        let disk = MemoryDisk::new();
+        let inputs = run_fetch(&disk, [claimed_height, 3, 3], 300, |peer, _, message| {
+            peer != 1 || fault(message)
+        });
+        assert_installed(&disk, &inputs, 3);
+    }
+}
+
+#[test]
+fn one_signer_is_not_trusted_even_if_it_repeats_its_offer() {
+    let inputs = run_fetch(&MemoryDisk::new(), [2, 3, 4], 500, |_, _, message| {
+        if let CheckpointMessage::Offers(offers) = message {
+            offers.push(offers[0].clone());
+        }
+        true
+    });
+    assert!(inputs.is_empty());
+}
+
+#[test]
+fn a_download_survives_message_loss_and_the_removal_of_its_checkpoint() {
+    let (disk, mut chunk_counts) = (MemoryDisk::new(), [0; 4]);
+    let inputs = run_fetch(&disk, [2; 3], 1010, |peer, server, message| match message {
+        CheckpointMessage::Offers(offers) => offers[0].manifest.height == 2,
+        _ => {
+            chunk_counts[peer] += 1;
+            if chunk_counts[peer] <= 2 {
+                store_checkpoint(server, 2 + chunk_counts[peer]);
+            }
+            chunk_counts[peer] > 2
+        }
+    });
+    assert_installed(&disk, &inputs, 2);
+}

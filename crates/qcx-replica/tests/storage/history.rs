@@ -1,0 +1,306 @@
+use crate::chain::{CONTEXTS, Chain, GROUP, SHARD};
+use crate::driver::{Driver, TICK};
+use qcx_protocol::event::Authorizer;
+use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
+use qcx_protocol::outcome::Leaf;
+use qcx_protocol::*;
+use qcx_replica::execution::CertifiedBatch;
+use qcx_replica::frontend::FrontendNotice;
+use qcx_replica::history::*;
+use qcx_replica::ordering::OrderingInput;
+use qcx_replica::{ConnectionId, Effect, PeerMessage, ReplicaInput};
+use qcx_storage::{Disk, MemoryDisk};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+type History = Driver<HistoryStage>;
+
+const HEIGHT: Height = 300;
+const SECOND: Duration = Duration::from_secs(1);
+const KEY: PublicKey = PublicKey([0; 32]);
+static BATCHES: LazyLock<Vec<CertifiedBatch>> = LazyLock::new(|| Chain::new(HEIGHT).batches);
+
+fn open_history(disk: &MemoryDisk) -> History {
+    let config = HistoryConfig {
+        segment_bytes: 40_000,
+        memtable_entry_count: 100,
+        min_free_bytes: 1 << 20,
+        ..HistoryConfig::default()
+    };
+    Driver::new(HistoryStage::open(CONTEXTS[0].clone(), config, Arc::new(disk.clone()), 0).unwrap())
+}
+
+fn append_batches(history: &mut History, batches: &[CertifiedBatch]) -> Vec<Effect> {
+    let mut effects = Vec::new();
+    for batch in batches {
+        history.send_input(HistoryInput::Append(Box::new(batch.clone())));
+        effects.extend(history.advance_time(10 * TICK));
+    }
+    effects.extend(history.advance_time(SECOND));
+    effects
+}
+
+fn find_archived_height(effects: &[Effect]) -> Option<Height> {
+    effects.iter().rev().find_map(|effect| match effect {
+        Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Archived { height })) => {
+            Some(*height)
+        }
+        _ => None,
+    })
+}
+
+fn send_lookup(history: &mut History, serial: u64, lookup: Lookup) {
+    let connection = ConnectionId { frontend_index: 0, serial };
+    history.send_input(HistoryInput::Lookup {
+        connection,
+        call: 0,
+        lookup,
+        executed_height: HEIGHT,
+    });
+}
+
+/// Returns the leaves of the reply with their heights, after verifying their proofs.
+fn parse_reply(effects: Vec<Effect>) -> Result<Vec<(Height, Leaf)>, RefusalCause> {
+    let batches = effects.into_iter().find_map(|effect| match effect {
+        Effect::SendToClient(_, NodeMessage::LookupReply { batches, .. }) => Some(Ok(batches)),
+        Effect::SendToClient(_, NodeMessage::CallRefused { cause, .. }) => Some(Err(cause)),
+        _ => None,
+    });
+    let mut leaves = Vec::new();
+    for batch in batches.expect("the lookup has a reply")? {
+        let header = batch.header.header;
+        assert_eq!(batch.header, BATCHES[header.height as usize - 1].certificate);
+        for leaf in batch.leaves {
+            assert!(leaf.proof.verify(&leaf.bytes, &header.outcomes_root));
+            leaves.push((header.height, codec::decode(&leaf.bytes).unwrap()));
+        }
+    }
+    Ok(leaves)
+}
+
+fn create_outcome_lookup(number: u64) -> Lookup {
+    let (account, authorizer, number) = (AccountId(2), Authorizer::Account, OrderNumber(number));
+    Lookup::Outcome { shard: SHARD, account, key: KEY, authorizer, number }
+}
+
+fn find_outcome_height(history: &mut History, number: u64) -> Result<Option<Height>, RefusalCause> {
+    send_lookup(history, 0, create_outcome_lookup(number));
+    Ok(parse_reply(history.advance_time(10 * SECOND))?.first().map(|(height, _)| *height))
+}
+
+fn assert_complete(history: &mut History) {
+    for height in 2..=HEIGHT {
+        assert_eq!(find_outcome_height(history, height), Ok(Some(height)));
+    }
+    assert_eq!(find_outcome_height(history, 1), Ok(None));
+    assert!(history.is_idle());
+}
+
+/// Operators 2 and 3 are honest. `alter_batches` returns the response of operator 1, if any.
+fn run_backfill(
+    history: &mut History,
+    alter_batches: impl Fn(Vec<CertifiedBatch>) -> Option<Vec<CertifiedBatch>>,
+) {
+    let mut server = open_history(&MemoryDisk::new());
+    append_batches(&mut server, &BATCHES);
+    for _ in 0..6000 {
+        for effect in history.advance_time(TICK) {
+            let Effect::SendToPeer(_, peer, PeerMessage::History(request)) = effect else {
+                continue;
+            };
+            server.send_input(HistoryInput::Peer(peer, request));
+            for effect in server.advance_time(SECOND) {
+                let Effect::SendToPeer(_, _, PeerMessage::History(mut reply)) = effect else {
+                    continue;
+                };
+                if let (1, HistoryMessage::Batches { records, .. }) = (peer.index(), &mut reply) {
+                    let batches = records.iter().map(|record| decode_batch(record).unwrap());
+                    let Some(batches) = alter_batches(batches.collect()) else { continue };
+                    *records = batches.iter().map(|batch| encode_batch(batch).into()).collect();
+                }
+                history.send_input(HistoryInput::Peer(peer, reply));
+            }
+        }
+    }
+}
+
+#[test]
+fn feeds_are_complete_and_in_order_after_a_restart() {
+    let disk = MemoryDisk::new();
+    append_batches(&mut open_history(&disk), &BATCHES);
+    let mut history = open_history(&disk);
+    history.advance_time(SECOND);
+    assert_complete(&mut history);
+    for account in [Some(AccountId(1)), None] {
+        let leaves = BATCHES.iter().flat_map(|batch| &batch.leaves);
+        let expected: Vec<Leaf> = (leaves.map(|leaf| codec::decode(leaf).unwrap()))
+            .filter(|leaf| match leaf {
+                Leaf::Account(update) => account == Some(update.account),
+                Leaf::Market(_) => account.is_none(),
+            })
+            .collect();
+        let mut actual = Vec::new();
+        for _ in 0..4 {
+            let first_index = actual.len() as u64 + 1;
+            let lookup = match account {
+                Some(account) => {
+                    Lookup::AccountFeed { shard: SHARD, account, key: KEY, first_index }
+                }
+                None => Lookup::MarketFeed { shard: SHARD, first_index },
+            };
+            send_lookup(&mut history, 0, lookup);
+            let reply = parse_reply(history.advance_time(SECOND)).unwrap();
+            actual.extend(reply.into_iter().map(|(_, leaf)| leaf));
+        }
+        assert!(actual == expected && actual.len() > 256);
+    }
+}
+
+#[test]
+fn a_lookup_waits_for_the_executed_batches() {
+    let mut history = open_history(&MemoryDisk::new());
+    append_batches(&mut history, &BATCHES[..299]);
+    assert_eq!(find_outcome_height(&mut history, HEIGHT), Err(RefusalCause::Unavailable));
+    send_lookup(&mut history, 0, create_outcome_lookup(HEIGHT));
+    history.advance_time(SECOND);
+    assert_eq!(parse_reply(append_batches(&mut history, &BATCHES[299..])).unwrap()[0].0, HEIGHT);
+}
+
+#[test]
+fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_lying_peer() {
+    let alterations: [fn(&mut Vec<CertifiedBatch>); 8] = [
+        |batches| batches.clear(),
+        |batches| batches.reverse(),
+        |batches| batches[0].leaves.clear(),
+        |batches| batches[0].certificate.header.time.0 += 1,
+        |batches| batches[0].certificate.signatures.truncate(2),
+        |batches| Arc::make_mut(&mut batches[0].block).requests.reverse(),
+        |batches| Arc::make_mut(&mut batches[0].block).certificate.signatures.truncate(2),
+        |batches| Arc::make_mut(&mut batches[0].block).block = BATCHES[0].block.block.clone(),
+    ];
+    for alteration in alterations.map(Some).into_iter().chain([None]) {
+        let mut history = open_history(&MemoryDisk::new());
+        let effects = append_batches(&mut history, &[&BATCHES[..20], &BATCHES[280..]].concat());
+        assert_eq!(find_archived_height(&effects), Some(20));
+        history.send_input(HistoryInput::Installed { height: 280 });
+        assert_eq!(find_archived_height(&history.advance_time(SECOND)), Some(HEIGHT));
+        assert_eq!(find_outcome_height(&mut history, 10), Ok(Some(10)));
+        assert_eq!(find_outcome_height(&mut history, 100), Err(RefusalCause::Unavailable));
+        assert_eq!(find_outcome_height(&mut history, 999), Err(RefusalCause::Unavailable));
+        run_backfill(&mut history, |mut batches| {
+            let height = batches[0].certificate.header.height;
+            alteration?(&mut batches);
+            let committee = &CONTEXTS[0].committee;
+            assert!(
+                batches
+                    .first()
+                    .is_none_or(|batch| verify_batch(batch, committee, GROUP, height).is_err())
+            );
+            Some(batches)
+        });
+        assert_complete(&mut history);
+    }
+}
+
+#[test]
+fn corruption_never_gives_a_wrong_answer_and_is_repaired() {
+    let intact_disk = MemoryDisk::new();
+    append_batches(&mut open_history(&intact_disk), &BATCHES);
+    let mut unavailable_count = 0;
+    for (index, name) in intact_disk.list_files().unwrap().into_iter().enumerate() {
+        let disk = intact_disk.copy_contents();
+        match index % 3 {
+            0 => disk.remove_file(&name).unwrap(),
+            _ => disk.corrupt_byte(&name, index as u64),
+        }
+        let mut history = open_history(&disk);
+        history.send_input(HistoryInput::Installed { height: HEIGHT });
+        for height in 2..=HEIGHT {
+            match find_outcome_height(&mut history, height) {
+                Err(RefusalCause::Unavailable) => unavailable_count += 1,
+                result => assert_eq!(result, Ok(Some(height)), "{name}"),
+            }
+        }
+        run_backfill(&mut history, Some);
+        let mut history = open_history(&disk);
+        history.advance_time(SECOND);
+        assert_complete(&mut history);
+    }
+    assert!(unavailable_count > 0);
+}
+
+#[test]
+fn archived_blocks_survive_a_power_loss_at_every_sync() {
+    for sync_count in 0.. {
+        let disk = MemoryDisk::new();
+        let mut history = open_history(&disk);
+        disk.fail_syncs_after(sync_count);
+        let effects = append_batches(&mut history, &BATCHES[..100]);
+        if !matches!(effects.last(), Some(Effect::Halt(_))) {
+            return assert!(sync_count > 50 && find_archived_height(&effects) == Some(100));
+        }
+        disk.lose_power(sync_count);
+        let mut history = open_history(&disk);
+        history
+            .send_input(HistoryInput::ReadChain { requester: OperatorId::ALL[0], first_height: 1 });
+        let blocks = history.advance_time(SECOND).into_iter().find_map(|effect| match effect {
+            Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::LocalChain(blocks))) => {
+                Some(blocks)
+            }
+            _ => None,
+        });
+        let blocks = blocks.unwrap();
+        assert!(blocks.len() as Height >= find_archived_height(&effects).unwrap_or(0));
+        let expected = BATCHES[..blocks.len()].iter().map(|batch| codec::encode(&batch.block));
+        assert!(blocks.iter().map(codec::encode).eq(expected));
+        append_batches(&mut history, &BATCHES[blocks.len()..]);
+        for height in (2..100).step_by(3) {
+            assert_eq!(find_outcome_height(&mut history, height), Ok(Some(height)));
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_lookups_is_refused_and_does_not_delay_another_connection() {
+    let mut history = open_history(&MemoryDisk::new());
+    append_batches(&mut history, &BATCHES);
+    (0..10_000).for_each(|_| send_lookup(&mut history, 0, create_outcome_lookup(2)));
+    send_lookup(&mut history, 1, create_outcome_lookup(3));
+    let (other, flood): (Vec<_>, Vec<_>) = (history.advance_time(Duration::ZERO).into_iter())
+        .partition(|effect| {
+            matches!(effect, Effect::SendToClient(ConnectionId { serial: 1, .. }, _))
+        });
+    assert_eq!(parse_reply(other).unwrap()[0].0, 3);
+    assert!(flood.len() < 6000);
+    assert_eq!(parse_reply(flood), Err(RefusalCause::Overloaded));
+}
+
+#[test]
+fn frontends_learn_when_the_disk_fills_and_recovers() {
+    let disk = MemoryDisk::new();
+    let mut history = open_history(&disk);
+    for (capacity, expected) in [(Some(1 << 19), true), (None, false)] {
+        disk.set_capacity(capacity);
+        assert!(history.advance_time(SECOND).iter().any(|effect| {
+            matches!(effect, Effect::NotifyFrontends(_, FrontendNotice::DiskFull(is_full))
+                if *is_full == expected)
+        }));
+    }
+}
+
+#[test]
+fn no_altered_record_verifies_as_a_different_batch() {
+    let record = encode_batch(&BATCHES[1]);
+    for (offset, mask) in
+        (0..record.len()).flat_map(|offset| [1, 0x80, 0xff].map(|mask| (offset, mask)))
+    {
+        let mut altered = record.clone();
+        altered[offset] ^= mask;
+        if let Ok(batch) = decode_batch(&altered)
+            && verify_batch(&batch, &CONTEXTS[0].committee, GROUP, 2).is_ok()
+        {
+            assert_eq!(encode_batch(&batch), record, "offset {offset}");
+        }
+        assert!(decode_batch(&record[..offset]).is_err());
+    }
+}

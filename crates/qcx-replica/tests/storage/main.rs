@@ -1,0 +1,7 @@
+//! Tests of the history and checkpoint stages and of the audit, on chains that real engines execute.
+
+mod audit;
+mod chain;
+mod checkpoints;
+mod driver;
+mod history;
