@@ -2,7 +2,7 @@
 
 use super::worker::{Reply, Worker};
 use super::{Client, Verified, extract_result};
-use crate::{ClientError, Execution, OperatorSet, Origin, Pair, SubmitOptions};
+use crate::{ClientError, Execution, OperatorSet, Origin, Pair, SubmissionFailure, SubmitOptions};
 use futures_channel::oneshot;
 use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
 use qcx_protocol::query::*;
@@ -243,6 +243,27 @@ impl Account {
     ) -> Result<Verified<OrderStatus>, ClientError> {
         let query = AccountQuery::OrderStatus { authorizer: Authorizer::Account, number };
         extract_result!(self.read_state(shard, query).await?, OrderStatus)
+    }
+
+    /// Obtains the certified outcome of a number, or `None` if it is unused. Submits nothing.
+    pub async fn get_outcome(
+        &self,
+        shard: ShardId,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    ) -> Result<Option<Execution>, ClientError> {
+        let (reply, pending) = self.create_pending(number);
+        self.send_command(shard, move |worker, origin, options| {
+            let deadline = options.deadline.unwrap_or(Timestamp::MAX);
+            let result = worker.core_mut().look_up_outcome(origin, authorizer, number, deadline);
+            worker.register_reply(result, number, reply);
+        });
+        match pending.await {
+            Err(ClientError::Submission { failure: SubmissionFailure::Expired { .. }, .. }) => {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 
     /// Reads all open orders in number order. Each page of 10,000 is a separate read; the height,

@@ -8,10 +8,10 @@ use super::{Account, Client, Verified, extract_result};
 use crate::{CertifiedUpdate, ClientError, ClientEvent, FeedId, LocalBook, Pair};
 use futures_channel::mpsc;
 use futures_util::StreamExt;
-use qcx_protocol::ShardId;
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChange, BookOrders, MarketUpdate};
 use qcx_protocol::query::{MAX_QUERY_ROWS, Query, QueryResult};
+use qcx_protocol::{ShardId, Timestamp};
 use std::sync::Arc;
 
 const QUEUE_CAPACITY: usize = 8192;
@@ -94,19 +94,30 @@ impl AccountFeed {
 }
 
 /// The book changes of all pairs of one shard.
-pub struct MarketFeed(Subscription);
+pub struct MarketFeed {
+    subscription: Subscription,
+    time: Timestamp,
+}
 
 impl MarketFeed {
     pub async fn next_update(&mut self) -> Result<Arc<MarketUpdate>, ClientError> {
-        match self.0.receive_event().await? {
-            ClientEvent::MarketUpdate(update, _) => Ok(update),
+        match self.subscription.receive_event().await? {
+            ClientEvent::MarketUpdate(update, certificate) => {
+                self.time = certificate.header().time;
+                Ok(update)
+            }
             _ => unreachable!("a market feed carries only market updates"),
         }
     }
 
     /// The `first_index` with which a later subscription resumes this one.
     pub fn next_index(&self) -> u64 {
-        self.0.next_index
+        self.subscription.next_index
+    }
+
+    /// The consensus time of the latest update, or `Timestamp::ZERO` before the first.
+    pub fn time(&self) -> Timestamp {
+        self.time
     }
 }
 
@@ -119,6 +130,11 @@ pub struct BookFeed {
 impl BookFeed {
     pub fn book(&self) -> &LocalBook {
         &self.book
+    }
+
+    /// See `MarketFeed::time`.
+    pub fn time(&self) -> Timestamp {
+        self.feed.time()
     }
 
     /// Applies the next update that changes this pair, and returns those changes. The trades are
@@ -153,7 +169,8 @@ impl Account {
 impl Client {
     /// Subscribes from `first_index`. To continue from a `Depth`, pass its `feed_index + 1`.
     pub fn subscribe_market(&self, shard: ShardId, first_index: u64) -> MarketFeed {
-        MarketFeed(Subscription::new(FeedSource::Market(self.clone(), shard), first_index))
+        let subscription = Subscription::new(FeedSource::Market(self.clone(), shard), first_index);
+        MarketFeed { subscription, time: Timestamp::ZERO }
     }
 
     /// Reads the pair's whole book and follows it from there.

@@ -119,7 +119,17 @@ impl Worker {
         reply: Reply<Execution>,
     ) {
         let number = event.number;
-        match self.core_mut().submit_event(origin, event, options) {
+        let result = self.core_mut().submit_event(origin, event, options);
+        self.register_reply(result, number, reply);
+    }
+
+    pub fn register_reply(
+        &mut self,
+        submission: Result<SubmissionId, InputError>,
+        number: OrderNumber,
+        reply: Reply<Execution>,
+    ) {
+        match submission {
             Ok(id) => drop(self.submissions.insert(id, (number, reply))),
             Err(error) => send_reply(reply, Err(error)),
         }

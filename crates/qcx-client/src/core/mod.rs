@@ -168,6 +168,12 @@ impl ClientCore {
         self.log_in(origin.key, origin.shard)
     }
 
+    fn allocate_submission(&mut self) -> SubmissionId {
+        self.context.pending_submission_count += 1;
+        self.next_submission_id += 1;
+        SubmissionId(self.next_submission_id - 1)
+    }
+
     fn enqueue_event(
         &mut self,
         Origin { shard, account, key }: Origin,
@@ -176,9 +182,7 @@ impl ClientCore {
         options: SubmitOptions,
         approved: Option<Arc<ApprovedEvents>>,
     ) -> SubmissionId {
-        let id = SubmissionId(self.next_submission_id);
-        self.next_submission_id += 1;
-        self.context.pending_submission_count += 1;
+        let id = self.allocate_submission();
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
         let submission = Submission { id, key, event, event_byte_count, options, approved };
         self.submissions.enqueue_submission(space, submission);

@@ -3,11 +3,11 @@
 use super::ClientCore;
 use super::certificate::CertifiedUpdate;
 use super::lookups::{LookupTarget, MissReports};
-use super::pipeline::SentSubmission;
+use super::pipeline::{SentSubmission, Submission};
 use super::reads::{ReadPurpose, ReadResult};
 use super::types::*;
-use qcx_protocol::event::Event;
-use qcx_protocol::message::Lookup;
+use qcx_protocol::event::{Authorizer, Event};
+use qcx_protocol::message::{Lookup, RefusalCause};
 use qcx_protocol::outcome::{AccountUpdate, Record, SkipCause};
 use qcx_protocol::query::{AccountQuery, OrderStatus, Query, QueryResult, Read};
 use qcx_protocol::*;
@@ -24,13 +24,32 @@ pub(super) enum DetachCause {
     Deadline,
     /// The latest version was skipped as unauthorized, but an earlier one may have executed.
     Unauthorized,
+    /// Created by `look_up_outcome`.
+    LookupOnly,
 }
 
 /// A submission that is no longer retried and has no result yet.
 pub(super) struct DetachedSubmission {
-    sent: SentSubmission,
+    id: SubmissionId,
+    key: KeyId,
+    /// `None` for `DetachCause::LookupOnly`.
+    event: Option<Event>,
+    last_refusal: Option<RefusalCause>,
+    was_retried: bool,
     cause: DetachCause,
     timeout_at: Timestamp,
+}
+
+impl DetachedSubmission {
+    fn new(sent: SentSubmission, cause: DetachCause, timeout_at: Timestamp) -> Self {
+        let SentSubmission {
+            submission: Submission { id, key, event, .. },
+            last_refusal,
+            was_retried,
+            ..
+        } = sent;
+        Self { id, key, event: Some(event), last_refusal, was_retried, cause, timeout_at }
+    }
 }
 
 fn identify_event(update: &AccountUpdate, event: &Event) -> EventId {
@@ -47,17 +66,48 @@ impl ClientCore {
                 continue;
             };
             let id = identify_event(&certified.update, event);
-            let in_flight = self.submissions.take_used(id).map(|sent| (sent, false));
-            let detached = (self.take_detached(id, |_| true).into_iter())
-                .map(|detached| (detached.sent, detached.cause == DetachCause::Duplicate));
-            for (sent, is_duplicate) in detached.chain(in_flight) {
-                let is_resubmission =
-                    (is_duplicate && !sent.was_retried) || sent.submission.event != *event;
-                let execution =
-                    Execution { update: certified.clone(), record_index, is_resubmission };
-                self.context.complete_submission(sent.submission.id, Ok(execution));
+            let create_execution = |is_resubmission| {
+                Ok(Execution { update: certified.clone(), record_index, is_resubmission })
+            };
+            for detached in self.take_detached(id, |_| true) {
+                // After a retry, the duplicate may be a later version of the same submission.
+                let is_resubmission = (detached.cause == DetachCause::Duplicate
+                    && !detached.was_retried)
+                    || detached.event.is_some_and(|submitted| submitted != *event);
+                self.context.complete_submission(detached.id, create_execution(is_resubmission));
+            }
+            if let Some(SentSubmission { submission, .. }) = self.submissions.take_used(id) {
+                self.context.complete_submission(
+                    submission.id,
+                    create_execution(submission.event != *event),
+                );
             }
         }
+    }
+
+    /// Obtains the outcome of a number without submitting anything. It completes like a submission,
+    /// with `SubmissionFailure::Expired` if the number is unused at the current shard time.
+    pub fn look_up_outcome(
+        &mut self,
+        Origin { shard, account, key }: Origin,
+        authorizer: Authorizer,
+        number: OrderNumber,
+        deadline: Timestamp,
+    ) -> Result<SubmissionId, InputError> {
+        self.admit_request(Origin { shard, account, key }, 1, 0)?;
+        let id = self.allocate_submission();
+        let detached = DetachedSubmission {
+            id,
+            key,
+            event: None,
+            last_refusal: None,
+            was_retried: false,
+            cause: DetachCause::LookupOnly,
+            timeout_at: deadline,
+        };
+        let event_id = EventId { space: NumberSpace { shard, account, authorizer }, number };
+        self.start_status_read(event_id, detached, Timestamp::ZERO);
+        Ok(id)
     }
 
     /// Handles a committed update that has only two signatures.
@@ -104,7 +154,7 @@ impl ClientCore {
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let timeout_at = deadline + self.context.config.expiry_check_timeout;
         self.start_outcome_lookup(id, sent.submission.key);
-        self.detached.entry(id).or_default().push(DetachedSubmission { sent, cause, timeout_at });
+        self.detached.entry(id).or_default().push(DetachedSubmission::new(sent, cause, timeout_at));
     }
 
     fn start_outcome_lookup(&mut self, id: EventId, key: KeyId) {
@@ -133,19 +183,32 @@ impl ClientCore {
         sent: SentSubmission,
         cause: DetachCause,
     ) {
-        let EventId { space: NumberSpace { shard, account, authorizer }, number } = id;
-        let (now, sessions) = (self.context.now, &mut self.context.sessions);
-        let min_time = sent.expires_at + Duration::from_nanos(1);
-        let remaining_lifetime = min_time - sessions.estimate_time(now, shard).unwrap_or(min_time);
+        let (now, min_time) = (self.context.now, sent.expires_at + Duration::from_nanos(1));
+        let shard_time = self.context.sessions.estimate_time(now, id.space.shard);
+        let remaining_lifetime = min_time - shard_time.unwrap_or(min_time);
         let timeout = self.context.config.expiry_check_timeout;
         let timeout_at = if timeout.is_zero() { now } else { now + remaining_lifetime + timeout };
-        let key = sessions.get_key(sent.submission.key).public_key();
-        let query = AccountQuery::OrderStatus { authorizer, number };
-        let read =
-            Read { shard, min_height: 0, min_time, query: Query::Account { account, key, query } };
-        let purpose = ReadPurpose::ExpiryCheck(id, sent.submission.id);
-        self.reads.start_read(sessions.allocate_call(), purpose, read, timeout_at);
-        self.detached.entry(id).or_default().push(DetachedSubmission { sent, cause, timeout_at });
+        self.start_status_read(id, DetachedSubmission::new(sent, cause, timeout_at), min_time);
+    }
+
+    fn start_status_read(
+        &mut self,
+        id: EventId,
+        detached: DetachedSubmission,
+        min_time: Timestamp,
+    ) {
+        let EventId { space: NumberSpace { shard, account, authorizer }, number } = id;
+        let sessions = &mut self.context.sessions;
+        let key = sessions.get_key(detached.key).public_key();
+        let query = Query::Account {
+            account,
+            key,
+            query: AccountQuery::OrderStatus { authorizer, number },
+        };
+        let read = Read { shard, min_height: 0, min_time, query };
+        let purpose = ReadPurpose::ExpiryCheck(id, detached.id);
+        self.reads.start_read(sessions.allocate_call(), purpose, read, detached.timeout_at);
+        self.detached.entry(id).or_default().push(detached);
     }
 
     pub(super) fn on_expiry_checked(
@@ -154,19 +217,19 @@ impl ClientCore {
         submission: SubmissionId,
         result: ReadResult,
     ) {
-        let is_checked = |detached: &DetachedSubmission| detached.sent.submission.id == submission;
+        let is_checked = |detached: &DetachedSubmission| detached.id == submission;
         let mut candidates = self.detached.get(&id).into_iter().flatten();
         let (Some(detached), Ok(answer)) = (candidates.find(|item| is_checked(item)), result)
         else {
             return;
         };
-        let last_refusal = detached.sent.last_refusal;
+        let last_refusal = detached.last_refusal;
         let failure = match answer.result {
             Ok(QueryResult::OrderStatus(OrderStatus::Unused)) => match detached.cause {
                 DetachCause::Unauthorized => SubmissionFailure::Unauthorized,
                 _ => SubmissionFailure::Expired { answer, last_refusal },
             },
-            Ok(_) => return self.start_outcome_lookup(id, detached.sent.submission.key),
+            Ok(_) => return self.start_outcome_lookup(id, detached.key),
             Err(_) => SubmissionFailure::OutcomeInaccessible,
         };
         self.fail_detached(id, is_checked, |_| failure.clone());
@@ -177,8 +240,8 @@ impl ClientCore {
         let is_overdue = |detached: &DetachedSubmission| detached.timeout_at <= now;
         let overdue = self.detached.iter().filter(|(_, list)| list.iter().any(is_overdue));
         for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.fail_detached(id, is_overdue, |sent| SubmissionFailure::Unknown {
-                last_refusal: sent.last_refusal,
+            self.fail_detached(id, is_overdue, |detached| SubmissionFailure::Unknown {
+                last_refusal: detached.last_refusal,
             });
         }
     }
@@ -187,10 +250,10 @@ impl ClientCore {
         &mut self,
         id: EventId,
         predicate: impl Fn(&DetachedSubmission) -> bool,
-        create_failure: impl Fn(&SentSubmission) -> SubmissionFailure,
+        create_failure: impl Fn(&DetachedSubmission) -> SubmissionFailure,
     ) {
-        for DetachedSubmission { sent, .. } in self.take_detached(id, predicate) {
-            self.context.complete_submission(sent.submission.id, Err(create_failure(&sent)));
+        for detached in self.take_detached(id, predicate) {
+            self.context.complete_submission(detached.id, Err(create_failure(&detached)));
         }
     }
 

@@ -85,8 +85,9 @@ pub(super) struct Pipeline {
     unchained_queue: VecDeque<Submission>,
     /// In the order of their first versions.
     requests: VecDeque<InFlightRequest>,
-    /// Set during a backoff. Chained events stay queued then, since they could not execute.
+    /// Set during a backoff.
     retry_at: Option<Timestamp>,
+    /// Retries since the last result.
     retry_count: u32,
     pub is_flush_scheduled: bool,
 }
@@ -134,11 +135,17 @@ impl Pipeline {
         }
     }
 
+    /// Until a retry succeeds, further chained requests would only add to the overload.
+    fn is_chain_blocked(&self) -> bool {
+        (self.retry_at.is_some() || self.retry_count > 0)
+            && self.requests.iter().any(|request| request.get_options().is_chained)
+    }
+
     fn take_next_batch(&mut self, context: &Context) -> Option<VecDeque<Submission>> {
         let limit = context.config.max_requests_in_flight;
         // Unchained requests have a reserve, so that a blocked chain does not block cancellations.
         let queue = if !self.chained_queue.is_empty()
-            && self.retry_at.is_none()
+            && !self.is_chain_blocked()
             && self.requests.len() < limit
         {
             &mut self.chained_queue

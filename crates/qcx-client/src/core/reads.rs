@@ -35,7 +35,7 @@ struct PendingRead {
     lead_time: Duration,
     /// The operators that answered or refused the latest attempt.
     responders: OperatorSet,
-    answers: Vec<ReadAnswer>,
+    answers: Vec<(OperatorId, Box<ReadAnswer>)>,
     last_refusal: Option<RefusalCause>,
 }
 
@@ -81,14 +81,18 @@ impl Reads {
             let Context { now, sessions, config, .. } = context;
             let shard = pending.read.shard;
             let Some(time) = sessions.estimate_time(*now, shard) else { return *now };
-            if pending.answers.len() >= WEAK_QUORUM {
+            let has_disagreement = pending.answers.len() >= WEAK_QUORUM;
+            if has_disagreement {
                 pending.lead_time = (pending.lead_time * 4).clamp(MIN_LEAD_TIME, MAX_LEAD_TIME);
+                pending.answers.clear();
             }
+            // Otherwise the read stays the same, so that late answers to earlier attempts count.
             let round_trip = sessions.estimate_round_trip(shard);
-            pending.read.min_time = pending.read.min_time.max(time + pending.lead_time);
-            pending.read.min_height = context.heights[usize::from(sessions.get_group(shard).0)];
-            pending.responders = OperatorSet::EMPTY;
-            pending.answers.clear();
+            if has_disagreement || pending.attempt_count == 0 {
+                pending.read.min_time = pending.read.min_time.max(time + pending.lead_time);
+                pending.read.min_height = context.heights[usize::from(sessions.get_group(shard).0)];
+            }
+            pending.responders = pending.answers.iter().map(|(operator, _)| *operator).collect();
             let message = ClientMessage::Read { call, read: pending.read.clone() };
             sessions.send_message(shard, OperatorSet::ALL, &message);
             // An idle group commits a block before it answers, which takes several round trips.
@@ -122,10 +126,10 @@ impl Reads {
             context.report_fault(node, NodeFault::InvalidSignature);
         } else if answer.height < answer.read.min_height || answer.time < answer.read.min_time {
             context.report_fault(node, NodeFault::InvalidAnswer);
-        } else if pending.answers.contains(&answer) {
+        } else if pending.answers.iter().any(|(_, other)| *other == answer) {
             return self.accept_answer(context, call, answer);
         } else {
-            pending.answers.push(*answer);
+            pending.answers.push((operator, answer));
         }
         self.retry_after_quorum(context, call);
     }

@@ -1,0 +1,97 @@
+use crate::venue::*;
+
+const ACCOUNT_FEED: FeedId = FeedId::Account(SHARD, TRADER);
+const MARKET_FEED: FeedId = FeedId::Market(SHARD);
+
+/// The trader has a large resting buy and follows both feeds.
+fn create_subscribed_venue() -> Venue {
+    let mut venue = Venue::new();
+    venue.core.subscribe_account(venue.origin, FeedStart::Upcoming(2)).unwrap();
+    venue.core.subscribe_market(SHARD, FeedStart::Live).unwrap();
+    venue.submit_event(create_order(1, Side::Buy, 10, 1000));
+    venue.run_milliseconds(5);
+    venue
+}
+
+fn sell_to_trader(venue: &mut Venue, numbers: std::ops::Range<u64>) {
+    for number in numbers {
+        venue.inject_event(COUNTERPARTY, create_order(number, Side::Sell, 10, 1));
+        venue.run_milliseconds(5);
+    }
+}
+
+#[track_caller]
+fn assert_feeds_complete(venue: &Venue) {
+    venue.assert_feed_complete(ACCOUNT_FEED, 2);
+    venue.assert_feed_complete(MARKET_FEED, 1);
+}
+
+#[test]
+fn maker_fills_arrive_without_lookups_while_one_operator_withholds_them() {
+    let mut venue = create_subscribed_venue();
+    venue.replicas[0].withhold_batches();
+    sell_to_trader(&mut venue, 1..10);
+    assert_feeds_complete(&venue);
+    assert_eq!(venue.core.get_next_feed_index(ACCOUNT_FEED), Some(12));
+    assert_eq!(venue.core.statistics().lookup_count, 0);
+}
+
+#[test]
+fn gap_is_filled_from_history() {
+    let mut venue = create_subscribed_venue();
+    venue.update_replicas(Replica::withhold_batches);
+    sell_to_trader(&mut venue, 1..20);
+    venue.update_replicas(|replica| replica.set_filter(Some));
+    sell_to_trader(&mut venue, 20..40);
+    assert_feeds_complete(&venue);
+}
+
+#[test]
+fn updates_during_an_outage_are_fetched_after_reconnecting() {
+    let mut venue = create_subscribed_venue();
+    venue.update_replicas(|replica| replica.is_unreachable = true);
+    sell_to_trader(&mut venue, 1..10);
+    venue.update_replicas(|replica| replica.is_unreachable = false);
+    venue.run_milliseconds(100);
+    assert_feeds_complete(&venue);
+    sell_to_trader(&mut venue, 10..11);
+    assert_feeds_complete(&venue);
+}
+
+#[test]
+fn last_update_is_found_with_two_signatures_or_with_none() {
+    for (withholder_count, duration_ms) in [(2, 500), (4, 4500)] {
+        let mut venue = create_subscribed_venue();
+        venue.replicas[..withholder_count].iter_mut().for_each(Replica::withhold_batches);
+        sell_to_trader(&mut venue, 1..2);
+        venue.run_milliseconds(duration_ms);
+        assert_feeds_complete(&venue);
+    }
+}
+
+#[test]
+fn subscription_resumes_from_an_index() {
+    let mut venue = create_subscribed_venue();
+    venue.core.unsubscribe_feed(ACCOUNT_FEED).unwrap();
+    venue.core.unsubscribe_feed(MARKET_FEED).unwrap();
+    venue.events.clear();
+    sell_to_trader(&mut venue, 1..30);
+    assert!(venue.events.is_empty());
+    venue.core.subscribe_account(venue.origin, FeedStart::Resume(5)).unwrap();
+    venue.core.subscribe_market(SHARD, FeedStart::Resume(9)).unwrap();
+    venue.run_milliseconds(100);
+    venue.assert_feed_complete(ACCOUNT_FEED, 5);
+    venue.assert_feed_complete(MARKET_FEED, 9);
+}
+
+#[test]
+fn feed_of_another_account_is_unauthorized() {
+    let mut venue = Venue::new();
+    let origin = Origin { account: COUNTERPARTY, ..venue.origin };
+    venue.core.subscribe_account(origin, FeedStart::Resume(1)).unwrap();
+    venue.run_milliseconds(100);
+    assert!(matches!(
+        venue.events[..],
+        [ClientEvent::FeedUnauthorized(FeedId::Account(SHARD, COUNTERPARTY))]
+    ));
+}

@@ -1,0 +1,273 @@
+use crate::venue::*;
+
+#[test]
+fn queued_events_share_signatures_and_execute_in_order() {
+    let mut venue = Venue::new();
+    let ids: Vec<_> = (1..=600).map(|number| venue.submit_event(create_buy(number))).collect();
+    venue.run_milliseconds(5);
+    let requests = venue.replicas[3].received_requests.iter();
+    let shapes: Vec<_> = requests.map(|request| (request.events.len(), request.after)).collect();
+    assert_eq!(shapes, [(256, None), (256, Some(OrderNumber(256))), (88, Some(OrderNumber(512)))]);
+    assert!(ids.iter().map(|&id| venue.get_execution(id).sequence()).is_sorted());
+    let statistics = venue.core.statistics();
+    assert_eq!((statistics.verified_header_count, statistics.lookup_count), (1, 0));
+    assert_eq!((venue.core.count_pending_submissions(), venue.core.count_buffered_bytes()), (0, 0));
+}
+
+#[test]
+fn large_events_are_split_at_the_request_size_limit() {
+    let mut venue = Venue::new();
+    let create_withdrawal = |number, size| Event {
+        number: OrderNumber(number),
+        action: Action::Withdraw {
+            asset: AssetId(0),
+            amount: Amount::ONE,
+            address: "a".repeat(size),
+        },
+    };
+    let ids: Vec<_> =
+        (1..=256).map(|number| venue.submit_event(create_withdrawal(number, 128))).collect();
+    let oversized =
+        venue.core.submit_event(venue.origin, create_withdrawal(0, 40_000), Default::default());
+    assert!(matches!(oversized, Err(InputError::Request(RequestError::InvalidSize(_)))));
+    venue.run_milliseconds(5);
+    assert_eq!(venue.core.statistics().signed_request_count, 2);
+    assert_eq!(*venue.get_execution(ids[255]).outcome(), Outcome::Applied);
+}
+
+#[test]
+fn invalid_calls_name_their_cause() {
+    let mut venue = Venue::with_config(ClientConfig { max_pending_count: 1, ..Default::default() });
+    let (origin, options) = (venue.origin, SubmitOptions::default());
+    let result =
+        venue.core.submit_event(Origin { shard: ShardId(9), ..origin }, create_buy(1), options);
+    assert_eq!(result, Err(InputError::UnknownShard(ShardId(9))));
+    let result = venue.core.submit_approved(origin, Vec::new(), Vec::new(), options);
+    assert_eq!(result, Err(RequestError::InvalidEventCount(0).into()));
+    venue.submit_event(create_buy(1));
+    assert_eq!(
+        venue.core.submit_event(origin, create_buy(2), options),
+        Err(InputError::TooManyPending(1))
+    );
+    let core =
+        ClientCore::new(&create_test_genesis(2, 2), &create_topology(), ClientConfig::default());
+    assert_eq!(core.err(), Some(InputError::TooFewNodes { group: GroupId(1), node_count: 0 }));
+}
+
+#[test]
+fn request_to_one_operator_completes() {
+    let mut venue = Venue::new();
+    let options = SubmitOptions {
+        recipients: OperatorSet::from_iter([OperatorId::ALL[2]]),
+        ..Default::default()
+    };
+    let id = venue.core.submit_event(venue.origin, create_buy(1), options).unwrap();
+    venue.run_milliseconds(5);
+    assert_eq!(
+        venue.replicas.each_ref().map(|replica| replica.received_requests.len()),
+        [0, 0, 1, 0]
+    );
+    assert!(!venue.get_execution(id).is_resubmission);
+}
+
+#[test]
+fn same_number_with_other_content_yields_the_original_outcome() {
+    let mut venue = Venue::new();
+    let mut ids = vec![
+        venue.submit_event(create_buy(1)),
+        venue.submit_event(create_order(1, Side::Sell, 9, 9)),
+    ];
+    venue.flush_client();
+    ids.push(venue.submit_event(create_order(1, Side::Sell, 8, 8)));
+    venue.run_milliseconds(60_000);
+    ids.push(venue.submit_event(create_buy(1)));
+    venue.run_milliseconds(50);
+    for (index, &id) in ids.iter().enumerate() {
+        let execution = venue.get_execution(id);
+        assert_eq!(
+            (execution.event(), execution.sequence()),
+            (&create_buy(1), venue.engine.sequence())
+        );
+        assert_eq!(execution.is_resubmission, index > 0);
+    }
+}
+
+#[test]
+fn unused_number_below_the_floor_is_reported() {
+    let mut venue = Venue::new();
+    for number in 1..=600 {
+        venue.submit_event(create_buy(2 * number));
+        venue.run_milliseconds(500);
+    }
+    let (unused, used) = (venue.submit_event(create_buy(3)), venue.submit_event(create_buy(4)));
+    venue.run_milliseconds(100);
+    assert_eq!(venue.get_failure(unused), SubmissionFailure::BelowFloor);
+    assert!(venue.get_execution(used).is_resubmission);
+}
+
+#[test]
+fn approved_events_survive_retries_and_resubmission() {
+    let mut venue =
+        Venue::with_config(ClientConfig { max_events_per_request: 1, ..Default::default() });
+    let origin =
+        Origin { key: venue.core.add_key(derive_test_key("custodian", 0)), ..venue.origin };
+    let action = Action::Deposit { asset: AssetId(0), amount: Amount::ONE };
+    let events =
+        [10, 11].map(|number| Event { number: OrderNumber(number), action: action.clone() });
+    for _ in 0..2 {
+        venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Unavailable));
+        let approvals = venue.approve_events(TRADER, &events);
+        let ids = venue
+            .core
+            .submit_approved(origin, events.to_vec(), approvals, Default::default())
+            .unwrap();
+        venue.run_milliseconds(100);
+        venue.update_replicas(|replica| replica.refusal = None);
+        venue.run_milliseconds(500);
+        assert_eq!(
+            ids.iter().map(|&id| venue.get_execution(id).sequence()).collect::<Vec<_>>(),
+            [7, 8]
+        );
+    }
+}
+
+#[test]
+fn refusals_back_off_and_are_never_outcomes() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Overloaded));
+    let mut ids = Vec::new();
+    for number in 1..=100 {
+        ids.push(venue.submit_event(create_buy(number)));
+        venue.run_milliseconds(100);
+    }
+    assert!(venue.events.iter().all(|event| matches!(event, ClientEvent::Refused { .. })));
+    assert!((10..=20).contains(&venue.core.statistics().signed_request_count));
+    venue.update_replicas(|replica| replica.refusal = None);
+    venue.run_milliseconds(1100);
+    assert!(ids.iter().map(|&id| venue.get_execution(id).sequence()).is_sorted());
+}
+
+#[test]
+fn unchained_event_overtakes_a_refused_one() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Overloaded));
+    let refused = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.refusal = None);
+    let cancellation = Event { number: OrderNumber(2), action: Action::CancelAll { pair: PAIR } };
+    let options = SubmitOptions { is_chained: false, ..Default::default() };
+    let id = venue.core.submit_event(venue.origin, cancellation, options).unwrap();
+    venue.run_milliseconds(200);
+    assert!(venue.get_execution(id).sequence() < venue.get_execution(refused).sequence());
+}
+
+#[test]
+fn slow_venue_receives_one_request_per_lifetime() {
+    let mut venue = Venue::new();
+    venue.replicas[0].refusal = Some(RefusalCause::RateLimited);
+    venue.is_stalled = true;
+    let id = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(8000);
+    assert_eq!(venue.replicas[1].received_requests.len(), 3);
+    venue.is_stalled = false;
+    venue.run_milliseconds(5);
+    assert!(!venue.get_execution(id).is_resubmission);
+}
+
+#[test]
+fn successor_of_a_lost_request_keeps_its_order() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let first = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    let second = venue.submit_event(create_buy(2));
+    venue.run_milliseconds(3500);
+    assert!(venue.get_execution(first).sequence() < venue.get_execution(second).sequence());
+}
+
+#[test]
+fn expired_predecessor_is_certified_and_releases_its_successor() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let first = venue.submit_with_timeout(create_buy(1), 200);
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    let second = venue.submit_event(create_buy(2));
+    venue.run_milliseconds(400);
+    let SubmissionFailure::Expired { answer, .. } = venue.get_failure(first) else {
+        panic!("expected an expiry")
+    };
+    assert!(answer.time > venue.replicas[0].received_requests[0].expires_at);
+    assert_eq!(venue.get_execution(second).sequence(), 7);
+}
+
+#[test]
+fn deadline_in_a_stalled_venue_ends_as_unknown() {
+    let mut venue = Venue::new();
+    venue.is_stalled = true;
+    let id = venue.submit_with_timeout(create_buy(1), 500);
+    venue.run_milliseconds(3600);
+    assert_eq!(venue.get_failure(id), SubmissionFailure::Unknown { last_refusal: None });
+}
+
+#[test]
+fn event_behind_a_full_window_is_not_sent() {
+    let mut venue =
+        Venue::with_config(ClientConfig { max_requests_in_flight: 1, ..Default::default() });
+    venue.is_stalled = true;
+    venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    let id = venue.submit_with_timeout(create_buy(2), 100);
+    venue.run_milliseconds(200);
+    assert_eq!(venue.get_failure(id), SubmissionFailure::NotSent);
+}
+
+#[test]
+fn executed_event_with_lost_results_is_not_reported_as_expired() {
+    let mut venue = Venue::new();
+    venue.update_replicas(Replica::withhold_batches);
+    let id = venue.submit_with_timeout(create_buy(1), 200);
+    venue.run_milliseconds(400);
+    assert!(!venue.get_execution(id).is_resubmission);
+}
+
+#[test]
+fn results_lost_with_all_connections_are_recovered_after_reconnecting() {
+    let mut venue = Venue::new();
+    let id = venue.submit_event(create_buy(1));
+    venue.flush_client();
+    (0..OPERATOR_COUNT).for_each(|node| venue.disconnect_node(node));
+    venue.run_milliseconds(100);
+    let execution = venue.get_execution(id);
+    assert_eq!((execution.sequence(), execution.is_resubmission), (venue.engine.sequence(), false));
+}
+
+#[test]
+fn unauthorized_key_fails_without_stranding_the_owner() {
+    let mut venue = Venue::new();
+    let origin = Origin { key: venue.core.add_key(derive_test_key("unknown", 0)), ..venue.origin };
+    let first = venue.core.submit_event(origin, create_buy(1), Default::default()).unwrap();
+    let second = venue.submit_event(create_buy(2));
+    venue.run_milliseconds(200);
+    assert_eq!(venue.get_failure(first), SubmissionFailure::Unauthorized);
+    assert_eq!(venue.get_execution(second).sequence(), 7);
+}
+
+#[test]
+fn revocation_between_two_versions_is_not_reported_as_unauthorized() {
+    let mut venue = Venue::new();
+    let api_key = derive_test_key("api", 0);
+    let key = api_key.public_key();
+    let action = Action::SetKey(ApiKey { key, scopes: Scopes::ALL });
+    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    venue.run_milliseconds(5);
+    venue.update_replicas(Replica::withhold_batches);
+    venue.origin.key = venue.core.add_key(api_key);
+    let id = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    venue.inject_event(TRADER, Event { number: OrderNumber(2), action: Action::RevokeKey { key } });
+    venue.update_replicas(|replica| replica.set_filter(Some));
+    venue.run_milliseconds(7000);
+    assert_eq!(venue.get_failure(id), SubmissionFailure::OutcomeInaccessible);
+}
