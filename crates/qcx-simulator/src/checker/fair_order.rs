@@ -1,0 +1,126 @@
+//! Checks the release order against the timestamps that honest replicas published.
+//!
+//! The invariant must hold whichever operator is the faulty one. So A must precede B if three honest
+//! logs hold A with timestamps below all of theirs for B. A log that restarts while A is in flight
+//! is not one of the three.
+
+use super::{Violation, require};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_replica::ordering::CertifiedBlock;
+use qcx_sequencer::{RequestKey, Segment};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default)]
+struct RequestRecord {
+    /// Each operator's smallest timestamp over all incarnations of its log.
+    earliest: [Option<Timestamp>; OPERATOR_COUNT],
+    /// The timestamps in logs that were not abandoned before the release.
+    retained: [Option<Timestamp>; OPERATOR_COUNT],
+    release_index: Option<usize>,
+}
+
+#[derive(Default)]
+struct LogState {
+    incarnation: Option<u64>,
+    /// Until its new incarnation commits, a restarted log is represented by its old watermark.
+    is_restarting: bool,
+    watermark: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct FairOrder {
+    requests: BTreeMap<RequestKey, RequestRecord>,
+    released: Vec<RequestKey>,
+    logs: [LogState; OPERATOR_COUNT],
+}
+
+impl FairOrder {
+    pub fn abandon_log(&mut self, operator: OperatorId) {
+        for record in self.requests.values_mut().filter(|record| record.release_index.is_none()) {
+            record.retained[operator.index()] = None;
+        }
+    }
+
+    pub fn record_segment(
+        &mut self,
+        operator: OperatorId,
+        segment: &Segment,
+    ) -> Result<(), Violation> {
+        let (index, incarnation) = (operator.index(), Some(segment.incarnation()));
+        if self.logs[index].incarnation != incarnation {
+            self.abandon_log(operator);
+            let is_restarting = self.logs[index].incarnation.is_some();
+            self.logs[index] = LogState { incarnation, is_restarting, watermark: Timestamp::ZERO };
+        }
+        let log = &mut self.logs[index];
+        for entry in segment.entries() {
+            require!(
+                entry.timestamp > log.watermark,
+                FairOrder,
+                "{entry:?} follows watermark {:?}",
+                log.watermark
+            );
+            let record = self.requests.entry(entry.key).or_default();
+            record.earliest[index] =
+                Some(record.earliest[index].unwrap_or(Timestamp::MAX).min(entry.timestamp));
+            if !log.is_restarting && record.release_index.is_none() {
+                record.retained[index].get_or_insert(entry.timestamp);
+            }
+        }
+        log.watermark = segment.watermark();
+        Ok(())
+    }
+
+    pub fn record_commit(&mut self, certified: &CertifiedBlock) {
+        for (log, segments) in self.logs.iter_mut().zip(&certified.block.extensions) {
+            if let Some(segment) = segments.last() {
+                log.is_restarting = log.incarnation != Some(segment.incarnation());
+            }
+        }
+        for key in certified.requests.iter().map(RequestKey::from) {
+            self.requests.entry(key).or_default().release_index.get_or_insert(self.released.len());
+            self.released.push(key);
+        }
+    }
+
+    /// The unreleased requests that two honest logs hold and that do not expire before `horizon`.
+    pub fn list_pending(&self, horizon: Timestamp) -> Vec<RequestKey> {
+        let pending = self.requests.iter().filter(|(key, record)| {
+            record.release_index.is_none()
+                && key.expires_at >= horizon
+                && record.retained.iter().flatten().count() >= 2
+        });
+        pending.map(|(&key, _)| key).collect()
+    }
+
+    /// Checks the order for the three operators other than `faulty`. Returns the number of requests
+    /// that all three hold.
+    pub fn check_order(&self, faulty: OperatorId) -> Result<u64, Violation> {
+        let honest = faulty.peers().map(OperatorId::index);
+        // Element `i` is the request with the largest lower bound among the first `i` releases.
+        let mut prefix_maxima = vec![None];
+        for (index, key) in self.released.iter().enumerate() {
+            let lower_bound =
+                honest.iter().filter_map(|&index| self.requests[key].earliest[index]).min();
+            prefix_maxima.push(lower_bound.map(|time| (time, key)).max(prefix_maxima[index]));
+        }
+        let mut checked_count = 0;
+        for (key, record) in &self.requests {
+            let timestamps = honest.map(|index| record.retained[index].unwrap_or(Timestamp::MAX));
+            let upper_bound = timestamps.into_iter().fold(Timestamp::ZERO, Timestamp::max);
+            if upper_bound <= key.expires_at
+                && let Some((lower_bound, other)) =
+                    prefix_maxima[record.release_index.unwrap_or(self.released.len())]
+            {
+                checked_count += 1;
+                let other_record = &self.requests[other];
+                require!(
+                    lower_bound <= upper_bound,
+                    FairOrder,
+                    "{other:?} {other_record:?} overtook {key:?} {record:?}"
+                );
+            }
+        }
+        Ok(checked_count)
+    }
+}

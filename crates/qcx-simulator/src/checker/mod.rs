@@ -1,0 +1,290 @@
+//! Checks the invariants against everything that the honest nodes' stages emit.
+
+mod fair_order;
+mod signing;
+
+use fair_order::FairOrder;
+use qcx_consensus::{BlockId, View};
+use qcx_protocol::header::{Header, compute_requests_digest};
+use qcx_protocol::message::NodeMessage;
+use qcx_protocol::outcome::{Leaf, Record};
+use qcx_protocol::query::ReadAnswer;
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::signature::SignatureDomain;
+use qcx_protocol::*;
+use qcx_replica::checkpoints::{CheckpointInput, Snapshot};
+use qcx_replica::execution::{ExecutedBatch, ExecutionInput};
+use qcx_replica::frontend::FrontendNotice;
+use qcx_replica::ordering::{CommittedBlock, OrderingMessage};
+use qcx_replica::stage::StageReport;
+use qcx_replica::{Effect, PeerMessage, ReplicaInput};
+use qcx_sequencer::RequestKey;
+use qcx_storage::MemoryDisk;
+use signing::Signer;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+/// `docs/testing.md` describes each check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    Agreement,
+    Finality,
+    FairOrder,
+    Authenticity,
+    Equivocation,
+    SentBeforeDurable,
+    Durability,
+    UncommittedRead,
+    ClientRecord,
+    Liveness,
+    Convergence,
+    FalseAccusation,
+    UnexpectedHalt,
+    Panic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{check:?}: {description}")]
+pub struct Violation {
+    pub check: Check,
+    pub description: String,
+}
+
+/// Returns a violation of `Check::$check` with a formatted description unless `$condition` holds.
+macro_rules! require {
+    ($condition:expr, $check:ident, $($format:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::Violation { check: $crate::Check::$check, description: format!($($format)+) });
+        }
+    };
+}
+pub(crate) use require;
+
+pub(crate) struct Checker {
+    pub fair_order: FairOrder,
+    cluster_id: Digest,
+    adversary: Option<OperatorId>,
+    signers: [Signer; OPERATOR_COUNT],
+    /// The ID, time and requests digest of each committed block.
+    blocks: BTreeMap<Height, (BlockId, Timestamp, Digest)>,
+    headers: BTreeMap<Height, Header>,
+    snapshot_hashes: BTreeMap<Height, u64>,
+    /// The last sequence number of each batch that executed an event in the shard.
+    sequences: BTreeMap<(ShardId, Height), Sequence>,
+    /// The highest feed index for which a client holds a receipt.
+    confirmed_indexes: BTreeMap<(ShardId, AccountId), u64>,
+    violation: Option<Violation>,
+}
+
+fn require_agreement<T: PartialEq + Debug + Copy>(
+    values: &mut BTreeMap<Height, T>,
+    height: Height,
+    value: T,
+) -> Result<(), Violation> {
+    let first = *values.entry(height).or_insert(value);
+    require!(first == value, Agreement, "height {height} has {first:?} and {value:?}");
+    Ok(())
+}
+
+impl Checker {
+    pub fn new(cluster_id: Digest, adversary: Option<OperatorId>) -> Self {
+        let (fair_order, signers, blocks, headers, snapshot_hashes, sequences, confirmed_indexes) =
+            Default::default();
+        Self {
+            fair_order,
+            cluster_id,
+            adversary,
+            signers,
+            blocks,
+            headers,
+            snapshot_hashes,
+            sequences,
+            confirmed_indexes,
+            violation: None,
+        }
+    }
+
+    pub fn is_honest(&self, operator: OperatorId) -> bool {
+        self.adversary != Some(operator)
+    }
+
+    pub fn get_committed_height(&self) -> Height {
+        self.blocks.last_key_value().map_or(0, |(&height, _)| height)
+    }
+
+    /// The highest view in which an honest operator has voted or timed out.
+    pub fn get_highest_view(&self) -> View {
+        self.signers.iter().map(Signer::get_highest_view).max().unwrap_or(0)
+    }
+
+    pub fn list_pending_requests(&self) -> Vec<RequestKey> {
+        let horizon =
+            self.blocks.values().next_back().map_or(Timestamp::ZERO, |&(_, time, _)| time);
+        self.fair_order.list_pending(horizon)
+    }
+
+    pub fn get_confirmed_index(&self, shard: ShardId, account: AccountId) -> u64 {
+        self.confirmed_indexes.get(&(shard, account)).copied().unwrap_or(0)
+    }
+
+    pub fn report_violation(&mut self, check: Check, description: String) {
+        self.violation.get_or_insert(Violation { check, description });
+    }
+
+    pub fn take_violation(&mut self) -> Result<(), Violation> {
+        self.violation.take().map_or(Ok(()), Err)
+    }
+
+    pub fn record_stop(&mut self, operator: OperatorId) {
+        self.fair_order.abandon_log(operator);
+    }
+
+    /// A rollback that no peer can detect counts as the one fault, so it may equivocate.
+    pub fn record_rollback(&mut self, operator: OperatorId) {
+        self.signers[operator.index()] = Signer::after_rollback();
+    }
+
+    pub fn observe_effect(&mut self, operator: OperatorId, disk: &MemoryDisk, effect: &Effect) {
+        if self.is_honest(operator)
+            && let Err(Violation { check, description }) = self.check_effect(operator, disk, effect)
+        {
+            self.report_violation(check, format!("operator {operator}: {description}"));
+        }
+    }
+
+    pub fn observe_receipt(&mut self, receipt: &Receipt) {
+        let Receipt { update, certificate, .. } = receipt;
+        let index = self.confirmed_indexes.entry((update.shard, update.account)).or_default();
+        *index = update.feed_index.unwrap_or(0).max(*index);
+        let signers: BTreeSet<_> =
+            certificate.signatures.iter().map(|share| share.operator).collect();
+        let leaf = codec::encode(&Leaf::Account(update.clone()));
+        // The literal keeps this check independent of `QUORUM`.
+        if signers.len() < 3
+            || self.headers.get(&certificate.header.height) != Some(&certificate.header)
+            || !receipt.proof.verify(&leaf, &certificate.header.outcomes_root)
+        {
+            self.report_violation(Check::Finality, format!("a client accepted {receipt:?}"));
+        }
+    }
+
+    pub fn observe_answer(&mut self, answer: &ReadAnswer) {
+        if let Err(Violation { check, description }) = self.check_answer(answer) {
+            self.report_violation(check, description);
+        }
+    }
+
+    fn check_effect(
+        &mut self,
+        operator: OperatorId,
+        disk: &MemoryDisk,
+        effect: &Effect,
+    ) -> Result<(), Violation> {
+        self.signers[operator.index()].check_effect(disk, effect)?;
+        match effect {
+            Effect::Broadcast(_, PeerMessage::Ordering(OrderingMessage::Segment(signed))) => {
+                self.fair_order.record_segment(operator, &signed.segment)
+            }
+            Effect::Deliver(_, ReplicaInput::Execution(ExecutionInput::Execute(block))) => {
+                self.check_commit(block)
+            }
+            Effect::Deliver(_, ReplicaInput::Checkpoint(CheckpointInput::Store(snapshot))) => {
+                self.check_snapshot(snapshot)
+            }
+            Effect::NotifyFrontends(_, FrontendNotice::Batch(batch, _)) => self.check_batch(batch),
+            Effect::SendToClient(_, NodeMessage::ReadReply { answer, .. }) => {
+                self.check_answer(answer)
+            }
+            Effect::Report(_, report) => self.check_report(report),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_commit(&mut self, committed: &CommittedBlock) -> Result<(), Violation> {
+        let CommittedBlock { height, time, certified, .. } = committed;
+        if !self.blocks.contains_key(height) {
+            let parent = self.blocks.get(&(height - 1)).map_or(BlockId::GENESIS, |block| block.0);
+            require!(
+                certified.block.parent == parent,
+                Agreement,
+                "height {height} does not extend {parent:?}"
+            );
+            for request in &certified.requests {
+                let is_valid =
+                    request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id);
+                require!(is_valid, Authenticity, "height {height} releases {request:?}");
+            }
+            self.fair_order.record_commit(certified);
+        }
+        let summary =
+            (certified.block.compute_id(), *time, compute_requests_digest(&certified.requests));
+        require_agreement(&mut self.blocks, *height, summary)
+    }
+
+    fn check_snapshot(
+        &mut self,
+        Snapshot { ordering, execution }: &Snapshot,
+    ) -> Result<(), Violation> {
+        let mut hasher = DefaultHasher::new();
+        codec::encode(ordering).hash(&mut hasher);
+        (0..execution.part_count())
+            .for_each(|index| execution.encode_part(index).hash(&mut hasher));
+        require_agreement(&mut self.snapshot_hashes, ordering.height, hasher.finish())
+    }
+
+    fn check_batch(
+        &mut self,
+        ExecutedBatch { header, leaves, .. }: &ExecutedBatch,
+    ) -> Result<(), Violation> {
+        let committed = self
+            .blocks
+            .get(&header.height)
+            .map(|&(id, time, requests)| (id.digest, time, requests));
+        let is_committed = committed == Some((header.block, header.time, header.requests_digest));
+        require!(
+            is_committed,
+            Finality,
+            "signed {header:?}, but the committed block is {committed:?}"
+        );
+        if !self.headers.contains_key(&header.height) {
+            for leaf in leaves {
+                let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
+                for record in update.records {
+                    if let Record::Executed { sequence, .. } = record {
+                        let last = self.sequences.entry((update.shard, header.height)).or_default();
+                        *last = sequence.max(*last);
+                    }
+                }
+            }
+        }
+        require_agreement(&mut self.headers, header.height, *header)
+    }
+
+    fn check_answer(&self, answer: &ReadAnswer) -> Result<(), Violation> {
+        let ReadAnswer { read, height, sequence, .. } = answer;
+        let mut batches = self.sequences.range((read.shard, 0)..=(read.shard, *height));
+        let expected = batches.next_back().map_or(0, |(_, &sequence)| sequence);
+        let is_committed = *height <= self.get_committed_height() && *sequence == expected;
+        require!(is_committed, UncommittedRead, "{answer:?}; the committed sequence is {expected}");
+        Ok(())
+    }
+
+    fn check_report(&self, report: &StageReport) -> Result<(), Violation> {
+        match report {
+            StageReport::Execution(status) => {
+                require!(!status.has_diverged, Agreement, "execution reports divergence");
+            }
+            StageReport::Ordering(status) => {
+                for evidence in &status.evidence {
+                    let is_faulty = !self.is_honest(evidence.operator)
+                        || self.signers[evidence.operator.index()].was_rolled_back;
+                    require!(is_faulty, FalseAccusation, "{evidence:?}");
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

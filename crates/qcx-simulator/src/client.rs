@@ -1,0 +1,242 @@
+//! Drives the SDK's `ClientCore`, and records what it sends and receives.
+
+use crate::node::START_TIME;
+use crate::scheduler::{Task, TaskId};
+use crate::{Check, GROUP, Simulation};
+use qcx_client::*;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::query::{Query, ReadAnswer};
+use qcx_protocol::testing::derive_test_key;
+use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::*;
+use qcx_reference::SendInterval;
+use rand::RngExt;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Submission {
+    pub(crate) client: usize,
+    pub(crate) index: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct SubmissionRecord {
+    pub shard: ShardId,
+    pub event: Event,
+    pub options: SubmitOptions,
+    pub submitted_at: Duration,
+    pub completed_at: Option<Duration>,
+    pub result: Option<Result<Execution, SubmissionFailure>>,
+}
+
+pub(crate) struct Client {
+    pub core: ClientCore,
+    pub account: AccountId,
+    pub public_key: PublicKey,
+    /// Indexed by `SubmissionId`.
+    pub submissions: Vec<SubmissionRecord>,
+    /// The start time of each unanswered read.
+    pub pending_reads: BTreeMap<ReadId, Duration>,
+    pub answers: BTreeMap<ReadId, ReadAnswer>,
+    pub last_number: u64,
+    key: KeyId,
+    flush_task: Option<TaskId>,
+}
+
+impl Client {
+    pub fn get_origin(&self, shard: ShardId) -> Origin {
+        Origin { shard, account: self.account, key: self.key }
+    }
+}
+
+impl Simulation {
+    /// Connects a client without any state, and returns its index.
+    pub(crate) fn add_client(&mut self, account: AccountId) -> usize {
+        let create_address = |operator| NodeAddress {
+            operator,
+            groups: vec![GROUP],
+            client_address: String::new(),
+            peer_address: String::new(),
+        };
+        let topology = Topology { nodes: OperatorId::ALL.map(create_address).into() };
+        let config = ClientConfig { seed: self.rng.random(), ..ClientConfig::default() };
+        let mut core =
+            ClientCore::new(self.genesis(), &topology, config).expect("the topology is complete");
+        let secret_key = derive_test_key("account", account.0);
+        let client = self.clients.len();
+        self.clients.push(Client {
+            account,
+            public_key: secret_key.public_key(),
+            key: core.add_key(secret_key),
+            core,
+            submissions: Vec::new(),
+            pending_reads: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            last_number: 0,
+            flush_task: None,
+        });
+        for operator in OperatorId::ALL {
+            let has_twin = self
+                .nodes
+                .get(OPERATOR_COUNT)
+                .is_some_and(|twin| twin.context.operator == operator);
+            let node = if has_twin && client % 2 == 1 { OPERATOR_COUNT } else { operator.index() };
+            self.open_connection(client, node);
+        }
+        client
+    }
+
+    /// Submits `action` under the client's next event number.
+    pub fn submit_action(
+        &mut self,
+        client: usize,
+        shard: ShardId,
+        action: Action,
+        options: SubmitOptions,
+    ) -> Submission {
+        self.clients[client].last_number += 1;
+        let number = OrderNumber(self.clients[client].last_number);
+        self.submit_event(client, shard, Event { number, action }, options)
+    }
+
+    pub fn submit_event(
+        &mut self,
+        client: usize,
+        shard: ShardId,
+        event: Event,
+        options: SubmitOptions,
+    ) -> Submission {
+        let origin = self.clients[client].get_origin(shard);
+        self.clients[client]
+            .core
+            .submit_event(origin, event.clone(), options)
+            .expect("the event is valid");
+        self.record_submission(client, shard, event, options)
+    }
+
+    pub(crate) fn record_submission(
+        &mut self,
+        client: usize,
+        shard: ShardId,
+        event: Event,
+        options: SubmitOptions,
+    ) -> Submission {
+        let submitted_at = self.now();
+        tracing::debug!("client {client} submits {event:?} to shard {shard} with {options:?}");
+        self.schedule_flush(client);
+        let Client { account, submissions, .. } = &mut self.clients[client];
+        let interval = SendInterval { started_at: START_TIME + submitted_at, completed_at: None };
+        self.client_log.record_send(interval, shard, *account, &event);
+        submissions.push(SubmissionRecord {
+            shard,
+            event,
+            options,
+            submitted_at,
+            completed_at: None,
+            result: None,
+        });
+        Submission { client, index: submissions.len() - 1 }
+    }
+
+    pub fn get_record(&self, submission: Submission) -> &SubmissionRecord {
+        &self.clients[submission.client].submissions[submission.index]
+    }
+
+    pub fn start_read(&mut self, client: usize, shard: ShardId, query: Query) -> ReadId {
+        self.schedule_flush(client);
+        let (now, client) = (self.now(), &mut self.clients[client]);
+        let id = client.core.start_read(shard, query, None).expect("the query is valid");
+        client.pending_reads.insert(id, now);
+        id
+    }
+
+    pub(crate) fn schedule_flush(&mut self, client: usize) {
+        self.schedule_flush_at(client, self.now());
+    }
+
+    fn schedule_flush_at(&mut self, client: usize, time: Duration) {
+        let task = self.scheduler.schedule_task(time, Task::FlushClient(client));
+        if let Some(replaced) = self.clients[client].flush_task.replace(task) {
+            self.scheduler.cancel_task(replaced);
+        }
+    }
+
+    pub(crate) fn flush_client(&mut self, client: usize) {
+        let now = self.now();
+        self.clients[client].core.flush(START_TIME + now);
+        while let Some(output) = self.clients[client].core.pop_output() {
+            tracing::debug!("client {client}: {output:?}");
+            match output {
+                ClientOutput::Send(node, message) => {
+                    self.send_client_message(client, node, &message)
+                }
+                ClientOutput::Reconnect(node) => {
+                    if let Some(connection) = self.find_connection(client, node) {
+                        self.close_connection(connection, Duration::ZERO);
+                    }
+                }
+            }
+        }
+        while let Some(event) = self.clients[client].core.pop_event() {
+            tracing::debug!("client {client}: {event:?}");
+            self.record_client_event(client, event);
+        }
+        let deadline = self.clients[client].core.next_deadline() - START_TIME;
+        self.schedule_flush_at(client, deadline.max(now + self.config.max_stage_delay));
+    }
+
+    fn record_client_event(&mut self, index: usize, event: ClientEvent) {
+        let (now, client) = (self.now(), &mut self.clients[index]);
+        let mut record_update = |certified: &CertifiedUpdate| {
+            let receipt = certified.to_receipt();
+            self.checker.observe_receipt(&receipt);
+            self.client_log.record_update(
+                index as u32,
+                START_TIME + now,
+                &receipt.certificate.header,
+                &receipt.update,
+            );
+        };
+        match event {
+            ClientEvent::Completed(id, result) => {
+                if let Ok(execution) = &result {
+                    record_update(execution.update());
+                    self.statistics.add_count("resubmissions", execution.is_resubmission.into());
+                }
+                let record = &mut client.submissions[id.0 as usize];
+                assert!(record.result.is_none(), "client {index} completed {id:?} twice");
+                (record.completed_at, record.result) = (Some(now), Some(result));
+            }
+            ClientEvent::AccountUpdate(certified) => record_update(&certified),
+            ClientEvent::ReadCompleted(id, result) => {
+                let answer = *result.expect("a read without a deadline does not time out");
+                let started_at = client.pending_reads.remove(&id).expect("a read completes once");
+                self.checker.observe_answer(&answer);
+                self.client_log.record_read(
+                    index as u32,
+                    START_TIME + started_at,
+                    START_TIME + now,
+                    answer.clone(),
+                );
+                client.answers.insert(id, answer);
+            }
+            ClientEvent::NodeFault(node, fault)
+                if self.checker.is_honest(OperatorId::ALL[node])
+                    && !matches!(fault, NodeFault::Closed(_)) =>
+            {
+                self.checker.report_violation(
+                    Check::FalseAccusation,
+                    format!("client {index} reports node {node}: {fault}"),
+                );
+            }
+            ClientEvent::FeedUnauthorized(feed) => {
+                self.checker.report_violation(
+                    Check::Durability,
+                    format!("{feed:?} is no longer registered"),
+                );
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The parameters that stay fixed during a run.
+
+use crate::{NetworkConditions, NodeStages};
+use qcx_protocol::OperatorId;
+use qcx_replica::{ReplicaConfig, ReplicaContext};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct SimulationConfig {
+    pub seed: u64,
+    pub shard_count: u16,
+    /// Client `i` owns `AccountId(i)` in every shard, with `derive_test_key("account", i)`.
+    pub client_count: usize,
+    pub checkpoint_interval: u64,
+    pub replica: ReplicaConfig,
+    /// The conditions of the stable network.
+    pub network: NetworkConditions,
+    /// Upper bound of the time from a stage's input to its run.
+    pub max_stage_delay: Duration,
+    /// Replaces `max_stage_delay` for the stages that write to disk.
+    pub max_sync_delay: Duration,
+    /// Each start of a node sets its clock ahead of true time by up to this value.
+    pub max_clock_skew: Duration,
+}
+
+impl SimulationConfig {
+    /// A local network, with sizes small enough that a short run rotates every kind of file.
+    pub fn new(seed: u64) -> Self {
+        let mut replica = ReplicaConfig::default();
+        replica.execution.worker_thread_count = 0;
+        replica.history.segment_bytes = 128 << 10;
+        replica.history.memtable_entry_count = 64;
+        replica.history.min_free_bytes = 256 << 10;
+        replica.checkpoints.min_free_bytes = 128 << 10;
+        Self {
+            seed,
+            shard_count: 1,
+            client_count: 2,
+            checkpoint_interval: 1000,
+            replica,
+            network: NetworkConditions::with_delay(Duration::from_micros(500)),
+            max_stage_delay: Duration::from_micros(100),
+            max_sync_delay: Duration::from_millis(1),
+            max_clock_skew: Duration::ZERO,
+        }
+    }
+}
+
+/// Replaces or wraps a node's stages, at each start of the node.
+pub type StageWrapper = Box<dyn FnMut(&ReplicaContext, NodeStages) -> NodeStages>;
+
+/// The one Byzantine operator. The checks apply to the other three and to the clients.
+pub enum Adversary {
+    Wrapped(OperatorId, StageWrapper),
+    /// Node 4 is a second unmodified node with this operator's key. Odd clients connect to it.
+    Twins(OperatorId),
+}
+
+impl Adversary {
+    pub fn operator(&self) -> OperatorId {
+        let (Self::Wrapped(operator, _) | Self::Twins(operator)) = self;
+        *operator
+    }
+}

@@ -1,0 +1,110 @@
+//! Connections between clients and frontends: ordered streams that lose their frames on a close.
+
+use crate::node::START_TIME;
+use crate::scheduler::Task;
+use crate::{NodeIndex, Simulation};
+use qcx_protocol::codec;
+use qcx_protocol::message::{ClientMessage, NodeMessage};
+use qcx_replica::ConnectionId;
+use qcx_replica::frontend::FrontendInput;
+use std::time::Duration;
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Connection {
+    client: usize,
+    node: NodeIndex,
+    last_arrival_at_node: Duration,
+    last_arrival_at_client: Duration,
+}
+
+impl Simulation {
+    pub(crate) fn open_connection(&mut self, client: usize, node: NodeIndex) {
+        let now = self.now();
+        if self.nodes[node].process.is_none() {
+            self.scheduler.schedule_task(now + RECONNECT_INTERVAL, Task::Connect { client, node });
+            return;
+        }
+        self.connection_count += 1;
+        let id = ConnectionId { frontend_index: 0, serial: self.connection_count };
+        let connection =
+            Connection { client, node, last_arrival_at_node: now, last_arrival_at_client: now };
+        self.connections.insert(id, connection);
+        self.enqueue_frontend_input(node, FrontendInput::Connected(id));
+    }
+
+    pub(crate) fn close_connection(&mut self, id: ConnectionId, downtime: Duration) {
+        let Some(Connection { client, node, .. }) = self.connections.remove(&id) else { return };
+        self.enqueue_frontend_input(node, FrontendInput::Disconnected(id));
+        self.clients[client].core.on_disconnected(self.nodes[node].context.operator.index());
+        self.schedule_flush(client);
+        let time = self.now() + downtime.max(RECONNECT_INTERVAL);
+        self.scheduler.schedule_task(time, Task::Connect { client, node });
+    }
+
+    pub(crate) fn close_node_connections(&mut self, node: NodeIndex, downtime: Duration) {
+        let connections = self.connections.iter().filter(|(_, connection)| connection.node == node);
+        for id in connections.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.close_connection(id, downtime);
+        }
+    }
+
+    pub(crate) fn close_after_queued_frames(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get(&id) {
+            self.scheduler.schedule_task(connection.last_arrival_at_client, Task::Disconnect(id));
+        }
+    }
+
+    pub(crate) fn find_connection(
+        &self,
+        client: usize,
+        operator_index: usize,
+    ) -> Option<ConnectionId> {
+        let is_match = |connection: &Connection| {
+            connection.client == client
+                && self.nodes[connection.node].context.operator.index() == operator_index
+        };
+        self.connections.iter().find(|(_, connection)| is_match(connection)).map(|(&id, _)| id)
+    }
+
+    /// Sends `message` on the client's connection to an operator, if that connection is open.
+    pub fn send_client_message(
+        &mut self,
+        client: usize,
+        operator_index: usize,
+        message: &ClientMessage,
+    ) {
+        let Some(id) = self.find_connection(client, operator_index) else { return };
+        let frame = codec::encode(message);
+        self.hash_frame(&frame);
+        let arrival = self.network.draw_arrival(self.now(), &mut self.rng);
+        let connection = self.connections.get_mut(&id).expect("the connection was just found");
+        connection.last_arrival_at_node = arrival.max(connection.last_arrival_at_node);
+        self.scheduler
+            .schedule_task(connection.last_arrival_at_node, Task::DeliverToFrontend(id, frame));
+    }
+
+    pub(crate) fn send_to_client(&mut self, id: ConnectionId, message: &NodeMessage) {
+        let frame = codec::encode(message);
+        self.hash_frame(&frame);
+        let arrival = self.network.draw_arrival(self.now(), &mut self.rng);
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.last_arrival_at_client = arrival.max(connection.last_arrival_at_client);
+        self.scheduler
+            .schedule_task(connection.last_arrival_at_client, Task::DeliverToClient(id, frame));
+    }
+
+    pub(crate) fn receive_client_frame(&mut self, id: ConnectionId, frame: &[u8]) {
+        let Some(&Connection { node, .. }) = self.connections.get(&id) else { return };
+        let message = codec::decode(frame).expect("an encoded ClientMessage decodes");
+        self.enqueue_frontend_input(node, FrontendInput::Message(id, message));
+    }
+
+    pub(crate) fn receive_node_frame(&mut self, id: ConnectionId, frame: &[u8]) {
+        let Some(&Connection { client, node, .. }) = self.connections.get(&id) else { return };
+        let message = codec::decode(frame).expect("an encoded NodeMessage decodes");
+        let (now, operator) = (START_TIME + self.now(), self.nodes[node].context.operator);
+        self.clients[client].core.on_message(now, operator.index(), message);
+        self.flush_client(client);
+    }
+}

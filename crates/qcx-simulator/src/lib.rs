@@ -1,0 +1,31 @@
+//! Runs the real replica stages, frontends, storage and client cores of one group in a single
+//! thread, on simulated time, network and disks. A run is a pure function of its seed.
+//!
+//! [`run_seed`] draws a whole scenario from a seed. Scripted tests drive a [`Simulation`] directly.
+
+mod checker;
+mod client;
+pub mod command;
+mod config;
+mod connections;
+mod dispatch;
+mod fault;
+mod network;
+mod node;
+mod phases;
+mod scenario;
+mod scheduler;
+mod simulation;
+mod twins;
+mod workload;
+
+pub use checker::{Check, Violation};
+pub use client::{Submission, SubmissionRecord};
+pub use config::{Adversary, SimulationConfig, StageWrapper};
+pub use fault::{DiskDamage, Fault};
+pub use network::{LinkFailure, NetworkConditions, list_links_between};
+pub use node::{NodeIndex, NodeStages, NodeStatus, StageKind};
+pub use phases::LIVENESS_LIMIT;
+pub use scenario::{Scenario, Step, run_seed};
+pub use simulation::{GROUP, Simulation, Statistics};
+pub use twins::run_twins_seed;

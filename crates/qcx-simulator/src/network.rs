@@ -1,0 +1,124 @@
+//! Decides when, and how many times, a message between two nodes arrives.
+
+use crate::NodeIndex;
+use qcx_protocol::OPERATOR_COUNT;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+
+const MAX_NODE_COUNT: usize = OPERATOR_COUNT + 1;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NetworkConditions {
+    pub min_delay: Duration,
+    pub max_jitter: Duration,
+    /// This and the next two fields apply between nodes. Client connections are reliable streams.
+    pub loss_probability: f64,
+    pub duplicate_probability: f64,
+    pub is_reordering: bool,
+}
+
+impl NetworkConditions {
+    pub fn with_delay(min_delay: Duration) -> Self {
+        Self { min_delay, max_jitter: min_delay / 2, ..Self::default() }
+    }
+}
+
+/// What a blocked link does with messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LinkFailure {
+    #[default]
+    Drop,
+    /// Drops them, and the transport reports the disconnect and the reconnect.
+    Disconnect,
+    /// Delivers them when the partition ends, as TCP does.
+    Buffer,
+}
+
+/// The directed links in both directions between two sets of nodes.
+pub fn list_links_between(left: &[NodeIndex], right: &[NodeIndex]) -> Vec<(NodeIndex, NodeIndex)> {
+    let pairs = left.iter().flat_map(|&first| right.iter().map(move |&second| (first, second)));
+    pairs.flat_map(|(first, second)| [(first, second), (second, first)]).collect()
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    blocked_until: Duration,
+    failure: LinkFailure,
+    last_arrival: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    stable: NetworkConditions,
+    degraded: NetworkConditions,
+    degraded_until: Duration,
+    links: [[Link; MAX_NODE_COUNT]; MAX_NODE_COUNT],
+}
+
+impl Network {
+    pub fn new(stable: NetworkConditions) -> Self {
+        Self { stable, ..Self::default() }
+    }
+
+    pub fn degrade_until(&mut self, conditions: NetworkConditions, end: Duration) {
+        (self.degraded, self.degraded_until) = (conditions, end);
+    }
+
+    pub fn block_link(
+        &mut self,
+        (sender, recipient): (NodeIndex, NodeIndex),
+        failure: LinkFailure,
+        end: Duration,
+    ) {
+        let link = &mut self.links[sender][recipient];
+        (link.blocked_until, link.failure) = (end, failure);
+    }
+
+    pub fn clear_faults(&mut self) {
+        self.degraded_until = Duration::ZERO;
+        for link in self.links.as_flattened_mut() {
+            link.blocked_until = Duration::ZERO;
+        }
+    }
+
+    fn get_conditions(&self, now: Duration) -> NetworkConditions {
+        if now < self.degraded_until { self.degraded } else { self.stable }
+    }
+
+    /// A degraded network delays no message beyond the end of the degradation.
+    pub fn draw_arrival(&self, sent_at: Duration, rng: &mut ChaCha8Rng) -> Duration {
+        let mut draw_delay = |conditions: NetworkConditions| {
+            conditions.min_delay + conditions.max_jitter.mul_f64(rng.random())
+        };
+        let latest = sent_at.max(self.degraded_until) + draw_delay(self.stable);
+        if sent_at < self.degraded_until {
+            latest.min(sent_at + draw_delay(self.degraded))
+        } else {
+            latest
+        }
+    }
+
+    /// The arrival time of each copy of a message.
+    pub fn route_message(
+        &mut self,
+        sender: NodeIndex,
+        recipient: NodeIndex,
+        now: Duration,
+        rng: &mut ChaCha8Rng,
+    ) -> Vec<Duration> {
+        let (link, conditions) = (self.links[sender][recipient], self.get_conditions(now));
+        let is_dropped = now < link.blocked_until && link.failure != LinkFailure::Buffer;
+        if is_dropped || rng.random_bool(conditions.loss_probability) {
+            return Vec::new();
+        }
+        let copy_count = 1 + usize::from(rng.random_bool(conditions.duplicate_probability));
+        let draw_copy = |_| {
+            let arrival = self.draw_arrival(now.max(link.blocked_until), rng);
+            let last_arrival = &mut self.links[sender][recipient].last_arrival;
+            *last_arrival = arrival.max(*last_arrival);
+            if conditions.is_reordering { arrival } else { *last_arrival }
+        };
+        (0..copy_count).map(draw_copy).collect()
+    }
+}

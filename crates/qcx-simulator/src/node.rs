@@ -1,0 +1,183 @@
+//! A simulated machine: its disk and clock, and the process that runs its stages.
+
+use crate::scheduler::TaskId;
+use qcx_protocol::Timestamp;
+use qcx_replica::checkpoints::CheckpointStatus;
+use qcx_replica::execution::ExecutionStatus;
+use qcx_replica::frontend::FrontendInput;
+use qcx_replica::history::HistoryStatus;
+use qcx_replica::ordering::{OrderingInput, OrderingStatus};
+use qcx_replica::{Outbox, Replica, ReplicaContext, ReplicaInput, Stage};
+use qcx_storage::MemoryDisk;
+use std::time::Duration;
+
+/// The wall time at which every run starts.
+pub(crate) const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000_000);
+
+/// Node `i` belongs to operator `i`. Node 4 is the twin, if there is one.
+pub type NodeIndex = usize;
+
+pub struct NodeStages {
+    pub replica: Replica,
+    pub frontend: Box<dyn Stage<Input = FrontendInput>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StageKind {
+    Frontend,
+    Ordering,
+    Log,
+    Execution,
+    History,
+    Checkpoints,
+}
+
+impl StageKind {
+    pub const ALL: [Self; 6] = [
+        Self::Frontend,
+        Self::Ordering,
+        Self::Log,
+        Self::Execution,
+        Self::History,
+        Self::Checkpoints,
+    ];
+}
+
+/// The latest reports of a running node.
+#[derive(Clone, Debug, Default)]
+pub struct NodeStatus {
+    pub ordering: OrderingStatus,
+    pub execution: ExecutionStatus,
+    pub history: HistoryStatus,
+    pub checkpoints: CheckpointStatus,
+}
+
+#[derive(Debug)]
+pub(crate) enum Input {
+    /// With the local time at which it was read, unless the process was paused.
+    Frontend(FrontendInput, Option<Timestamp>),
+    Replica(ReplicaInput),
+}
+
+impl Input {
+    pub fn get_stage(&self) -> StageKind {
+        match self {
+            Self::Frontend(..) => StageKind::Frontend,
+            Self::Replica(ReplicaInput::Ordering(_)) => StageKind::Ordering,
+            Self::Replica(ReplicaInput::Log(_)) => StageKind::Log,
+            Self::Replica(ReplicaInput::Execution(_)) => StageKind::Execution,
+            Self::Replica(ReplicaInput::History(_)) => StageKind::History,
+            Self::Replica(ReplicaInput::Checkpoint(_)) => StageKind::Checkpoints,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct StageQueue {
+    pub inputs: Vec<Input>,
+    /// When the stage has work, and the task that runs it after its delay.
+    pub next_run: Option<(Duration, TaskId)>,
+    pub extra_delay: Duration,
+    pub slow_until: Duration,
+}
+
+pub(crate) struct Process {
+    stages: NodeStages,
+    pub queues: [StageQueue; StageKind::ALL.len()],
+    pub paused_until: Duration,
+    pub status: NodeStatus,
+}
+
+impl Process {
+    pub fn new(stages: NodeStages) -> Self {
+        let (queues, paused_until, status) = Default::default();
+        Self { stages, queues, paused_until, status }
+    }
+
+    /// Handles the stage's queued inputs and polls it. Returns the deadline of the poll.
+    pub fn run_stage(
+        &mut self,
+        stage: StageKind,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Option<Timestamp> {
+        for input in std::mem::take(&mut self.queues[stage as usize].inputs) {
+            tracing::trace!("{input:?}");
+            self.handle_input(input, now, outbox);
+        }
+        let watermark = self.get_intake_watermark(now);
+        let NodeStages { replica, frontend } = &mut self.stages;
+        match stage {
+            StageKind::Frontend => frontend.poll(now, outbox),
+            StageKind::Ordering => {
+                replica.ordering.handle(OrderingInput::IntakeWatermark(watermark), now, outbox);
+                replica.ordering.poll(now, outbox)
+            }
+            StageKind::Log => replica.log.poll(now, outbox),
+            StageKind::Execution => replica.execution.poll(now, outbox),
+            StageKind::History => replica.history.poll(now, outbox),
+            StageKind::Checkpoints => replica.checkpoints.poll(now, outbox),
+        }
+    }
+
+    fn handle_input(&mut self, input: Input, now: Timestamp, outbox: &mut Outbox) {
+        let NodeStages { replica, frontend } = &mut self.stages;
+        match input {
+            Input::Frontend(input, read_at) => {
+                frontend.handle(input, read_at.unwrap_or(now), outbox)
+            }
+            Input::Replica(input) => match input {
+                ReplicaInput::Ordering(input) => replica.ordering.handle(input, now, outbox),
+                ReplicaInput::Log(input) => replica.log.handle(input, now, outbox),
+                ReplicaInput::Execution(input) => replica.execution.handle(input, now, outbox),
+                ReplicaInput::History(input) => replica.history.handle(input, now, outbox),
+                ReplicaInput::Checkpoint(input) => replica.checkpoints.handle(input, now, outbox),
+            },
+        }
+    }
+
+    fn get_intake_watermark(&self, now: Timestamp) -> Timestamp {
+        match self.queues[StageKind::Frontend as usize].inputs.first() {
+            Some(Input::Frontend(_, Some(read_at))) => *read_at - Duration::from_nanos(1),
+            _ => now,
+        }
+    }
+}
+
+pub(crate) struct Node {
+    pub context: ReplicaContext,
+    pub disk: MemoryDisk,
+    /// What `DiskDamage::Rollback` restores.
+    pub backup: MemoryDisk,
+    /// Whether an injected I/O error may stop the current process.
+    pub has_disk_fault: bool,
+    pub disk_full_until: Option<Duration>,
+    /// The local clock's value at simulated time zero.
+    pub clock_origin: Timestamp,
+    pub stopped_until: Duration,
+    pub process: Option<Process>,
+}
+
+impl Node {
+    pub fn new(context: ReplicaContext) -> Self {
+        let disk = MemoryDisk::new();
+        Replica::initialize(std::sync::Arc::new(disk.clone()), &context)
+            .expect("the disk is empty");
+        Self {
+            context,
+            backup: disk.copy_contents(),
+            disk,
+            has_disk_fault: false,
+            disk_full_until: None,
+            clock_origin: START_TIME,
+            stopped_until: Duration::ZERO,
+            process: None,
+        }
+    }
+
+    pub fn expire_disk_limit(&mut self, now: Duration) {
+        if self.disk_full_until.take_if(|end| *end <= now).is_some() {
+            self.disk.set_capacity(None);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! The checks that follow the faults: liveness, convergence, durability and the client record.
+
+use crate::checker::require;
+use crate::*;
+use qcx_client::{Execution, FeedId, SubmissionFailure};
+use qcx_protocol::query::{AccountQuery, Query, QueryResult};
+use qcx_protocol::{OperatorId, ShardId};
+use qcx_reference::checker::ExecutedEvent;
+use qcx_reference::log::get_event_id;
+use qcx_reference::{CheckOptions, check_log};
+use rand::seq::SliceRandom;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// On a stable network, an order that reached two honest replicas commits within this time.
+pub const LIVENESS_LIMIT: Duration = Duration::from_secs(2);
+/// Limits the waits for which no time is promised. It covers several of the SDK's retries.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
+
+impl Simulation {
+    fn list_running_honest_nodes(&self) -> Vec<NodeIndex> {
+        let nodes = (0..self.nodes.len()).filter(|&node| self.nodes[node].process.is_some());
+        nodes.filter(|&node| self.checker.is_honest(self.nodes[node].context.operator)).collect()
+    }
+
+    fn describe_nodes(&self) -> String {
+        let describe_node = |node| match self.get_status(node) {
+            None => format!("\n  node {node}: stopped"),
+            Some(NodeStatus { ordering, execution, history, .. }) => format!(
+                "\n  node {node}: is_voting {}, view {}, committed {}, certified {}, archived {}, missing_batch_count {}",
+                ordering.is_voting,
+                ordering.view,
+                ordering.committed_height,
+                execution.certified_height,
+                history.archived_height,
+                history.missing_batch_count,
+            ),
+        };
+        format!(
+            " at {:?}{}",
+            self.now(),
+            (0..self.nodes.len()).map(describe_node).collect::<String>()
+        )
+    }
+
+    /// Requires a receipt for `submission` within `timeout`.
+    pub fn wait_for_receipt(
+        &mut self,
+        submission: Submission,
+        timeout: Duration,
+    ) -> Result<Execution, Violation> {
+        self.run_until(timeout, |simulation| simulation.get_record(submission).result.is_some())?;
+        let record = self.get_record(submission);
+        record.result.clone().and_then(Result::ok).ok_or_else(|| Violation {
+            check: Check::Liveness,
+            description: format!(
+                "no receipt within {timeout:?} for {record:?}{}",
+                self.describe_nodes()
+            ),
+        })
+    }
+
+    /// Sends an order to two honest replicas. Within `LIVENESS_LIMIT`, the client must hold its
+    /// receipt, and every request that two honest logs hold now must be released or expired.
+    pub fn check_liveness(&mut self) -> Result<(), Violation> {
+        let deadline = self.now() + LIVENESS_LIMIT;
+        let mut backlog = self.checker.list_pending_requests();
+        let mut nodes = self.list_running_honest_nodes();
+        nodes.shuffle(&mut self.rng);
+        let probe =
+            self.submit_order(0, nodes.iter().take(2).map(|&node| OperatorId::ALL[node]).collect());
+        self.wait_for_receipt(probe, LIVENESS_LIMIT)?;
+        let is_drained = self.run_until(deadline - self.now(), |simulation| {
+            let pending = simulation.checker.list_pending_requests();
+            backlog.retain(|key| pending.contains(key));
+            backlog.is_empty()
+        })?;
+        require!(is_drained, Liveness, "{backlog:?} is not released{}", self.describe_nodes());
+        Ok(())
+    }
+
+    /// Requires every submission and read to complete.
+    pub fn wait_for_clients(&mut self) -> Result<(), Violation> {
+        self.run_until(COMPLETION_TIMEOUT, |simulation| {
+            let mut clients = simulation.clients.iter();
+            clients.all(|client| {
+                client.core.count_pending_submissions() + client.pending_reads.len() == 0
+            })
+        })?;
+        for (index, client) in self.clients.iter().enumerate() {
+            let submission = client.submissions.iter().find(|record| record.result.is_none());
+            let reads = &client.pending_reads;
+            let is_idle = submission.is_none() && reads.is_empty();
+            require!(
+                is_idle,
+                Liveness,
+                "client {index} waits for {submission:?} and {reads:?}{}",
+                self.describe_nodes()
+            );
+        }
+        Ok(())
+    }
+
+    /// Requires every running honest node to vote, and to hold the certified history of all blocks
+    /// that are committed now.
+    pub fn wait_for_convergence(&mut self) -> Result<(), Violation> {
+        let (height, nodes) =
+            (self.checker.get_committed_height(), self.list_running_honest_nodes());
+        let is_current = |NodeStatus { ordering, execution, history, .. }: &NodeStatus| {
+            ordering.is_voting
+                && execution.certified_height.min(history.archived_height) >= height
+                && history.missing_batch_count == 0
+        };
+        let has_converged = self.run_until(COMPLETION_TIMEOUT, |simulation| {
+            nodes.iter().all(|&node| simulation.get_status(node).is_some_and(is_current))
+        })?;
+        require!(
+            has_converged,
+            Convergence,
+            "a node lacks height {height}{}",
+            self.describe_nodes()
+        );
+        Ok(())
+    }
+
+    /// Ends the run with the checks of the whole record. The network must be stable.
+    pub fn finish(mut self) -> Result<Statistics, Violation> {
+        self.wait_for_clients()?;
+        self.audit_accounts()?;
+        self.wait_for_convergence()?;
+        for faulty in OperatorId::ALL {
+            if faulty.peers().into_iter().all(|operator| self.checker.is_honest(operator)) {
+                self.statistics
+                    .add_count("fair-order checks", self.checker.fair_order.check_order(faulty)?);
+            }
+        }
+        let options = CheckOptions { collect_events: true, ..CheckOptions::default() };
+        let report = check_log(self.genesis(), &self.client_log, &options);
+        require!(report.violations.is_empty(), ClientRecord, "{}", report.violations[0]);
+        self.check_failures(&report.events)?;
+        self.statistics.add_count("events", report.event_count);
+        self.statistics.add_count("fills", report.fill_count);
+        self.statistics.add_count("reads", report.read_count);
+        self.statistics.add_count("blocks", self.checker.get_committed_height());
+        self.statistics.add_count("simulated milliseconds", self.now().as_millis() as u64);
+        Ok(self.statistics)
+    }
+
+    /// New clients read each account and its whole feed, which must cover every earlier receipt.
+    fn audit_accounts(&mut self) -> Result<(), Violation> {
+        let auditors: Vec<_> = (0..self.config.client_count)
+            .map(|client| self.add_client(self.clients[client].account))
+            .collect();
+        let mut reads = Vec::new();
+        for (client, shard) in self.list_feeds() {
+            let (account, key) = (self.clients[client].account, self.clients[client].public_key);
+            let query = Query::Account { account, key, query: AccountQuery::Summary };
+            reads.push((auditors[client], shard, self.start_read(auditors[client], shard, query)));
+        }
+        self.wait_for_clients()?;
+        for (auditor, shard, read) in reads {
+            let answer = &self.clients[auditor].answers[&read];
+            let feed_index = match &answer.result {
+                Ok(QueryResult::Summary(summary)) => summary.feed_index,
+                _ => 0,
+            };
+            let confirmed = self.checker.get_confirmed_index(shard, self.clients[auditor].account);
+            require!(
+                feed_index >= confirmed,
+                Durability,
+                "feed_index {confirmed} has a receipt, but {answer:?}"
+            );
+            self.fetch_feed(auditor, shard, feed_index)?;
+        }
+        Ok(())
+    }
+
+    fn fetch_feed(
+        &mut self,
+        client: usize,
+        shard: ShardId,
+        last_index: u64,
+    ) -> Result<(), Violation> {
+        self.subscribe_feed(client, shard);
+        let feed = FeedId::Account(shard, self.clients[client].account);
+        let is_complete = self.run_until(COMPLETION_TIMEOUT, |simulation| {
+            simulation.clients[client].core.get_next_feed_index(feed) > Some(last_index)
+        })?;
+        require!(
+            is_complete,
+            Durability,
+            "history lacks {feed:?} up to {last_index}{}",
+            self.describe_nodes()
+        );
+        Ok(())
+    }
+
+    /// An event that the SDK reported as expired or not sent executes only if it is submitted again.
+    fn check_failures(&mut self, events: &[ExecutedEvent]) -> Result<(), Violation> {
+        let mut may_execute = BTreeMap::new();
+        for client in &self.clients {
+            for record in &client.submissions {
+                let failure = record.result.as_ref().and_then(|result| result.as_ref().err());
+                let is_expired = matches!(
+                    failure,
+                    Some(SubmissionFailure::Expired { .. } | SubmissionFailure::NotSent)
+                );
+                let is_timeout =
+                    is_expired || matches!(failure, Some(SubmissionFailure::Unknown { .. }));
+                let is_expected =
+                    failure.is_none() || (is_timeout && record.options.deadline.is_some());
+                require!(is_expected, ClientRecord, "unexpected failure of {record:?}");
+                self.statistics.add_count("expired submissions", is_expired.into());
+                let id = (record.shard, get_event_id(client.account, &record.event));
+                *may_execute.entry(id).or_insert(false) |= !is_expired;
+            }
+        }
+        for executed in events {
+            let id = (executed.shard, get_event_id(executed.account, &executed.event));
+            require!(
+                may_execute.get(&id) != Some(&false),
+                ClientRecord,
+                "{executed:?} was reported as expired"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! The state of a run and its event loop.
+
+use crate::checker::Checker;
+use crate::client::Client;
+use crate::connections::Connection;
+use crate::network::Network;
+use crate::node::Node;
+use crate::scheduler::{Scheduler, Task};
+use crate::*;
+use qcx_protocol::testing::{create_test_genesis, derive_test_key};
+use qcx_protocol::*;
+use qcx_reference::ClientLog;
+use qcx_replica::{ConnectionId, PeerMessage, ReplicaContext};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Groups share no state, so a simulation has only this one.
+pub const GROUP: GroupId = GroupId(0);
+
+/// What a run exercised.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    pub counters: BTreeMap<&'static str, u64>,
+    /// Covers every frame and its send time. Equal seeds give equal values.
+    pub traffic_hash: u64,
+}
+
+impl Statistics {
+    pub fn add_count(&mut self, name: &'static str, count: u64) {
+        *self.counters.entry(name).or_default() += count;
+    }
+
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.counters.get(name).copied().unwrap_or(0)
+    }
+}
+
+type MessageFilter = Box<dyn FnMut(NodeIndex, NodeIndex, &PeerMessage) -> bool>;
+
+pub struct Simulation {
+    pub(crate) config: SimulationConfig,
+    pub(crate) adversary: Option<Adversary>,
+    pub(crate) rng: ChaCha8Rng,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) network: Network,
+    pub(crate) message_filter: MessageFilter,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) clients: Vec<Client>,
+    pub(crate) connections: BTreeMap<ConnectionId, Connection>,
+    pub(crate) connection_count: u64,
+    pub(crate) checker: Checker,
+    pub(crate) client_log: ClientLog,
+    pub(crate) statistics: Statistics,
+}
+
+impl Simulation {
+    /// Starts the nodes, and runs until every client's account is registered and funded.
+    pub fn start(
+        config: SimulationConfig,
+        adversary: Option<Adversary>,
+    ) -> Result<Self, Violation> {
+        let mut genesis = create_test_genesis(config.shard_count, 1);
+        genesis.checkpoint_interval = config.checkpoint_interval;
+        let (committee, genesis) = (Committee::from_genesis(&genesis), Arc::new(genesis));
+        let mut operators = OperatorId::ALL.to_vec();
+        if let Some(Adversary::Twins(operator)) = adversary {
+            operators.push(operator);
+        }
+        let create_node = |operator: OperatorId| {
+            let (genesis, committee) = (genesis.clone(), committee.clone());
+            let signing_key = derive_test_key("operator", operator.index() as u64);
+            Node::new(ReplicaContext { genesis, committee, group: GROUP, operator, signing_key })
+        };
+        let mut simulation = Self {
+            rng: ChaCha8Rng::seed_from_u64(config.seed),
+            scheduler: Scheduler::default(),
+            network: Network::new(config.network),
+            message_filter: Box::new(|_, _, _| true),
+            nodes: operators.into_iter().map(create_node).collect(),
+            clients: Vec::new(),
+            connections: BTreeMap::new(),
+            connection_count: 0,
+            checker: Checker::new(
+                committee.cluster_id,
+                adversary.as_ref().map(Adversary::operator),
+            ),
+            client_log: ClientLog::default(),
+            statistics: Statistics::default(),
+            config,
+            adversary,
+        };
+        (0..simulation.nodes.len()).for_each(|node| simulation.start_node(node));
+        simulation.create_accounts()?;
+        Ok(simulation)
+    }
+
+    /// Simulated time since the start.
+    pub fn now(&self) -> Duration {
+        self.scheduler.now()
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.nodes[0].context.genesis
+    }
+
+    pub fn statistics(&self) -> &Statistics {
+        &self.statistics
+    }
+
+    /// For recording the events that an adversary signs with a client's key.
+    pub fn client_log_mut(&mut self) -> &mut ClientLog {
+        &mut self.client_log
+    }
+
+    pub fn get_context(&self, node: NodeIndex) -> &ReplicaContext {
+        &self.nodes[node].context
+    }
+
+    /// `None` while the node is stopped.
+    pub fn get_status(&self, node: NodeIndex) -> Option<&NodeStatus> {
+        self.nodes[node].process.as_ref().map(|process| &process.status)
+    }
+
+    /// Drops each later message for which `filter(sender, recipient, message)` is false.
+    pub fn set_message_filter(
+        &mut self,
+        filter: impl FnMut(NodeIndex, NodeIndex, &PeerMessage) -> bool + 'static,
+    ) {
+        self.message_filter = Box::new(filter);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        self.run_until(duration, |_| false).map(drop)
+    }
+
+    /// Returns whether `condition` became true within `timeout`.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let deadline = self.now() + timeout;
+        loop {
+            self.checker.take_violation()?;
+            if condition(self) {
+                return Ok(true);
+            }
+            let Some(task) = self.scheduler.pop_task(deadline) else { return Ok(false) };
+            let _span = tracing::info_span!("at", time = ?self.now()).entered();
+            self.run_task(task);
+        }
+    }
+
+    fn run_task(&mut self, task: Task) {
+        match task {
+            Task::StartNode(node) => self.start_node(node),
+            Task::RunStage(node, stage) => self.run_stage(node, stage),
+            Task::DeliverToPeer { sender, recipient, frame } => {
+                self.receive_peer_frame(sender, recipient, &frame)
+            }
+            Task::ReportLink { node, peer, is_connected } => {
+                self.report_link(node, peer, is_connected)
+            }
+            Task::Connect { client, node } => self.open_connection(client, node),
+            Task::Disconnect(connection) => self.close_connection(connection, Duration::ZERO),
+            Task::DeliverToFrontend(connection, frame) => {
+                self.receive_client_frame(connection, &frame)
+            }
+            Task::DeliverToClient(connection, frame) => self.receive_node_frame(connection, &frame),
+            Task::FlushClient(client) => self.flush_client(client),
+        }
+    }
+}
