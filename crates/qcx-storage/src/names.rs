@@ -48,6 +48,14 @@ impl FileName {
         Ok(heights.collect())
     }
 
+    /// Returns the heights of a sealed segment or an index run.
+    pub fn get_heights(&self) -> Option<&Range<u64>> {
+        match self {
+            Self::SealedSegment { heights } | Self::IndexRun { heights, .. } => Some(heights),
+            Self::OpenSegment { .. } | Self::Checkpoint { .. } => None,
+        }
+    }
+
     /// Whether the file is kept unchanged forever, so that it can move to an archive.
     pub fn is_permanent(&self) -> bool {
         match self {

@@ -1,0 +1,15 @@
+//! Keeps a replica's files in a directory or in S3-compatible storage.
+//!
+//! An archive holds the operator's only copy of old history, and is read through
+//! `ArchivedDisk`. A backup is a second copy of what remains on the local disk.
+
+mod archived_disk;
+mod backup;
+mod catalog;
+mod mover;
+mod object_directory;
+mod read_cache;
+
+pub use archived_disk::{ArchiveConfig, ArchivedDisk};
+pub use backup::{CopySummary, create_backup, restore_backup};
+pub use object_directory::{ObjectDirectory, StorageLocation};

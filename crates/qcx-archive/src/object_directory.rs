@@ -1,0 +1,180 @@
+//! A blocking interface to the objects under one prefix.
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
+use qcx_storage::disk::FileReader;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use std::{fmt, io};
+use tokio::runtime::{Builder, Runtime};
+
+/// S3 allows 10,000 parts of at least 5 MiB.
+pub(crate) const PART_SIZE: u64 = 8 << 20;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(2)
+        .thread_name("archive-io")
+        .enable_all()
+        .build();
+    runtime.expect("cannot start the archive's I/O threads")
+});
+
+/// Written as `s3://bucket/prefix` or as a directory path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum StorageLocation {
+    Directory(PathBuf),
+    S3 { bucket: String, prefix: String },
+}
+
+impl std::str::FromStr for StorageLocation {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parts = text
+            .split_once("://")
+            .map(|(scheme, path)| (scheme, path.split_once('/').unwrap_or((path, ""))));
+        match parts {
+            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            Some((scheme, (bucket, prefix)))
+                if scheme.eq_ignore_ascii_case("s3") && !bucket.is_empty() =>
+            {
+                Ok(Self::S3 { bucket: bucket.to_owned(), prefix: prefix.to_owned() })
+            }
+            _ => Err(format!("location {text:?} is neither a directory nor s3://bucket/prefix")),
+        }
+    }
+}
+
+impl TryFrom<String> for StorageLocation {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for StorageLocation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory(path) => path.display().fmt(formatter),
+            Self::S3 { bucket, prefix } => write!(formatter, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+impl From<StorageLocation> for String {
+    fn from(location: StorageLocation) -> Self {
+        location.to_string()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ObjectDirectory {
+    store: Arc<dyn ObjectStore>,
+    prefix: Path,
+}
+
+fn open_bucket(bucket: &str) -> io::Result<impl ObjectStore> {
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    // Without a key, the library would ask the machine's metadata service for credentials.
+    if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+        let message = format!("s3://{bucket} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    let retry = RetryConfig {
+        max_retries: 2,
+        retry_timeout: Duration::from_secs(10),
+        ..RetryConfig::default()
+    };
+    Ok(builder.with_retry(retry).build()?)
+}
+
+impl ObjectDirectory {
+    /// Sends no request. A directory location must exist. S3 is configured by the `AWS_*`
+    /// environment variables.
+    pub fn open(location: &StorageLocation, subdirectory: &str) -> io::Result<Self> {
+        let (store, prefix): (Arc<dyn ObjectStore>, &str) = match location {
+            StorageLocation::Directory(path) => {
+                (Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)), "")
+            }
+            StorageLocation::S3 { bucket, prefix } => (Arc::new(open_bucket(bucket)?), prefix),
+        };
+        Ok(Self { store, prefix: Path::from(format!("{prefix}/{subdirectory}")) })
+    }
+
+    fn get_path(&self, name: &str) -> Path {
+        self.prefix.clone().join(name)
+    }
+
+    /// Returns each file's size by name.
+    pub fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
+        let objects = RUNTIME.block_on(self.store.list_with_delimiter(Some(&self.prefix)))?.objects;
+        let files = objects
+            .iter()
+            .filter_map(|object| Some((object.location.filename()?.to_owned(), object.size)));
+        Ok(files.collect())
+    }
+
+    pub(crate) fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        RUNTIME.block_on(self.fetch_range(name, range))
+    }
+
+    /// Like `read_range`, but returns at once and passes the result to `complete`.
+    pub(crate) fn start_read(
+        &self,
+        name: String,
+        range: Range<u64>,
+        complete: impl FnOnce(io::Result<Bytes>) + Send + 'static,
+    ) {
+        let directory = self.clone();
+        RUNTIME.spawn(async move { complete(directory.fetch_range(&name, range).await) });
+    }
+
+    async fn fetch_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = self.store.get_range(&self.get_path(name), range.clone()).await?;
+        if bytes.len() as u64 != range.end - range.start {
+            let message = format!("object {name} ends before offset {}", range.end);
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+        }
+        Ok(bytes)
+    }
+
+    /// Atomically and durably stores the first `size` bytes of `file`. `before_part` receives the
+    /// size of each part, and may delay or cancel the upload.
+    pub(crate) fn upload_file(
+        &self,
+        name: &str,
+        file: &dyn FileReader,
+        size: u64,
+        mut before_part: impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut upload = RUNTIME.block_on(self.store.put_multipart(&self.get_path(name)))?;
+        let result = (0..size).step_by(PART_SIZE as usize).try_for_each(|offset| {
+            let part_size = PART_SIZE.min(size - offset);
+            before_part(part_size)?;
+            let part = file.read_range(offset, part_size as usize)?;
+            RUNTIME.block_on(async { upload.put_part(part.into()).await }).map_err(io::Error::other)
+        });
+        let result =
+            result.and_then(|()| RUNTIME.block_on(upload.complete()).map_err(io::Error::other));
+        if result.is_err()
+            && let Err(error) = RUNTIME.block_on(upload.abort())
+        {
+            tracing::warn!(name, %error, "cannot remove an incomplete upload");
+        }
+        result.map(drop)
+    }
+
+    pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {
+        Ok(RUNTIME.block_on(self.store.delete(&self.get_path(name)))?)
+    }
+}

@@ -1,0 +1,149 @@
+//! Tests of archives and backups in a temporary directory.
+
+use qcx_archive::*;
+use qcx_storage::{CheckpointStore, Disk, HistoryStore, MemoryDisk, WriteAheadLog};
+use std::io::ErrorKind;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const SEGMENT_BYTES: u64 = 1 << 20;
+
+fn create_record(height: u64) -> Vec<u8> {
+    height.to_le_bytes().repeat(14_000)
+}
+
+/// Appends `heights`, ten to a segment, and publishes a checkpoint at their midpoint.
+fn write_replica(disk: &Arc<MemoryDisk>, heights: Range<u64>) {
+    let mut history = HistoryStore::open(disk.clone(), SEGMENT_BYTES).unwrap();
+    heights
+        .clone()
+        .for_each(|height| history.append_record(height, &create_record(height)).unwrap());
+    history.sync_data().unwrap();
+    let mut checkpoints = CheckpointStore::open(disk.clone()).unwrap();
+    let mut writer = checkpoints.create_checkpoint().unwrap();
+    writer.append_record(&vec![1; 9 << 20]).unwrap();
+    checkpoints.publish_checkpoint(writer, heights.start.midpoint(heights.end)).unwrap();
+}
+
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn assert_readable(history: &mut HistoryStore, heights: Range<u64>) {
+    for height in heights {
+        wait_until(|| match history.read_record(height) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => false,
+            result => {
+                assert!(result.unwrap().unwrap() == create_record(height));
+                true
+            }
+        });
+    }
+}
+
+fn open_objects(directory: &TempDir) -> ObjectDirectory {
+    ObjectDirectory::open(&StorageLocation::Directory(directory.path().into()), "group").unwrap()
+}
+
+fn start_archive(
+    local: &Arc<MemoryDisk>,
+    directory: &TempDir,
+    retained_local_bytes: u64,
+) -> HistoryStore {
+    let location = StorageLocation::Directory(directory.path().into());
+    let config =
+        ArchiveConfig { location, retained_local_bytes, upload_bytes_per_second: NonZeroU64::MAX };
+    let disk = ArchivedDisk::start(local.clone(), open_objects(directory), config).unwrap();
+    HistoryStore::open(Arc::new(disk), SEGMENT_BYTES).unwrap()
+}
+
+fn count_local_segments(disk: &MemoryDisk) -> usize {
+    disk.list_files().unwrap().iter().filter(|name| name.ends_with(".history")).count()
+}
+
+#[test]
+fn old_history_moves_to_the_archive_and_stays_readable() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..201);
+    let auditor = ArchivedDisk::open_read_only(local.clone(), open_objects(&directory)).unwrap();
+    let mut audited_history = HistoryStore::open_read_only(Arc::new(auditor)).unwrap();
+    // The ten segments above the checkpoint stay local whatever the limit is.
+    for (retained_bytes, expected_count) in [(17_000_000, 14), (0, 10)] {
+        let mut history = start_archive(&local, &directory, retained_bytes);
+        wait_until(|| count_local_segments(&local) == expected_count);
+        assert_eq!(history.read_record(1).unwrap_err().kind(), ErrorKind::WouldBlock);
+        assert_readable(&mut history, 1..201);
+        assert_eq!(count_local_segments(&local), expected_count);
+    }
+    assert!(audited_history.read_record(1).unwrap().unwrap() == create_record(1));
+    let replacement = Arc::new(MemoryDisk::new());
+    assert_readable(&mut start_archive(&replacement, &directory, 0), 1..101);
+}
+
+#[test]
+fn an_unavailable_archive_loses_nothing() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..41);
+    let blocking_file = directory.path().join("group");
+    std::fs::write(&blocking_file, "").unwrap();
+    assert_readable(&mut start_archive(&local, &directory, 0), 1..41);
+    assert_eq!(count_local_segments(&local), 4);
+    std::fs::remove_file(blocking_file).unwrap();
+    let mut history = start_archive(&local, &directory, 0);
+    wait_until(|| count_local_segments(&local) == 2);
+    assert_readable(&mut history, 1..41);
+}
+
+#[test]
+fn a_deleted_object_becomes_a_gap() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..21);
+    let mut history = start_archive(&local, &directory, 0);
+    wait_until(|| count_local_segments(&local) == 1);
+    std::fs::remove_dir_all(directory.path().join("group")).unwrap();
+    wait_until(|| matches!(history.read_record(5), Ok(None)));
+    assert_eq!(history.stored_heights().first(), Some(&(11..21)));
+}
+
+#[test]
+fn a_backup_is_incremental_and_restores_without_a_log() {
+    let (source, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    let backup = open_objects(&directory);
+    WriteAheadLog::open(source.clone()).unwrap().0.write_group(&[(1, b"vote")]).unwrap();
+    for heights in [1..16, 16..31, 31..46] {
+        write_replica(&source, heights);
+        assert!(create_backup(&*source, &backup).unwrap().file_count <= 4);
+    }
+    assert_eq!(create_backup(&*source, &backup).unwrap(), CopySummary::default());
+    create_backup(&MemoryDisk::new(), &backup).unwrap();
+    assert_eq!(restore_backup(&backup, &*source).unwrap_err().kind(), ErrorKind::AlreadyExists);
+
+    let restored = Arc::new(MemoryDisk::new());
+    restored.fail_syncs_after(6);
+    restore_backup(&backup, &*restored).unwrap_err();
+    restored.lose_power(1);
+    restore_backup(&backup, &*restored).unwrap();
+    let mut expected_names = source.list_files().unwrap();
+    assert_eq!(expected_names.pop().unwrap(), qcx_storage::wal::LOG_FILE_NAME);
+    assert_eq!(restored.list_files().unwrap(), expected_names);
+    for name in expected_names {
+        assert!(restored.read_file(&name).unwrap() == source.read_file(&name).unwrap());
+    }
+}
+
+#[test]
+fn locations_are_directories_or_buckets() {
+    let expected = StorageLocation::S3 { bucket: "venue".into(), prefix: "a/b".into() };
+    assert_eq!("s3://venue/a/b".parse(), Ok(expected));
+    assert_eq!("a/b".parse(), Ok(StorageLocation::Directory("a/b".into())));
+    for text in ["", "s3://", "gs://venue"] {
+        assert!(text.parse::<StorageLocation>().unwrap_err().contains("s3://bucket/prefix"));
+    }
+}
