@@ -20,6 +20,8 @@ pub enum Command {
     Load(load::Arguments),
     /// Merge and check the records of `load`, and report the latency
     Check(check::Arguments),
+    /// Run seeded fault scenarios in the deterministic simulator
+    Simulate(qcx_simulator::command::Arguments),
 }
 
 impl Command {
@@ -30,6 +32,7 @@ impl Command {
             Self::Markets(arguments) => markets::run(arguments),
             Self::Load(arguments) => load::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::Simulate(arguments) => qcx_simulator::command::run(arguments),
         }
     }
 }

@@ -66,6 +66,7 @@ mod tests {
     use qcx_protocol::outcome::Outcome;
     use qcx_protocol::testing::create_test_genesis;
     use qcx_reference::ReferenceShard;
+    use qcx_workload::Deposit;
 
     /// Returns the outcomes of the timed rows in file order, and the final number of resting orders.
     fn execute_workload(workload: &Workload) -> (Vec<Outcome>, usize) {
@@ -74,10 +75,13 @@ mod tests {
         let genesis = Genesis { assets, markets, ..create_test_genesis(shard_count, 1) };
         let mut shards: Vec<_> =
             (0..shard_count).map(|shard| ReferenceShard::new(&genesis, ShardId(shard))).collect();
-        for (number, deposit) in (0..).map(OrderNumber).zip(&workload.deposits) {
-            let action = Action::Deposit { asset: deposit.asset, amount: deposit.amount };
-            let shard = &mut shards[usize::from(deposit.shard.0)];
-            shard.execute_event(deposit.account, &Event { number, action });
+        let owner_key = genesis.custodians.keys[0];
+        let mut numbers = (0..).map(OrderNumber);
+        for &Deposit { account, shard, asset, amount } in &workload.deposits {
+            let actions = [Action::Register { owner_key }, Action::Deposit { asset, amount }];
+            for (action, number) in actions.into_iter().zip(&mut numbers) {
+                shards[usize::from(shard.0)].execute_event(account, &Event { number, action });
+            }
         }
         let mut outcomes = Vec::new();
         for row in &workload.rows {
