@@ -15,7 +15,7 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(60);
 
 /// A position in `Accounts`. Accounts are never removed.
 pub(crate) type AccountIndex = u32;
-pub(crate) type Accounts = PagedVec<Account, 9>;
+pub(crate) type Accounts = PagedVec<Account, 36>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Account {

@@ -226,6 +226,7 @@ impl BatchOutput {
         // A signer that may not read the account keeps its own routing, so that its leaves hold
         // nothing but the results of its own events.
         for PendingRecord { routing, .. } in &mut self.feed_records {
+            accounts.prefetch(routing.account);
             routing.signer.take_if(|key| accounts[routing.account].get_scopes(key).read);
         }
         self.feed_records

@@ -13,10 +13,12 @@ const NODE_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-node");
 const ROOT_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-root");
 const RECORDS_PER_LEAF: u32 = 2;
 const ARITY: u32 = 4;
-const NODES_PER_PAGE: usize = 32;
+const NODES_PER_PAGE: usize = 512;
+/// Per tree and height. More would be evicted before they are used.
+const MAX_PREFETCH_COUNT: usize = 1024;
 const LANE_COUNT: usize = 16;
 
-pub(crate) type RecordVec<T> = PagedVec<T, 31>;
+pub(crate) type RecordVec<T> = PagedVec<T, 63>;
 pub(crate) type RecordBytes = [u8; 64];
 
 pub(crate) trait MerkleRecord: Clone + Default {
@@ -38,24 +40,28 @@ impl Default for Node {
 /// The nodes of one height. Snapshots do not hold them, so the pages are not shared.
 #[derive(Default)]
 struct TreeLevel {
-    pages: Vec<Box<[Node]>>,
+    pages: Vec<Vec<Node>>,
 }
 
 impl TreeLevel {
     /// Grows the level with zeroed nodes as needed.
     #[inline]
     fn get_mut(&mut self, index: u32) -> &mut Node {
-        let page = index as usize / NODES_PER_PAGE;
+        let (page, offset) = (index as usize / NODES_PER_PAGE, index as usize % NODES_PER_PAGE);
         if page >= self.pages.len() {
-            self.pages.resize_with(page + 1, || vec![Node::default(); NODES_PER_PAGE].into());
+            self.pages.resize(page + 1, Vec::new());
         }
-        &mut self.pages[page][index as usize % NODES_PER_PAGE]
+        let page = &mut self.pages[page];
+        if offset >= page.len() {
+            page.resize(offset + 1, Node::default());
+        }
+        &mut page[offset]
     }
 
     fn prefetch(&self, index: u32) {
-        if let Some(page) = self.pages.get(index as usize / NODES_PER_PAGE) {
-            prefetch(&page[index as usize % NODES_PER_PAGE]);
-        }
+        let page = self.pages.get(index as usize / NODES_PER_PAGE);
+        page.and_then(|page| page.get(index as usize % NODES_PER_PAGE))
+            .inspect(|&node| prefetch(node));
     }
 }
 
@@ -96,7 +102,10 @@ impl Tree {
 
     fn prefetch_parents(&self, height: usize) {
         if let Some(parents) = self.levels.get(height) {
-            self.dirty_indexes.iter().for_each(|index| parents.prefetch(index / ARITY));
+            self.dirty_indexes
+                .iter()
+                .take(MAX_PREFETCH_COUNT)
+                .for_each(|index| parents.prefetch(index / ARITY));
         }
     }
 }
@@ -134,7 +143,7 @@ impl<T: MerkleRecord> MerkleVec<T> {
 
     /// Prefetches both records of the leaf that holds `index`.
     #[inline]
-    pub fn prefetch_leaf(&self, index: u32) {
+    fn prefetch_leaf(&self, index: u32) {
         self.records.prefetch(index);
         self.records.prefetch(index ^ 1);
     }
@@ -153,11 +162,17 @@ impl<T: MerkleRecord> MerkleVec<T> {
         }
     }
 
+    fn prepare_dirty_leaves(&mut self) {
+        self.tree.dirty_indexes.sort_unstable();
+        self.tree.dirty_indexes.dedup();
+        for leaf in self.tree.dirty_indexes.iter().take(MAX_PREFETCH_COUNT) {
+            self.prefetch_leaf(leaf * RECORDS_PER_LEAF);
+        }
+    }
+
     fn collect_dirty_leaves(&mut self, inputs: &mut Vec<Node>) -> &mut Tree {
         let Self { records, tree } = self;
         tree.width = records.len().div_ceil(RECORDS_PER_LEAF);
-        tree.dirty_indexes.sort_unstable();
-        tree.dirty_indexes.dedup();
         let start = inputs.len();
         inputs.resize(start + tree.dirty_indexes.len(), Node::default());
         for (leaf, input) in tree.dirty_indexes.iter().zip(&mut inputs[start..]) {
@@ -183,6 +198,10 @@ impl StateHasher {
     pub fn update_roots<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
         let mut engines: Vec<_> =
             engines.into_iter().filter(|engine| engine.root.is_none()).collect();
+        for engine in &mut engines {
+            engine.books.slots.prepare_dirty_leaves();
+            engine.ledger.entries.prepare_dirty_leaves();
+        }
         let mut trees = Vec::with_capacity(2 * engines.len());
         for engine in &mut engines {
             trees.push(engine.books.slots.collect_dirty_leaves(&mut self.inputs));

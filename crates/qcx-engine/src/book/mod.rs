@@ -97,7 +97,7 @@ impl Books {
             let previous = std::mem::replace(self.slots.get_mut(slot), Slot::Occupied(order));
             let Slot::Vacant { next_vacant } = previous else { panic!("a free slot is occupied") };
             self.first_vacant = next_vacant;
-            self.slots.prefetch_leaf(next_vacant);
+            self.slots.prefetch(next_vacant);
         }
         self.index_order(slot);
     }

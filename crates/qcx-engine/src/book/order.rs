@@ -43,6 +43,10 @@ pub(crate) struct QueueLinks {
 }
 
 impl RestingOrder {
+    pub fn list_neighbours(&self) -> [OrderSlot; 2] {
+        [self.links.previous, self.links.next]
+    }
+
     pub fn level_key(&self) -> LevelKey {
         LevelKey::new(self.market, self.side, self.price)
     }

@@ -40,6 +40,16 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
         (0..self.len).map(|index| &self[index])
     }
 
+    /// Prefetches the page pointer that `prefetch` reads.
+    #[inline]
+    pub fn prefetch_directory_entry(&self, index: u32) {
+        if index < self.len {
+            let (directory, page, _) = self.split_index(index);
+            prefetch(&self.directories[directory][page]);
+            super::prefetch_line(self.directories[directory].heap_ptr().cast());
+        }
+    }
+
     /// Prefetches what a write to `index` reads. Does nothing if `index` is out of bounds.
     #[inline]
     pub fn prefetch(&self, index: u32) {

@@ -8,6 +8,7 @@ use super::ShardEngine;
 use crate::account::AccountIndex;
 use crate::book::{LevelKey, OrderSlot};
 use crate::collections::prefetch;
+use crate::ledger::BalanceSlot;
 use crate::market::MarketIndex;
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::request::Request;
@@ -60,14 +61,22 @@ fn prefetch_window(engines: &[ShardEngine], requests: &[(usize, &SignedRequest)]
     lookups.retain_mut(EventLookup::prefetch_account);
     lookups.iter_mut().for_each(EventLookup::prefetch_account_contents);
     lookups.iter_mut().for_each(EventLookup::prefetch_target);
-    lookups.retain(|lookup| lookup.target_slot.is_some());
+    lookups.iter().for_each(EventLookup::prefetch_records);
     let targets = lookups.iter().filter_map(|lookup| Some((lookup.engine, lookup.target_slot?)));
     for (engine, slot) in targets.clone() {
-        engine.books.prefetch_neighbours(slot);
-        engine.ledger.entries.prefetch_leaf(engine.books.get_order(slot).funding_slot);
+        let order = engine.books.get_order(slot);
+        order
+            .list_neighbours()
+            .into_iter()
+            .for_each(|slot| engine.books.slots.prefetch_directory_entry(slot));
+        engine.ledger.entries.prefetch_directory_entry(order.funding_slot);
+        engine.books.levels.index.prefetch(order.level_key());
     }
     for (engine, slot) in targets {
-        prefetch_level(engine, engine.books.get_order(slot).level_key());
+        let order = engine.books.get_order(slot);
+        order.list_neighbours().into_iter().for_each(|slot| engine.books.slots.prefetch(slot));
+        engine.ledger.entries.prefetch(order.funding_slot);
+        prefetch_level(engine, order.level_key());
     }
     request_count
 }
@@ -87,6 +96,7 @@ struct EventLookup<'a> {
     target: Option<OrderNumber>,
     account: AccountIndex,
     funding_asset: AssetId,
+    funding_slot: Option<BalanceSlot>,
     level_slot: Option<u32>,
     target_slot: Option<OrderSlot>,
 }
@@ -107,7 +117,7 @@ impl<'a> EventLookup<'a> {
             let key = LevelKey::new(market, order.side, order.price.unwrap_or_default().0);
             engine.books.levels.index.prefetch(key);
             engine.books.levels.prefetch_best_price(market, order.side.opposite());
-            engine.books.slots.prefetch_leaf(engine.books.first_vacant());
+            engine.books.slots.prefetch(engine.books.first_vacant());
             (event.number, order.side, key)
         });
         Some(Self {
@@ -118,6 +128,7 @@ impl<'a> EventLookup<'a> {
             target,
             account: 0,
             funding_asset: AssetId(0),
+            funding_slot: None,
             level_slot: None,
             target_slot: None,
         })
@@ -148,11 +159,12 @@ impl<'a> EventLookup<'a> {
         }
         if let Some((number, ..)) = self.placement {
             books.prefetch_account_order(self.account, self.market, number);
-            let slot = ledger.index.find_candidate((Some(self.account_id), self.funding_asset));
-            slot.inspect(|&slot| ledger.entries.prefetch_leaf(slot));
+            self.funding_slot =
+                ledger.index.find_candidate((Some(self.account_id), self.funding_asset));
+            self.funding_slot.inspect(|&slot| ledger.entries.prefetch_directory_entry(slot));
         }
         if let Some(level_slot) = self.level_slot {
-            books.slots.prefetch(books.levels.slots[level_slot].last);
+            books.slots.prefetch_directory_entry(books.levels.slots[level_slot].last);
         }
     }
 
@@ -161,6 +173,13 @@ impl<'a> EventLookup<'a> {
         accounts[self.account].order_numbers().prefetch_last_chunk();
         self.target_slot =
             self.target.and_then(|target| books.find_order(self.account, self.market, target));
-        self.target_slot.inspect(|&slot| books.slots.prefetch_leaf(slot));
+        self.target_slot.inspect(|&slot| books.slots.prefetch_directory_entry(slot));
+    }
+
+    fn prefetch_records(&self) {
+        let ShardEngine { books, ledger, .. } = self.engine;
+        self.funding_slot.inspect(|&slot| ledger.entries.prefetch(slot));
+        self.level_slot.inspect(|&slot| books.slots.prefetch(books.levels.slots[slot].last));
+        self.target_slot.inspect(|&slot| books.slots.prefetch(slot));
     }
 }
