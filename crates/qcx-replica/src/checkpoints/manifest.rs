@@ -76,9 +76,12 @@ impl Manifest {
 }
 
 impl Snapshot {
-    /// Returns `None` after the last part.
-    pub(super) fn encode_part(&self, index: usize) -> Option<Vec<u8>> {
-        let Some(index) = index.checked_sub(1) else { return Some(codec::encode(&self.ordering)) };
-        (index < self.execution.part_count()).then(|| self.execution.encode_part(index))
+    pub(super) fn encode_parts(&self) -> Vec<Bytes> {
+        let execution_parts =
+            (0..self.execution.part_count()).map(|index| self.execution.encode_part(index));
+        std::iter::once(codec::encode(&self.ordering))
+            .chain(execution_parts)
+            .map(Bytes::from)
+            .collect()
     }
 }

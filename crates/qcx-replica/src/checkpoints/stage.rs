@@ -113,7 +113,7 @@ impl CheckpointStage {
             && snapshot.ordering.height > newest_height
         {
             let file = self.published.store.create_checkpoint()?;
-            self.writer = Some(SnapshotWriter::new(&self.context, snapshot, file));
+            self.writer = Some(SnapshotWriter::new(&self.context, *snapshot, file));
         }
         let Some(mut writer) = self.writer.take() else { return Ok(None) };
         if !writer.is_complete() && now >= self.write_limiter.ready_at() {

@@ -1,52 +1,50 @@
-//! Encodes and writes one of this replica's snapshots, a chunk at a time.
+//! Writes one of this replica's snapshots, a chunk at a time.
 
 use super::manifest::{CHUNK_DOMAIN, CHUNK_SIZE};
 use super::{Manifest, Snapshot};
 use crate::ReplicaContext;
 use bytes::Bytes;
 use qcx_storage::checkpoint::CheckpointWriter;
+use std::collections::VecDeque;
 use std::io;
 
 pub struct SnapshotWriter {
     pub manifest: Manifest,
     pub file: CheckpointWriter,
-    /// `None` once every part is written, which frees the state that execution has replaced.
-    snapshot: Option<Box<Snapshot>>,
-    unwritten_bytes: Bytes,
+    unwritten_chunks: VecDeque<Bytes>,
 }
 
 impl SnapshotWriter {
-    pub fn new(context: &ReplicaContext, snapshot: Box<Snapshot>, file: CheckpointWriter) -> Self {
+    /// Encodes and drops `snapshot` at once: while it exists, execution copies each page that it
+    /// changes. Only the writes are paced.
+    pub fn new(context: &ReplicaContext, snapshot: Snapshot, file: CheckpointWriter) -> Self {
+        let parts = snapshot.encode_parts();
         let manifest = Manifest {
             cluster_id: context.committee.cluster_id,
             group: context.group,
             height: snapshot.ordering.height,
-            part_sizes: Vec::new(),
+            part_sizes: parts.iter().map(|part| part.len() as u64).collect(),
             chunk_digests: Vec::new(),
         };
-        Self { manifest, file, snapshot: Some(snapshot), unwritten_bytes: Bytes::new() }
+        let chunks = parts
+            .iter()
+            .flat_map(|part| part.chunks(CHUNK_SIZE).map(|chunk| part.slice_ref(chunk)));
+        Self { manifest, file, unwritten_chunks: chunks.collect() }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.snapshot.is_none()
+        self.unwritten_chunks.is_empty()
     }
 
     /// Writes about `CHUNK_SIZE` bytes, and returns how many.
     pub fn write_chunks(&mut self) -> io::Result<usize> {
         let mut byte_count = 0;
-        while let Some(snapshot) = self.snapshot.as_ref().filter(|_| byte_count < CHUNK_SIZE) {
-            if !self.unwritten_bytes.is_empty() {
-                let chunk =
-                    self.unwritten_bytes.split_to(self.unwritten_bytes.len().min(CHUNK_SIZE));
-                self.manifest.chunk_digests.push(CHUNK_DOMAIN.hash_bytes(&chunk));
-                self.file.append_record(&chunk)?;
-                byte_count += chunk.len();
-            } else if let Some(part) = snapshot.encode_part(self.manifest.part_sizes.len()) {
-                self.manifest.part_sizes.push(part.len() as u64);
-                self.unwritten_bytes = part.into();
-            } else {
-                (self.snapshot, self.unwritten_bytes) = (None, Bytes::new());
-            }
+        while byte_count < CHUNK_SIZE
+            && let Some(chunk) = self.unwritten_chunks.pop_front()
+        {
+            self.manifest.chunk_digests.push(CHUNK_DOMAIN.hash_bytes(&chunk));
+            self.file.append_record(&chunk)?;
+            byte_count += chunk.len();
         }
         Ok(byte_count)
     }
