@@ -14,6 +14,8 @@ use std::time::Duration;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the signature verification that one response causes.
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
+/// A larger batch is decoded only after two peers have sent one of its size.
+const MAX_UNCONFIRMED_BATCH_BYTES: usize = 16 << 20;
 const BACKOFF_STEP: Duration = Duration::from_millis(20);
 const MAX_BACKOFF_STEP_COUNT: usize = 50;
 
@@ -26,6 +28,8 @@ struct PendingRequest {
 pub struct Backfill {
     peers: [OperatorId; OPERATOR_COUNT - 1],
     charges: [Duration; OPERATOR_COUNT],
+    /// The largest decompressed size that each peer has declared.
+    declared_sizes: [usize; OPERATOR_COUNT],
     pending: Option<PendingRequest>,
     consecutive_failure_count: usize,
     backoff_until: Timestamp,
@@ -37,6 +41,7 @@ impl Backfill {
         Self {
             peers: operator.peers(),
             charges: Default::default(),
+            declared_sizes: Default::default(),
             pending: None,
             consecutive_failure_count: 0,
             backoff_until: Timestamp::ZERO,
@@ -87,6 +92,17 @@ impl Backfill {
         Some(request.heights)
     }
 
+    /// Returns whether to decode a batch of `size` bytes. Decoding precedes verification, so one
+    /// peer alone must not be able to cause a large allocation.
+    pub fn admit_batch_size(&mut self, peer: OperatorId, size: usize) -> bool {
+        let declared_size = &mut self.declared_sizes[peer.index()];
+        *declared_size = size.max(*declared_size);
+        let mut other_peers = self.peers.into_iter().filter(|&other| other != peer);
+        // Honest encodings of one batch differ slightly, in their numbers of signatures.
+        size <= MAX_UNCONFIRMED_BATCH_BYTES
+            || other_peers.any(|other| self.declared_sizes[other.index()] >= size / 2)
+    }
+
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
         self.consecutive_failure_count = 0;
         self.limiter.charge_bytes(byte_count, now);
@@ -97,5 +113,20 @@ impl Backfill {
         self.consecutive_failure_count += 1;
         let step_count = self.consecutive_failure_count.min(MAX_BACKOFF_STEP_COUNT);
         self.backoff_until = now + BACKOFF_STEP * step_count as u32;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_batch_needs_two_peers() {
+        let [operator, liar, honest, _] = OperatorId::ALL;
+        let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
+        assert!(backfill.admit_batch_size(honest, 1000));
+        assert!((0..2).all(|_| !backfill.admit_batch_size(liar, 1 << 30)));
+        assert!(backfill.admit_batch_size(honest, 20 << 20));
+        assert!(!backfill.admit_batch_size(liar, 1 << 30));
     }
 }

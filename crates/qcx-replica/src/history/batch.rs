@@ -48,6 +48,11 @@ pub fn decode_batch(record: &[u8]) -> Result<CertifiedBatch, BatchError> {
     Ok(CertifiedBatch { certificate, leaves, block: codec::decode(&block_bytes)? })
 }
 
+/// Returns the decompressed size that `record` declares, or 0 if it declares none.
+pub(super) fn get_declared_size(record: &[u8]) -> usize {
+    lz4_flex::block::uncompressed_size(record).map_or(0, |(size, _)| size)
+}
+
 /// Also returns the encoded block.
 pub(super) fn decode_results(record: &[u8]) -> Result<(BatchResults, Bytes), BatchError> {
     let (size, compressed) = lz4_flex::block::uncompressed_size(record)?;

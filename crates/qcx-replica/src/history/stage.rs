@@ -160,6 +160,10 @@ impl HistoryStage {
         let initial_bytes = self.store.appended_bytes;
         let mut is_useful = !records.is_empty();
         for (height, record) in heights.zip(records) {
+            if !self.backfill.admit_batch_size(peer, batch::get_declared_size(record)) {
+                is_useful = false;
+                break;
+            }
             let ReplicaContext { committee, group, .. } = &self.context;
             let verified = decode_batch(record)
                 .and_then(|batch| verify_batch(&batch, committee, *group, height).map(|()| batch));
