@@ -160,7 +160,7 @@ fn main() {
             measure_time(&mut samples[2], || {
                 for ((core, _), frames) in clients.iter_mut().zip(&frames) {
                     for (node, frame) in frames.iter().enumerate() {
-                        core.on_message(NOW, node, codec::decode(frame).unwrap());
+                        core.on_frame(NOW, node, frame).unwrap();
                     }
                     while core.pop_event().is_some() {}
                     assert_eq!(core.count_pending_submissions(), 0);

@@ -7,7 +7,8 @@ use crate::hash::{Digest, HashDomain};
 use serde::{Deserialize, Serialize};
 
 const LEAF_DOMAIN: HashDomain = HashDomain::new("qcx/1/merkle-leaf");
-const NODE_DOMAIN: HashDomain = HashDomain::new("qcx/1/merkle-node");
+/// Hashes the 64 bytes of two children.
+pub const NODE_DOMAIN: HashDomain = HashDomain::new("qcx/1/merkle-node");
 
 pub fn hash_leaf(bytes: &[u8]) -> Digest {
     LEAF_DOMAIN.hash_bytes(bytes)

@@ -4,12 +4,13 @@
 
 use super::certificate::{Certificate, CertifiedUpdate};
 use super::context::Context;
+use super::leaves::verify_leaves;
 use super::types::{NodeFault, NodeIndex};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::market_data::MarketUpdate;
-use qcx_protocol::message::{MAX_NODE_FRAME_BYTES, ProvenLeaf, ProvenLeaves};
+use qcx_protocol::message::{MAX_NODE_FRAME_BYTES, ProvenLeaves};
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::*;
 use std::collections::VecDeque;
@@ -34,7 +35,8 @@ struct BufferedBatch {
     node: NodeIndex,
     batch_id: u64,
     share: OperatorSignature,
-    leaves: Vec<ProvenLeaf>,
+    /// An encoded `Vec<ProvenLeaf>`.
+    leaves: Box<[u8]>,
     byte_count: usize,
 }
 
@@ -87,15 +89,15 @@ impl Assembler {
         self.quotas.iter().map(|quota| quota.byte_count).sum()
     }
 
-    /// Appends the leaves that `batch` makes final to `output`.
+    /// Appends the leaves that become final to `output`. `leaves` is an encoded `Vec<ProvenLeaf>`.
     pub fn add_batch(
         &mut self,
         context: &mut Context,
         node: NodeIndex,
-        batch: ProvenLeaves,
+        SignedHeader { header, signatures }: SignedHeader,
+        leaves: &[u8],
         output: &mut Vec<VerifiedLeaf>,
     ) {
-        let ProvenLeaves { header: SignedHeader { header, signatures }, leaves } = batch;
         if let Some(certified) = self.certified.get_mut(&header) {
             return certified.verify_new_leaves(context, node, leaves, output);
         }
@@ -104,15 +106,20 @@ impl Assembler {
         let Some(share) = share.filter(|_| context.sessions.hosts_group(node, header.group)) else {
             return context.report_fault(node, NodeFault::InvalidSignature);
         };
-        let byte_count =
-            size_of::<BufferedBatch>() + leaves.iter().map(measure_leaf).sum::<usize>();
+        let byte_count = size_of::<BufferedBatch>() + leaves.len();
         let batch_id = self.next_batch_id;
         self.next_batch_id += 1;
         self.quotas[node].byte_count += byte_count;
         self.quotas[node].arrivals.push_back((context.now, batch_id, header));
         let candidate = self.candidates.entry(header).or_default();
         let batches = &mut candidate.batches[operator.index()];
-        batches.push_back(BufferedBatch { node, batch_id, share, leaves, byte_count });
+        batches.push_back(BufferedBatch {
+            node,
+            batch_id,
+            share,
+            leaves: leaves.into(),
+            byte_count,
+        });
         let is_new_share = batches.len() == 1;
         match candidate.iter_shares().count() {
             QUORUM.. => self.certify_candidate(context, header, output),
@@ -134,11 +141,10 @@ impl Assembler {
         let signed_header = SignedHeader { header, signatures: candidate.iter_shares().collect() };
         match context.verifier.certify_header(signed_header, &mut context.statistics) {
             Ok(certificate) => {
-                let mut certified =
-                    CertifiedHeader { certificate, verified_leaf_indexes: HashSet::default() };
+                let mut certified = CertifiedHeader::new(certificate);
                 for batch in candidate.batches.into_iter().flatten() {
                     self.quotas[batch.node].byte_count -= batch.byte_count;
-                    certified.verify_new_leaves(context, batch.node, batch.leaves, output);
+                    certified.verify_new_leaves(context, batch.node, &batch.leaves, output);
                 }
                 self.certified.insert(header, certified);
                 self.certification_order.push_back(header);
@@ -201,12 +207,10 @@ impl Assembler {
                 continue;
             }
             let mut leaf_indexes = HashSet::default();
-            for leaf in candidate.batches.iter().flatten().flat_map(|batch| &batch.leaves) {
-                if !leaf_indexes.contains(&leaf.proof.leaf_index)
-                    && let Some(decoded) = decode_leaf(leaf, &header)
-                {
-                    leaf_indexes.insert(leaf.proof.leaf_index);
-                    leaves.push(decoded);
+            for batch in candidate.batches.iter().flatten() {
+                let verified = verify_leaves(&batch.leaves, &header.outcomes_root, |_| true);
+                for (leaf, proof) in verified.into_iter().flatten() {
+                    leaves.extend(leaf_indexes.insert(proof.leaf_index).then_some(leaf));
                 }
             }
         }
@@ -216,27 +220,41 @@ impl Assembler {
 }
 
 impl CertifiedHeader {
+    fn new(certificate: Arc<Certificate>) -> Self {
+        Self { certificate, verified_leaf_indexes: HashSet::default() }
+    }
+
     fn verify_new_leaves(
         &mut self,
         context: &mut Context,
         node: NodeIndex,
-        leaves: Vec<ProvenLeaf>,
+        encoded: &[u8],
         output: &mut Vec<VerifiedLeaf>,
     ) {
-        for leaf in leaves {
-            let leaf_index = leaf.proof.leaf_index;
-            if !self.verified_leaf_indexes.contains(&leaf_index) {
-                let Some(leaf) = verify_leaf(context, node, &self.certificate, leaf) else {
-                    return;
-                };
-                self.verified_leaf_indexes.insert(leaf_index);
-                output.push(leaf);
+        let is_new = |index| !self.verified_leaf_indexes.contains(&index);
+        let Some(leaves) = verify_leaves(encoded, &self.certificate.header().outcomes_root, is_new)
+        else {
+            return context.report_fault(node, NodeFault::InvalidProof);
+        };
+        context.statistics.verified_leaf_count += leaves.len() as u64;
+        self.verified_leaf_indexes.reserve(leaves.len());
+        for (leaf, proof) in leaves {
+            if self.verified_leaf_indexes.insert(proof.leaf_index) {
+                let certificate = self.certificate.clone();
+                output.push(match leaf {
+                    Leaf::Account(update) => VerifiedLeaf::Account(Arc::new(CertifiedUpdate {
+                        update,
+                        proof,
+                        certificate,
+                    })),
+                    Leaf::Market(update) => VerifiedLeaf::Market(Arc::new(update), certificate),
+                });
             }
         }
     }
 }
 
-/// Verifies the batches of a lookup reply, up to the first invalid header or leaf.
+/// Verifies the batches of a lookup reply, up to the first invalid header.
 pub(super) fn verify_history(
     context: &mut Context,
     node: NodeIndex,
@@ -251,39 +269,11 @@ pub(super) fn verify_history(
         else {
             return context.report_fault(node, NodeFault::InvalidSignature);
         };
-        for leaf in leaves {
-            let Some(leaf) = verify_leaf(context, node, &certificate, leaf) else { return };
-            output.push(leaf);
-        }
+        CertifiedHeader::new(certificate).verify_new_leaves(
+            context,
+            node,
+            &codec::encode(&leaves),
+            output,
+        );
     }
-}
-
-fn verify_leaf(
-    context: &mut Context,
-    node: NodeIndex,
-    certificate: &Arc<Certificate>,
-    leaf: ProvenLeaf,
-) -> Option<VerifiedLeaf> {
-    let Some(decoded) = decode_leaf(&leaf, certificate.header()) else {
-        context.report_fault(node, NodeFault::InvalidProof);
-        return None;
-    };
-    context.statistics.verified_leaf_count += 1;
-    let (proof, certificate) = (leaf.proof, certificate.clone());
-    Some(match decoded {
-        Leaf::Account(update) => {
-            VerifiedLeaf::Account(Arc::new(CertifiedUpdate { update, proof, certificate }))
-        }
-        Leaf::Market(update) => VerifiedLeaf::Market(Arc::new(update), certificate),
-    })
-}
-
-/// Returns `None` unless the leaf's Merkle path leads to the header.
-fn decode_leaf(leaf: &ProvenLeaf, header: &Header) -> Option<Leaf> {
-    let is_proven = leaf.proof.verify(&leaf.bytes, &header.outcomes_root);
-    is_proven.then(|| codec::decode(&leaf.bytes).ok()).flatten()
-}
-
-fn measure_leaf(leaf: &ProvenLeaf) -> usize {
-    size_of::<ProvenLeaf>() + leaf.bytes.len() + size_of_val(leaf.proof.siblings.as_slice())
 }

@@ -5,11 +5,15 @@ use super::assembler::{VerifiedLeaf, verify_history};
 use super::lookups::{LookupMiss, LookupTarget};
 use super::reads::ReadPurpose;
 use super::types::*;
+use qcx_protocol::codec::DecodeError;
 use qcx_protocol::committee::CertifiedCommitteeChange;
+use qcx_protocol::header::SignedHeader;
 use qcx_protocol::message::{CallId, NodeMessage, PROTOCOL_VERSION, RefusalCause};
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::*;
 
+/// The first byte of an encoded `NodeMessage::Batch`.
+const BATCH_VARIANT_INDEX: u8 = 1;
 const MAX_DESCRIPTION_CHARACTERS: usize = 256;
 
 impl ClientCore {
@@ -37,10 +41,7 @@ impl ClientCore {
                 }
             },
             NodeMessage::Batch(batch) => {
-                if context.check_epoch(node, batch.header.header.epoch) {
-                    self.assembler.add_batch(context, node, batch, &mut self.leaf_buffer);
-                    self.dispatch_leaves();
-                }
+                self.on_batch(node, batch.header, &codec::encode(&batch.leaves))
             }
             NodeMessage::Refused { request, cause } => {
                 self.submissions.on_refusal(context, node, request, cause);
@@ -70,6 +71,37 @@ impl ClientCore {
                 let description = description.chars().take(MAX_DESCRIPTION_CHARACTERS).collect();
                 context.report_fault(node, NodeFault::Closed(description));
             }
+        }
+    }
+
+    /// Like `on_message` for an encoded message, and faster than decoding it first.
+    pub fn on_frame(
+        &mut self,
+        now: Timestamp,
+        node: NodeIndex,
+        frame: &[u8],
+    ) -> Result<(), DecodeError> {
+        let [BATCH_VARIANT_INDEX, batch @ ..] = frame else {
+            return codec::decode(frame).map(|message| self.on_message(now, node, message));
+        };
+        let (header, leaves) = postcard::take_from_bytes(batch)?;
+        self.context.now = now;
+        if self.context.sessions.record_activity(node) {
+            self.on_batch(node, header, leaves);
+        }
+        Ok(())
+    }
+
+    fn on_batch(&mut self, node: NodeIndex, header: SignedHeader, leaves: &[u8]) {
+        if self.context.check_epoch(node, header.header.epoch) {
+            self.assembler.add_batch(
+                &mut self.context,
+                node,
+                header,
+                leaves,
+                &mut self.leaf_buffer,
+            );
+            self.dispatch_leaves();
         }
     }
 

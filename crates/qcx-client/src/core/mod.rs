@@ -6,6 +6,7 @@ mod certificate;
 mod config;
 mod context;
 mod feeds;
+mod leaves;
 mod lookups;
 mod messages;
 mod outcomes;

@@ -103,9 +103,9 @@ impl Pipeline {
 
     pub fn push(&mut self, submission: Submission) {
         if submission.options.is_chained {
-            self.chained_queue.push_back(submission);
+            push_compactly(&mut self.chained_queue, submission);
         } else {
-            self.unchained_queue.push_back(submission);
+            push_compactly(&mut self.unchained_queue, submission);
         }
     }
 
@@ -121,7 +121,7 @@ impl Pipeline {
             let signed = send_request(context, space, time, &submissions, after);
             digests.insert(signed.digest(), space);
             let numbers = || signed.events.iter().map(|event| event.number);
-            self.requests.push_back(InFlightRequest {
+            let request = InFlightRequest {
                 submissions,
                 number_range: numbers().min().unwrap_or_default()
                     ..=numbers().max().unwrap_or_default(),
@@ -131,7 +131,8 @@ impl Pipeline {
                 last_refusal: None,
                 needs_retry: false,
                 was_retried: false,
-            });
+            };
+            push_compactly(&mut self.requests, request);
         }
     }
 
@@ -333,6 +334,14 @@ impl Pipeline {
         });
         (unsent, sent)
     }
+}
+
+/// Most pipelines hold one event and then end, so the first allocation has no spare capacity.
+fn push_compactly<T>(queue: &mut VecDeque<T>, value: T) {
+    if queue.capacity() == 0 {
+        queue.reserve_exact(1);
+    }
+    queue.push_back(value);
 }
 
 fn extract_overdue(submissions: &mut VecDeque<Submission>, now: Timestamp) -> VecDeque<Submission> {

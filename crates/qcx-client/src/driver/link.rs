@@ -3,7 +3,7 @@
 use crate::{ClientCore, NodeIndex};
 use mio::event::Event;
 use mio::{Registry, Token};
-use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::codec::DecodeError;
 use qcx_protocol::message::{ClientMessage, MAX_NODE_FRAME_BYTES};
 use qcx_protocol::{PublicKey, Timestamp};
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
@@ -100,7 +100,7 @@ impl Link {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         if connection.is_readable() && connection.receive(MAX_READ_BYTES)? > 0 {
             while let Some(frame) = connection.next_frame()? {
-                core.on_message(now, self.node, codec::decode(frame)?);
+                core.on_frame(now, self.node, frame)?;
             }
             self.handshake_deadline = self.opened_at + WELCOME_TIMEOUT;
             if core.is_connected(self.node) {

@@ -454,7 +454,7 @@ impl Venue {
         };
         for message in connection.outbox.drain(..).filter_map(filter.get_or_insert(Box::new(Some)))
         {
-            self.core.on_message(now, node, message);
+            self.core.on_frame(now, node, &codec::encode(&message)).unwrap();
         }
     }
 }
