@@ -11,7 +11,7 @@ use qcx_protocol::message::{Lookup, RefusalCause};
 use qcx_protocol::{Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 /// The engines of a group's shards and the latest header. It has no key, clock or I/O.
 pub struct GroupState {
@@ -200,8 +200,7 @@ impl GroupState {
     }
 }
 
-/// Executes the first partition on this thread and each other one on a fixed worker, whose
-/// caches still hold its shards.
+/// Executes the first partition on this thread and the others on `workers`.
 fn execute_partitions(
     partitions: Vec<Partition<'_>>,
     workers: Option<&ThreadPool>,
@@ -209,21 +208,14 @@ fn execute_partitions(
     time: Timestamp,
 ) -> PartitionOutput {
     let mut outputs: Vec<_> = partitions.iter().map(|_| PartitionOutput::default()).collect();
-    let jobs = (partitions.into_iter().zip(&mut outputs))
+    let mut jobs = (partitions.into_iter().zip(&mut outputs))
         .map(|(partition, output)| move || *output = partition.execute_requests(requests, time));
     match workers.filter(|_| jobs.len() > 1) {
-        Some(workers) => {
-            let jobs: Vec<_> = jobs.map(|job| Mutex::new(Some(job))).collect();
-            let run_job = |index: usize| {
-                if let Some(job) = jobs.get(index).and_then(|job| job.lock().ok()?.take()) {
-                    job();
-                }
-            };
-            workers.in_place_scope(|scope| {
-                scope.spawn_broadcast(|_, worker| run_job(worker.index() + 1));
-                run_job(0);
-            });
-        }
+        Some(workers) => workers.in_place_scope(|scope| {
+            let first_job = jobs.next();
+            jobs.for_each(|job| scope.spawn(|_| job()));
+            first_job.into_iter().for_each(|job| job());
+        }),
         None => jobs.for_each(|job| job()),
     }
     outputs.into_iter().reduce(PartitionOutput::append_output).unwrap_or_default()
