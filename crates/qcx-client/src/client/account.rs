@@ -58,6 +58,11 @@ pub struct Account {
 
 impl Account {
     pub(super) fn new(client: Client, id: AccountId, key: SecretKey) -> Self {
+        // Reads name their key by its public part, so the core must already hold it.
+        let worker_key = key.clone();
+        client.shared.worker.send_command(|worker| {
+            worker.core_mut().add_key(worker_key);
+        });
         Self { client, id, key: Arc::new(key), options: SubmitOptions::default() }
     }
 

@@ -70,6 +70,7 @@ struct Shared {
     cluster_id: Digest,
     markets: Mutex<Arc<MarketDirectory>>,
     last_number: AtomicU64,
+    subscription_queue_capacity: usize,
     worker: WorkerHandle,
 }
 
@@ -89,12 +90,14 @@ impl Client {
         config: ClientConfig,
     ) -> Result<Self, ClientError> {
         genesis.validate()?;
+        let subscription_queue_capacity = config.subscription_queue_capacity as usize;
         let core = ClientCore::new(genesis, topology, config)?;
         let shared = Shared {
             genesis: genesis.clone(),
             cluster_id: core.committee().cluster_id,
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
             last_number: AtomicU64::new(0),
+            subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };
         Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT })

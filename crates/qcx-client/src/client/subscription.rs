@@ -14,8 +14,6 @@ use qcx_protocol::query::{MAX_QUERY_ROWS, Query, QueryResult};
 use qcx_protocol::{ShardId, Timestamp};
 use std::sync::Arc;
 
-const QUEUE_CAPACITY: usize = 8192;
-
 type EventReceiver = mpsc::Receiver<Result<ClientEvent, ClientError>>;
 
 enum FeedSource {
@@ -25,7 +23,8 @@ enum FeedSource {
 
 impl FeedSource {
     fn open_queue(&self, next_index: u64) -> EventReceiver {
-        let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let (Self::Account(Account { client, .. }, _) | Self::Market(client, _)) = self;
+        let (sender, receiver) = mpsc::channel(client.shared.subscription_queue_capacity);
         match *self {
             Self::Account(ref account, shard) => {
                 account.send_command(shard, move |worker, origin, _| {

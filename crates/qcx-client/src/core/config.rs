@@ -22,6 +22,8 @@ pub struct ClientConfig {
     pub call_timeout: Duration,
     /// Interval of clock samples. A connection that is silent for three intervals is reopened.
     pub ping_interval: Duration,
+    /// Updates that a subscription of a `Client` buffers before it falls back to history.
+    pub subscription_queue_capacity: u32,
     /// Seeds the backoff jitter and the choice of replicas. Give each client its own.
     pub seed: u64,
 }
@@ -38,6 +40,7 @@ impl Default for ClientConfig {
             expiry_check_timeout: Duration::from_secs(3),
             call_timeout: Duration::from_millis(200),
             ping_interval: Duration::from_secs(2),
+            subscription_queue_capacity: 8192,
             seed: 0,
         }
     }

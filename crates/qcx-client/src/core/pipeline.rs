@@ -103,9 +103,9 @@ impl Pipeline {
 
     pub fn push(&mut self, submission: Submission) {
         if submission.options.is_chained {
-            push_compactly(&mut self.chained_queue, submission);
+            self.chained_queue.push_back(submission);
         } else {
-            push_compactly(&mut self.unchained_queue, submission);
+            self.unchained_queue.push_back(submission);
         }
     }
 
@@ -132,7 +132,7 @@ impl Pipeline {
                 needs_retry: false,
                 was_retried: false,
             };
-            push_compactly(&mut self.requests, request);
+            self.requests.push_back(request);
         }
     }
 
@@ -334,14 +334,6 @@ impl Pipeline {
         });
         (unsent, sent)
     }
-}
-
-/// Most pipelines hold one event and then end, so the first allocation has no spare capacity.
-fn push_compactly<T>(queue: &mut VecDeque<T>, value: T) {
-    if queue.capacity() == 0 {
-        queue.reserve_exact(1);
-    }
-    queue.push_back(value);
 }
 
 fn extract_overdue(submissions: &mut VecDeque<Submission>, now: Timestamp) -> VecDeque<Submission> {
