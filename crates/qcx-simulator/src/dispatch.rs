@@ -236,6 +236,7 @@ impl Simulation {
     ) {
         let frame: Rc<[u8]> = codec::encode(message).into();
         self.hash_frame(&frame);
+        let (now, kind) = (self.now(), [frame[0], frame[1]]);
         for (recipient, node) in self.nodes.iter().enumerate() {
             if operators.contains(&node.context.operator)
                 && (self.message_filter)(sender, recipient, message)

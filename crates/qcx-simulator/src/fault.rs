@@ -21,6 +21,10 @@ pub enum Fault {
     /// Blocks each `(sender, recipient)` link.
     Partition(Vec<(NodeIndex, NodeIndex)>, LinkFailure),
     DegradeNetwork(NetworkConditions),
+    /// Drops every message of a random share of the (link, message kind) pairs.
+    DropMessageKinds {
+        probability: f64,
+    },
     DisconnectClients(NodeIndex),
     /// A frozen clock, as in a suspended virtual machine, is behind afterwards.
     Pause {
@@ -60,6 +64,9 @@ impl Simulation {
         match fault {
             Fault::Partition(links, failure) => self.block_links(&links, failure, end),
             Fault::DegradeNetwork(conditions) => self.network.degrade_until(conditions, end),
+            Fault::DropMessageKinds { probability } => {
+                self.network.drop_kinds_until(probability, end)
+            }
             Fault::DisconnectClients(node) => self.close_node_connections(node, duration),
             Fault::Pause { node, is_clock_frozen } => {
                 let node = &mut self.nodes[node];

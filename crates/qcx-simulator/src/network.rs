@@ -4,6 +4,7 @@ use crate::NodeIndex;
 use qcx_protocol::OPERATOR_COUNT;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const MAX_NODE_COUNT: usize = OPERATOR_COUNT + 1;
@@ -48,12 +49,23 @@ struct Link {
     last_arrival: Duration,
 }
 
+/// The enum tags of a peer message's stage and variant: the first two bytes of its frame.
+type MessageKind = [u8; 2];
+
+#[derive(Default)]
+struct KindFilter {
+    drop_probability: f64,
+    end: Duration,
+    is_dropped: BTreeMap<(NodeIndex, NodeIndex, MessageKind), bool>,
+}
+
 #[derive(Default)]
 pub(crate) struct Network {
     stable: NetworkConditions,
     degraded: NetworkConditions,
     degraded_until: Duration,
     links: [[Link; MAX_NODE_COUNT]; MAX_NODE_COUNT],
+    kind_filter: KindFilter,
 }
 
 impl Network {
@@ -75,7 +87,12 @@ impl Network {
         (link.blocked_until, link.failure) = (end, failure);
     }
 
+    pub fn drop_kinds_until(&mut self, drop_probability: f64, end: Duration) {
+        self.kind_filter = KindFilter { drop_probability, end, is_dropped: BTreeMap::new() };
+    }
+
     pub fn clear_faults(&mut self) {
+        self.kind_filter = KindFilter::default();
         self.degraded_until = Duration::ZERO;
         for link in self.links.as_flattened_mut() {
             link.blocked_until = Duration::ZERO;
@@ -104,12 +121,17 @@ impl Network {
         &mut self,
         sender: NodeIndex,
         recipient: NodeIndex,
+        kind: MessageKind,
         now: Duration,
         rng: &mut ChaCha8Rng,
     ) -> Vec<Duration> {
         let (link, conditions) = (self.links[sender][recipient], self.get_conditions(now));
         let is_dropped = now < link.blocked_until && link.failure != LinkFailure::Buffer;
-        if is_dropped || rng.random_bool(conditions.loss_probability) {
+        let filter = &mut self.kind_filter;
+        let is_filtered = now < filter.end
+            && *(filter.is_dropped.entry((sender, recipient, kind)))
+                .or_insert_with(|| rng.random_bool(filter.drop_probability));
+        if is_dropped || is_filtered || rng.random_bool(conditions.loss_probability) {
             return Vec::new();
         }
         let copy_count = 1 + usize::from(rng.random_bool(conditions.duplicate_probability));

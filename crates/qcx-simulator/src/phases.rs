@@ -128,6 +128,7 @@ impl Simulation {
         self.wait_for_clients()?;
         self.audit_accounts()?;
         self.wait_for_convergence()?;
+        self.checker.check_answer_sequences()?;
         for faulty in OperatorId::ALL {
             if faulty.peers().into_iter().all(|operator| self.checker.is_honest(operator)) {
                 self.statistics

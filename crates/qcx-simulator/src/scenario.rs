@@ -10,6 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+/// Marks the rare runs whose load is high enough to fill the replicas' bounded buffers.
+const HEAVY_CLIENT_COUNT: usize = 8;
 /// A downtime that outlasts any run.
 const PERMANENT: Duration = Duration::from_secs(1_000_000);
 
@@ -87,7 +89,8 @@ impl Scenario {
             }
         }
         // A steady load makes a stopped node lag far enough to need a checkpoint.
-        for _ in 0..choose_value(&mut rng, &[0, 0, 20, 200]) {
+        let is_heavy = config.client_count == HEAVY_CLIENT_COUNT;
+        for _ in 0..if is_heavy { 5000 } else { choose_value(&mut rng, &[0, 0, 20, 200]) } {
             steps.push((heal_time.mul_f64(rng.random()), Step::Operation));
         }
         steps.sort_by_key(|&(time, _)| time);
@@ -144,6 +147,7 @@ fn choose_microseconds(rng: &mut ChaCha8Rng, values: &[u64]) -> Duration {
 fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> SimulationConfig {
     let mut config = SimulationConfig {
         shard_count: choose_value(rng, &[1, 1, 2]),
+        client_count: if rng.random_bool(0.01) { HEAVY_CLIENT_COUNT } else { 2 },
         checkpoint_interval: choose_value(rng, &[200, 600, 2000]),
         network: NetworkConditions::with_delay(choose_microseconds(rng, &[50, 500, 3000, 15_000])),
         max_stage_delay: choose_microseconds(rng, &[20, 200, 1000]),
@@ -194,7 +198,7 @@ fn draw_disk_damage(node: NodeIndex, rng: &mut ChaCha8Rng) -> Fault {
     )
 }
 
-const FAULT_GENERATORS: [fn(NodeIndex, &mut ChaCha8Rng) -> Fault; 12] = [
+const FAULT_GENERATORS: [fn(NodeIndex, &mut ChaCha8Rng) -> Fault; 13] = [
     draw_partition,
     draw_degradation,
     draw_disk_damage,
@@ -207,6 +211,7 @@ const FAULT_GENERATORS: [fn(NodeIndex, &mut ChaCha8Rng) -> Fault; 12] = [
     },
     |node, rng| Fault::AdvanceClock(node, choose_milliseconds(rng, &[10, 500, 5000, 3_600_000])),
     |node, _| Fault::Kill(node),
+    |_, rng| Fault::DropMessageKinds { probability: choose_value(rng, &[0.1, 0.3, 0.5]) },
     |node, _| Fault::LosePower(vec![node]),
     |_, _| Fault::LosePower((0..OPERATOR_COUNT).collect()),
     |node, rng| Fault::FailSync { node, successful_count: rng.random_range(0..8) },

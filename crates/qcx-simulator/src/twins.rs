@@ -19,11 +19,15 @@ const ROUND_COUNT: usize = 12;
 const ROUND_TIMEOUT: Duration = Duration::from_millis(450);
 
 /// Each round splits the five nodes into two sides for a few views, and withholds the votes from
-/// some nodes, so that only the others form the QC.
+/// some nodes, so that only the others form the QC. A quarter of the seeds run the twins under the
+/// faults of `run_seed` instead.
 pub fn run_twins_seed(seed: u64) -> Result<Statistics, Violation> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(2);
     let operator = choose_value(&mut rng, &OperatorId::ALL);
+    if rng.random_bool(0.25) {
+        return Scenario::generate(seed).run(Some(Adversary::Twins(operator)));
+    }
     let mut config = SimulationConfig::new(seed);
     // Without reputation, the twins keep leading their views after they have equivocated.
     config.replica.ordering.leader_reputation = rng.random_bool(0.3);

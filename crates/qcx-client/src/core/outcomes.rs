@@ -185,7 +185,9 @@ impl ClientCore {
     ) {
         let (now, min_time) = (self.context.now, sent.expires_at + Duration::from_nanos(1));
         let shard_time = self.context.sessions.estimate_time(now, id.space.shard);
-        let remaining_lifetime = min_time - shard_time.unwrap_or(min_time);
+        // The limit binds only if the replicas' clocks have stepped back.
+        let remaining_lifetime =
+            (min_time - shard_time.unwrap_or(min_time)).min(self.context.config.request_lifetime);
         let timeout = self.context.config.expiry_check_timeout;
         let timeout_at = if timeout.is_zero() { now } else { now + remaining_lifetime + timeout };
         self.start_status_read(id, DetachedSubmission::new(sent, cause, timeout_at), min_time);

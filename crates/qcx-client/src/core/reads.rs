@@ -30,6 +30,8 @@ struct PendingRead {
     purpose: ReadPurpose,
     /// As sent in the latest attempt.
     read: Read,
+    /// The caller's `min_time`.
+    required_time: Timestamp,
     deadline: Timestamp,
     attempt_count: u32,
     lead_time: Duration,
@@ -65,6 +67,7 @@ impl Reads {
     ) {
         let pending = PendingRead {
             purpose,
+            required_time: read.min_time,
             read,
             deadline,
             attempt_count: 0,
@@ -88,8 +91,10 @@ impl Reads {
             }
             // Otherwise the read stays the same, so that late answers to earlier attempts count.
             let round_trip = sessions.estimate_round_trip(shard);
-            if has_disagreement || pending.attempt_count == 0 {
-                pending.read.min_time = pending.read.min_time.max(time + pending.lead_time);
+            let has_clock_stepped_back =
+                pending.read.min_time > pending.required_time.max(time + MAX_LEAD_TIME);
+            if has_disagreement || has_clock_stepped_back || pending.attempt_count == 0 {
+                pending.read.min_time = pending.required_time.max(time + pending.lead_time);
                 pending.read.min_height = context.heights[usize::from(sessions.get_group(shard).0)];
             }
             pending.responders = pending.answers.iter().map(|(operator, _)| *operator).collect();

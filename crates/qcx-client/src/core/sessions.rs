@@ -2,7 +2,7 @@
 
 use super::types::{ClientOutput, InputError, KeyId, NodeIndex, OperatorSet};
 use foldhash::{HashMap, HashSet};
-use qcx_protocol::message::{CallId, ClientMessage, LoginStatement};
+use qcx_protocol::message::{CallId, ClientMessage, LoginStatement, RefusalCause};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use std::collections::VecDeque;
@@ -246,6 +246,17 @@ impl Sessions {
 
     pub fn ping_nodes(&mut self, now: Timestamp) {
         (0..self.nodes.len()).for_each(|node| self.send_ping(now, node));
+    }
+
+    /// Pings the nodes that have no ping outstanding, if `cause` suggests a stale clock estimate.
+    pub fn resample_clocks(&mut self, now: Timestamp, cause: RefusalCause) {
+        if matches!(cause, RefusalCause::Expired | RefusalCause::TooFarAhead) {
+            for node in 0..self.nodes.len() {
+                if self.nodes[node].session.as_ref().is_some_and(|session| session.ping.is_none()) {
+                    self.send_ping(now, node);
+                }
+            }
+        }
     }
 
     fn send_ping(&mut self, now: Timestamp, node: NodeIndex) {

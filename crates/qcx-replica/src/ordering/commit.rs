@@ -195,6 +195,7 @@ impl Ordering {
         let committed =
             CommittedBlock { height, time, certified, snapshot: self.create_due_snapshot() };
         self.deliver_input(ReplicaInput::Execution(ExecutionInput::Execute(committed)));
+        self.update_readiness();
         true
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Recovery {
     pub phase: Phase,
     pub nonce: u64,
     has_answered: [bool; OPERATOR_COUNT],
+    /// Set while the replica votes but does not answer: the highest view that may have committed.
+    ready_view: Option<View>,
 }
 
 impl Recovery {
@@ -37,6 +39,7 @@ impl Recovery {
             phase: Phase::Rejoining { rejoin_view: None },
             nonce,
             has_answered: Default::default(),
+            ready_view: None,
         }
     }
 
@@ -75,6 +78,7 @@ impl Ordering {
         if (has_forgotten_vote || has_forgotten_timeout) && !self.recovery.is_rejoining() {
             tracing::warn!(%group, %peer, "the write-ahead log was rolled back; rejoining");
             self.recovery.phase = Phase::Rejoining { rejoin_view: None };
+            self.recovery.ready_view = None;
             self.deliver_input(ReplicaInput::Execution(ExecutionInput::SetReady(false)));
             self.append_log_record(self.tree.root());
         }
@@ -110,6 +114,19 @@ impl Ordering {
         self.reopen_arrival_log();
         self.enter_current_view();
         self.next_heartbeat_at = self.now;
-        self.deliver_input(ReplicaInput::Execution(ExecutionInput::SetReady(true)));
+        self.recovery.ready_view = Some(high_block.view);
+        self.update_readiness();
+    }
+
+    /// The QC that commits a block is not durable until the next vote, so after a restart a block
+    /// with receipts can look merely certified. Clients are answered once it has committed again.
+    pub(super) fn update_readiness(&mut self) {
+        let Some(ready_view) = self.recovery.ready_view else { return };
+        let is_delivered =
+            self.tree.root().view >= ready_view && self.chain.root_height() == self.chain.height;
+        if is_delivered || !(self.has_gap() || self.has_uncommitted_segments()) {
+            self.recovery.ready_view = None;
+            self.deliver_input(ReplicaInput::Execution(ExecutionInput::SetReady(true)));
+        }
     }
 }

@@ -4,7 +4,7 @@ mod fair_order;
 mod signing;
 
 use fair_order::FairOrder;
-use qcx_consensus::{BlockId, View};
+use qcx_consensus::{BlockId, View, VoteStatement};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::message::NodeMessage;
 use qcx_protocol::outcome::{Leaf, Record};
@@ -13,8 +13,9 @@ use qcx_protocol::receipt::Receipt;
 use qcx_protocol::signature::SignatureDomain;
 use qcx_protocol::*;
 use qcx_replica::checkpoints::{CheckpointInput, Snapshot};
-use qcx_replica::execution::{ExecutedBatch, ExecutionInput};
+use qcx_replica::execution::{CertifiedBatch, ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
+use qcx_replica::history::HistoryInput;
 use qcx_replica::ordering::{CommittedBlock, OrderingMessage};
 use qcx_replica::stage::StageReport;
 use qcx_replica::{Effect, PeerMessage, ReplicaInput};
@@ -25,10 +26,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+/// Separate from the product's `QUORUM`, so that the checks catch a wrong value there.
+const QUORUM_SIZE: usize = 3;
+
 /// `docs/testing.md` describes each check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
     Agreement,
+    CommitRule,
     Finality,
     FairOrder,
     Authenticity,
@@ -62,11 +67,14 @@ macro_rules! require {
 }
 pub(crate) use require;
 
+#[derive(Default)]
 pub(crate) struct Checker {
     pub fair_order: FairOrder,
     cluster_id: Digest,
     adversary: Option<OperatorId>,
     signers: [Signer; OPERATOR_COUNT],
+    /// The honest voters of each block whose view directly follows its parent's, by parent.
+    commit_voters: BTreeMap<(BlockId, BlockId), BTreeSet<OperatorId>>,
     /// The ID, time and requests digest of each committed block.
     blocks: BTreeMap<Height, (BlockId, Timestamp, Digest)>,
     headers: BTreeMap<Height, Header>,
@@ -75,6 +83,8 @@ pub(crate) struct Checker {
     sequences: BTreeMap<(ShardId, Height), Sequence>,
     /// The highest feed index for which a client holds a receipt.
     confirmed_indexes: BTreeMap<(ShardId, AccountId), u64>,
+    /// The state that each read was answered from.
+    answers: BTreeSet<(ShardId, Height, Sequence)>,
     violation: Option<Violation>,
 }
 
@@ -90,20 +100,7 @@ fn require_agreement<T: PartialEq + Debug + Copy>(
 
 impl Checker {
     pub fn new(cluster_id: Digest, adversary: Option<OperatorId>) -> Self {
-        let (fair_order, signers, blocks, headers, snapshot_hashes, sequences, confirmed_indexes) =
-            Default::default();
-        Self {
-            fair_order,
-            cluster_id,
-            adversary,
-            signers,
-            blocks,
-            headers,
-            snapshot_hashes,
-            sequences,
-            confirmed_indexes,
-            violation: None,
-        }
+        Self { cluster_id, adversary, ..Self::default() }
     }
 
     pub fn is_honest(&self, operator: OperatorId) -> bool {
@@ -161,8 +158,7 @@ impl Checker {
         let signers: BTreeSet<_> =
             certificate.signatures.iter().map(|share| share.operator).collect();
         let leaf = codec::encode(&Leaf::Account(update.clone()));
-        // The literal keeps this check independent of `QUORUM`.
-        if signers.len() < 3
+        if signers.len() < QUORUM_SIZE
             || self.headers.get(&certificate.header.height) != Some(&certificate.header)
             || !receipt.proof.verify(&leaf, &certificate.header.outcomes_root)
         {
@@ -193,9 +189,27 @@ impl Checker {
             Effect::Deliver(_, ReplicaInput::Checkpoint(CheckpointInput::Store(snapshot))) => {
                 self.check_snapshot(snapshot)
             }
-            Effect::NotifyFrontends(_, FrontendNotice::Batch(batch, _)) => self.check_batch(batch),
+            Effect::NotifyFrontends(_, FrontendNotice::Batch(batch, _)) => {
+                self.check_header(&batch.header)
+            }
+            Effect::Deliver(_, ReplicaInput::History(HistoryInput::Append(batch))) => {
+                self.check_batch(batch)
+            }
+            Effect::Broadcast(_, PeerMessage::Execution(ExecutionMessage::Headers(headers)))
+            | Effect::SendToPeer(
+                _,
+                _,
+                PeerMessage::Execution(ExecutionMessage::Headers(headers)),
+            ) => headers.iter().try_for_each(|signed| self.check_header(&signed.header)),
             Effect::SendToClient(_, NodeMessage::ReadReply { answer, .. }) => {
                 self.check_answer(answer)
+            }
+            Effect::Broadcast(_, PeerMessage::Ordering(OrderingMessage::Vote(vote))) => {
+                let VoteStatement { block, parent, .. } = vote.statement;
+                if block.view == parent.view + 1 {
+                    self.commit_voters.entry((parent, block)).or_default().insert(operator);
+                }
+                Ok(())
             }
             Effect::Report(_, report) => self.check_report(report),
             _ => Ok(()),
@@ -211,6 +225,7 @@ impl Checker {
                 Agreement,
                 "height {height} does not extend {parent:?}"
             );
+            self.check_commit_rule(certified.block.compute_id())?;
             for request in &certified.requests {
                 let is_valid =
                     request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id);
@@ -221,6 +236,14 @@ impl Checker {
         let summary =
             (certified.block.compute_id(), *time, compute_requests_digest(&certified.requests));
         require_agreement(&mut self.blocks, *height, summary)
+    }
+
+    fn check_commit_rule(&self, id: BlockId) -> Result<(), Violation> {
+        let required_count = QUORUM_SIZE - usize::from(self.adversary.is_some());
+        let mut chains = self.commit_voters.range((id, BlockId::GENESIS)..);
+        let has_two_chain = chains.any(|(_, voters)| voters.len() >= required_count);
+        require!(has_two_chain, CommitRule, "executes {id:?} without QCs in consecutive views");
+        Ok(())
     }
 
     fn check_snapshot(
@@ -234,40 +257,43 @@ impl Checker {
         require_agreement(&mut self.snapshot_hashes, ordering.height, hasher.finish())
     }
 
-    fn check_batch(
-        &mut self,
-        ExecutedBatch { header, leaves, .. }: &ExecutedBatch,
-    ) -> Result<(), Violation> {
+    fn check_header(&mut self, header: &Header) -> Result<(), Violation> {
         let committed = self
             .blocks
             .get(&header.height)
             .map(|&(id, time, requests)| (id.digest, time, requests));
         let is_committed = committed == Some((header.block, header.time, header.requests_digest));
-        require!(
-            is_committed,
-            Finality,
-            "signed {header:?}, but the committed block is {committed:?}"
-        );
-        if !self.headers.contains_key(&header.height) {
-            for leaf in leaves {
-                let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
-                for record in update.records {
-                    if let Record::Executed { sequence, .. } = record {
-                        let last = self.sequences.entry((update.shard, header.height)).or_default();
-                        *last = sequence.max(*last);
-                    }
-                }
-            }
-        }
+        require!(is_committed, Finality, "signed {header:?}, but committed {committed:?}");
         require_agreement(&mut self.headers, header.height, *header)
     }
 
-    fn check_answer(&self, answer: &ReadAnswer) -> Result<(), Violation> {
-        let ReadAnswer { read, height, sequence, .. } = answer;
-        let mut batches = self.sequences.range((read.shard, 0)..=(read.shard, *height));
-        let expected = batches.next_back().map_or(0, |(_, &sequence)| sequence);
-        let is_committed = *height <= self.get_committed_height() && *sequence == expected;
-        require!(is_committed, UncommittedRead, "{answer:?}; the committed sequence is {expected}");
+    fn check_batch(&mut self, batch: &CertifiedBatch) -> Result<(), Violation> {
+        let header = &batch.certificate.header;
+        for leaf in &batch.leaves {
+            let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
+            for record in update.records {
+                if let Record::Executed { sequence, .. } = record {
+                    let last = self.sequences.entry((update.shard, header.height)).or_default();
+                    *last = sequence.max(*last);
+                }
+            }
+        }
+        self.check_header(header)
+    }
+
+    fn check_answer(&mut self, answer: &ReadAnswer) -> Result<(), Violation> {
+        self.answers.insert((answer.read.shard, answer.height, answer.sequence));
+        require!(answer.height <= self.get_committed_height(), UncommittedRead, "{answer:?}");
+        Ok(())
+    }
+
+    /// Compares every answer with the certified history, which must be complete.
+    pub fn check_answer_sequences(&self) -> Result<(), Violation> {
+        for answer @ &(shard, height, sequence) in &self.answers {
+            let mut batches = self.sequences.range((shard, 0)..=(shard, height));
+            let expected = batches.next_back().map_or(0, |(_, &sequence)| sequence);
+            require!(sequence == expected, UncommittedRead, "{answer:?}; expected {expected}");
+        }
         Ok(())
     }
 

@@ -1,0 +1,38 @@
+//! Tests of the whole system in the simulator.
+
+mod clocks;
+mod messages;
+mod partitions;
+mod reputation;
+mod restarts;
+mod seeds;
+
+use qcx_client::OperatorSet;
+use qcx_protocol::OperatorId;
+use qcx_simulator::*;
+use std::time::Duration;
+
+type TestResult = Result<(), Violation>;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn start_simulation(seed: u64) -> Result<Simulation, Violation> {
+    Simulation::start(SimulationConfig::new(seed), None)
+}
+
+fn select_operators(nodes: &[NodeIndex]) -> OperatorSet {
+    nodes.iter().map(|&node| OperatorId::ALL[node]).collect()
+}
+
+fn get_status(simulation: &Simulation, node: NodeIndex) -> &NodeStatus {
+    simulation.get_status(node).expect("the node is running")
+}
+
+/// Submits orders one after another, and requires a receipt for each.
+fn commit_orders(simulation: &mut Simulation, count: usize) -> Result<Vec<Submission>, Violation> {
+    let commit_order = |_| {
+        let submission = simulation.submit_order(0, OperatorSet::ALL);
+        simulation.wait_for_receipt(submission, LIVENESS_LIMIT).map(|_| submission)
+    };
+    (0..count).map(commit_order).collect()
+}

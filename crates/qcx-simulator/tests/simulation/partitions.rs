@@ -1,0 +1,63 @@
+//! Partitions and partial delivery.
+
+use crate::*;
+
+#[test]
+fn long_even_partition_commits_nothing_and_heals_within_two_seconds() -> TestResult {
+    for failure in [LinkFailure::Drop, LinkFailure::Disconnect, LinkFailure::Buffer] {
+        let mut simulation = start_simulation(1)?;
+        simulation.run_for(SECOND)?;
+        let get_heights = |simulation: &Simulation| {
+            [0, 1, 2, 3].map(|node| get_status(simulation, node).ordering.committed_height)
+        };
+        let heights = get_heights(&simulation);
+        simulation.inject_fault(
+            Fault::Partition(list_links_between(&[0, 1], &[2, 3]), failure),
+            60 * SECOND,
+        );
+        let mut submissions = Vec::new();
+        for recipients in [[0, 1], [2, 3], [1, 2]] {
+            submissions.push(simulation.submit_order(1, select_operators(&recipients)));
+            simulation.run_for(20 * SECOND)?;
+        }
+        assert_eq!(get_heights(&simulation), heights);
+        assert!(
+            submissions
+                .iter()
+                .all(|&submission| simulation.get_record(submission).result.is_none())
+        );
+
+        let deadline = simulation.now() + LIVENESS_LIMIT;
+        simulation.check_liveness()?;
+        for submission in submissions {
+            simulation.wait_for_receipt(submission, deadline - simulation.now())?;
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn order_sent_to_one_replica_commits_while_another_is_down() -> TestResult {
+    for recipient in 0..4 {
+        let mut simulation = start_simulation(recipient as u64)?;
+        for _ in 0..2 {
+            let submission = simulation.submit_order(0, select_operators(&[recipient]));
+            simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?;
+            simulation.inject_fault(Fault::Kill((recipient + 1) % 4), 100 * SECOND);
+        }
+        assert!(simulation.finish()?.get_count("relayed requests") >= 2);
+    }
+    Ok(())
+}
+
+#[test]
+fn isolated_replica_catches_up_and_carries_the_quorum() -> TestResult {
+    let mut simulation = start_simulation(2)?;
+    simulation.set_message_filter(|sender, recipient, _| sender != 3 && recipient != 3);
+    commit_orders(&mut simulation, 100)?;
+    simulation.heal_faults();
+    simulation.inject_fault(Fault::Kill(0), 100 * SECOND);
+    simulation.check_liveness()?;
+    simulation.finish().map(drop)
+}

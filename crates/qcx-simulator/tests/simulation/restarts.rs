@@ -1,0 +1,88 @@
+//! Restarts, power loss and lost disks.
+
+use crate::*;
+use qcx_protocol::ShardId;
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage;
+
+#[test]
+fn all_replicas_restart_after_consecutive_timeouts() -> TestResult {
+    for seed in 0..4 {
+        let mut simulation = start_simulation(seed)?;
+        simulation.set_message_filter(|_, _, message| {
+            !matches!(message, PeerMessage::Ordering(OrderingMessage::Proposal(_)))
+        });
+        simulation.submit_order(1, OperatorSet::ALL);
+        let has_timed_out = |simulation: &Simulation| {
+            get_status(simulation, 0).ordering.view_timeout_count >= 4 + seed
+        };
+        assert!(simulation.run_until(10 * SECOND, has_timed_out)?);
+        simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), Duration::ZERO);
+        simulation.heal_faults();
+        simulation.check_liveness()?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+/// The QC that committed the registration is only in memory when the receipt arrives.
+#[test]
+fn last_receipt_survives_power_loss_on_all_replicas() -> TestResult {
+    for seed in 0..20 {
+        let config = SimulationConfig {
+            max_sync_delay: Duration::from_millis(30),
+            ..SimulationConfig::new(seed)
+        };
+        let mut simulation = Simulation::start(config, None)?;
+        simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), Duration::ZERO);
+        simulation.set_message_filter(|_, _, message| {
+            !matches!(message, PeerMessage::Ordering(OrderingMessage::Vote(_)))
+        });
+        simulation.run_for(SECOND)?;
+        simulation.heal_faults();
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn old_ids_return_their_outcomes_after_each_replica_is_restored_from_a_snapshot() -> TestResult {
+    let mut simulation = start_simulation(3)?;
+    let submissions = commit_orders(&mut simulation, 100)?;
+    for node in 0..4 {
+        simulation.wait_for_convergence()?;
+        simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
+        simulation.heal_faults();
+        simulation.set_message_filter(|_, _, message| {
+            !matches!(
+                message,
+                PeerMessage::Ordering(OrderingMessage::Chain { first_height: 1, .. })
+            )
+        });
+        simulation.wait_for_convergence()?;
+        simulation.run_for(SECOND)?;
+        assert!(get_status(&simulation, node).checkpoints.installed_count > 0);
+        for &submission in submissions.iter().step_by(20) {
+            let original = simulation.wait_for_receipt(submission, Duration::ZERO)?;
+            let options = simulation.get_record(submission).options;
+            let resubmission =
+                simulation.submit_event(0, ShardId(0), original.event().clone(), options);
+            let repeated = simulation.wait_for_receipt(resubmission, LIVENESS_LIMIT)?;
+            assert_eq!(repeated.to_receipt().update, original.to_receipt().update);
+        }
+    }
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn replica_with_an_empty_disk_does_not_vote_until_all_peers_answer() -> TestResult {
+    let mut simulation = start_simulation(4)?;
+    simulation.inject_fault(Fault::Kill(0), 5 * SECOND);
+    simulation.inject_fault(Fault::DamageDisk(1, DiskDamage::Wipe), Duration::ZERO);
+    let submission = simulation.submit_order(1, OperatorSet::ALL);
+    simulation.run_for(5 * SECOND)?;
+    assert!(!get_status(&simulation, 1).ordering.is_voting);
+    assert!(simulation.get_record(submission).result.is_none());
+    simulation.check_liveness()?;
+    simulation.finish().map(drop)
+}

@@ -1,0 +1,45 @@
+//! The fixed seeds that every change must pass.
+
+use qcx_simulator::*;
+
+fn check_seeds(
+    seeds: impl IntoIterator<Item = u64>,
+    run: fn(u64) -> Result<Statistics, Violation>,
+) -> Vec<Statistics> {
+    let check_seed =
+        |seed| run(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    seeds.into_iter().map(check_seed).collect()
+}
+
+#[test]
+fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
+    let runs = check_seeds(0..60, run_seed);
+    for name in [
+        "backfilled batches",
+        "damaged disks",
+        "expired submissions",
+        "fair-order checks",
+        "fills",
+        "halts on I/O errors",
+        "installed checkpoints",
+        "relayed requests",
+        "resubmissions",
+        "view timeouts",
+    ] {
+        assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "no run has {name}");
+    }
+}
+
+#[test]
+fn twins_scenarios_keep_the_invariants() {
+    check_seeds(0..60, run_twins_seed);
+}
+
+#[test]
+fn equal_seeds_give_equal_traffic() {
+    for run in [run_seed, run_twins_seed] {
+        let runs = check_seeds(100..110, run);
+        assert_eq!(runs, check_seeds(100..110, run));
+        assert_ne!(runs[0].traffic_hash, runs[1].traffic_hash);
+    }
+}
