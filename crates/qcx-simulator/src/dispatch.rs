@@ -241,12 +241,8 @@ impl Simulation {
             if operators.contains(&node.context.operator)
                 && (self.message_filter)(sender, recipient, message)
             {
-                for time in self.network.route_message(
-                    sender,
-                    recipient,
-                    self.scheduler.now(),
-                    &mut self.rng,
-                ) {
+                for time in self.network.route_message(sender, recipient, kind, now, &mut self.rng)
+                {
                     let frame = frame.clone();
                     self.scheduler
                         .schedule_task(time, Task::DeliverToPeer { sender, recipient, frame });

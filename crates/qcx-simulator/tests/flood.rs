@@ -18,6 +18,8 @@ static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, usize::MAX);
 
 const LIAR: NodeIndex = 3;
 const MESSAGES_PER_PHASE: u64 = 12_000;
+/// Exceeds the 2 s for which a replica remembers an unanswered fetch.
+const PHASE_DURATION: Duration = Duration::from_secs(3);
 
 /// A vote, a segment and a header, each for the future position `index`.
 fn create_messages(context: &ReplicaContext, header: Header, index: u64) -> [PeerMessage; 3] {
@@ -66,7 +68,7 @@ fn flood_keeps_memory_flat_while_orders_commit() -> Result<(), Violation> {
             for message in create_messages(simulation.get_context(LIAR), header, index) {
                 simulation.send_peer_message(LIAR, &operator.peers(), &message);
             }
-            simulation.run_for(Duration::from_micros(10))?;
+            simulation.run_for(PHASE_DURATION / MESSAGES_PER_PHASE as u32)?;
         }
         heap_sizes.push(ALLOCATOR.allocated());
     }

@@ -67,7 +67,6 @@ macro_rules! require {
 }
 pub(crate) use require;
 
-#[derive(Default)]
 pub(crate) struct Checker {
     pub fair_order: FairOrder,
     cluster_id: Digest,
@@ -100,7 +99,20 @@ fn require_agreement<T: PartialEq + Debug + Copy>(
 
 impl Checker {
     pub fn new(cluster_id: Digest, adversary: Option<OperatorId>) -> Self {
-        Self { cluster_id, adversary, ..Self::default() }
+        Self {
+            cluster_id,
+            adversary,
+            fair_order: FairOrder::default(),
+            signers: Default::default(),
+            commit_voters: BTreeMap::new(),
+            blocks: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            snapshot_hashes: BTreeMap::new(),
+            sequences: BTreeMap::new(),
+            confirmed_indexes: BTreeMap::new(),
+            answers: BTreeSet::new(),
+            violation: None,
+        }
     }
 
     pub fn is_honest(&self, operator: OperatorId) -> bool {

@@ -9,7 +9,6 @@ use qcx_consensus::*;
 use qcx_protocol::{Digest, GroupId, OperatorId, QUORUM, Signature};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-const VIEW_COUNT: View = 5;
 const GROUP: GroupId = GroupId(0);
 /// The adversary supplies the remaining share of every certificate.
 const HONEST_SHARE_COUNT: usize = QUORUM - 1;
@@ -123,10 +122,9 @@ impl State {
     }
 }
 
-#[test]
-fn certified_blocks_extend_every_committed_block() {
+fn search_states(view_count: View) {
     let mut states = HashSet::from([State::default()]);
-    for view in 1..=VIEW_COUNT {
+    for view in 1..=view_count {
         for state in std::mem::take(&mut states) {
             let outcomes = state.replicas.map(|safety| state.list_outcomes(safety, view));
             for first in &outcomes[0] {
@@ -142,4 +140,15 @@ fn certified_blocks_extend_every_committed_block() {
         assert_eq!(states.iter().map(State::check_commits).max(), Some(view as usize));
         println!("{} states after view {view}", states.len());
     }
+}
+
+#[test]
+fn four_views_never_conflict_with_a_commit() {
+    search_states(4);
+}
+
+#[test]
+#[ignore = "takes several minutes and gigabytes; run it with --release"]
+fn five_views_never_conflict_with_a_commit() {
+    search_states(5);
 }

@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Plants one bug at a time in a temporary copy of the repository and runs the simulator's tests.
+
+Prints which checks catch each bug. Exits with status 1 if a bug is not caught.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+SAFETY = "qcx-consensus/src/safety.rs"
+
+# name: (file under crates/, original code with any whitespace, replacement)
+BUGS = {
+    "vote-before-fsync": (
+        "qcx-replica/src/ordering/voting.rs",
+        "self.publish_when_durable(OrderingMessage::Vote(vote), candidate.id);",
+        "self.append_log_record(candidate.id); self.publish_message(OrderingMessage::Vote(vote));",
+    ),
+    "read-of-uncommitted-state": (
+        "qcx-replica/src/ordering/commit.rs",
+        "self.get_commit_target()",
+        "self.pacemaker.high_qc().block()",
+    ),
+    "empty-disk-votes-at-once": (
+        "qcx-replica/src/ordering/recovery.rs",
+        "phase: Phase::Rejoining { rejoin_view: None },",
+        "phase: Phase::Restarting,",
+    ),
+    "answer-before-recommit": (
+        "qcx-replica/src/ordering/recovery.rs",
+        "ready_view = Some(high_block.view);",
+        "ready_view = Some(0);",
+    ),
+    "no-fsync": ("qcx-storage/src/wal/mod.rs", "self.file.sync_data()?;", ""),
+    "no-deduplication-after-snapshot": (
+        "qcx-engine/src/account.rs",
+        "order_numbers: NumberSet,",
+        "#[serde(skip)] order_numbers: NumberSet,",
+    ),
+    "no-escrow-check": ("qcx-engine/src/engine/orders.rs", "required_escrow > available", "false"),
+    "commit-without-consecutive-views": (
+        SAFETY,
+        "is_successor(self.block.view, self.parent.view)",
+        "(self.block.view > self.parent.view)",
+    ),
+    "second-vote-in-a-view": (SAFETY, "view <= self.last_voted_view", "view < self.last_voted_view"),
+    "no-tc-comparison": (SAFETY, "&& qc_view >= tc.max_high_qc_view()", ""),
+    "timeout-hides-qc": (SAFETY, "high_qc_view < self.one_chain_view", "false"),
+    "horizon-from-one-log": (
+        "qcx-sequencer/src/merge.rs",
+        "select_second_smallest(self.watermarks)",
+        "self.watermarks.into_iter().max().unwrap()",
+    ),
+    "quorum-of-2": ("qcx-protocol/src/ids.rs", "const QUORUM: usize = 3;", "const QUORUM: usize = 2;"),
+}
+
+TEST_COMMAND = "cargo test --release --no-fail-fast -p qcx-simulator --test simulation --test model_check"
+
+
+def copy_repository(destination):
+    listing = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
+    for name in filter(None, listing.split("\0")):
+        (destination / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(REPOSITORY / name, destination / name)
+
+
+def plant_bug(name):
+    """Returns the contents of the bug's file with the bug."""
+    path, original, replacement = BUGS[name]
+    pattern = r"\s*".join(map(re.escape, original.split()))
+    source, match_count = re.subn(pattern, replacement, (REPOSITORY / "crates" / path).read_text())
+    if match_count != 1:
+        sys.exit(f"{name}: {path} has {match_count} occurrences of `{original}`; expected 1")
+    return source
+
+
+def run_tests(directory):
+    """Returns a description of each failed test."""
+    environment = os.environ | {
+        "CARGO_INCREMENTAL": "1",
+        "CARGO_PROFILE_RELEASE_LTO": "false",
+        "CARGO_TARGET_DIR": str(directory / "target"),
+    }
+    result = subprocess.run(
+        TEST_COMMAND.split(), cwd=directory, env=environment, capture_output=True, text=True
+    )
+    failures = []
+    for test, output in re.findall(r"---- (\S+) stdout ----(.*?)(?=\n----|\nfailures:)", result.stdout, re.S):
+        check = re.search(r"seed \d+: \w+|check: \w+", output)
+        failures.append(f"{test} ({check[0] if check else 'assertion'})")
+    if result.returncode != 0 and not failures:
+        sys.exit(f"`{TEST_COMMAND}` failed without a failed test:\n{result.stderr}")
+    return sorted(failures)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bug", action="append", choices=BUGS, help="default: every bug")
+    sources = {name: plant_bug(name) for name in parser.parse_args().bug or BUGS}
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        copy_repository(directory)
+        if failures := run_tests(directory):
+            sys.exit(f"tests fail without a planted bug: {failures}")
+        for name, source in sources.items():
+            path = directory / "crates" / BUGS[name][0]
+            original = path.read_text()
+            path.write_text(source)
+            failures = run_tests(directory)
+            path.write_text(original)
+            missed_count += not failures
+            print(name, *(failures or ["NOT CAUGHT"]), sep="\n    ", flush=True)
+    sys.exit(1 if missed_count else 0)
+
+
+if __name__ == "__main__":
+    main()
