@@ -271,3 +271,19 @@ fn revocation_between_two_versions_is_not_reported_as_unauthorized() {
     venue.run_milliseconds(7000);
     assert_eq!(venue.get_failure(id), SubmissionFailure::OutcomeInaccessible);
 }
+
+#[test]
+fn outcome_lookup_submits_nothing() {
+    let mut venue = Venue::new();
+    venue.inject_event(TRADER, create_buy(1));
+    let [used, unused] = [1, 2].map(OrderNumber).map(|number| {
+        venue
+            .core
+            .look_up_outcome(venue.origin, Authorizer::Account, number, Timestamp::MAX)
+            .unwrap()
+    });
+    venue.run_milliseconds(50);
+    assert_eq!(*venue.get_execution(used).event(), create_buy(1));
+    assert!(matches!(venue.get_failure(unused), SubmissionFailure::Expired { .. }));
+    assert_eq!(venue.core.statistics().signed_request_count, 0);
+}
