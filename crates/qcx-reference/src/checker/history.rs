@@ -9,6 +9,7 @@ use qcx_protocol::*;
 /// A certified `MakerFill` or `OrderRemoved`.
 pub struct Notification {
     pub sequence: Sequence,
+    pub height: Height,
     pub account: AccountId,
     pub record: Record,
     pub received_at: Timestamp,
@@ -109,7 +110,8 @@ impl History {
                     received_at,
                 }),
                 Record::MakerFill { sequence, .. } | Record::OrderRemoved { sequence, .. } => {
-                    let notification = Notification { sequence, account, record, received_at };
+                    let notification =
+                        Notification { sequence, height, account, record, received_at };
                     self.notifications.push(notification);
                 }
                 Record::Skipped { event, cause: SkipCause::Duplicate, .. } => {

@@ -17,7 +17,9 @@ use history::History;
 use qcx_protocol::header::Header;
 use qcx_protocol::*;
 use rayon::prelude::*;
+use replay::{HeaderTimes, Replay};
 use report::report_violation;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,13 +36,22 @@ pub struct CheckOptions {
 }
 
 pub fn check_log(genesis: &Genesis, log: &ClientLog, options: &CheckOptions) -> CheckReport {
-    let check = |(index, log)| check_shard(genesis, ShardId(index as u16), log, options);
+    let mut report = CheckReport::default();
+    let group_times = check_headers(log.headers.iter().collect(), &mut report);
+    let check = |(index, log)| {
+        let shard = ShardId(index as u16);
+        let times = genesis.get_group(shard).and_then(|group| group_times.get(&group));
+        check_shard(
+            ReferenceShard::new(genesis, shard),
+            times.unwrap_or(&HeaderTimes::default()),
+            log,
+            options,
+        )
+    };
     let shard_reports: Vec<_> = match options.is_parallel {
         true => log.shards.par_iter().enumerate().with_max_len(1).map(check).collect(),
         false => log.shards.iter().enumerate().map(check).collect(),
     };
-    let mut report = CheckReport::default();
-    check_headers(log.headers.iter().collect(), &mut report);
     for (index, shard_report) in shard_reports.into_iter().enumerate() {
         report.merge_shard(ShardId(index as u16), shard_report);
     }
@@ -48,8 +59,8 @@ pub fn check_log(genesis: &Genesis, log: &ClientLog, options: &CheckOptions) -> 
 }
 
 fn check_shard(
-    genesis: &Genesis,
-    shard: ShardId,
+    reference: ReferenceShard,
+    times: &HeaderTimes,
     log: &ShardLog,
     options: &CheckOptions,
 ) -> CheckReport {
@@ -57,7 +68,7 @@ fn check_shard(
     let history = History::assemble(log, &mut report);
     order::check_submissions(log, &history, options, &mut report);
     reads::check_monotonicity(log, &history.reads, &mut report);
-    replay::replay_history(ReferenceShard::new(genesis, shard), &history, &mut report);
+    Replay { reference, history: &history, times, report: &mut report }.check_history();
     if options.collect_trades {
         report.trades = history.join_trades();
     }
@@ -68,7 +79,10 @@ fn check_shard(
 }
 
 /// Checks agreement. `headers` are distinct.
-fn check_headers(mut headers: Vec<&Header>, report: &mut CheckReport) {
+fn check_headers(
+    mut headers: Vec<&Header>,
+    report: &mut CheckReport,
+) -> BTreeMap<GroupId, HeaderTimes> {
     report.header_count = headers.len() as u64;
     headers.sort_by_key(|header| (header.group, header.height));
     for [previous, next] in headers.array_windows() {
@@ -79,4 +93,9 @@ fn check_headers(mut headers: Vec<&Header>, report: &mut CheckReport) {
             report_violation!(report, Fork, "{next:?} does not extend {previous:?}");
         }
     }
+    let mut group_times = BTreeMap::<_, HeaderTimes>::new();
+    for header in headers {
+        group_times.entry(header.group).or_default().0.push((header.height, header.time));
+    }
+    group_times
 }

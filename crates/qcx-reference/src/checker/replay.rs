@@ -1,75 +1,161 @@
 //! Feeds the certified order to the reference matcher and compares every result.
+//!
+//! A receipt does not hold its event's exact consensus time, only its header's. So the replay does
+//! not fire timers itself: it applies the certified removals and checks them against the headers.
 
 use super::history::{History, Notification};
 use super::reads::check_read;
-use super::report::{CheckReport, report_violation};
+use super::report::{CheckReport, ExecutedEvent, report_violation};
 use crate::ReferenceShard;
-use qcx_protocol::outcome::{Outcome, Record};
+use crate::log::CompletedRead;
+use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::*;
 
-pub fn replay_history(mut reference: ReferenceShard, history: &History, report: &mut CheckReport) {
-    let mut notifications = history.notifications.as_slice();
-    let mut reads = history.reads.iter().peekable();
-    let mut events = history.events.iter();
-    loop {
-        let sequence = reference.get_sequence();
-        while let Some(read) = reads.next_if(|read| read.answer.sequence == sequence) {
-            check_read(&read.answer, &reference, history, report);
+/// The height and time of each recorded header of one group, in height order.
+#[derive(Default)]
+pub struct HeaderTimes(pub Vec<(Height, Timestamp)>);
+
+impl HeaderTimes {
+    /// Returns the time of the latest recorded header at or below `height`.
+    fn find_time(&self, height: Height) -> Timestamp {
+        let end = self.0.partition_point(|(recorded, _)| *recorded <= height);
+        self.0[..end].last().map_or(Timestamp::ZERO, |(_, time)| *time)
+    }
+}
+
+pub struct Replay<'a> {
+    pub reference: ReferenceShard,
+    pub history: &'a History,
+    pub times: &'a HeaderTimes,
+    pub report: &'a mut CheckReport,
+}
+
+/// Removes and returns the longest prefix of `items` that satisfies `predicate`.
+fn take_prefix<'a, T>(items: &mut &'a [T], predicate: impl Fn(&T) -> bool) -> &'a [T] {
+    let (prefix, remainder) =
+        items.split_at(items.iter().take_while(|item| predicate(item)).count());
+    *items = remainder;
+    prefix
+}
+
+fn is_timer_removal(notification: &&Notification) -> bool {
+    matches!(notification.record, Record::OrderRemoved { cause, .. } if cause != RemovalCause::SelfTrade)
+}
+
+impl Replay<'_> {
+    pub fn check_history(mut self) {
+        let (mut notifications, mut reads) =
+            (&self.history.notifications[..], &self.history.reads[..]);
+        self.check_interval(Vec::new(), take_prefix(&mut reads, |read| read.answer.sequence == 0));
+        for (sequence, executed) in (1..).zip(&self.history.events) {
+            if executed.sequence != sequence {
+                return report_violation!(
+                    self.report,
+                    SequenceGap,
+                    "expected sequence {sequence}, got {executed:?}"
+                );
+            }
+            let due = take_prefix(&mut notifications, |received| received.sequence <= sequence);
+            let (removals, effects): (_, Vec<_>) = due.iter().partition(is_timer_removal);
+            // `check_submissions` reports a duplicate. The sequence numbers after it cannot match.
+            let Some(expected_effects) = self.check_event(executed) else { return };
+            self.compare_notifications(expected_effects, &effects);
+            self.check_interval(
+                removals,
+                take_prefix(&mut reads, |read| read.answer.sequence == sequence),
+            );
         }
-        let Some(executed) = events.next() else { break };
-        if executed.sequence != sequence + 1 {
-            report_violation!(report, SequenceGap, "sequence {sequence} precedes {executed:?}");
-            return;
+        self.report.resting_order_count = self.reference.count_resting_orders() as u64;
+        let last = self.reference.get_sequence();
+        let unmatched = (notifications.first().map(|notification| notification.sequence))
+            .or(reads.first().map(|read| read.answer.sequence));
+        if let Some(sequence) = unmatched {
+            report_violation!(
+                self.report,
+                SequenceGap,
+                "a read or notification has sequence {sequence}, but the last event has {last}"
+            );
         }
-        // `check_submissions` reports the duplicate. The sequence numbers after it cannot match.
-        let Some(expected) = reference.execute_event(executed.account, &executed.event) else {
-            return;
-        };
+    }
+
+    /// Returns the expected notifications, or `None` if the event's number is already used.
+    fn check_event(&mut self, executed: &ExecutedEvent) -> Option<Vec<(AccountId, Record)>> {
+        let min_time = self.times.find_time(executed.height.saturating_sub(1));
+        self.check_expiries(min_time);
+        self.reference.set_time(match executed.outcome {
+            Outcome::Rejected(RejectReason::AlreadyExpired) => {
+                self.times.find_time(executed.height)
+            }
+            _ => min_time,
+        });
+        let expected = self.reference.execute_event(executed.account, &executed.event)?;
         if expected.outcome != executed.outcome {
             report_violation!(
-                report,
+                self.report,
                 WrongOutcome,
                 "expected {:?} in {executed:?}",
                 expected.outcome
             );
         }
-        report.event_count += 1;
+        self.report.event_count += 1;
         match &executed.outcome {
-            Outcome::Placed { fills, .. } => report.fill_count += fills.len() as u64,
-            Outcome::Rejected(_) => report.rejection_count += 1,
+            Outcome::Placed { fills, .. } => self.report.fill_count += fills.len() as u64,
+            Outcome::Rejected(_) => self.report.rejection_count += 1,
             _ => {}
         }
-        let is_due = |notification: &&Notification| notification.sequence <= executed.sequence;
-        let (actual, later) =
-            notifications.split_at(notifications.iter().take_while(is_due).count());
-        notifications = later;
-        compare_notifications(expected.notifications, actual, report);
+        Some(expected.notifications)
     }
-    report.resting_order_count = reference.count_resting_orders() as u64;
-    let last = reference.get_sequence();
-    let unmatched = (notifications.first().map(|notification| notification.sequence))
-        .or(reads.next().map(|read| read.answer.sequence));
-    if let Some(sequence) = unmatched {
-        report_violation!(
-            report,
-            SequenceGap,
-            "a read or notification has sequence {sequence}, but the last event has {last}"
-        );
-    }
-}
 
-fn compare_notifications(
-    mut expected: Vec<(AccountId, Record)>,
-    actual: &[Notification],
-    report: &mut CheckReport,
-) {
-    expected.sort_by_key(|(account, _)| *account);
-    for index in 0..expected.len().max(actual.len()) {
-        let expected = expected.get(index).map(|(account, record)| (account, record));
-        let actual = actual.get(index).map(|received| (&received.account, &received.record));
-        if expected != actual {
-            report_violation!(report, WrongNotification, "expected {expected:?}, got {actual:?}");
-            return;
+    /// Checks the timer removals and the reads between two events, in height order.
+    fn check_interval(&mut self, mut removals: Vec<&Notification>, mut reads: &[CompletedRead]) {
+        removals.sort_by_key(|removal| removal.height);
+        for &Notification { account, ref record, height, .. } in removals {
+            self.check_reads(take_prefix(&mut reads, |read| read.answer.height < height));
+            let time = self.times.find_time(height);
+            if self.reference.apply_timer_removal(account, record, time).as_ref() != Some(record) {
+                report_violation!(
+                    self.report,
+                    WrongNotification,
+                    "{record:?} of account {account} is not due at {time:?}"
+                );
+            }
+        }
+        self.check_reads(reads);
+    }
+
+    fn check_reads(&mut self, reads: &[CompletedRead]) {
+        for CompletedRead { answer, .. } in reads {
+            self.check_expiries(answer.time);
+            check_read(answer, &self.reference, self.history, self.report);
+        }
+    }
+
+    fn check_expiries(&mut self, time: Timestamp) {
+        if let Some(order) = self.reference.find_expired_order(time) {
+            report_violation!(
+                self.report,
+                WrongNotification,
+                "{order:?} is still open at {time:?}"
+            );
+        }
+    }
+
+    fn compare_notifications(
+        &mut self,
+        mut expected: Vec<(AccountId, Record)>,
+        actual: &[&Notification],
+    ) {
+        expected.sort_by_key(|(account, _)| *account);
+        for index in 0..expected.len().max(actual.len()) {
+            let expected = expected.get(index).map(|(account, record)| (account, record));
+            let actual = actual.get(index).map(|received| (&received.account, &received.record));
+            if expected != actual {
+                return report_violation!(
+                    self.report,
+                    WrongNotification,
+                    "expected {expected:?}, got {actual:?}"
+                );
+            }
         }
     }
 }

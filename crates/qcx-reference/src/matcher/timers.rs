@@ -47,4 +47,33 @@ impl ReferenceShard {
         }
         std::mem::take(&mut self.notifications)
     }
+
+    /// Sets consensus time without firing timers.
+    pub(crate) fn set_time(&mut self, time: Timestamp) {
+        self.time = time;
+    }
+
+    pub(crate) fn find_expired_order(&self, time: Timestamp) -> Option<OrderId> {
+        self.book.find_next_expiry().filter(|(expires_at, _)| *expires_at <= time).map(|(_, id)| id)
+    }
+
+    /// Removes the order that `claimed` names if its timer is due at `time`, and returns the record.
+    pub(crate) fn apply_timer_removal(
+        &mut self,
+        account: AccountId,
+        claimed: &Record,
+        time: Timestamp,
+    ) -> Option<Record> {
+        let Record::OrderRemoved { order, cause, .. } = *claimed else { return None };
+        let resting = self.book.get_resting_order((account, order))?;
+        let deadline = match cause {
+            RemovalCause::Expired => resting.expires_at?,
+            RemovalCause::DeadManSwitch => *self.dead_man_deadlines.get(&account)?,
+            RemovalCause::SelfTrade => return None,
+        };
+        if deadline <= time {
+            self.remove_order(account, resting.order, cause);
+        }
+        self.notifications.pop().map(|(_, record)| record)
+    }
 }

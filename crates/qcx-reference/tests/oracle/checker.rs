@@ -1,7 +1,7 @@
 use crate::*;
 use qcx_protocol::event::Event;
 use qcx_protocol::header::Header;
-use qcx_protocol::outcome::{AccountUpdate, Outcome, Record, SkipCause};
+use qcx_protocol::outcome::{AccountUpdate, Outcome, Record, RemovalCause, SkipCause};
 use qcx_protocol::query::*;
 use qcx_protocol::testing::create_test_genesis;
 use qcx_reference::*;
@@ -216,4 +216,33 @@ fn counts_overtake_within_window_without_violation() {
     let report = scenario.check_record();
     assert_eq!(report.violations, []);
     assert_eq!(report.overtakes, BTreeMap::from([(1024, 1)]));
+}
+
+/// Replaces B's buy with a removal of A's sell at height 8, whose time is 80 ms.
+fn check_expiry(expires_at_ms: u64, is_removed: bool) -> Vec<ViolationKind> {
+    let mut scenario = Scenario::new();
+    let time_in_force = TimeInForce::GoodTillTime(Timestamp(expires_at_ms * MILLISECOND));
+    let action = Action::Place(Order { time_in_force, ..create_order(Side::Sell, 5, 100) });
+    scenario.sends[6].2.action = action.clone();
+    if let Record::Executed { event, .. } = &mut scenario.updates[6].2.records[0] {
+        event.action = action;
+    }
+    scenario.updates.remove(7);
+    scenario.reads.pop();
+    if is_removed {
+        let (order, quantity, cause) = (OrderNumber(7), Quantity(5), RemovalCause::Expired);
+        let removal = Record::OrderRemoved { sequence: 7, pair: PAIR, order, quantity, cause };
+        scenario.updates[7].2.records = vec![removal];
+    } else {
+        scenario.updates.pop();
+    }
+    scenario.check_record().violation_counts.into_keys().collect()
+}
+
+#[test]
+fn bounds_expiry_by_header_times() {
+    assert_eq!(check_expiry(80, true), []);
+    assert_eq!(check_expiry(81, true), [ViolationKind::WrongNotification]);
+    assert_eq!(check_expiry(70, false), [ViolationKind::WrongNotification]);
+    assert!(check_expiry(60, false).contains(&ViolationKind::WrongOutcome));
 }
