@@ -23,6 +23,7 @@ struct Feed {
     lookup_index: Option<u64>,
     /// Whether updates beyond `known_index` may have been missed.
     is_end_unknown: bool,
+    start: FeedStart,
 }
 
 #[derive(Default)]
@@ -53,7 +54,8 @@ impl Feeds {
             FeedStart::Live => None,
         };
         let is_end_unknown = matches!(start, FeedStart::Resume(_));
-        let mut feed = Feed { key, next_index, known_index: 0, lookup_index: None, is_end_unknown };
+        let mut feed =
+            Feed { key, next_index, known_index: 0, lookup_index: None, is_end_unknown, start };
         feed.update_lookup(context, lookups, id);
         self.feeds.insert(id, feed);
         self.feed_ids.insert(id);
@@ -100,12 +102,14 @@ impl Feeds {
         reports: MissReports,
     ) {
         let Some(feed) = self.feeds.get_mut(&id) else { return };
+        let is_denied = reports.unauthorized.len() >= QUORUM;
+        let may_be_unregistered = feed.start == FeedStart::Upcoming(1) && feed.known_index == 0;
         if feed.lookup_index != feed.next_index {
             feed.lookup_index = None;
-        } else if reports.unauthorized.len() >= QUORUM {
+        } else if is_denied && !may_be_unregistered {
             self.remove_feed(lookups, id);
             return context.events.push_back(ClientEvent::FeedUnauthorized(id));
-        } else if reports.absent.len() >= QUORUM {
+        } else if is_denied || reports.absent.len() >= QUORUM {
             // Any three operators include an honest signer of every certified update.
             feed.is_end_unknown = false;
         }

@@ -8,6 +8,8 @@ use qcx_protocol::*;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// Limits the pings that one lying node can cause.
+const MIN_RESAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SILENT_PING_COUNT: u32 = 3;
 /// A clock sample is too low by up to its round-trip time, so a slower one never lowers the offset.
 const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
@@ -49,6 +51,7 @@ pub(super) struct Sessions {
     keys: Vec<SecretKey>,
     key_ids: HashMap<PublicKey, KeyId>,
     next_call: CallId,
+    next_resample_at: Timestamp,
 }
 
 impl Sessions {
@@ -94,6 +97,7 @@ impl Sessions {
             keys: Vec::new(),
             key_ids: HashMap::default(),
             next_call: 0,
+            next_resample_at: Timestamp::ZERO,
         })
     }
 
@@ -250,7 +254,10 @@ impl Sessions {
 
     /// Pings the nodes that have no ping outstanding, if `cause` suggests a stale clock estimate.
     pub fn resample_clocks(&mut self, now: Timestamp, cause: RefusalCause) {
-        if matches!(cause, RefusalCause::Expired | RefusalCause::TooFarAhead) {
+        if matches!(cause, RefusalCause::Expired | RefusalCause::TooFarAhead)
+            && now >= self.next_resample_at
+        {
+            self.next_resample_at = now + MIN_RESAMPLE_INTERVAL;
             for node in 0..self.nodes.len() {
                 if self.nodes[node].session.as_ref().is_some_and(|session| session.ping.is_none()) {
                     self.send_ping(now, node);

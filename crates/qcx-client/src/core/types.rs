@@ -119,6 +119,7 @@ pub enum FeedStart {
     /// This index. History is searched at once.
     Resume(u64),
     /// This index, which the caller knows not to exist yet. This saves the search.
+    /// With index 1, the account need not be registered yet.
     Upcoming(u64),
     /// The first update that arrives.
     Live,

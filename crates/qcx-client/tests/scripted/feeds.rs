@@ -95,3 +95,19 @@ fn feed_of_another_account_is_unauthorized() {
         [ClientEvent::FeedUnauthorized(FeedId::Account(SHARD, COUNTERPARTY))]
     ));
 }
+
+#[test]
+fn subscription_waits_for_the_registration_of_its_account() {
+    let mut venue = Venue::new();
+    let (account, key) = (AccountId(3), derive_account_key(TRADER));
+    venue
+        .core
+        .subscribe_account(Origin { account, ..venue.origin }, FeedStart::Upcoming(1))
+        .unwrap();
+    venue.run_milliseconds(5000);
+    let action = Action::Register { owner_key: key.public_key() };
+    let events = vec![Event { number: OrderNumber(1), action }];
+    venue.inject_request(account, &key, venue.approve_events(account, &events), events);
+    venue.run_milliseconds(5);
+    venue.assert_feed_complete(FeedId::Account(SHARD, account), 1);
+}
