@@ -44,7 +44,7 @@ impl ClientCore {
                 self.on_batch(node, batch.header, &codec::encode(&batch.leaves))
             }
             NodeMessage::Refused { request, cause } => {
-                context.sessions.resample_clocks(now, cause);
+                context.sessions.on_refusal(now, cause);
                 self.submissions.on_refusal(context, node, request, cause);
             }
             NodeMessage::Pong { call, time } => context.sessions.on_pong(now, node, call, time),
@@ -61,7 +61,7 @@ impl ClientCore {
             }
             NodeMessage::LookupReply { .. } => {}
             NodeMessage::CallRefused { call, cause } => {
-                context.sessions.resample_clocks(now, cause);
+                context.sessions.on_refusal(now, cause);
                 self.reads.on_refusal(context, node, call, cause);
                 let miss = match cause {
                     RefusalCause::Unauthorized => LookupMiss::Unauthorized,

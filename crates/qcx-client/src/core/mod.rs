@@ -42,6 +42,8 @@ use submissions::Submissions;
 
 /// Resolution of deadlines, backoffs and timeouts. No timer is on the path of a healthy request.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// Applies while submissions are pending, because a step of shard time expires them silently.
+const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A client for any number of accounts and keys, with one connection per node.
 ///
@@ -62,6 +64,7 @@ pub struct ClientCore {
     next_submission_id: u64,
     next_tick_at: Timestamp,
     next_ping_at: Timestamp,
+    next_clock_sample_at: Timestamp,
 }
 
 impl ClientCore {
@@ -96,6 +99,7 @@ impl ClientCore {
             next_submission_id: 0,
             next_tick_at: Timestamp::ZERO,
             next_ping_at: Timestamp::ZERO,
+            next_clock_sample_at: Timestamp::ZERO,
         })
     }
 
@@ -270,8 +274,13 @@ impl ClientCore {
         self.context.now = now;
         if self.next_ping_at <= now {
             self.next_ping_at = now + self.context.config.ping_interval;
+            self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
             self.context.sessions.ping_nodes(now);
             self.feeds.poll_next_feed(&mut self.context, &mut self.lookups);
+        }
+        if self.next_clock_sample_at <= now && self.context.pending_submission_count > 0 {
+            self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
+            self.context.sessions.resample_clocks(now);
         }
         if self.next_tick_at <= now {
             self.next_tick_at = now + TICK_INTERVAL;

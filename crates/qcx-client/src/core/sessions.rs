@@ -252,17 +252,22 @@ impl Sessions {
         (0..self.nodes.len()).for_each(|node| self.send_ping(now, node));
     }
 
-    /// Pings the nodes that have no ping outstanding, if `cause` suggests a stale clock estimate.
-    pub fn resample_clocks(&mut self, now: Timestamp, cause: RefusalCause) {
-        if matches!(cause, RefusalCause::Expired | RefusalCause::TooFarAhead)
-            && now >= self.next_resample_at
-        {
-            self.next_resample_at = now + MIN_RESAMPLE_INTERVAL;
-            for node in 0..self.nodes.len() {
-                if self.nodes[node].session.as_ref().is_some_and(|session| session.ping.is_none()) {
-                    self.send_ping(now, node);
-                }
+    /// Pings the nodes that have no ping outstanding.
+    pub fn resample_clocks(&mut self, now: Timestamp) {
+        if now < self.next_resample_at {
+            return;
+        }
+        self.next_resample_at = now + MIN_RESAMPLE_INTERVAL;
+        for node in 0..self.nodes.len() {
+            if self.nodes[node].session.as_ref().is_some_and(|session| session.ping.is_none()) {
+                self.send_ping(now, node);
             }
+        }
+    }
+
+    pub fn on_refusal(&mut self, now: Timestamp, cause: RefusalCause) {
+        if matches!(cause, RefusalCause::Expired | RefusalCause::TooFarAhead) {
+            self.resample_clocks(now);
         }
     }
 

@@ -171,6 +171,11 @@ impl Ordering {
             self.record_qc(certified.certificate.clone());
         }
         self.catch_up.has_replayed_history = !self.insert_chain(fetch.first_height, blocks);
+        // History holds only committed blocks, but the QC that committed the last one may be lost.
+        if let Some(last) = blocks.last().filter(|_| !self.catch_up.has_replayed_history) {
+            self.catch_up.commit_target = Some(last.certificate.block());
+            self.commit_blocks();
+        }
     }
 
     pub(super) fn handle_chain(

@@ -62,7 +62,10 @@ impl State {
         let mut successors = vec![self.end_block()];
         let ticks =
             OperatorId::ALL.into_iter().zip(self.clocks.map(|clock| Timestamp(clock.0 + 1)));
-        let ticks = ticks.filter(|&(_, time)| time <= LAST_TICK);
+        // Honest replicas with equal logs are interchangeable, so only the first of them ticks.
+        let get_log = |index: usize| (self.clocks[index], self.arrivals.map(|times| times[index]));
+        let is_first = |index| (0..index).all(|other| get_log(other) != get_log(index));
+        let ticks = ticks.filter(|&(author, time)| time <= LAST_TICK && is_first(author.index()));
         for (author, time) in ticks.chain([(LIAR, Timestamp::ZERO), (LIAR, Timestamp::MAX)]) {
             let subsets: [&[usize]; 4] = [&[], &[0], &[1], &[0, 1]];
             successors.extend(subsets.map(|requests| self.append_segment(author, requests, time)));

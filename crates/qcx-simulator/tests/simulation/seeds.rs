@@ -43,3 +43,9 @@ fn equal_seeds_give_equal_traffic() {
         assert_ne!(runs[0].traffic_hash, runs[1].traffic_hash);
     }
 }
+
+/// See journal/simulator-findings.md.
+#[test]
+fn seeds_that_found_bugs_pass() {
+    check_seeds([639, 712], run_seed);
+}
