@@ -6,7 +6,6 @@
 
 use crate::collections::SlotIndex;
 use crate::state_root::{MerkleRecord, MerkleVec, RecordBytes, RecordVec};
-use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::query::Balance;
 use qcx_protocol::{AccountId, Amount, AssetId};
 use serde::{Deserialize, Serialize};
@@ -101,17 +100,16 @@ impl Ledger {
             .collect()
     }
 
-    pub fn deposit(
-        &mut self,
-        account: AccountId,
-        asset: AssetId,
-        amount: u128,
-    ) -> Result<(), RejectReason> {
-        let supply = self.supplies.entry(asset).or_default();
-        *supply = supply.checked_add(amount).ok_or(RejectReason::Overflow)?;
+    /// Whether the supply of `asset` still fits 128 bits with `amount` added.
+    pub fn can_deposit(&self, asset: AssetId, amount: u128) -> bool {
+        self.supplies.get(&asset).is_none_or(|supply| supply.checked_add(amount).is_some())
+    }
+
+    pub fn deposit(&mut self, account: AccountId, asset: AssetId, amount: u128) {
+        assert!(self.can_deposit(asset, amount), "the supply of asset {asset} overflows");
+        *self.supplies.entry(asset).or_default() += amount;
         let slot = self.find_or_create_slot(Some(account), asset);
         self.entries.get_mut(slot).available += amount;
-        Ok(())
     }
 
     pub fn withdraw(&mut self, account: AccountId, asset: AssetId, amount: u128) {

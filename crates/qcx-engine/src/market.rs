@@ -221,16 +221,15 @@ impl Markets {
         market: &Market,
         rules: &MarketRules,
     ) -> Result<(), RejectReason> {
-        if ![market.base, market.quote].iter().all(|&asset| self.catalog.has_asset(venue, asset)) {
-            return Err(RejectReason::UnknownAsset);
-        }
         let listed = self.catalog.listings.iter().map(|listing| &listing.market);
         if (listed.chain(&venue.genesis.markets))
             .any(|other| other.pair == market.pair || other.name.eq_ignore_ascii_case(&market.name))
         {
             return Err(RejectReason::AlreadyListed);
         }
-        let is_valid = market.shard == shard && is_valid_text(&market.name);
+        let has_assets =
+            [market.base, market.quote].iter().all(|&asset| self.catalog.has_asset(venue, asset));
+        let is_valid = has_assets && market.shard == shard && is_valid_text(&market.name);
         let units = Units::new(market).filter(|_| is_valid).ok_or(RejectReason::InvalidListing)?;
         let index = self.units.len().try_into().map_err(|_| RejectReason::InvalidListing)?;
         if !rules.is_valid() {

@@ -110,7 +110,8 @@ pub enum SkipCause {
     TooManyWaiting,
 }
 
-/// When several reasons apply, the first in this order is reported.
+/// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`
+/// precedes `Overflow`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum RejectReason {

@@ -10,13 +10,28 @@ use qcx_protocol::{AccountId, Amount, AssetId, ShardId};
 use triomphe::Arc;
 
 impl ShardEngine {
-    fn check_credit(&self, index: AccountIndex, asset: AssetId) -> Result<AccountId, RejectReason> {
+    fn check_recipient(
+        &self,
+        index: AccountIndex,
+        asset: AssetId,
+    ) -> Result<AccountId, RejectReason> {
         reject_if(
             !self.markets.catalog().has_asset(&self.venue, asset),
             RejectReason::UnknownAsset,
         )?;
         reject_if(self.accounts[index].owner_key.is_none(), RejectReason::UnknownAccount)?;
         Ok(self.accounts[index].id)
+    }
+
+    fn check_credit(
+        &self,
+        index: AccountIndex,
+        asset: AssetId,
+        amount: Amount,
+    ) -> Result<AccountId, RejectReason> {
+        reject_if(amount == Amount::ZERO, RejectReason::InvalidQuantity)?;
+        reject_if(!self.ledger.can_deposit(asset, amount.0), RejectReason::Overflow)?;
+        self.check_recipient(index, asset)
     }
 
     fn check_debit(
@@ -38,9 +53,8 @@ impl ShardEngine {
         asset: AssetId,
         amount: Amount,
     ) -> ActionResult {
-        reject_if(amount == Amount::ZERO, RejectReason::InvalidQuantity)?;
-        let account = self.check_credit(index, asset)?;
-        self.ledger.deposit(account, asset, amount.0)?;
+        let account = self.check_credit(index, asset, amount)?;
+        self.ledger.deposit(account, asset, amount.0);
         Ok(Outcome::Applied)
     }
 
@@ -83,7 +97,11 @@ impl ShardEngine {
         index: AccountIndex,
         proof: &TransferProof,
     ) -> ActionResult {
-        let receipt = proof.to_receipt(self.accounts[index].id, self.shard);
+        let account = self.check_credit(index, proof.asset, proof.amount)?;
+        let source_group = self.venue.genesis.get_group(proof.source);
+        let is_wrong_group = source_group != Some(proof.certificate.header.group);
+        reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
+        let receipt = proof.to_receipt(account, self.shard);
         receipt
             .verify(&self.venue.genesis_committee)
             .map_err(|_| RejectReason::InvalidTransferProof)?;
@@ -91,13 +109,13 @@ impl ShardEngine {
         let is_credited =
             channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index));
         reject_if(is_credited, RejectReason::TransferAlreadyCredited)?;
-        let outcome = self.deposit_escrow(index, proof.asset, proof.amount)?;
+        self.ledger.deposit(account, proof.asset, proof.amount.0);
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
-        Ok(outcome)
+        Ok(Outcome::Applied)
     }
 
     pub(super) fn collect_fees(&mut self, index: AccountIndex, asset: AssetId) -> ActionResult {
-        let account = self.check_credit(index, asset)?;
+        let account = self.check_recipient(index, asset)?;
         let amount = self.ledger.get_available(None, asset);
         if let Some(fee_slot) = self.ledger.find_slot(None, asset) {
             self.ledger.transfer(fee_slot, Some(account), amount);

@@ -53,6 +53,7 @@ impl ShardEngine {
 
     pub(super) fn revoke_key(&mut self, index: AccountIndex, key: PublicKey) -> ActionResult {
         let account = &mut self.accounts[index];
+        reject_if(account.is_owner(&key), RejectReason::InvalidKey)?;
         let key_index = account.find_key(&key).map_err(|_| RejectReason::UnknownKey)?;
         if can_sign(&account.api_keys_mut().remove(key_index)) {
             self.report_key_change(index, key, false);

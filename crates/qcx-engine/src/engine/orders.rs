@@ -68,6 +68,9 @@ impl ShardEngine {
         reject_if(quantity == 0, RejectReason::InvalidQuantity)?;
         let is_price_missing = price.is_none() && time_in_force == TimeInForce::PostOnly;
         reject_if(price == Some(Price(0)) || is_price_missing, RejectReason::InvalidPrice)?;
+        if let TimeInForce::GoodTillTime(expiry) = time_in_force {
+            reject_if(expiry <= self.time, RejectReason::AlreadyExpired)?;
+        }
 
         // A market buy requires no escrow in advance: matching limits it to what it can pay for.
         let ticks = price.map_or(0, |price| price.0);
@@ -77,9 +80,6 @@ impl ShardEngine {
         let escrow =
             units.compute_escrow(side, ticks, quantity, fee_ppm).ok_or(RejectReason::Overflow)?;
 
-        if let TimeInForce::GoodTillTime(expiry) = time_in_force {
-            reject_if(expiry <= self.time, RejectReason::AlreadyExpired)?;
-        }
         if let Some(price) = price {
             let is_outside =
                 rules.price_band.is_some_and(|band| price < band.min || price > band.max);

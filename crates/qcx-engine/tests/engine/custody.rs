@@ -127,6 +127,7 @@ fn invalid_registrations_and_deposits_are_rejected() {
     );
     shard.assert_applied(A, create_deposit(u128::MAX - 2_000));
     shard.assert_rejected(B, create_deposit(1), Overflow);
+    shard.assert_rejected(C, create_deposit(1), Overflow);
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn generate_count(usual: std::ops::Range<u64>) -> impl Strategy<Value = u64> {
 }
 
 fn generate_pair() -> impl Strategy<Value = PairId> {
-    prop_oneof![40 => Just(0), 20 => Just(1), 1 => Just(2)].prop_map(PairId)
+    prop_oneof![40 => Just(0), 20 => Just(1), 2 => 2..5u32].prop_map(PairId)
 }
 
 /// A good-till-time value is an offset from the block's time.
@@ -70,6 +70,30 @@ prop_compose! {
     }
 }
 
+fn generate_management_action() -> impl Strategy<Value = Action> {
+    let generate_key = || (1..6u8).prop_map(|byte| PublicKey([byte; 32]));
+    let generate_name = || select(vec!["", "usd", "a0-usd", "X", "Y"]).prop_map(str::to_owned);
+    let generate_asset = || (0..6u32).prop_map(AssetId);
+    let set_key =
+        (generate_key(), any::<[bool; 3]>()).prop_map(|(key, [read, trade, withdraw])| {
+            Action::SetKey(ApiKey { key, scopes: Scopes { read, trade, withdraw } })
+        });
+    let revoke_key = generate_key().prop_map(|key| Action::RevokeKey { key });
+    let transfer = (0..4u16, generate_asset(), 0..900u128).prop_map(|(shard, asset, amount)| {
+        Action::TransferOut { destination: ShardId(shard), asset, amount: Amount(amount) }
+    });
+    let list_asset = (generate_asset(), generate_name())
+        .prop_map(|(asset, name)| Action::ListAsset { asset, name });
+    let list_pair = (1..5u32, generate_name(), generate_asset(), generate_rules()).prop_map(
+        |(pair, name, base, rules)| {
+            let market =
+                genesis::Market { pair: PairId(pair), name, base, ..GENESIS.markets[0].clone() };
+            Action::ListPair { market: Box::new(market), rules }
+        },
+    );
+    prop_oneof![set_key, revoke_key, transfer, list_asset, list_pair]
+}
+
 /// A target is an index into the account's open orders.
 fn generate_action() -> impl Strategy<Value = Action> {
     let generate_target = || (0..3u64).prop_map(OrderNumber);
@@ -92,6 +116,7 @@ fn generate_action() -> impl Strategy<Value = Action> {
         1 => generate_funds().prop_map(|(asset, _)| Action::CollectFees { asset }),
         2 => (generate_pair(), generate_rules())
             .prop_map(|(pair, rules)| Action::SetRules { pair, rules }),
+        6 => generate_management_action(),
         1 => weighted(0.8, 0..20u32).prop_map(|timeout_ms| Action::SetDeadManSwitch { timeout_ms }),
     ]
 }
@@ -168,6 +193,7 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
             assert_eq!(actual, Ok(QueryResult::OrderStatus(expected)));
         }
     }
+    assert_eq!(shard.engine.answer_query(&Query::Markets), reference.answer_query(&Query::Markets));
     for side in [Side::Buy, Side::Sell] {
         let levels = reference.list_levels(PAIR, side, usize::MAX);
         let expected: Vec<_> =

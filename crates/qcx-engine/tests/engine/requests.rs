@@ -71,7 +71,8 @@ fn invalid_key_changes_are_rejected() {
     let mut shard = TestShard::with_escrow(100);
     let create_action = |key| Action::SetKey(ApiKey { key, scopes: Scopes::ALL });
     shard.assert_rejected(A, create_action(get_owner_key(A)), RejectReason::InvalidKey);
-    shard.assert_rejected(A, Action::RevokeKey { key: get_owner_key(A) }, RejectReason::UnknownKey);
+    shard.assert_rejected(A, Action::RevokeKey { key: get_owner_key(A) }, RejectReason::InvalidKey);
+    shard.assert_rejected(A, Action::RevokeKey { key: API_KEY }, RejectReason::UnknownKey);
     for byte in (100..).take(MAX_API_KEYS) {
         shard.assert_applied(A, create_action(PublicKey([byte; 32])));
     }

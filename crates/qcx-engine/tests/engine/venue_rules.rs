@@ -113,7 +113,7 @@ fn pair_listed_at_run_time_trades_and_shares_escrow() {
     let market = Market { pair, name: "NEW-USD".into(), base: asset, ..GENESIS.markets[0].clone() };
     let create_listing =
         |market| Action::ListPair { market: Box::new(market), rules: Box::default() };
-    shard.assert_rejected(VENUE, create_listing(market.clone()), UnknownAsset);
+    shard.assert_rejected(VENUE, create_listing(market.clone()), InvalidListing);
     shard.assert_rejected(VENUE, Action::ListAsset { asset, name: "usd".into() }, AlreadyListed);
     shard.assert_applied(VENUE, Action::ListAsset { asset, name: "NEW".into() });
     for (invalid, reason) in [
