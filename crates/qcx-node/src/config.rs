@@ -2,6 +2,8 @@
 
 use qcx_config::ConfigError;
 use qcx_protocol::GroupId;
+use qcx_replica::ReplicaConfig;
+use qcx_replica::frontend::FrontendConfig;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -24,9 +26,23 @@ pub struct NodeConfig {
     /// Serves `/health`, `/ready`, `/status` and `/metrics` over unauthenticated HTTP.
     pub status_listen_address: SocketAddr,
     #[serde(default)]
+    pub log_format: LogFormat,
+    #[serde(default)]
     pub threads: ThreadConfig,
     #[serde(default)]
     pub network: NetworkConfig,
+    #[serde(default)]
+    pub frontend: FrontendConfig,
+    #[serde(default)]
+    pub replica: ReplicaConfig,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
 }
 
 /// An absent count is derived from `core_count`.
@@ -36,8 +52,24 @@ pub struct ThreadConfig {
     /// This node's share of the machine. The default is every core that the process may use.
     pub core_count: Option<NonZeroU16>,
     pub frontend_count: Option<NonZeroU16>,
-    /// Threads that assist each group's execution thread.
-    pub execution_worker_count: Option<u16>,
+}
+
+impl ThreadConfig {
+    fn get_core_count(&self) -> usize {
+        let available_count = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.core_count.map_or_else(available_count, |count| count.get().into())
+    }
+
+    /// Signature verification is about half of a node's work.
+    pub(crate) fn get_frontend_count(&self) -> usize {
+        let derived_count = || (self.get_core_count() / 2).clamp(1, 16);
+        self.frontend_count.map_or_else(derived_count, |count| count.get().into())
+    }
+
+    /// Keeps the execution threads of all groups together within the core count.
+    pub(crate) fn get_max_execution_worker_count(&self, group_count: usize) -> usize {
+        (self.get_core_count() / group_count).saturating_sub(1)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +100,25 @@ impl Default for NetworkConfig {
     }
 }
 
+impl NetworkConfig {
+    fn validate(&self) -> Result<(), String> {
+        let minimums = [
+            ("max_client_count", self.max_client_count as u64, 1),
+            ("client_handshake_timeout_ms", self.client_handshake_timeout_ms, 100),
+            ("max_client_unsent_bytes", self.max_client_unsent_bytes as u64, 1 << 16),
+            ("max_total_client_unsent_bytes", self.max_total_client_unsent_bytes as u64, 1 << 16),
+            ("peer_timeout_ms", self.peer_timeout_ms, 100),
+            ("max_peer_unsent_bytes", self.max_peer_unsent_bytes as u64, 1 << 20),
+        ];
+        match minimums.into_iter().find(|(_, value, minimum)| value < minimum) {
+            Some((name, value, minimum)) => {
+                Err(format!("network.{name} is {value}; the minimum is {minimum}"))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
 impl NodeConfig {
     /// A configuration with the conventional file names, beside the configuration file.
     pub fn new(
@@ -85,14 +136,18 @@ impl NodeConfig {
             client_listen_address,
             peer_listen_address,
             status_listen_address,
+            log_format: LogFormat::default(),
             threads: ThreadConfig::default(),
             network: NetworkConfig::default(),
+            frontend: FrontendConfig::default(),
+            replica: ReplicaConfig::default(),
         }
     }
 
     /// Reads the file and resolves its relative paths against the file's directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = qcx_config::load_toml(path)?;
+        config.network.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
         let directory = path.parent().unwrap_or(path);
         for field in [
             &mut config.genesis_file,
@@ -104,6 +159,11 @@ impl NodeConfig {
             *field = directory.join(&field);
         }
         Ok(config)
+    }
+
+    /// The directory of one replica's log, checkpoints and history.
+    pub fn get_group_directory(&self, group: GroupId) -> PathBuf {
+        self.data_directory.join(format!("group-{group}"))
     }
 
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {

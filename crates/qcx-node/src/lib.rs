@@ -1,5 +1,35 @@
 //! One operator's process: the threads, sockets, disks and metrics around the replica stages.
+//!
+//! | threads | job |
+//! | --- | --- |
+//! | `accept-clients`, `accept-peers` | TLS handshakes |
+//! | `frontend-N` | client sockets and a frontend stage |
+//! | `ordering-G` | the ordering stage of group G and its consensus sockets |
+//! | `bulk-G` | the group's second set of peer sockets, for history and checkpoints |
+//! | `log-G`, `execution-G`, `history-G`, `checkpoint-G` | one stage each |
+//! | `status` | HTTP endpoints |
 
+mod acceptor;
+mod clients;
 mod config;
+mod data_directory;
+mod error;
+mod identity;
+mod intake;
+mod lifecycle;
+mod mailbox;
+mod monitoring;
+mod node;
+mod ordering_thread;
+mod peers;
+mod process;
+mod router;
+mod shared;
+mod stage_thread;
 
-pub use config::{NetworkConfig, NodeConfig, ThreadConfig};
+pub use config::{LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
+pub use data_directory::initialize;
+pub use error::NodeError;
+pub use monitoring::status::{GroupStatus, NodeStatus, ThreadStatus};
+pub use node::{BoxedFrontend, Node, StageWrapper};
+pub use process::{run, run_with_wrapper};

@@ -1,7 +1,7 @@
 //! The local clock.
 
 use qcx_protocol::Timestamp;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// Wall time at creation plus monotonic time. Copies agree, and never go backwards on any thread.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +17,10 @@ impl Clock {
     }
 
     pub fn now(&self) -> Timestamp {
-        self.start_time + self.start_instant.elapsed()
+        self.start_time + self.elapsed()
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.start_instant.elapsed()
     }
 }

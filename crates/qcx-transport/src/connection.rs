@@ -10,7 +10,7 @@ use rustix::net::sockopt;
 use serde::Serialize;
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 /// The most bytes that one system call transfers.
@@ -216,6 +216,14 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Sends the end of the stream. Call it once `is_flushed`, and drop the connection later:
+    /// closing a socket that has unread input resets it, which can discard the last frames.
+    pub fn shutdown_write(&mut self) -> Result<(), TransportError> {
+        self.tls.send_close_notify();
+        self.flush()?;
+        Ok(self.socket.shutdown(Shutdown::Write)?)
     }
 }
 

@@ -1,0 +1,208 @@
+//! Accepts connections and completes their TLS handshakes, so that neither the cost of a handshake
+//! nor an unauthenticated socket reaches a thread on the commit path.
+
+use crate::NodeError;
+use crate::shared::Shared;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Token};
+use qcx_protocol::Timestamp;
+use qcx_transport::{Connection, ConnectionLimits, Poller, TlsAcceptor, TransportError};
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const LISTENER_TOKEN: Token = Token(0);
+const LISTEN_BACKLOG: i32 = 65_535;
+const MAX_ACCEPTS_PER_ITERATION: usize = 32;
+/// The pause after `accept` fails, as when the process has no free descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_HANDSHAKE_BYTES: usize = 64 * 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HandshakeError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the handshake timed out")]
+    TimedOut,
+    #[error("the handshake exceeds {MAX_HANDSHAKE_BYTES} bytes")]
+    TooLarge,
+    #[error("too many handshakes are in progress")]
+    Evicted,
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// What distinguishes the client listener from the peer listener.
+pub(crate) trait HandshakePolicy {
+    type Destination;
+
+    /// Called once TLS is established. Returns `None` to wait for more data.
+    fn select_destination(
+        &self,
+        connection: &mut Connection,
+    ) -> Result<Option<Self::Destination>, HandshakeError>;
+
+    fn transfer_connection(&self, connection: Connection, destination: Self::Destination);
+}
+
+pub(crate) struct AcceptorSettings {
+    pub listener_name: &'static str,
+    pub tls: TlsAcceptor,
+    pub limits: ConnectionLimits,
+    pub handshake_timeout: Duration,
+    /// Beyond this count, a new connection evicts the oldest handshake.
+    pub max_handshake_count: usize,
+}
+
+struct Handshake {
+    connection: Connection,
+    address: SocketAddr,
+    deadline: Timestamp,
+    remaining_bytes: usize,
+}
+
+struct Acceptor<'a, P> {
+    shared: &'a Shared,
+    settings: AcceptorSettings,
+    policy: P,
+    /// Tokens increase, so the first entry is the oldest.
+    handshakes: BTreeMap<Token, Handshake>,
+    last_token: Token,
+    failure_count: prometheus::IntCounter,
+    next_warning_at: Timestamp,
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let bind = || -> io::Result<TcpListener> {
+        let listener = TcpListener::bind(address)?;
+        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+        Ok(listener)
+    };
+    bind().map_err(|cause| NodeError::Listen { address, cause })
+}
+
+pub(crate) fn run_acceptor(
+    shared: &Shared,
+    mut listener: TcpListener,
+    settings: AcceptorSettings,
+    policy: impl HandshakePolicy,
+) -> Result<(), NodeError> {
+    let mut poller = Poller::new(shared.clock)?;
+    shared.lifecycle.wake_on_stop(poller.waker());
+    poller.registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+    let mut acceptor = Acceptor {
+        failure_count: shared.metrics.register_listener(settings.listener_name),
+        shared,
+        settings,
+        policy,
+        handshakes: BTreeMap::new(),
+        last_token: LISTENER_TOKEN,
+        next_warning_at: Timestamp::ZERO,
+    };
+    while !shared.lifecycle.is_stopped() {
+        let accept_deadline = acceptor.accept_connections(&listener, &poller);
+        poller.wait(accept_deadline.into_iter().chain(acceptor.expire_handshakes()).min())?;
+        for event in poller.events() {
+            if let Some(mut handshake) = acceptor.handshakes.remove(&event.token()) {
+                let address = handshake.address;
+                handshake.connection.handle_event(event);
+                if let Err(error) = acceptor.advance_handshake(event.token(), handshake, &poller) {
+                    acceptor.record_failure(address, &error);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+impl<P: HandshakePolicy> Acceptor<'_, P> {
+    /// Returns when to call again, unless the backlog is empty.
+    fn accept_connections(&mut self, listener: &TcpListener, poller: &Poller) -> Option<Timestamp> {
+        for _ in 0..MAX_ACCEPTS_PER_ITERATION {
+            match listener.accept() {
+                Ok((socket, address)) => {
+                    if let Err(error) = self.begin_handshake(socket, address, poller) {
+                        self.record_failure(address, &error.into());
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(listener = self.settings.listener_name, %error, "accept failed");
+                    return Some(self.shared.clock.now() + ACCEPT_RETRY_DELAY);
+                }
+            }
+        }
+        Some(Timestamp::ZERO)
+    }
+
+    fn begin_handshake(
+        &mut self,
+        socket: TcpStream,
+        address: SocketAddr,
+        poller: &Poller,
+    ) -> Result<(), TransportError> {
+        if self.handshakes.len() >= self.settings.max_handshake_count
+            && let Some((_, oldest)) = self.handshakes.pop_first()
+        {
+            self.record_failure(oldest.address, &HandshakeError::Evicted);
+        }
+        let mut connection = Connection::accept(socket, &self.settings.tls, self.settings.limits)?;
+        self.last_token.0 += 1;
+        connection.register(poller.registry(), self.last_token)?;
+        let deadline = self.shared.clock.now() + self.settings.handshake_timeout;
+        let remaining_bytes = MAX_HANDSHAKE_BYTES;
+        let handshake = Handshake { connection, address, deadline, remaining_bytes };
+        self.handshakes.insert(self.last_token, handshake);
+        Ok(())
+    }
+
+    fn advance_handshake(
+        &mut self,
+        token: Token,
+        mut handshake: Handshake,
+        poller: &Poller,
+    ) -> Result<(), HandshakeError> {
+        handshake.remaining_bytes -= handshake.connection.receive(handshake.remaining_bytes)?;
+        handshake.connection.flush()?;
+        if handshake.connection.is_established()
+            && let Some(destination) = self.policy.select_destination(&mut handshake.connection)?
+        {
+            let connection = handshake.connection.deregister(poller.registry());
+            self.policy.transfer_connection(connection.map_err(TransportError::Io)?, destination);
+            return Ok(());
+        }
+        if handshake.remaining_bytes == 0 {
+            return Err(HandshakeError::TooLarge);
+        }
+        // With budget left, a connection stays readable only at the end of its stream.
+        if handshake.connection.is_readable() {
+            return Err(TransportError::Closed.into());
+        }
+        self.handshakes.insert(token, handshake);
+        Ok(())
+    }
+
+    /// Returns the earliest remaining deadline.
+    fn expire_handshakes(&mut self) -> Option<Timestamp> {
+        loop {
+            let oldest = self.handshakes.first_entry()?;
+            if oldest.get().deadline > self.shared.clock.now() {
+                return Some(oldest.get().deadline);
+            }
+            let address = oldest.remove().address;
+            self.record_failure(address, &HandshakeError::TimedOut);
+        }
+    }
+
+    /// Logs at most one failure per second, because anyone can cause them.
+    fn record_failure(&mut self, address: SocketAddr, error: &HandshakeError) {
+        self.failure_count.inc();
+        let (now, listener) = (self.shared.clock.now(), self.settings.listener_name);
+        if now >= self.next_warning_at {
+            self.next_warning_at = now + Duration::from_secs(1);
+            tracing::warn!(listener, %address, %error, "handshake failed");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The event loop of one frontend stage and its client sockets.
+
+use super::table::ClientTable;
+use crate::mailbox::Inbox;
+use crate::peers::Lane;
+use crate::router::Router;
+use crate::shared::Shared;
+use crate::{BoxedFrontend, NodeError};
+use qcx_protocol::{GroupId, Timestamp};
+use qcx_replica::frontend::{FrontendInput, FrontendNotice};
+use qcx_replica::stage::StageReport;
+use qcx_replica::{ConnectionId, Effect, Outbox};
+use qcx_transport::Connection;
+use std::time::Duration;
+
+/// Also bounds how long deferred notices accumulate in the mailbox.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) enum FrontendCommand {
+    /// A connection that has completed its handshake.
+    Adopt(Connection),
+    Notice(GroupId, FrontendNotice),
+    /// An encoded `NodeMessage`.
+    Send(ConnectionId, Vec<u8>),
+    Close(ConnectionId),
+}
+
+struct FrontendThread<'a> {
+    shared: &'a Shared,
+    index: u16,
+    stage: BoxedFrontend,
+    stage_deadline: Timestamp,
+    clients: ClientTable<'a>,
+    outbox: Outbox,
+}
+
+pub(crate) fn run_frontend_thread(
+    shared: &Shared,
+    index: u16,
+    stage: BoxedFrontend,
+    mut inbox: Inbox<FrontendCommand>,
+) -> Result<(), NodeError> {
+    let clients = ClientTable::new(shared, index, inbox.poller.registry().try_clone()?);
+    let (stage_deadline, outbox) = (Timestamp::ZERO, Outbox::new());
+    let mut thread = FrontendThread { shared, index, stage, stage_deadline, clients, outbox };
+    let mut next_eviction_at = Timestamp::ZERO;
+    while !shared.lifecycle.is_stopped() {
+        // Results leave before new requests are read, so they wait for no signature verification,
+        // and writing them does not hold back the intake watermark.
+        inbox.drain().for_each(|command| thread.handle_command(command));
+        if thread.stage_deadline <= shared.clock.now() || !thread.clients.disconnected.is_empty() {
+            thread.poll_stage()?;
+        }
+        thread.clients.flush();
+        if thread.clients.has_input() {
+            thread.admit_requests()?;
+            thread.clients.flush();
+        }
+        let now = shared.clock.now();
+        if now >= next_eviction_at {
+            next_eviction_at = now + EVICTION_INTERVAL;
+            thread.clients.evict_clients(now);
+        }
+        let has_work = thread.clients.has_input() || !thread.clients.disconnected.is_empty();
+        let deadline = thread.stage_deadline.min(next_eviction_at);
+        inbox.wait(Some(if has_work { Timestamp::ZERO } else { deadline }))?;
+        inbox.poller.events().for_each(|event| thread.clients.handle_event(event));
+    }
+    Ok(())
+}
+
+impl<'a> FrontendThread<'a> {
+    fn handle_command(&mut self, command: FrontendCommand) {
+        let input = match command {
+            FrontendCommand::Adopt(connection) => {
+                FrontendInput::Connected(self.clients.add_client(connection))
+            }
+            FrontendCommand::Notice(group, notice) => FrontendInput::Notice(group, notice),
+            FrontendCommand::Send(id, payload) => {
+                return self.clients.queue_output(id.serial, |client| client.queue_frame(&payload));
+            }
+            FrontendCommand::Close(id) => return self.clients.close_client(id.serial),
+        };
+        self.stage.handle(input, self.shared.clock.now(), &mut self.outbox);
+        self.stage_deadline = Timestamp::ZERO;
+    }
+
+    /// Relies on the stage admitting or refusing every request in the `poll` after its arrival.
+    fn admit_requests(&mut self) -> Result<(), NodeError> {
+        let min_time = self.shared.intake.begin_batch(self.index.into(), self.shared.clock.now());
+        self.clients.receive_messages(|connection, message, read_at| {
+            let input = FrontendInput::Message(connection, message);
+            self.stage.handle(input, read_at.max(min_time), &mut self.outbox);
+        });
+        self.poll_stage()?.finish_intake_batch(self.index.into());
+        Ok(())
+    }
+
+    /// Returns the router that holds the pending wake-ups.
+    fn poll_stage(&mut self) -> Result<Router<'a>, NodeError> {
+        let now = self.shared.clock.now();
+        for connection in self.clients.disconnected.drain(..) {
+            self.stage.handle(FrontendInput::Disconnected(connection), now, &mut self.outbox);
+        }
+        self.stage_deadline = self.stage.poll(now, &mut self.outbox).unwrap_or(Timestamp::MAX);
+        let mut router = Router::new(self.shared, Lane::Consensus);
+        for effect in self.outbox.drain(..) {
+            match effect {
+                Effect::SendToClient(id, message) if id.frontend_index == self.index => {
+                    self.clients.queue_output(id.serial, |client| client.queue_message(&message));
+                }
+                Effect::DisconnectClient(id) if id.frontend_index == self.index => {
+                    self.clients.close_client(id.serial);
+                }
+                Effect::Report(_, StageReport::Frontend(status)) => {
+                    self.shared.frontends[usize::from(self.index)].report.store(*status);
+                }
+                effect => router.route_effect(effect)?,
+            }
+        }
+        Ok(router)
+    }
+}

@@ -1,0 +1,97 @@
+//! Limits the number of clients, and assigns each to the frontend that has the fewest.
+
+use super::FrontendCommand;
+use crate::NodeError;
+use crate::acceptor::{AcceptorSettings, HandshakeError, HandshakePolicy, run_acceptor};
+use crate::mailbox::WakeList;
+use crate::peers::get_max_peer_handshake_count;
+use crate::shared::{FrontendHandle, Shared};
+use mio::net::TcpListener;
+use qcx_protocol::message::{MAX_CLIENT_FRAME_BYTES, NodeMessage};
+use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+const RESERVED_FILES_PER_NODE: usize = 256;
+const RESERVED_FILES_PER_GROUP: usize = 192;
+const MIN_CLIENT_FILES: usize = 256;
+const MAX_HANDSHAKE_COUNT: usize = 16_384;
+
+/// Keeps clients from using the descriptors that storage and peers need.
+#[derive(Clone, Copy)]
+pub(crate) struct ClientCapacity {
+    max_client_count: usize,
+    max_handshake_count: usize,
+}
+
+impl ClientCapacity {
+    /// Raises the process's open file limit to its hard limit, and divides it.
+    pub fn reserve_descriptors(shared: &Shared) -> Result<Self, NodeError> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+            .map_err(std::io::Error::from)?;
+        let limit = maximum.map_or(usize::MAX, |limit| limit as usize);
+        let reserved_count = RESERVED_FILES_PER_NODE
+            + RESERVED_FILES_PER_GROUP * shared.identity.groups.len()
+            + get_max_peer_handshake_count(shared.identity.groups.len());
+        let required = reserved_count + MIN_CLIENT_FILES;
+        if limit < required {
+            return Err(NodeError::FileLimit { limit, required });
+        }
+        let max_handshake_count = MAX_HANDSHAKE_COUNT.min((limit - reserved_count) / 4);
+        let configured_count = shared.config.network.max_client_count;
+        let max_client_count = configured_count.min(limit - reserved_count - max_handshake_count);
+        if max_client_count < configured_count {
+            tracing::warn!(limit, max_client_count, "the open file limit reduces max_client_count");
+        }
+        Ok(Self { max_client_count, max_handshake_count })
+    }
+}
+
+pub(crate) fn run_client_acceptor(
+    shared: &Shared,
+    listener: TcpListener,
+    ClientCapacity { max_client_count, max_handshake_count }: ClientCapacity,
+) -> Result<(), NodeError> {
+    let network = &shared.config.network;
+    let settings = AcceptorSettings {
+        listener_name: "client",
+        tls: TlsAcceptor::for_clients(&shared.identity.tls),
+        limits: ConnectionLimits {
+            max_frame_bytes: MAX_CLIENT_FRAME_BYTES,
+            max_unsent_bytes: network.max_client_unsent_bytes,
+        },
+        handshake_timeout: Duration::from_millis(network.client_handshake_timeout_ms),
+        max_handshake_count,
+    };
+    run_acceptor(shared, listener, settings, ClientPolicy { shared, max_client_count })
+}
+
+struct ClientPolicy<'a> {
+    shared: &'a Shared,
+    max_client_count: usize,
+}
+
+impl<'a> HandshakePolicy for ClientPolicy<'a> {
+    type Destination = &'a FrontendHandle;
+
+    fn select_destination(
+        &self,
+        connection: &mut Connection,
+    ) -> Result<Option<Self::Destination>, HandshakeError> {
+        if self.shared.count_clients() >= self.max_client_count {
+            let description =
+                format!("the node is at its limit of {} clients", self.max_client_count);
+            connection.queue_message(&NodeMessage::Error { description: description.clone() })?;
+            connection.flush()?;
+            return Err(HandshakeError::Refused(description));
+        }
+        Ok(self.shared.frontends.iter().min_by_key(|frontend| frontend.client_count.load(Relaxed)))
+    }
+
+    fn transfer_connection(&self, connection: Connection, frontend: Self::Destination) {
+        frontend.client_count.fetch_add(1, Relaxed);
+        frontend.mailbox.push(FrontendCommand::Adopt(connection), &mut WakeList::default());
+    }
+}

@@ -1,0 +1,8 @@
+//! Client connections, from the handshake to the frontend stage.
+
+mod frontend_thread;
+mod handshake;
+mod table;
+
+pub(crate) use frontend_thread::{FrontendCommand, run_frontend_thread};
+pub(crate) use handshake::{ClientCapacity, run_client_acceptor};

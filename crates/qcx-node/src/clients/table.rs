@@ -1,0 +1,245 @@
+//! The client sockets of one frontend thread. The cost of an iteration follows the number of active
+//! connections, not the number of open ones.
+
+use crate::shared::Shared;
+use foldhash::HashMap;
+use mio::event::Event;
+use mio::{Registry, Token};
+use qcx_protocol::Timestamp;
+use qcx_protocol::codec;
+use qcx_protocol::message::{ClientMessage, NodeMessage};
+use qcx_replica::ConnectionId;
+use qcx_transport::{Connection, TransportError};
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// Large enough that the frontend stage sees its own overload and refuses requests explicitly.
+const MAX_READ_BYTES_PER_ITERATION: usize = 16 << 20;
+const MAX_READ_BYTES_PER_CLIENT: usize = 512 << 10;
+/// How long a closing connection has to receive its last frames.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct Client {
+    connection: Connection,
+    is_in_read_queue: bool,
+    is_in_flush_queue: bool,
+    /// Set once the connection is closing. It is then neither read nor given new frames.
+    close_deadline: Option<Timestamp>,
+    is_write_closed: bool,
+}
+
+pub(super) struct ClientTable<'a> {
+    shared: &'a Shared,
+    frontend_index: u16,
+    registry: Registry,
+    /// By `ConnectionId::serial`, which is also the poll token.
+    clients: HashMap<u64, Client>,
+    next_serial: u64,
+    /// Served round-robin.
+    read_queue: VecDeque<u64>,
+    flush_queue: VecDeque<u64>,
+    /// Ended connections that the stage has not been told about.
+    pub disconnected: Vec<ConnectionId>,
+}
+
+impl<'a> ClientTable<'a> {
+    pub fn new(shared: &'a Shared, frontend_index: u16, registry: Registry) -> Self {
+        Self {
+            shared,
+            frontend_index,
+            registry,
+            clients: HashMap::default(),
+            next_serial: 0,
+            read_queue: VecDeque::new(),
+            flush_queue: VecDeque::new(),
+            disconnected: Vec::new(),
+        }
+    }
+
+    fn to_connection_id(&self, serial: u64) -> ConnectionId {
+        ConnectionId { frontend_index: self.frontend_index, serial }
+    }
+
+    pub fn add_client(&mut self, mut connection: Connection) -> ConnectionId {
+        let serial = self.next_serial;
+        self.next_serial += 1;
+        let registration = connection.register(&self.registry, Token(serial as usize));
+        let client = Client {
+            connection,
+            // Frames may have arrived with the end of the handshake.
+            is_in_read_queue: true,
+            is_in_flush_queue: false,
+            close_deadline: None,
+            is_write_closed: false,
+        };
+        self.clients.insert(serial, client);
+        self.read_queue.push_back(serial);
+        if let Err(error) = registration {
+            self.remove_client(serial, &error.into());
+        }
+        self.to_connection_id(serial)
+    }
+
+    fn remove_client(&mut self, serial: u64, error: &TransportError) {
+        let Some(client) = self.clients.remove(&serial) else { return };
+        tracing::debug!(frontend = self.frontend_index, serial, %error, "client disconnected");
+        self.shared.frontends[usize::from(self.frontend_index)].client_count.fetch_sub(1, Relaxed);
+        if matches!(error, TransportError::WriteBufferFull { .. }) {
+            self.shared.client_metrics.slow_client_count.inc();
+        }
+        if client.close_deadline.is_none() {
+            self.disconnected.push(self.to_connection_id(serial));
+        }
+    }
+
+    /// Closes the connection after its queued frames.
+    pub fn close_client(&mut self, serial: u64) {
+        self.queue_output(serial, |_| Ok(()));
+        if let Some(Client { close_deadline: deadline @ None, .. }) = self.clients.get_mut(&serial)
+        {
+            *deadline = Some(self.shared.clock.now() + CLOSE_TIMEOUT);
+            self.disconnected.push(self.to_connection_id(serial));
+        }
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let serial = event.token().0 as u64;
+        let Some(client) = self.clients.get_mut(&serial) else { return };
+        if client.is_write_closed && event.is_read_closed() {
+            return self.remove_client(serial, &TransportError::Closed);
+        }
+        client.connection.handle_event(event);
+        if client.connection.is_readable() {
+            enqueue_once(&mut self.read_queue, &mut client.is_in_read_queue, serial);
+        }
+        if !client.connection.is_flushed() {
+            enqueue_once(&mut self.flush_queue, &mut client.is_in_flush_queue, serial);
+        }
+    }
+
+    pub fn has_input(&self) -> bool {
+        !self.read_queue.is_empty() && !self.shared.lifecycle.is_draining()
+    }
+
+    /// Reads each readable client at most once, and passes each message with the time of its read.
+    pub fn receive_messages(
+        &mut self,
+        mut handle_message: impl FnMut(ConnectionId, ClientMessage, Timestamp),
+    ) {
+        let mut total_size = 0;
+        for _ in 0..self.read_queue.len() {
+            if total_size < MAX_READ_BYTES_PER_ITERATION
+                && let Some(serial) = self.read_queue.pop_front()
+            {
+                total_size += self.read_client(serial, &mut handle_message);
+            }
+        }
+        self.shared.client_metrics.received_bytes.inc_by(total_size as u64);
+    }
+
+    /// Returns the number of bytes read.
+    fn read_client(
+        &mut self,
+        serial: u64,
+        mut handle_message: impl FnMut(ConnectionId, ClientMessage, Timestamp),
+    ) -> usize {
+        let connection_id = self.to_connection_id(serial);
+        let Some(client @ Client { close_deadline: None, .. }) = self.clients.get_mut(&serial)
+        else {
+            return 0;
+        };
+        let read_result = client.connection.receive(MAX_READ_BYTES_PER_CLIENT);
+        let read_at = self.shared.clock.now();
+        client.is_in_read_queue = client.connection.is_readable();
+        if client.is_in_read_queue {
+            self.read_queue.push_back(serial);
+        }
+        let frame_error = loop {
+            match client.connection.next_frame().map(|frame| frame.map(codec::decode)) {
+                Ok(Some(Ok(message))) => handle_message(connection_id, message, read_at),
+                Ok(None) => break None,
+                Ok(Some(Err(error))) => {
+                    break Some(format!("frame is not a valid message: {error}"));
+                }
+                Err(error) => break Some(error.to_string()),
+            }
+        };
+        if let Some(description) = frame_error {
+            self.shared.client_metrics.invalid_frame_count.inc();
+            let message = NodeMessage::Error { description };
+            self.queue_output(serial, |connection| connection.queue_message(&message));
+            self.close_client(serial);
+        } else if let Err(error) = &read_result {
+            self.remove_client(serial, error);
+        }
+        read_result.unwrap_or(0)
+    }
+
+    /// Lets `queue_frames` write to the client's buffer, unless the connection has ended.
+    pub fn queue_output(
+        &mut self,
+        serial: u64,
+        queue_frames: impl FnOnce(&mut Connection) -> Result<(), TransportError>,
+    ) {
+        if let Some(client @ Client { close_deadline: None, .. }) = self.clients.get_mut(&serial) {
+            match queue_frames(&mut client.connection) {
+                Ok(()) => {
+                    enqueue_once(&mut self.flush_queue, &mut client.is_in_flush_queue, serial)
+                }
+                Err(error) => self.remove_client(serial, &error),
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(serial) = self.flush_queue.pop_front() {
+            if let Some(Err(error)) = self.clients.get_mut(&serial).map(Client::flush) {
+                self.remove_client(serial, &error);
+            }
+        }
+    }
+
+    /// Ends overdue closing connections, and enforces this thread's share of the total of unsent data.
+    pub fn evict_clients(&mut self, now: Timestamp) {
+        let (mut overdue_serials, mut backlogs) = (Vec::new(), Vec::new());
+        for (&serial, client) in &self.clients {
+            if client.close_deadline.is_some_and(|deadline| deadline <= now) {
+                overdue_serials.push(serial);
+            } else if client.connection.unsent_bytes() > 0 {
+                backlogs.push((client.connection.unsent_bytes(), serial));
+            }
+        }
+        for serial in overdue_serials {
+            self.remove_client(serial, &TransportError::Closed);
+        }
+        let network = &self.shared.config.network;
+        let limit = network.max_total_client_unsent_bytes / self.shared.frontends.len();
+        backlogs.sort_unstable();
+        let mut total_size = 0;
+        for (size, serial) in backlogs {
+            total_size += size;
+            if total_size > limit {
+                self.remove_client(serial, &TransportError::WriteBufferFull { limit });
+            }
+        }
+    }
+}
+
+impl Client {
+    fn flush(&mut self) -> Result<(), TransportError> {
+        self.is_in_flush_queue = false;
+        self.connection.flush()?;
+        if self.close_deadline.is_some() && !self.is_write_closed && self.connection.is_flushed() {
+            self.is_write_closed = true;
+            self.connection.shutdown_write()?;
+        }
+        Ok(())
+    }
+}
+
+fn enqueue_once(queue: &mut VecDeque<u64>, is_in_queue: &mut bool, serial: u64) {
+    if !std::mem::replace(is_in_queue, true) {
+        queue.push_back(serial);
+    }
+}

@@ -1,0 +1,85 @@
+//! The data directory: a lock, an owner file, and one subdirectory per group.
+
+use crate::identity::NodeIdentity;
+use crate::{NodeConfig, NodeError};
+use qcx_config::ConfigError;
+use qcx_protocol::{Digest, GroupId, OperatorId};
+use qcx_replica::Replica;
+use qcx_storage::{DirectoryDisk, Disk};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+const OWNER_FILE: &str = "owner.toml";
+const LAYOUT_VERSION: u32 = 1;
+
+/// Keeps a node from adopting the votes of another operator or venue.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Owner {
+    format_version: u32,
+    cluster_id: Digest,
+    operator: OperatorId,
+}
+
+impl std::fmt::Display for Owner {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { format_version, cluster_id, operator } = self;
+        write!(formatter, "operator {operator} of cluster {cluster_id} (format {format_version})")
+    }
+}
+
+/// Creates the genesis state of every hosted group. Run it once, before the venue first starts.
+/// A replica that has lost its disk must start on an empty directory instead: an initialized one
+/// asserts that it has never voted.
+pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
+    let identity = NodeIdentity::load(config)?;
+    let _lock = lock_data_directory(config, &identity)?;
+    let mut disks = Vec::new();
+    for &group in &identity.groups {
+        let directory = config.get_group_directory(group);
+        let disk = DirectoryDisk::open(&directory)?;
+        if !disk.list_files()?.is_empty() {
+            return Err(NodeError::AlreadyInitialized(directory));
+        }
+        disks.push((group, directory, disk));
+    }
+    disks.into_iter().try_for_each(|(group, directory, disk)| {
+        Replica::initialize(Arc::new(disk), &identity.create_replica_context(group))
+            .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })
+    })
+}
+
+/// The directory stays locked until the result is dropped.
+pub(crate) fn lock_data_directory(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+) -> Result<DirectoryDisk, NodeError> {
+    let lock = DirectoryDisk::open(&config.data_directory)?;
+    let path = config.data_directory.join(OWNER_FILE);
+    let (cluster_id, operator) = (identity.committee.cluster_id, identity.operator);
+    let expected = Owner { format_version: LAYOUT_VERSION, cluster_id, operator };
+    if !path.try_exists()? {
+        qcx_config::save_toml(&path, &expected)?;
+    }
+    let actual: Owner = qcx_config::load_toml(&path)?;
+    if actual != expected {
+        let cause = format!("the data directory belongs to {actual}; this node is {expected}");
+        return Err(ConfigError::new_invalid(&path, cause).into());
+    }
+    Ok(lock)
+}
+
+pub(crate) fn open_replica(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+    group: GroupId,
+) -> Result<Replica, NodeError> {
+    let directory = config.get_group_directory(group);
+    let disk = Arc::new(DirectoryDisk::open(&directory)?);
+    let mut replica_config = config.replica.clone();
+    let worker_count = &mut replica_config.execution.worker_thread_count;
+    *worker_count =
+        config.threads.get_max_execution_worker_count(identity.groups.len()).min(*worker_count);
+    let context = identity.create_replica_context(group);
+    Replica::open(context, replica_config, disk, rand::random())
+        .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })
+}

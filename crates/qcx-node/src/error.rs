@@ -1,0 +1,30 @@
+//! Failures that prevent a node from starting, or stop it.
+
+use qcx_protocol::GroupId;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Config(#[from] qcx_config::ConfigError),
+    #[error("groups lists group {0}, which is not in the genesis")]
+    UnknownGroup(GroupId),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error("data directory {0} is not empty; a replica is initialized only once")]
+    AlreadyInitialized(PathBuf),
+    #[error("cannot open the replica in {directory}: {cause}")]
+    Replica { directory: PathBuf, cause: Box<qcx_replica::ReplicaError> },
+    #[error("the open file limit is {limit}; this node needs at least {required} (ulimit -n)")]
+    FileLimit { limit: usize, required: usize },
+    #[error("QCX_LOG is not a valid log filter: {0}")]
+    LogFilter(String),
+    #[error("a stage halted the node: {0}")]
+    Halted(String),
+    #[error("thread {thread} panicked: {message}")]
+    Panicked { thread: String, message: String },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

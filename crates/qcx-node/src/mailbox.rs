@@ -1,0 +1,166 @@
+//! A queue into one thread's event loop. A wake-up costs its sender about 12 µs, so only the first
+//! push after the receiver has gone to sleep causes one.
+//!
+//! A mailbox has no capacity of its own: stages bound their traffic with progress reports, and
+//! peers are bounded by `QueueQuota`.
+
+use crate::monitoring::metrics::ThreadMetrics;
+use mio::Waker;
+use qcx_protocol::Timestamp;
+use qcx_transport::{Clock, Poller};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+pub(crate) struct Mailbox<T> {
+    state: Mutex<MailboxState<T>>,
+    waker: Arc<Waker>,
+    metrics: ThreadMetrics,
+}
+
+struct MailboxState<T> {
+    items: Vec<T>,
+    /// When the receiver was first notified since it last drained the mailbox.
+    notified_at: Option<Instant>,
+    is_sleeping: bool,
+}
+
+/// Wake-ups that are deferred until a whole batch has been pushed. Dropping performs them.
+#[derive(Default)]
+pub(crate) struct WakeList(Vec<Arc<Waker>>);
+
+impl Drop for WakeList {
+    fn drop(&mut self) {
+        for waker in &self.0 {
+            waker.wake().expect("writing to an open eventfd succeeds");
+        }
+    }
+}
+
+impl<T> Mailbox<T> {
+    pub fn push(&self, item: T, wake_list: &mut WakeList) {
+        self.notify_locked(self.append_item(item), wake_list);
+    }
+
+    /// Queues an item that can wait until the receiver wakes for another reason.
+    pub fn push_deferred(&self, item: T) {
+        drop(self.append_item(item));
+    }
+
+    /// Makes the receiver run one more iteration.
+    pub fn notify(&self, wake_list: &mut WakeList) {
+        self.notify_locked(self.lock_state(), wake_list);
+    }
+
+    fn append_item(&self, item: T) -> MutexGuard<'_, MailboxState<T>> {
+        let mut state = self.lock_state();
+        state.items.push(item);
+        self.metrics.queue_depth.set(state.items.len() as i64);
+        state
+    }
+
+    fn notify_locked(&self, mut state: MutexGuard<MailboxState<T>>, wake_list: &mut WakeList) {
+        state.notified_at.get_or_insert_with(Instant::now);
+        if std::mem::take(&mut state.is_sleeping) {
+            drop(state);
+            wake_list.0.push(self.waker.clone());
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, MailboxState<T>> {
+        self.state.lock().expect("no code panics while it holds a mailbox lock")
+    }
+}
+
+/// The receiving side: waits for the mailbox, sockets and a deadline, and measures its thread.
+pub(crate) struct Inbox<T> {
+    pub poller: Poller,
+    pub mailbox: Arc<Mailbox<T>>,
+    drained_items: Vec<T>,
+    woken_at: Option<Instant>,
+}
+
+impl<T> Inbox<T> {
+    pub fn new(clock: Clock, metrics: ThreadMetrics) -> io::Result<Self> {
+        let poller = Poller::new(clock)?;
+        let state = MailboxState { items: Vec::new(), notified_at: None, is_sleeping: false };
+        let mailbox = Arc::new(Mailbox { state: state.into(), waker: poller.waker(), metrics });
+        Ok(Self { poller, mailbox, drained_items: Vec::new(), woken_at: None })
+    }
+
+    pub fn get_thread_name(&self) -> String {
+        self.mailbox.metrics.thread_name.clone()
+    }
+
+    pub fn wait(&mut self, deadline: Option<Timestamp>) -> io::Result<()> {
+        if let Some(woken_at) = self.woken_at {
+            self.mailbox.metrics.iteration_seconds.observe(woken_at.elapsed().as_secs_f64());
+        }
+        let mut state = self.mailbox.lock_state();
+        state.is_sleeping = state.notified_at.is_none() && deadline != Some(Timestamp::ZERO);
+        let deadline = if state.is_sleeping { deadline } else { Some(Timestamp::ZERO) };
+        drop(state);
+        self.poller.wait(deadline)?;
+        self.mailbox.lock_state().is_sleeping = false;
+        self.woken_at = Some(Instant::now());
+        Ok(())
+    }
+
+    /// Removes every queued item, in order.
+    pub fn drain(&mut self) -> std::vec::Drain<'_, T> {
+        let mut state = self.mailbox.lock_state();
+        std::mem::swap(&mut state.items, &mut self.drained_items);
+        self.mailbox.metrics.queue_depth.set(0);
+        let notified_at = state.notified_at.take();
+        drop(state);
+        if let Some(notified_at) = notified_at {
+            self.mailbox.metrics.queue_delay_seconds.observe(notified_at.elapsed().as_secs_f64());
+        }
+        self.drained_items.drain(..)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::monitoring::metrics::Metrics;
+
+    fn create_inbox() -> Inbox<u32> {
+        Inbox::new(Clock::start(), Metrics::default().register_thread("test", 0)).unwrap()
+    }
+
+    fn receive_item(inbox: &mut Inbox<u32>) -> u32 {
+        loop {
+            inbox.wait(None).unwrap();
+            if let Some(item) = inbox.drain().next() {
+                return item;
+            }
+        }
+    }
+
+    /// A lost wake-up deadlocks the two threads.
+    #[test]
+    fn round_trips_lose_no_wake_up() {
+        let (mut first, mut second) = (create_inbox(), create_inbox());
+        let (first_mailbox, second_mailbox) = (first.mailbox.clone(), second.mailbox.clone());
+        std::thread::spawn(move || {
+            for _ in 0..2_000 {
+                first_mailbox.push(receive_item(&mut second), &mut WakeList::default());
+            }
+        });
+        for item in 0..2_000 {
+            second_mailbox.push(item, &mut WakeList::default());
+            assert_eq!(receive_item(&mut first), item);
+        }
+    }
+
+    #[test]
+    fn running_receiver_is_not_woken_and_does_not_sleep() {
+        let (mut inbox, mut wake_list) = (create_inbox(), WakeList::default());
+        inbox.mailbox.push_deferred(1);
+        inbox.mailbox.push(2, &mut wake_list);
+        assert!(wake_list.0.is_empty());
+        inbox.wait(None).unwrap();
+        assert_eq!(inbox.drain().collect::<Vec<_>>(), [1, 2]);
+    }
+}

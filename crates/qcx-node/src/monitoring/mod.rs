@@ -1,0 +1,6 @@
+//! What a node tells its operator: status, readiness and Prometheus metrics.
+
+pub(crate) mod metrics;
+pub(crate) mod server;
+pub(crate) mod status;
+mod status_metrics;

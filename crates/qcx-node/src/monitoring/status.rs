@@ -1,0 +1,140 @@
+//! The document that `/status` serves: the latest report of every stage, and resource use.
+
+use crate::peers::Lane;
+use crate::shared::{GroupHandle, Shared};
+use procfs::process::{Process, Stat};
+use qcx_protocol::{Digest, GroupId, OperatorId, QUORUM};
+use qcx_replica::checkpoints::CheckpointStatus;
+use qcx_replica::execution::ExecutionStatus;
+use qcx_replica::frontend::FrontendStatus;
+use qcx_replica::history::HistoryStatus;
+use qcx_replica::ordering::OrderingStatus;
+use qcx_replica::stage::StageReport;
+use serde::{Deserialize, Serialize};
+use std::sync::{Mutex, PoisonError};
+
+/// Stage reports are up to 100 ms old.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub version: String,
+    pub cluster_id: Digest,
+    pub operator: OperatorId,
+    pub operator_name: String,
+    pub process_id: u32,
+    /// Every group is ready, and the node is not stopping.
+    pub is_ready: bool,
+    pub uptime_seconds: f64,
+    /// User and system time of the process.
+    pub cpu_seconds: f64,
+    /// The resident set size.
+    pub memory_bytes: u64,
+    pub client_count: usize,
+    pub groups: Vec<GroupStatus>,
+    pub frontends: Vec<FrontendStatus>,
+    pub threads: Vec<ThreadStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub group: GroupId,
+    /// The replica votes, answers clients, and is connected to enough peers for a quorum.
+    pub is_ready: bool,
+    pub connected_peers: Vec<OperatorId>,
+    pub ordering: OrderingStatus,
+    pub execution: ExecutionStatus,
+    pub history: HistoryStatus,
+    pub checkpoints: CheckpointStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ThreadStatus {
+    pub name: String,
+    pub cpu_seconds: f64,
+}
+
+/// The most recent value that a stage has reported.
+#[derive(Default)]
+pub(crate) struct Latest<T>(Mutex<T>);
+
+impl<T: Clone> Latest<T> {
+    pub fn store(&self, value: T) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = value;
+    }
+
+    fn load(&self) -> T {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct GroupReports {
+    ordering: Latest<OrderingStatus>,
+    execution: Latest<ExecutionStatus>,
+    history: Latest<HistoryStatus>,
+    checkpoints: Latest<CheckpointStatus>,
+}
+
+impl GroupReports {
+    pub fn store(&self, report: StageReport) {
+        match report {
+            StageReport::Ordering(status) => self.ordering.store(*status),
+            StageReport::Execution(status) => self.execution.store(*status),
+            StageReport::History(status) => self.history.store(*status),
+            StageReport::Checkpoint(status) => self.checkpoints.store(*status),
+            StageReport::Frontend(_) => unreachable!("a frontend thread stores its own report"),
+        }
+    }
+}
+
+pub(crate) fn is_node_ready(shared: &Shared) -> bool {
+    !shared.lifecycle.is_draining()
+        && !shared.lifecycle.is_stopped()
+        && shared.groups.iter().all(|handle| collect_group_status(shared, handle).is_ready)
+}
+
+fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
+    let links = &handle.lane_metrics[Lane::Consensus as usize];
+    let connected_peers: Vec<_> = (shared.identity.operator.peers().into_iter().zip(links))
+        .filter_map(|(peer, link)| (link.is_connected.get() == 1).then_some(peer))
+        .collect();
+    let (ordering, execution) = (handle.reports.ordering.load(), handle.reports.execution.load());
+    let is_serving = ordering.is_voting && execution.is_ready && !execution.has_diverged;
+    GroupStatus {
+        group: handle.group,
+        is_ready: is_serving && connected_peers.len() + 1 >= QUORUM,
+        connected_peers,
+        ordering,
+        execution,
+        history: handle.reports.history.load(),
+        checkpoints: handle.reports.checkpoints.load(),
+    }
+}
+
+/// Resource figures are zero if `/proc` is not readable.
+pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
+    let process = Process::myself().ok();
+    let process_stat = process.as_ref().and_then(|process| process.stat().ok());
+    let tasks = process.iter().flat_map(Process::tasks).flatten().flatten();
+    let threads = (tasks.flat_map(|task| task.stat()))
+        .map(|stat| ThreadStatus { cpu_seconds: compute_cpu_seconds(&stat), name: stat.comm });
+    let identity = &shared.identity;
+    NodeStatus {
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        cluster_id: identity.committee.cluster_id,
+        operator: identity.operator,
+        operator_name: identity.committee.operators[identity.operator.index()].name.clone(),
+        process_id: std::process::id(),
+        is_ready: is_node_ready(shared),
+        uptime_seconds: shared.clock.elapsed().as_secs_f64(),
+        cpu_seconds: process_stat.as_ref().map_or(0.0, compute_cpu_seconds),
+        memory_bytes: process_stat.map_or(0, |stat| stat.rss * procfs::page_size()),
+        client_count: shared.count_clients(),
+        groups: shared.groups.iter().map(|handle| collect_group_status(shared, handle)).collect(),
+        frontends: shared.frontends.iter().map(|frontend| frontend.report.load()).collect(),
+        threads: threads.collect(),
+    }
+}
+
+fn compute_cpu_seconds(stat: &Stat) -> f64 {
+    (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64
+}

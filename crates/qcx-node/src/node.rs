@@ -1,0 +1,182 @@
+//! Assembles a running node from its configuration.
+
+use crate::acceptor::bind_listener;
+use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
+use crate::data_directory::{lock_data_directory, open_replica};
+use crate::identity::NodeIdentity;
+use crate::lifecycle::Priority::{self, Background, CommitPath};
+use crate::mailbox::WakeList;
+use crate::monitoring::server::run_status_server;
+use crate::monitoring::status::{NodeStatus, collect_status};
+use crate::ordering_thread::run_ordering_thread;
+use crate::peers::{Lane, LinkCommand, run_bulk_thread, run_peer_acceptor};
+use crate::shared::{GroupInboxes, Shared};
+use crate::stage_thread::spawn_stage_thread;
+use crate::{NodeConfig, NodeError};
+use qcx_protocol::topology::Topology;
+use qcx_replica::frontend::{Frontend, FrontendContext, FrontendInput};
+use qcx_replica::{Replica, ReplicaContext, Stage};
+use qcx_storage::DirectoryDisk;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a stopping node keeps voting after its last read from a client, so that the requests
+/// that it admitted commit and their results are delivered.
+const DRAIN_DURATION: Duration = Duration::from_millis(300);
+
+pub type BoxedFrontend = Box<dyn Stage<Input = FrontendInput>>;
+
+/// Lets a test harness replace or decorate stages before their threads start.
+pub trait StageWrapper {
+    fn wrap_replica(&mut self, _context: &ReplicaContext, replica: Replica) -> Replica {
+        replica
+    }
+
+    fn wrap_frontend(&mut self, _context: &FrontendContext, stage: BoxedFrontend) -> BoxedFrontend {
+        stage
+    }
+}
+
+/// Leaves every stage unchanged.
+impl StageWrapper for () {}
+
+/// A node that runs on its own threads. Dropping it stops them without draining.
+pub struct Node {
+    pub(crate) shared: Arc<Shared>,
+    _directory_lock: DirectoryDisk,
+}
+
+impl Node {
+    /// Returns once the node listens. It is ready later, when its replicas have caught up.
+    pub fn start(config: NodeConfig) -> Result<Self, NodeError> {
+        Self::start_with_wrapper(config, &mut ())
+    }
+
+    pub fn start_with_wrapper(
+        config: NodeConfig,
+        wrapper: &mut dyn StageWrapper,
+    ) -> Result<Self, NodeError> {
+        let identity = NodeIdentity::load(&config)?;
+        let topology = identity.load_topology(&config.topology_file)?;
+        let directory_lock = lock_data_directory(&config, &identity)?;
+        let client_listener = bind_listener(config.client_listen_address)?;
+        let peer_listener = bind_listener(config.peer_listen_address)?;
+        let status_listener = bind_listener(config.status_listen_address)?;
+
+        let (groups, frontend_count) =
+            (identity.groups.clone(), config.threads.get_frontend_count());
+        let mut shared = Shared::new(config, identity, frontend_count);
+        let capacity = ClientCapacity::reserve_descriptors(&shared)?;
+        let frontend_inboxes: Vec<_> =
+            (0..frontend_count).map(|_| shared.add_frontend()).collect::<io::Result<_>>()?;
+        let mut replicas = Vec::new();
+        for group in groups {
+            let replica = open_replica(&shared.config, &shared.identity, group)?;
+            let context = shared.identity.create_replica_context(group);
+            replicas.push((wrapper.wrap_replica(&context, replica), shared.add_group(group)?));
+        }
+
+        let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };
+        node.apply_topology(topology);
+        for (group_index, (replica, inboxes)) in replicas.into_iter().enumerate() {
+            node.spawn_replica(group_index, replica, inboxes)?;
+        }
+        let context = node.shared.identity.create_frontend_context();
+        for (inbox, index) in frontend_inboxes.into_iter().zip(0..) {
+            let config = node.shared.config.frontend.clone();
+            let stage = Box::new(Frontend::new(context.clone(), config, rand::random()));
+            let stage = wrapper.wrap_frontend(&context, stage);
+            node.spawn_thread(inbox.get_thread_name(), CommitPath, move |shared| {
+                run_frontend_thread(shared, index, stage, inbox)
+            })?;
+        }
+        node.spawn_thread("accept-peers".into(), CommitPath, |shared| {
+            run_peer_acceptor(shared, peer_listener)
+        })?;
+        node.spawn_thread("accept-clients".into(), Background, move |shared| {
+            run_client_acceptor(shared, client_listener, capacity)
+        })?;
+        node.spawn_thread("status".into(), Background, |shared| {
+            run_status_server(shared, status_listener.into())
+        })?;
+        Ok(node)
+    }
+
+    fn spawn_replica(
+        &self,
+        group_index: usize,
+        replica: Replica,
+        inboxes: GroupInboxes,
+    ) -> Result<(), NodeError> {
+        spawn_stage_thread(&self.shared, replica.log, inboxes.log, Lane::Consensus)?;
+        spawn_stage_thread(&self.shared, replica.execution, inboxes.execution, Lane::Consensus)?;
+        spawn_stage_thread(&self.shared, replica.history, inboxes.history, Lane::Bulk)?;
+        spawn_stage_thread(&self.shared, replica.checkpoints, inboxes.checkpoints, Lane::Bulk)?;
+        self.spawn_thread(inboxes.bulk.get_thread_name(), Background, move |shared| {
+            run_bulk_thread(shared, group_index, inboxes.bulk)
+        })?;
+        self.spawn_thread(inboxes.ordering.get_thread_name(), CommitPath, move |shared| {
+            run_ordering_thread(shared, group_index, replica.ordering, inboxes.ordering)
+        })
+    }
+
+    fn spawn_thread(
+        &self,
+        name: String,
+        priority: Priority,
+        body: impl FnOnce(&Arc<Shared>) -> Result<(), NodeError> + Send + 'static,
+    ) -> Result<(), NodeError> {
+        let shared = self.shared.clone();
+        self.shared.lifecycle.spawn_thread(name, priority, move || body(&shared))
+    }
+
+    /// Reads the topology file again, and reconnects to the peers whose address changed. After an
+    /// error, the previous topology stays in effect.
+    pub fn reload_topology(&self) -> Result<(), NodeError> {
+        self.apply_topology(self.shared.identity.load_topology(&self.shared.config.topology_file)?);
+        Ok(())
+    }
+
+    fn apply_topology(&self, topology: Topology) {
+        let (topology, mut wake_list) = (Arc::new(topology), WakeList::default());
+        for handle in &self.shared.groups {
+            for lane in [Lane::Consensus, Lane::Bulk] {
+                let command = LinkCommand::SetTopology(topology.clone());
+                handle.send_link_command(lane, command, &mut wake_list);
+            }
+        }
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        collect_status(&self.shared)
+    }
+
+    /// Whether a stage has halted or panicked. `stop` returns the cause.
+    pub fn has_failed(&self) -> bool {
+        self.shared.lifecycle.is_stopped()
+    }
+
+    /// Drains the node and joins its threads. If it has failed, returns the cause without joining,
+    /// because a thread may be blocked on the failed disk.
+    pub fn stop(self) -> Result<(), NodeError> {
+        let lifecycle = self.shared.lifecycle.clone();
+        if self.has_failed() {
+            drop(lifecycle.take_threads());
+        } else {
+            lifecycle.begin_draining();
+            std::thread::sleep(DRAIN_DURATION);
+        }
+        drop(self);
+        lifecycle.take_result()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.shared.lifecycle.request_stop();
+        for thread in self.shared.lifecycle.take_threads() {
+            thread.join().expect("threads catch their panics");
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The event loop of a group's bulk lane.
+
+use super::{Lane, LinkCommand, PeerLinks};
+use crate::NodeError;
+use crate::mailbox::Inbox;
+use crate::router::Router;
+use crate::shared::Shared;
+
+pub(crate) fn run_bulk_thread(
+    shared: &Shared,
+    group_index: usize,
+    mut inbox: Inbox<LinkCommand>,
+) -> Result<(), NodeError> {
+    let group = shared.groups[group_index].group;
+    let mut links = PeerLinks::new(shared, group_index, Lane::Bulk, &inbox.poller)?;
+    while !shared.lifecycle.is_stopped() {
+        inbox.wait(Some(links.get_deadline()))?;
+        links.handle_events(&inbox.poller);
+        let mut router = Router::new(shared, Lane::Bulk);
+        links.receive_messages(|sender, message, charge, _| {
+            if let Some(permit) = charge.acquire_permit() {
+                router.deliver_input(group, message.into_input(sender), Some(permit));
+            }
+        });
+        drop(router);
+        inbox.drain().for_each(|command| links.handle_command(command));
+        links.flush();
+        // Bulk transfers recover by their own timeouts.
+        links.report_changes(|_, _| {});
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! Identifies an incoming peer connection and transfers it to the thread of its group and lane.
+
+use super::{Lane, LinkCommand};
+use crate::NodeError;
+use crate::acceptor::{AcceptorSettings, HandshakeError, HandshakePolicy, run_acceptor};
+use crate::mailbox::WakeList;
+use crate::shared::{GroupHandle, Shared};
+use mio::net::TcpListener;
+use qcx_protocol::{Digest, GroupId, OperatorId, codec};
+use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const PEER_PROTOCOL_VERSION: u32 = 1;
+const MAX_HELLO_BYTES: usize = 256;
+
+/// The sender is not named, because its TLS key identifies it.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Hello {
+    protocol_version: u32,
+    cluster_id: Digest,
+    pub group: GroupId,
+    pub lane: Lane,
+}
+
+impl Hello {
+    pub fn new(shared: &Shared, group: GroupId, lane: Lane) -> Self {
+        let cluster_id = shared.identity.committee.cluster_id;
+        Self { protocol_version: PEER_PROTOCOL_VERSION, cluster_id, group, lane }
+    }
+}
+
+/// Three peers may open both lanes of every group at once.
+pub(crate) fn get_max_peer_handshake_count(group_count: usize) -> usize {
+    128 + 6 * group_count
+}
+
+pub(crate) fn run_peer_acceptor(shared: &Shared, listener: TcpListener) -> Result<(), NodeError> {
+    let identity = &shared.identity;
+    let peer_keys = identity.operator.peers().map(|peer| identity.get_tls_key(peer));
+    let settings = AcceptorSettings {
+        listener_name: "peer",
+        tls: TlsAcceptor::for_peers(&identity.tls, peer_keys.into()),
+        limits: ConnectionLimits { max_frame_bytes: MAX_HELLO_BYTES, max_unsent_bytes: 0 },
+        handshake_timeout: Duration::from_millis(shared.config.network.peer_timeout_ms),
+        max_handshake_count: get_max_peer_handshake_count(shared.groups.len()),
+    };
+    run_acceptor(shared, listener, settings, PeerPolicy(shared))
+}
+
+struct PeerPolicy<'a>(&'a Shared);
+
+impl<'a> HandshakePolicy for PeerPolicy<'a> {
+    type Destination = (&'a GroupHandle, Lane, OperatorId);
+
+    fn select_destination(
+        &self,
+        connection: &mut Connection,
+    ) -> Result<Option<Self::Destination>, HandshakeError> {
+        let (identity, key) = (&self.0.identity, connection.get_remote_key());
+        let mut peers = identity.operator.peers().into_iter();
+        let peer = peers
+            .find(|&peer| peer < identity.operator && Some(identity.get_tls_key(peer)) == key)
+            .ok_or_else(|| HandshakeError::Refused("the lower operator must connect".into()))?;
+        let refuse = |cause| HandshakeError::Refused(format!("operator {peer} sent {cause}"));
+        let Some(frame) = connection.next_frame()? else { return Ok(None) };
+        let hello: Hello =
+            codec::decode(frame).map_err(|error| refuse(format!("an invalid Hello: {error}")))?;
+        let expected = Hello::new(self.0, hello.group, hello.lane);
+        if hello != expected {
+            return Err(refuse(format!("{hello:?}; expected {expected:?}")));
+        }
+        match self.0.find_group(hello.group) {
+            Some(handle) => Ok(Some((handle, hello.lane, peer))),
+            None => Err(refuse(format!("{hello:?}, but this node does not host that group"))),
+        }
+    }
+
+    fn transfer_connection(&self, connection: Connection, (handle, lane, peer): Self::Destination) {
+        let command = LinkCommand::Adopt(peer, connection);
+        handle.send_link_command(lane, command, &mut WakeList::default());
+    }
+}

@@ -1,0 +1,101 @@
+//! The three links of one group and lane, as one event loop drives them.
+
+use super::Lane;
+use super::handshake::Hello;
+use super::link::{Link, MessageHandler};
+use crate::shared::Shared;
+use mio::Registry;
+use qcx_protocol::topology::Topology;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_transport::{Clock, Connection, Poller};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Recipients {
+    One(OperatorId),
+    All,
+}
+
+pub(crate) enum LinkCommand {
+    /// An encoded `PeerMessage`.
+    Send(Recipients, Vec<u8>),
+    /// An authenticated incoming connection.
+    Adopt(OperatorId, Connection),
+    SetTopology(Arc<Topology>),
+}
+
+pub(crate) struct PeerLinks<'a> {
+    links: [Link<'a>; OPERATOR_COUNT - 1],
+    registry: Registry,
+    clock: Clock,
+}
+
+impl<'a> PeerLinks<'a> {
+    pub fn new(
+        shared: &'a Shared,
+        group_index: usize,
+        lane: Lane,
+        poller: &Poller,
+    ) -> std::io::Result<Self> {
+        let (handle, peers) = (&shared.groups[group_index], shared.identity.operator.peers());
+        let links = std::array::from_fn(|index| {
+            let metrics = &handle.lane_metrics[lane as usize][index];
+            Link::new(shared, Hello::new(shared, handle.group, lane), peers[index], metrics)
+        });
+        Ok(Self { links, registry: poller.registry().try_clone()?, clock: shared.clock })
+    }
+
+    pub fn handle_command(&mut self, command: LinkCommand) {
+        match command {
+            LinkCommand::Send(recipients, payload) => self.queue_frame(recipients, &payload),
+            LinkCommand::Adopt(peer, connection) => {
+                if let Some(link) = self.links.iter_mut().find(|link| link.peer == peer) {
+                    link.open_session(connection, &self.registry);
+                }
+            }
+            LinkCommand::SetTopology(topology) => {
+                self.links.iter_mut().for_each(|link| link.set_topology(&topology));
+            }
+        }
+    }
+
+    /// Applies the events of the last wait and runs the timers. Call it before `handle_command`,
+    /// so that no event of a replaced connection reaches its successor.
+    pub fn handle_events(&mut self, poller: &Poller) {
+        let now = self.clock.now();
+        for link in &mut self.links {
+            poller.events().for_each(|event| link.handle_event(event));
+            link.run_timers(now, &self.registry);
+        }
+    }
+
+    /// Gives each peer one time slice.
+    pub fn receive_messages(&mut self, mut handle_message: impl MessageHandler) {
+        self.links.iter_mut().for_each(|link| link.receive_messages(&mut handle_message));
+    }
+
+    /// Passes each peer whose connection opened or closed, and whether it is now connected.
+    pub fn report_changes(&mut self, mut handle_change: impl FnMut(OperatorId, bool)) {
+        for link in &mut self.links {
+            if let Some(is_connected) = link.take_change() {
+                handle_change(link.peer, is_connected);
+            }
+        }
+    }
+
+    pub fn queue_frame(&mut self, recipients: Recipients, payload: &[u8]) {
+        for link in &mut self.links {
+            if recipients == Recipients::All || recipients == Recipients::One(link.peer) {
+                link.queue_frame(payload);
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        self.links.iter_mut().for_each(Link::flush);
+    }
+
+    pub fn get_deadline(&self) -> Timestamp {
+        self.links.iter().map(Link::get_deadline).fold(Timestamp::MAX, Ord::min)
+    }
+}

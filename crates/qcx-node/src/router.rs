@@ -1,0 +1,113 @@
+//! Carries out the effects of a stage by pushing them to the mailboxes of other threads.
+
+use crate::NodeError;
+use crate::clients::FrontendCommand;
+use crate::mailbox::WakeList;
+use crate::ordering_thread::OrderingCommand;
+use crate::peers::{Lane, LinkCommand, QuotaPermit, Recipients};
+use crate::shared::{GroupHandle, Shared};
+use qcx_protocol::{GroupId, codec};
+use qcx_replica::frontend::FrontendNotice;
+use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+
+/// A stage's input. One from a peer counts against that peer's quota until it has been handled.
+pub(crate) struct Delivery<T> {
+    pub input: T,
+    pub permit: Option<QuotaPermit>,
+}
+
+/// Routes one batch. Dropping it wakes the sleeping receivers.
+pub(crate) struct Router<'a> {
+    shared: &'a Shared,
+    /// The lane of the peer messages that the stage sends.
+    lane: Lane,
+    wake_list: WakeList,
+}
+
+impl<'a> Router<'a> {
+    pub fn new(shared: &'a Shared, lane: Lane) -> Self {
+        Self { shared, lane, wake_list: WakeList::default() }
+    }
+
+    /// After an error, the caller must discard the stage's remaining effects.
+    pub fn route_effect(&mut self, effect: Effect) -> Result<(), NodeError> {
+        match effect {
+            Effect::Deliver(group, input) => self.deliver_input(group, input, None),
+            Effect::NotifyFrontends(group, notice) => self.notify_frontends(group, &notice),
+            Effect::SendToPeer(group, peer, message) => {
+                self.send_to_peers(group, Recipients::One(peer), codec::encode(&message));
+            }
+            Effect::Broadcast(group, message) => {
+                self.send_to_peers(group, Recipients::All, codec::encode(&message));
+            }
+            Effect::SendToClient(connection, message) => {
+                let command = FrontendCommand::Send(connection, codec::encode(&message));
+                self.send_to_frontend(connection, command);
+            }
+            Effect::DisconnectClient(connection) => {
+                self.send_to_frontend(connection, FrontendCommand::Close(connection));
+            }
+            Effect::Report(group, report) => self.get_group(group).reports.store(report),
+            Effect::Halt(cause) => return Err(NodeError::Halted(cause)),
+        }
+        Ok(())
+    }
+
+    pub fn deliver_input(
+        &mut self,
+        group: GroupId,
+        input: ReplicaInput,
+        permit: Option<QuotaPermit>,
+    ) {
+        let (handle, wake_list) = (self.get_group(group), &mut self.wake_list);
+        match input {
+            ReplicaInput::Ordering(input) => {
+                handle.ordering.push(OrderingCommand::Input(Delivery { input, permit }), wake_list);
+            }
+            ReplicaInput::Log(input) => handle.log.push(Delivery { input, permit }, wake_list),
+            ReplicaInput::Execution(input) => {
+                handle.execution.push(Delivery { input, permit }, wake_list);
+            }
+            ReplicaInput::History(input) => {
+                handle.history.push(Delivery { input, permit }, wake_list);
+            }
+            ReplicaInput::Checkpoint(input) => {
+                handle.checkpoints.push(Delivery { input, permit }, wake_list);
+            }
+        }
+    }
+
+    /// A payload that is too large for the consensus lane takes the bulk lane.
+    pub fn send_to_peers(&mut self, group: GroupId, recipients: Recipients, payload: Vec<u8>) {
+        let lane = if payload.len() > self.lane.max_frame_bytes() { Lane::Bulk } else { self.lane };
+        let command = LinkCommand::Send(recipients, payload);
+        self.get_group(group).send_link_command(lane, command, &mut self.wake_list);
+    }
+
+    /// Ends a frontend's intake batch, all of whose requests this router has pushed.
+    pub fn finish_intake_batch(mut self, frontend_index: usize) {
+        for group_index in self.shared.intake.finish_batch(frontend_index) {
+            self.shared.groups[group_index].ordering.notify(&mut self.wake_list);
+        }
+    }
+
+    fn notify_frontends(&mut self, group: GroupId, notice: &FrontendNotice) {
+        for frontend in &self.shared.frontends {
+            let command = FrontendCommand::Notice(group, notice.clone());
+            match notice {
+                // Load only affects new requests, and a frontend drains its mailbox before it reads.
+                FrontendNotice::Load(_) => frontend.mailbox.push_deferred(command),
+                _ => frontend.mailbox.push(command, &mut self.wake_list),
+            }
+        }
+    }
+
+    fn send_to_frontend(&mut self, connection: ConnectionId, command: FrontendCommand) {
+        let frontend = &self.shared.frontends[usize::from(connection.frontend_index)];
+        frontend.mailbox.push(command, &mut self.wake_list);
+    }
+
+    fn get_group(&self, group: GroupId) -> &'a GroupHandle {
+        self.shared.find_group(group).expect("stages address only the hosted groups")
+    }
+}
