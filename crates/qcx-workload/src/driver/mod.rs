@@ -11,11 +11,9 @@ mod worker;
 pub use latency::{LatencySummary, to_latency_us};
 pub use types::*;
 
-use crate::Workload;
+use crate::{AccountKeys, Workload};
 use foldhash::HashMap;
 use qcx_client::{Clock, VerificationCache};
-use qcx_protocol::hash::HashDomain;
-use qcx_protocol::request::ApprovalStatement;
 use qcx_protocol::*;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,7 +22,6 @@ use worker::Worker;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// Time for the threads to start before the first scheduled row.
 const START_DELAY: Duration = Duration::from_millis(20);
-const ACCOUNT_KEY_DOMAIN: HashDomain = HashDomain::new("qcx/1/load-account-key");
 
 /// What all threads of a run share.
 struct RunContext<'a> {
@@ -33,9 +30,7 @@ struct RunContext<'a> {
     options: &'a LoadOptions,
     shards: HashMap<PairId, ShardId>,
     cluster_id: Digest,
-    /// A custodian's signature that is never sent. The accounts' keys derive from it, so they are
-    /// secret, and equal in every run and process that has the custodian's key.
-    key_secret: Signature,
+    account_keys: AccountKeys,
     clock: Clock,
     cache: VerificationCache,
 }
@@ -95,7 +90,6 @@ impl<'a> RunContext<'a> {
             return Err(LoadError::TooManyRows(workload.rows.len()));
         }
         let cluster_id = target.genesis.compute_cluster_id();
-        let statement = ApprovalStatement { shard: ShardId(0), account: AccountId(0), events: &[] };
         let markets = workload.listing.markets.iter();
         Ok(Self {
             workload,
@@ -103,14 +97,14 @@ impl<'a> RunContext<'a> {
             options,
             shards: markets.map(|market| (market.pair, market.shard)).collect(),
             cluster_id,
-            key_secret: statement.sign(&cluster_id, &target.custodian_keys[0]).signature,
+            account_keys: AccountKeys::new(&cluster_id, &target.custodian_keys[0]),
             clock: Clock::start(),
             cache: VerificationCache::default(),
         })
     }
 
     fn derive_account_key(&self, account: AccountId) -> SecretKey {
-        SecretKey::from_seed(&ACCOUNT_KEY_DOMAIN.hash_value(&(self.key_secret, account)).0)
+        SecretKey::from_seed(&self.account_keys.derive_seed(account))
     }
 
     fn choose_start_time(&self, phase: Phase) -> Result<Timestamp, LoadError> {

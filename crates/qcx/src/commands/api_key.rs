@@ -1,0 +1,115 @@
+use crate::arguments::{AccountArguments, ShardArguments};
+use crate::context::Context;
+use crate::describe::list_scopes;
+use crate::report::Report;
+use crate::session::Session;
+use crate::submission::{SenderArguments, submit_to_shards};
+use anyhow::Result;
+use qcx_client::Account;
+use qcx_protocol::PublicKey;
+use qcx_protocol::event::Action;
+use qcx_protocol::event::{ApiKey, Scopes};
+use serde_json::json;
+
+/// Add, revoke or list an account's API keys
+///
+/// Keys are held per shard. Without --pair or --shard, a command applies to every shard in which
+/// the account is registered. Only the owner key may change keys.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  qcx api-key add $(qcx keygen bot.key) --scopes read,trade --account 1"
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Add a key, or replace its scopes
+    Add {
+        #[command(flatten)]
+        change: ChangeArguments,
+        /// What the key may do, separated by commas
+        #[arg(long, required = true, value_delimiter = ',', ignore_case = true)]
+        scopes: Vec<Scope>,
+    },
+    /// Revoke a key. Its open orders remain
+    Revoke(ChangeArguments),
+    /// List the owner key and the API keys
+    List {
+        #[command(flatten)]
+        shard: ShardArguments,
+        #[command(flatten)]
+        account: AccountArguments,
+    },
+}
+
+#[derive(clap::Args)]
+struct ChangeArguments {
+    /// The API key, as printed by `qcx keygen`
+    public_key: PublicKey,
+    #[command(flatten)]
+    shard: ShardArguments,
+    #[command(flatten)]
+    sender: SenderArguments,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Scope {
+    /// Balances, orders, history and the account feed
+    Read,
+    /// Orders, cancellations and the dead-man switch
+    Trade,
+    /// Withdrawals and transfers
+    Withdraw,
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    match arguments.command {
+        Command::Add { change, scopes } => {
+            let [read, trade, withdraw] =
+                [Scope::Read, Scope::Trade, Scope::Withdraw].map(|scope| scopes.contains(&scope));
+            let api_key =
+                ApiKey { key: change.public_key, scopes: Scopes { read, trade, withdraw } };
+            change_key(session, &change, Action::SetKey(api_key))
+        }
+        Command::Revoke(change) => {
+            change_key(session, &change, Action::RevokeKey { key: change.public_key })
+        }
+        Command::List { shard, account } => {
+            let mut rows = Vec::new();
+            for (shard, settings) in account.read_shards(session, &shard, Account::get_settings)? {
+                rows.push(json!({"shard": shard, "key": settings.owner_key, "scopes": ["owner"]}));
+                for ApiKey { key, scopes } in settings.api_keys {
+                    rows.push(json!({"shard": shard, "key": key, "scopes": list_scopes(scopes)}));
+                }
+            }
+            Ok(Report::from_rows("keys", &["shard", "key", "scopes"], rows))
+        }
+    }
+}
+
+fn change_key(session: &Session, change: &ChangeArguments, action: Action) -> Result<Report> {
+    let ChangeArguments { public_key, shard, sender } = change;
+    let mut shards = sender.account.read_shards(session, shard, Account::get_settings)?;
+    if let Action::RevokeKey { .. } = action {
+        shards.retain(|(_, settings)| {
+            settings.api_keys.iter().any(|api_key| api_key.key == *public_key)
+        });
+        anyhow::ensure!(
+            !shards.is_empty(),
+            "{public_key} is not an API key of account {}",
+            sender.account.account
+        );
+    }
+    anyhow::ensure!(
+        shards.len() == 1 || sender.event.receipt_path.is_none(),
+        "--receipt needs one shard, but the change applies to {}; pass --pair or --shard",
+        shards.len()
+    );
+    submit_to_shards(shards.into_iter().map(|(shard, _)| shard), |shard| {
+        sender.submit_action(session, shard, action.clone())
+    })
+}

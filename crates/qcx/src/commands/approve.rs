@@ -1,0 +1,43 @@
+use crate::context::Context;
+use crate::decimals::ShardFormatter;
+use crate::json_file::PendingFile;
+use crate::proposal::Proposal;
+use crate::report::{Report, print_notice};
+use anyhow::{Result, ensure};
+use qcx_config::KeyFile;
+use std::path::PathBuf;
+
+/// Review and sign a proposal as one custodian or administrator, offline
+///
+/// Needs only <cluster>/genesis.toml. The signature is added to the file. An approval does not
+/// expire and cannot be revoked, and the event executes at most once.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A file written with --propose
+    #[arg(value_name = "PROPOSAL")]
+    proposal_path: PathBuf,
+    /// The approver's private key. Without it, the proposal is only shown
+    #[arg(long = "key", value_name = "FILE")]
+    key_path: Option<PathBuf>,
+    /// Sign without asking for confirmation
+    #[arg(long = "yes", short = 'y', requires = "key_path")]
+    is_confirmed: bool,
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let genesis = context.load_genesis()?;
+    let mut proposal = Proposal::load(&arguments.proposal_path, &genesis)?;
+    let formatter = ShardFormatter::from_genesis(&genesis, proposal.shard);
+    let description = proposal.describe(&genesis, &formatter)?;
+    let Some(key_path) = arguments.key_path else { return Ok(description) };
+    proposal.sign(&genesis, &KeyFile::load(&key_path)?.to_secret_key())?;
+    if !arguments.is_confirmed {
+        print_notice(format_args!("{}\nApprove? [y/N]", description.text));
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        let is_confirmed = matches!(&*answer.trim().to_ascii_lowercase(), "y" | "yes");
+        ensure!(is_confirmed, "not approved; answer y, or pass --yes");
+    }
+    PendingFile::create(&arguments.proposal_path)?.write_json(&proposal)?;
+    proposal.describe(&genesis, &formatter)
+}

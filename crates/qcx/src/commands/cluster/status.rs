@@ -1,0 +1,119 @@
+use crate::context::Context;
+use crate::failure::FailureKind;
+use crate::report::{Report, join_values};
+use anyhow::{Result, ensure};
+use qcx_node::{GroupStatus, NodeStatus};
+use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, QUORUM};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+
+/// Show each node's health, and each operator's leader delay, complaints and exclusion
+///
+/// The figures come from the nodes' HTTP status endpoints and are not certified. For a local cluster,
+/// the exit code is 6 if a group has fewer than 3 ready replicas.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Ask this status address instead of the local cluster's. Repeat for several nodes
+    #[arg(long = "node", value_name = "HOST:PORT")]
+    status_addresses: Vec<String>,
+}
+
+pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Result<Report> {
+    let genesis = context.load_genesis()?;
+    let is_whole_cluster = status_addresses.is_empty();
+    let mut rows: Vec<_> =
+        status_addresses.iter().map(|address| json!({"status_address": address})).collect();
+    if is_whole_cluster {
+        ensure!(
+            context.is_local_cluster(),
+            "this is not a local cluster; pass status addresses as --node"
+        );
+        for node in &mut context.open_local_cluster()?.nodes {
+            rows.push(json!({
+                "status_address": node.info.status_address,
+                "operator": genesis.operators[node.info.operator.index()].name,
+                "pid": node.find_pid()?,
+                "log_file": node.log_path().display().to_string(),
+            }));
+        }
+    }
+    let cluster_id = genesis.compute_cluster_id();
+    let statuses: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            rows.iter_mut().map(|row| scope.spawn(|| update_node_row(row, cluster_id))).collect();
+        threads.into_iter().filter_map(|thread| thread.join().ok()?).collect()
+    });
+
+    let operators =
+        OperatorId::ALL.map(|operator| describe_operator(&genesis, operator, &statuses));
+    let node_columns =
+        ["operator", "status_address", "state", "pid", "height", "clients", "memory_mib"];
+    let operator_columns =
+        ["operator", "responsive", "leader_delay_us", "complaints", "excluded_in_groups"];
+    let report = Report::from_rows("nodes", &node_columns, rows)
+        .merge("\n\n", Report::from_rows("operators", &operator_columns, operators.into()));
+    if is_whole_cluster {
+        return Ok(report.merge("\n\n", describe_availability(&genesis, &statuses)));
+    }
+    let ready_count = statuses.iter().filter(|status| status.is_ready).count();
+    Ok(Report {
+        failure: (ready_count < status_addresses.len()).then_some(FailureKind::Unavailable),
+        ..report
+    })
+}
+
+fn update_node_row(row: &mut Value, cluster_id: Digest) -> Option<NodeStatus> {
+    let result = qcx_cluster::fetch_endpoint(row["status_address"].as_str()?, "/status")
+        .and_then(|body| Ok(serde_json::from_str::<NodeStatus>(&body)?));
+    row["error"] = json!(result.as_ref().err().map(ToString::to_string));
+    row["state"] = json!(match &result {
+        Ok(status) if status.cluster_id != cluster_id => "wrong_cluster",
+        Ok(status) if status.is_ready => "ready",
+        Ok(_) => "not_ready",
+        Err(_) if row.get("pid") == Some(&Value::Null) => "stopped",
+        Err(_) => "unreachable",
+    });
+    let status = result.ok().filter(|status| status.cluster_id == cluster_id)?;
+    row["operator"] = json!(status.operator_name);
+    row["pid"] = json!(status.process_id);
+    row["height"] = json!(status.groups.iter().map(|group| group.ordering.committed_height).max());
+    row["clients"] = json!(status.client_count);
+    row["memory_mib"] = json!(status.memory_bytes >> 20);
+    Some(status)
+}
+
+/// Reports the worst values that the other operators' replicas observe.
+fn describe_operator(genesis: &Genesis, operator: OperatorId, statuses: &[NodeStatus]) -> Value {
+    let peers = statuses.iter().filter(|status| status.operator != operator);
+    let observations = peers
+        .flat_map(|status| &status.groups)
+        .map(|group| group.ordering.operators[operator.index()]);
+    let groups = statuses.iter().flat_map(|status| &status.groups);
+    let is_excluded = |group: &&GroupStatus| group.ordering.excluded == Some(operator);
+    let count_complaints =
+        |group: &GroupStatus| group.ordering.operators[operator.index()].complaint_count;
+    let excluded_groups: BTreeSet<_> =
+        groups.clone().filter(is_excluded).map(|group| group.group).collect();
+    json!({
+        "operator": genesis.operators[operator.index()].name,
+        "responsive": observations.clone().map(|status| status.is_responsive).min(),
+        "leader_delay_us": observations.map(|status| status.leader_delay_us).max(),
+        "complaints": groups.map(count_complaints).max(),
+        "excluded_in_groups": excluded_groups,
+    })
+}
+
+fn describe_availability(genesis: &Genesis, statuses: &[NodeStatus]) -> Report {
+    let count_ready = |group: GroupId| {
+        let replicas = statuses.iter().flat_map(|status| &status.groups);
+        replicas.filter(|replica| replica.group == group && replica.is_ready).count()
+    };
+    let mut groups = genesis.list_groups();
+    groups.retain(|&group| count_ready(group) < QUORUM);
+    let json = json!({"unavailable_groups": groups});
+    if groups.is_empty() {
+        return Report::new("Every shard has a quorum.", json);
+    }
+    let text = format!("Groups without {QUORUM} ready replicas: {}", join_values(groups));
+    Report { text, json, failure: Some(FailureKind::Unavailable) }
+}

@@ -1,0 +1,48 @@
+use crate::arguments::ShardArguments;
+use crate::context::Context;
+use crate::describe::describe_rules;
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::Result;
+use qcx_protocol::rules::Listing;
+use serde_json::json;
+
+/// List the pairs with their shards, tick and lot sizes, fees and status
+///
+/// With --pair or --json, it shows all trading rules.
+#[derive(clap::Args)]
+#[command(mut_arg("pair", |argument| argument.help("Show only this pair")))]
+pub struct Arguments {
+    #[command(flatten)]
+    shard: ShardArguments,
+}
+
+pub fn run(context: &Context, Arguments { shard }: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    let shards = shard.resolve_shards(session)?;
+    let listings =
+        session.fetch_listings(&shards)?.into_iter().flat_map(|markets| markets.listings);
+    let is_selected = |listing: &Listing| {
+        shard.pair.as_ref().is_none_or(|pair| pair.eq_ignore_ascii_case(&listing.market.name))
+    };
+    let rows = listings.filter(is_selected).map(|Listing { market, rules }| {
+        let formatter = session.get_formatter(market.shard);
+        let fields = json!({
+            "pair": market.name,
+            "pair_id": market.pair,
+            "shard": market.shard,
+            "base": formatter.format_asset(market.base),
+            "quote": formatter.format_asset(market.quote),
+            "tick_size": market.tick_size,
+            "lot_size": market.lot_size,
+        });
+        let rules = describe_rules(&rules, |price| formatter.format_price(market.pair, price));
+        Report::new("", fields).merge("", rules).json
+    });
+    let mut columns =
+        vec!["pair", "shard", "tick_size", "lot_size", "maker_fee_ppm", "taker_fee_ppm", "status"];
+    if shard.pair.is_some() {
+        columns.extend(["min_notional", "price_band", "max_open_orders"]);
+    }
+    Ok(Report::from_rows("markets", &columns, rows.collect()))
+}

@@ -1,0 +1,90 @@
+//! One module per command. Each has `Arguments`, whose documentation is the command's help, and `run`.
+
+mod admin;
+mod api_key;
+mod approve;
+mod balance;
+mod book;
+mod cancel;
+mod cancel_all;
+mod cluster;
+mod dead_man_switch;
+mod demo;
+mod deposit;
+mod genesis;
+mod init;
+mod keygen;
+mod load;
+mod markets;
+mod node;
+mod operator;
+mod order;
+mod orders;
+mod reduce;
+mod register;
+mod replace;
+mod status;
+mod submit;
+mod transfer;
+mod venue;
+mod verify;
+mod watch;
+mod withdraw;
+
+use crate::context::Context;
+use crate::report::Report;
+
+macro_rules! define_commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant(Box<$module::Arguments>),)*
+        }
+
+        impl Command {
+            pub fn run(self, context: &Context) -> anyhow::Result<Report> {
+                match self {
+                    $(Self::$variant(arguments) => $module::run(context, *arguments),)*
+                }
+            }
+        }
+    };
+}
+
+// In the order of `qcx --help`.
+define_commands! {
+    Demo => demo,
+    Cluster => cluster,
+    Load => load,
+
+    Order => order,
+    Replace => replace,
+    Reduce => reduce,
+    Cancel => cancel,
+    CancelAll => cancel_all,
+    DeadManSwitch => dead_man_switch,
+
+    Status => status,
+    Orders => orders,
+    Balance => balance,
+    Book => book,
+    Markets => markets,
+    Watch => watch,
+    Verify => verify,
+
+    Keygen => keygen,
+    ApiKey => api_key,
+    Register => register,
+    Deposit => deposit,
+    Withdraw => withdraw,
+    Transfer => transfer,
+    Admin => admin,
+    Approve => approve,
+    Submit => submit,
+
+    Operator => operator,
+    Genesis => genesis,
+    Venue => venue,
+    Init => init,
+    Node => node,
+}

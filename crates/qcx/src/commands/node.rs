@@ -1,0 +1,20 @@
+use crate::context::Context;
+use crate::report::Report;
+use anyhow::Result;
+use qcx_node::NodeConfig;
+use std::path::PathBuf;
+
+/// Run one operator's node until SIGTERM or SIGINT
+///
+/// QCX_LOG sets the log filter, such as "debug".
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's configuration file
+    #[arg(long = "config", value_name = "FILE", default_value = "node.toml")]
+    config_path: PathBuf,
+}
+
+pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
+    qcx_node::run(NodeConfig::load(&arguments.config_path)?)?;
+    Ok(Report::default())
+}

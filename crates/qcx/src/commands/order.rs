@@ -1,0 +1,123 @@
+use crate::context::Context;
+use crate::decimals::{convert_price, convert_quantity};
+use crate::report::Report;
+use crate::session::Session;
+use crate::submission::SenderArguments;
+use anyhow::Result;
+use qcx_protocol::event::{Action, Order, SelfTradePrevention, Side, TimeInForce};
+use qcx_protocol::{Amount, ShardId, Timestamp};
+use std::time::UNIX_EPOCH;
+
+/// Place an order and wait for its receipt
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  qcx order buy 0.5 BTC-USD --price 64000.50 --account 1
+  qcx order sell 0.1 BTC-USD --market --account 2 --receipt fill.json
+  qcx order sell 1 BTC-USD --price 65000 --good-till 10m --account 2")]
+pub struct Arguments {
+    #[command(flatten)]
+    order: OrderArguments,
+    #[command(flatten)]
+    sender: SenderArguments,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("limit").args(["price", "is_market"]).required(true))]
+pub struct OrderArguments {
+    #[arg(ignore_case = true)]
+    side: SideName,
+    /// Quantity of the base asset, a multiple of the pair's lot size
+    quantity: Amount,
+    /// Pair name, such as BTC-USD
+    pair: String,
+    /// Limit price, a multiple of the pair's tick size
+    #[arg(long, short)]
+    price: Option<Amount>,
+    /// Trade at any price, and cancel what does not fill at once
+    #[arg(long = "market")]
+    is_market: bool,
+    /// [default: gtc, or ioc with --market]
+    #[arg(long, visible_alias = "tif", ignore_case = true)]
+    time_in_force: Option<TimeInForceName>,
+    /// Rest until this UTC time (2030-01-31T16:00:00Z) or for this duration (10m)
+    #[arg(long, value_name = "TIME", value_parser = parse_expiry)]
+    #[arg(conflicts_with_all = ["time_in_force", "is_market"])]
+    good_till: Option<Timestamp>,
+    /// Which order to cancel when this order would trade with one of the same account
+    #[arg(long, default_value = "cancel-maker", ignore_case = true)]
+    self_trade: SelfTradeName,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SideName {
+    Buy,
+    Sell,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum TimeInForceName {
+    /// Rest until cancelled
+    Gtc,
+    /// Cancel what does not fill at once
+    Ioc,
+    /// Fill completely at once, or reject
+    Fok,
+    /// Reject if the order would trade at once
+    #[value(alias = "post_only")]
+    PostOnly,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SelfTradeName {
+    #[value(name = "cancel-maker", alias = "cancel_maker")]
+    Maker,
+    #[value(name = "cancel-taker", alias = "cancel_taker")]
+    Taker,
+    #[value(name = "cancel-both", alias = "cancel_both")]
+    Both,
+}
+
+fn parse_expiry(text: &str) -> Result<Timestamp, &'static str> {
+    if let Ok(duration) = humantime::parse_duration(text) {
+        return Ok(Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default() + duration);
+    }
+    let time = humantime::parse_rfc3339(text).map_err(
+        |_| "expected a UTC time such as 2030-01-31T16:00:00Z, or a duration such as 10m",
+    )?;
+    Ok(Timestamp::ZERO + time.duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+impl OrderArguments {
+    pub fn resolve_order(&self, session: &Session) -> Result<(ShardId, Order)> {
+        let market = session.resolve_market(&self.pair)?;
+        let order = Order {
+            pair: market.pair,
+            side: match self.side {
+                SideName::Buy => Side::Buy,
+                SideName::Sell => Side::Sell,
+            },
+            price: self.price.map(|price| convert_price(&market, price)).transpose()?,
+            quantity: convert_quantity(&market, self.quantity)?,
+            time_in_force: match self.time_in_force {
+                Some(TimeInForceName::Gtc) => TimeInForce::Gtc,
+                Some(TimeInForceName::Ioc) => TimeInForce::Ioc,
+                Some(TimeInForceName::Fok) => TimeInForce::Fok,
+                Some(TimeInForceName::PostOnly) => TimeInForce::PostOnly,
+                None if self.is_market => TimeInForce::Ioc,
+                None => self.good_till.map_or(TimeInForce::Gtc, TimeInForce::GoodTillTime),
+            },
+            self_trade: match self.self_trade {
+                SelfTradeName::Maker => SelfTradePrevention::CancelMaker,
+                SelfTradeName::Taker => SelfTradePrevention::CancelTaker,
+                SelfTradeName::Both => SelfTradePrevention::CancelBoth,
+            },
+        };
+        Ok((market.shard, order))
+    }
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    let (shard, order) = arguments.order.resolve_order(session)?;
+    arguments.sender.submit_action(session, shard, Action::Place(order))
+}

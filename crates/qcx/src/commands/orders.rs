@@ -1,0 +1,48 @@
+use crate::arguments::{AccountArguments, ShardArguments};
+use crate::context::Context;
+use crate::decimals::ShardFormatter;
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::Result;
+use qcx_client::Account;
+use qcx_protocol::query::OpenOrder;
+use serde_json::{Value, json};
+
+/// List an account's open orders
+///
+/// Without --pair or --shard, it reads every shard.
+#[derive(clap::Args)]
+#[command(mut_arg("pair", |argument| argument.help("List only the orders in this pair")))]
+pub struct Arguments {
+    #[command(flatten)]
+    shard: ShardArguments,
+    #[command(flatten)]
+    account: AccountArguments,
+}
+
+pub fn run(context: &Context, Arguments { shard, account }: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    let market = shard.pair.as_ref().map(|pair| session.resolve_market(pair)).transpose()?;
+    let is_selected =
+        |order: &&OpenOrder| market.as_ref().is_none_or(|market| market.pair == order.pair);
+    let mut rows = Vec::new();
+    for (shard, orders) in account.read_shards(session, &shard, Account::list_open_orders)? {
+        for order in orders.iter().filter(is_selected) {
+            rows.push(
+                session.format_values(shard, |formatter| describe_open_order(formatter, order))?,
+            );
+        }
+    }
+    Ok(Report::from_rows("open_orders", &["id", "pair", "side", "price", "open_quantity"], rows))
+}
+
+pub fn describe_open_order(formatter: &ShardFormatter, order: &OpenOrder) -> Value {
+    json!({
+        "id": order.number,
+        "pair": formatter.format_pair(order.pair),
+        "side": order.side,
+        "price": formatter.format_price(order.pair, order.price),
+        "open_quantity": formatter.format_quantity(order.pair, order.open_quantity),
+        "sequence": order.sequence,
+    })
+}

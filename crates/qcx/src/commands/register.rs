@@ -1,0 +1,68 @@
+use crate::arguments::{AccountArguments, ShardArguments};
+use crate::context::Context;
+use crate::proposal::ProposalArguments;
+use crate::report::{Report, print_notice};
+use crate::session::Session;
+use anyhow::Result;
+use qcx_client::Wait;
+use qcx_protocol::event::Action;
+use qcx_protocol::{AccountId, PublicKey, ShardId};
+
+/// Register an account in a shard, with the custodians' approval
+///
+/// On a local cluster, `qcx deposit` and `qcx transfer` register the account when necessary.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  qcx register PUBLIC_KEY --account 7 --pair BTC-USD --propose register.json"
+)]
+pub struct Arguments {
+    /// The public key of the account's owner, as printed by `qcx keygen`
+    owner_key: PublicKey,
+    /// Account number
+    #[arg(long, short)]
+    account: AccountId,
+    #[command(flatten)]
+    shard: ShardArguments,
+    #[command(flatten)]
+    proposal: ProposalArguments,
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    let shard = arguments.shard.resolve_shard(session)?;
+    let action = Action::Register { owner_key: arguments.owner_key };
+    arguments.proposal.propose_action(session, shard, arguments.account, action)
+}
+
+/// Registers an account of a local cluster under its default key, unless it is registered.
+pub fn register_local_account(session: &Session, shard: ShardId, account: AccountId) -> Result<()> {
+    let arguments = AccountArguments::new(account);
+    let key_path = arguments.get_default_key_path(&session.context);
+    let key = arguments.load_key(session)?;
+    let owner_key = key.public_key();
+    session.connect_shard(shard)?;
+    if arguments.open_account(session)?.get_settings(shard).wait().is_ok() {
+        return Ok(());
+    }
+    // A rejection means that `qcx register` or a concurrent command registered the account.
+    let report = ProposalArguments::default().propose_action(
+        session,
+        shard,
+        account,
+        Action::Register { owner_key },
+    )?;
+    if report.failure.is_none() {
+        // The second check covers a concurrent command that registered the account in another shard.
+        if !key_path.exists()
+            && let Err(error) = key.save(&key_path)
+            && !key_path.exists()
+        {
+            return Err(error.into());
+        }
+        print_notice(format_args!(
+            "Registered account {account} in shard {shard} with the key {}",
+            key_path.display()
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,42 @@
+use super::orders::describe_open_order;
+use crate::arguments::AccountArguments;
+use crate::context::Context;
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::Result;
+use qcx_protocol::OrderNumber;
+use qcx_protocol::query::OrderStatus;
+use serde_json::json;
+
+/// Show whether an order is open, and the outcome of its placement
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  qcx status 17 BTC-USD --account 2")]
+pub struct Arguments {
+    /// ID of an order, or of a cancellation or reduction
+    #[arg(value_name = "ORDER_ID")]
+    id: OrderNumber,
+    /// The order's pair
+    pair: String,
+    #[command(flatten)]
+    account: AccountArguments,
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    let (id, shard) = (arguments.id, session.resolve_market(&arguments.pair)?.shard);
+    let account = arguments.account.open_account(session)?;
+    let status = session.read_shard(shard, || account.get_order_status(shard, id))?.value;
+    let (state, text, order) = match status {
+        OrderStatus::Open(order) => session.format_values(shard, |formatter| {
+            let quantity = formatter.format_quantity(order.pair, order.open_quantity);
+            (
+                "open",
+                format!("is open with quantity {quantity}"),
+                Some(describe_open_order(formatter, &order)),
+            )
+        })?,
+        OrderStatus::Unused => ("unused", "has not executed yet".to_owned(), None),
+        OrderStatus::Closed | OrderStatus::BelowFloor => ("closed", "is closed".to_owned(), None),
+    };
+    Ok(Report::new(format!("ID {id} {text}"), json!({"id": id, "state": state, "order": order})))
+}

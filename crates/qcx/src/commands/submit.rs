@@ -1,0 +1,35 @@
+use crate::context::Context;
+use crate::proposal::Proposal;
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::Result;
+use qcx_config::KeyFile;
+use std::path::PathBuf;
+
+/// Submit an approved proposal
+///
+/// Submitting it again returns the original outcome.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The proposal, or several copies of it that hold different approvals
+    #[arg(value_name = "PROPOSAL", required = true)]
+    proposal_paths: Vec<PathBuf>,
+    /// The private key of any one of the custodians or administrators who may approve it
+    #[arg(long = "key", value_name = "FILE")]
+    key_path: PathBuf,
+    /// Save the receipt, for `qcx verify`
+    #[arg(long = "receipt", value_name = "FILE")]
+    receipt_path: Option<PathBuf>,
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    let genesis = session.genesis();
+    let mut proposal = Proposal::load(&arguments.proposal_paths[0], genesis)?;
+    for path in &arguments.proposal_paths[1..] {
+        proposal.merge_approvals(genesis, Proposal::load(path, genesis)?)?;
+    }
+    let key = KeyFile::load(&arguments.key_path)?.to_secret_key();
+    session.fetch_listings(&[proposal.shard])?;
+    proposal.submit(session, key, arguments.receipt_path.as_deref())
+}

@@ -1,0 +1,41 @@
+use crate::context::Context;
+use crate::report::{Report, format_table};
+use anyhow::Result;
+use qcx_protocol::Genesis;
+use serde_json::json;
+
+/// Show the cluster ID, operators and authorities of the genesis file, offline
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub fn run(context: &Context, _: Arguments) -> Result<Report> {
+    Ok(describe_genesis(&context.load_genesis()?))
+}
+
+pub fn describe_genesis(genesis: &Genesis) -> Report {
+    let Genesis { name, operators, custodians, administrators, .. } = genesis;
+    let cluster_id = genesis.compute_cluster_id();
+    let (pair_count, shard_count, group_count) =
+        (genesis.markets.len(), genesis.shard_groups.len(), genesis.list_groups().len());
+    let mut text = format!(
+        "Venue {name:?}: {pair_count} pairs, {shard_count} shards, {group_count} groups\nCluster ID {cluster_id}\n\n{}",
+        format_table(
+            &["name", "signing_key"],
+            &operators.each_ref().map(|operator| json!(operator))
+        )
+    );
+    for (role, authority) in [("Custodians", custodians), ("Administrators", administrators)] {
+        text += &format!("\n\n{role}, any {} of:", authority.threshold);
+        text.extend(authority.keys.iter().map(|key| format!("\n  {key}")));
+    }
+    let json = json!({
+        "name": name,
+        "cluster_id": cluster_id,
+        "pair_count": pair_count,
+        "shard_groups": genesis.shard_groups,
+        "operators": operators,
+        "custodians": custodians,
+        "administrators": administrators,
+    });
+    Report::new(text, json)
+}

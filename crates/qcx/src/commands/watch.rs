@@ -1,0 +1,162 @@
+use super::book::{self, describe_depth};
+use crate::arguments::{AccountArguments, ShardArguments};
+use crate::context::Context;
+use crate::describe::{describe_certificate, describe_update, format_time, get_variant_name};
+use crate::report::Report;
+use crate::report::print_notice;
+use crate::session::Session;
+use anyhow::{Context as _, Result};
+use qcx_client::Wait;
+use qcx_protocol::market_data::{BookChange, BookChangeKind};
+use serde_json::json;
+use std::io::ErrorKind;
+
+/// Stream verified trades, book changes, depth or an account's feed
+///
+/// Feed updates are numbered per shard without gaps. To resume, pass the last printed feed index
+/// plus 1 as --from. A stream continues through node failures.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  qcx watch trades BTC-USD
+  qcx watch book BTC-USD --levels 1 --json
+  qcx watch account --account 1 --pair BTC-USD --from 1")]
+pub struct Arguments {
+    #[command(subcommand)]
+    stream: Stream,
+    /// Exit after printing this many updates
+    #[arg(long = "count", short = 'n', value_name = "COUNT", global = true)]
+    update_count: Option<u64>,
+}
+
+#[derive(clap::Subcommand)]
+enum Stream {
+    /// The trades of a pair
+    Trades(MarketFeedArguments),
+    /// Every addition, removal and trade of a resting order, without account identities
+    Changes(MarketFeedArguments),
+    /// The best price levels whenever they change
+    Book(book::Arguments),
+    /// An account's outcomes, maker fills and removed orders in one shard
+    Account {
+        #[command(flatten)]
+        shard: ShardArguments,
+        #[command(flatten)]
+        account: AccountArguments,
+        #[command(flatten)]
+        start: StartArguments,
+    },
+}
+
+#[derive(clap::Args)]
+struct MarketFeedArguments {
+    /// Pair name, such as BTC-USD
+    pair: String,
+    #[command(flatten)]
+    start: StartArguments,
+}
+
+#[derive(clap::Args)]
+struct StartArguments {
+    /// First feed index; 1 replays the whole history [default: the next update]
+    #[arg(long = "from", value_name = "INDEX")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    first_index: Option<u64>,
+}
+
+/// Blocks until the stream's next update.
+type UpdateSource = Box<dyn FnMut(&Session) -> Result<Report>>;
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    let mut wait_for_update = match arguments.stream {
+        Stream::Trades(feed) => watch_market(session, feed, Some(BookChangeKind::Traded))?,
+        Stream::Changes(feed) => watch_market(session, feed, None)?,
+        Stream::Book(book) => watch_book(session, book)?,
+        Stream::Account { shard, account, start } => watch_account(session, shard, account, start)?,
+    };
+    for _ in 0..arguments.update_count.unwrap_or(u64::MAX) {
+        match wait_for_update(session)?.print(context.is_json) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+            result => result.context("cannot write to standard output")?,
+        }
+    }
+    Ok(Report::default())
+}
+
+fn watch_market(
+    session: &Session,
+    arguments: MarketFeedArguments,
+    kind: Option<BookChangeKind>,
+) -> Result<UpdateSource> {
+    let market = session.resolve_market(&arguments.pair)?;
+    let depth = session.read_shard(market.shard, || session.client.get_depth(&market, 1))?.value;
+    let first_index = arguments.start.first_index.unwrap_or(depth.feed_index + 1);
+    let mut feed = session.client.subscribe_market(market.shard, first_index);
+    print_notice(format_args!("Watching from feed index {first_index}"));
+    Ok(Box::new(move |_| {
+        loop {
+            let update = feed.next_update().wait()?;
+            let (pair, feed_index, time) =
+                (&market.name, update.feed_index, format_time(Default::default()));
+            let describe_change = |change: &BookChange| {
+                let (kind, side) = (get_variant_name(&change.kind), get_variant_name(&change.side));
+                let price = market.format_price(change.price);
+                let (quantity, order) =
+                    (market.format_quantity(change.quantity), change.order_sequence);
+                let text = format!("{kind} {quantity} at {price} (resting {side} {order})");
+                let json = json!({
+                    "kind": kind,
+                    "resting_side": side,
+                    "price": price,
+                    "quantity": quantity,
+                    "order_sequence": order,
+                });
+                Report::new(format!("{feed_index} {time} {pair} {text}"), json)
+            };
+            let is_selected = |change: &&BookChange| {
+                change.pair == market.pair && kind.is_none_or(|kind| kind == change.kind)
+            };
+            let changes: Vec<_> =
+                update.changes.iter().filter(is_selected).map(describe_change).collect();
+            if !changes.is_empty() {
+                let fields = json!({"pair": pair, "feed_index": feed_index, "time": time});
+                return Ok(Report::new("", fields).merge("", Report::join("changes", changes)));
+            }
+        }
+    }))
+}
+
+fn watch_book(session: &Session, arguments: book::Arguments) -> Result<UpdateSource> {
+    let market = session.resolve_market(&arguments.pair)?;
+    let mut feed = session.read_shard(market.shard, || session.client.subscribe_book(&market))?;
+    let mut printed_levels = None;
+    Ok(Box::new(move |_| {
+        loop {
+            let depth = feed.book().get_depth(arguments.level_count as usize);
+            let levels = Some((depth.bids.clone(), depth.asks.clone()));
+            if printed_levels != levels {
+                printed_levels = levels;
+                return Ok(describe_depth(&market, &depth));
+            }
+            feed.next_update().wait()?;
+        }
+    }))
+}
+
+fn watch_account(
+    session: &Session,
+    shard: ShardArguments,
+    account: AccountArguments,
+    start: StartArguments,
+) -> Result<UpdateSource> {
+    let (shard, account) = (shard.resolve_shard(session)?, account.open_account(session)?);
+    let mut feed =
+        session.read_shard(shard, || account.subscribe_feed(shard, start.first_index))?;
+    print_notice(format_args!("Watching from feed index {}", feed.next_index()));
+    Ok(Box::new(move |session| {
+        let receipt = feed.next_update().wait()?.to_receipt();
+        let report = session
+            .format_values(shard, |formatter| describe_update(formatter, &receipt.update))?;
+        Ok(report.merge("\n", describe_certificate(session.genesis(), &receipt)))
+    }))
+}

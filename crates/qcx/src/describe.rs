@@ -1,0 +1,300 @@
+//! Events, outcomes and certificates with names and decimals, as text and as JSON.
+
+use crate::decimals::ShardFormatter;
+use crate::report::{Report, join_values};
+use qcx_protocol::event::*;
+use qcx_protocol::genesis::Market;
+use qcx_protocol::outcome::*;
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::rules::MarketRules;
+use qcx_protocol::*;
+use serde_json::{Value, json};
+use std::time::{Duration, UNIX_EPOCH};
+
+pub fn format_time(time: Timestamp) -> String {
+    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_nanos(time.0)).to_string()
+}
+
+/// Returns the snake_case name under which an enum variant is serialized.
+pub fn get_variant_name(value: &impl serde::Serialize) -> String {
+    match json!(value) {
+        Value::Object(members) => members.into_iter().map(|(name, _)| name).collect(),
+        value => value.as_str().unwrap_or_default().to_owned(),
+    }
+}
+
+pub fn list_scopes(scopes: Scopes) -> Vec<&'static str> {
+    let scopes = [(scopes.read, "read"), (scopes.trade, "trade"), (scopes.withdraw, "withdraw")];
+    scopes.into_iter().filter_map(|(is_granted, name)| is_granted.then_some(name)).collect()
+}
+
+/// Builds a report from a format string and the variables that become its JSON members.
+macro_rules! describe {
+    ($text:literal $(, $name:ident)*) => {
+        Report::new(format!($text), json!({$(stringify!($name): $name),*}))
+    };
+}
+
+pub fn describe_origin(account: AccountId, shard: ShardId) -> Report {
+    describe!("Account {account}, shard {shard}", account, shard)
+}
+
+/// `receipt` must have been verified.
+pub fn describe_certificate(genesis: &Genesis, receipt: &Receipt) -> Report {
+    let mut names = genesis.operators.each_ref().map(|operator| &operator.name);
+    for certified in &receipt.committee_changes {
+        names[certified.change.seat.index()] = &certified.change.operator.name;
+    }
+    let mut seats: Vec<_> =
+        receipt.certificate.signatures.iter().map(|share| share.operator).collect();
+    seats.sort();
+    let signers: Vec<_> = seats.iter().map(|seat| names[seat.index()]).collect();
+    let signer_list = join_values(signers.iter().map(|name| name.escape_debug()));
+    let header = &receipt.certificate.header;
+    let (height, time, state_root) = (header.height, format_time(header.time), header.state_root);
+    describe!(
+        "Certified by {signer_list} at height {height}, {time}",
+        signers,
+        height,
+        time,
+        state_root
+    )
+}
+
+pub fn describe_event(formatter: &ShardFormatter, event: &Event) -> Report {
+    let (id, action) = (event.number, get_variant_name(&event.action));
+    describe!("ID {id}", id, action).merge(": ", describe_action(formatter, &event.action))
+}
+
+fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
+    let describe_funds = |verb: &str, asset: AssetId, amount: Amount| {
+        let asset = formatter.format_asset(asset);
+        describe!("{verb} {amount} {asset}", amount, asset)
+    };
+    let pair = get_pair(action).map(|pair| formatter.format_pair(pair)).unwrap_or_default();
+    match *action {
+        Action::Place(order) => describe_order(formatter, order),
+        Action::Replace { target, order } => describe!("replace order {target} with", target)
+            .merge(" ", describe_order(formatter, order)),
+        Action::Cancel { target, .. } => describe!("cancel order {target} in {pair}", target, pair),
+        Action::Reduce { pair: pair_id, target, quantity } => {
+            let quantity = formatter.format_quantity(pair_id, quantity);
+            describe!("reduce order {target} in {pair} by {quantity}", target, pair, quantity)
+        }
+        Action::CancelAll { .. } => describe!("cancel all orders in {pair}", pair),
+        Action::Register { owner_key } => {
+            describe!("register with owner key {owner_key}", owner_key)
+        }
+        Action::Deposit { asset, amount } => describe_funds("deposit", asset, amount),
+        Action::Withdraw { asset, amount, ref address } => {
+            describe_funds("withdraw", asset, amount)
+                .merge(" ", describe!("to {address:?}", address))
+        }
+        Action::TransferOut { destination, asset, amount } => {
+            describe_funds("transfer", asset, amount)
+                .merge(" ", describe!("to shard {destination}", destination))
+        }
+        Action::TransferIn(ref proof) => {
+            let source = proof.source;
+            describe_funds("credit", proof.asset, proof.amount)
+                .merge(" ", describe!("from shard {source}", source))
+        }
+        Action::SetKey(ApiKey { key, scopes }) => {
+            let (scope_list, scopes) = (join_values(list_scopes(scopes)), list_scopes(scopes));
+            describe!("grant {scope_list} to key {key}", key, scopes)
+        }
+        Action::RevokeKey { key } => describe!("revoke key {key}", key),
+        Action::SetDeadManSwitch { timeout_ms: Some(timeout_ms) } => {
+            describe!("arm the dead-man switch for {timeout_ms} ms", timeout_ms)
+        }
+        Action::SetDeadManSwitch { timeout_ms } => {
+            describe!("disarm the dead-man switch", timeout_ms)
+        }
+        Action::ListAsset { asset: asset_id, name: ref asset } => {
+            describe!("list asset {asset:?} as #{asset_id}", asset, asset_id)
+        }
+        Action::ListPair { ref market, ref rules } => describe_listing(formatter, market, rules),
+        Action::SetRules { pair: pair_id, ref rules } => {
+            let rules = describe_rules(rules, |price| formatter.format_price(pair_id, price));
+            describe!("set the rules of {pair}", pair).merge(": ", rules)
+        }
+        Action::CollectFees { asset } => {
+            let asset = formatter.format_asset(asset);
+            describe!("collect the fees in {asset}", asset)
+        }
+    }
+}
+
+fn get_pair(action: &Action) -> Option<PairId> {
+    match *action {
+        Action::Place(Order { pair, .. })
+        | Action::Replace { order: Order { pair, .. }, .. }
+        | Action::Cancel { pair, .. }
+        | Action::Reduce { pair, .. }
+        | Action::CancelAll { pair }
+        | Action::SetRules { pair, .. } => Some(pair),
+        _ => None,
+    }
+}
+
+fn describe_order(formatter: &ShardFormatter, order: Order) -> Report {
+    let (pair, side) = (formatter.format_pair(order.pair), get_variant_name(&order.side));
+    let quantity = formatter.format_quantity(order.pair, order.quantity);
+    let price = order.price.map(|price| formatter.format_price(order.pair, price));
+    let (time_in_force, self_trade) = (get_variant_name(&order.time_in_force), order.self_trade);
+    let good_till = match order.time_in_force {
+        TimeInForce::GoodTillTime(time) => Some(format_time(time)),
+        _ => None,
+    };
+    let limit = price.as_deref().unwrap_or("market");
+    let duration = good_till.as_ref().map_or(time_in_force.clone(), |time| format!("until {time}"));
+    describe!(
+        "{side} {quantity} {pair} at {limit}, {duration}",
+        pair,
+        side,
+        quantity,
+        price,
+        time_in_force,
+        good_till,
+        self_trade
+    )
+}
+
+fn describe_listing(formatter: &ShardFormatter, market: &Market, rules: &MarketRules) -> Report {
+    let Market { pair: pair_id, name: pair, tick_size, lot_size, .. } = market;
+    let [base, quote] = [market.base, market.quote].map(|asset| formatter.format_asset(asset));
+    let listed = qcx_client::Pair {
+        market: market.clone(),
+        base_name: base.clone(),
+        quote_name: quote.clone(),
+    };
+    describe!("list pair {pair:?} as #{pair_id}", pair, pair_id)
+        .merge(", ", describe!("base {base}, quote {quote}", base, quote))
+        .merge(", ", describe!("tick size {tick_size}, lot size {lot_size}", tick_size, lot_size))
+        .merge(": ", describe_rules(rules, |price| listed.format_price(price)))
+}
+
+pub fn describe_rules(rules: &MarketRules, format_price: impl Fn(Price) -> String) -> Report {
+    let MarketRules { maker_fee_ppm, taker_fee_ppm, min_notional, .. } = rules;
+    let status = get_variant_name(&rules.status);
+    let mut report = Report::new(
+        format!(
+            "{status}, maker fee {maker_fee_ppm} ppm, taker fee {taker_fee_ppm} ppm, minimum notional {min_notional}"
+        ),
+        json!(rules),
+    );
+    if let Some([min, max]) = rules.price_band.map(|band| [band.min, band.max].map(format_price)) {
+        report.text += &format!(", price band {min} to {max}");
+        report.json["price_band"] = json!([min, max]);
+    }
+    if let Some(order_count) = rules.max_open_orders {
+        report.text += &format!(", at most {order_count} open orders");
+    }
+    report
+}
+
+fn describe_fill(formatter: &ShardFormatter, pair: PairId, fill: &Fill) -> Report {
+    let quantity = formatter.format_quantity(pair, fill.quantity);
+    let (price, fee) = (formatter.format_price(pair, fill.price), fill.fee);
+    let fee_text = if fee == Amount::ZERO { String::new() } else { format!(", fee {fee}") };
+    describe!("filled {quantity} at {price}{fee_text}", quantity, price, fee)
+}
+
+pub fn describe_execution(
+    formatter: &ShardFormatter,
+    sequence: Sequence,
+    event: &Event,
+    outcome: &Outcome,
+) -> Report {
+    let pair = get_pair(&event.action).unwrap_or_default();
+    let describe_remainder = |open: Quantity, cancelled: Quantity| {
+        let [open_quantity, cancelled_quantity] =
+            [open, cancelled].map(|quantity| formatter.format_quantity(pair, quantity));
+        match (open.0, cancelled.0) {
+            (0, 0) => ("filled", describe!("completely filled", open_quantity, cancelled_quantity)),
+            (0, _) => (
+                "cancelled",
+                describe!("{cancelled_quantity} cancelled", open_quantity, cancelled_quantity),
+            ),
+            _ => ("open", describe!("{open_quantity} open", open_quantity, cancelled_quantity)),
+        }
+    };
+    let (status, mut report) = match *outcome {
+        Outcome::Placed { ref fills, open_quantity, cancelled_quantity } => {
+            let (status, remainder) = describe_remainder(open_quantity, cancelled_quantity);
+            let reports = fills.iter().map(|fill| describe_fill(formatter, pair, fill)).collect();
+            (
+                status,
+                Report::join("fills", reports)
+                    .merge(if fills.is_empty() { "" } else { "\n" }, remainder),
+            )
+        }
+        Outcome::Reduced { open_quantity, cancelled_quantity } => {
+            describe_remainder(open_quantity, cancelled_quantity)
+        }
+        Outcome::CancelledAll { order_count } => {
+            ("cancelled", describe!("orders cancelled: {order_count}", order_count))
+        }
+        Outcome::Applied => ("applied", Report::new("applied", json!({}))),
+        Outcome::TransferredOut { transfer_index } => {
+            ("applied", describe!("debited as transfer {transfer_index}", transfer_index))
+        }
+        Outcome::FeesCollected { amount } => ("applied", describe!("collected {amount}", amount)),
+        Outcome::Rejected(reason) => {
+            let message = reason.to_string();
+            ("rejected", describe!("REJECTED: {message}", reason, message))
+        }
+    };
+    report.text = report.text.replace('\n', "\n  ");
+    (report.json["status"], report.json["sequence"]) = (json!(status), json!(sequence));
+    describe_event(formatter, event).merge("\n  ", report)
+}
+
+fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
+    let mut report = match *record {
+        Record::Executed { sequence, ref event, ref outcome } => {
+            describe_execution(formatter, sequence, event, outcome)
+        }
+        Record::MakerFill {
+            sequence,
+            fill_index,
+            pair: pair_id,
+            order: id,
+            side,
+            fill,
+            open_quantity,
+        } => {
+            let (pair, side) = (formatter.format_pair(pair_id), get_variant_name(&side));
+            let open_quantity = formatter.format_quantity(pair_id, open_quantity);
+            describe!("ID {id}: resting {side} in {pair}", id, side, pair, sequence, fill_index)
+                .merge(" ", describe_fill(formatter, pair_id, &fill))
+                .merge(", ", describe!("{open_quantity} open", open_quantity))
+        }
+        Record::OrderRemoved { sequence, pair, order: id, quantity, cause } => {
+            let (quantity, pair) =
+                (formatter.format_quantity(pair, quantity), formatter.format_pair(pair));
+            let cause = get_variant_name(&cause);
+            describe!(
+                "ID {id}: {quantity} in {pair} removed ({cause})",
+                id,
+                quantity,
+                pair,
+                cause,
+                sequence
+            )
+        }
+        Record::Skipped { ref event, cause, .. } => describe_event(formatter, event)
+            .merge("\n  ", describe!("NOT EXECUTED: {cause}", cause)),
+    };
+    report.json["type"] = json!(get_variant_name(record));
+    report
+}
+
+pub fn describe_update(formatter: &ShardFormatter, update: &AccountUpdate) -> Report {
+    let mut origin = describe_origin(update.account, update.shard);
+    if let Some(feed_index) = update.feed_index {
+        origin = origin.merge(", ", describe!("update {feed_index}", feed_index));
+    }
+    let records = update.records.iter().map(|record| describe_record(formatter, record));
+    origin.merge("\n", Report::join("records", records.collect()))
+}

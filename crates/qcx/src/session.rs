@@ -1,0 +1,163 @@
+//! A command's SDK client, with errors that map to exit codes.
+
+use crate::context::Context;
+use crate::decimals::ShardFormatter;
+use crate::failure::{Failure, FailureKind};
+use anyhow::{Context as _, Result, bail, ensure};
+use futures_util::future::join_all;
+use qcx_client::{Client, ClientConfig, ClientError, Pair, Verified, Wait};
+use qcx_protocol::query::ShardMarkets;
+use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::*;
+use std::time::{Duration, Instant};
+
+const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Time to connect to the nodes of a local cluster that `qcx cluster up` did not start.
+const STOPPED_CHECK_DELAY: Duration = Duration::from_millis(500);
+
+pub struct Session {
+    pub context: Context,
+    pub client: Client,
+    topology: Topology,
+}
+
+impl Session {
+    /// Reads the cluster directory. Connections open in the background.
+    pub fn open(context: &Context) -> Result<Self> {
+        let (genesis, topology) = (context.load_genesis()?, context.load_topology()?);
+        let config = ClientConfig { seed: rand::random(), ..ClientConfig::default() };
+        let client = Client::new(&genesis, &topology, config)?.with_timeout(context.timeout);
+        Ok(Self { context: context.clone(), client, topology })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        self.client.genesis()
+    }
+
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        (0..self.genesis().shard_groups.len() as u16).map(ShardId).collect()
+    }
+
+    pub fn check_shard(&self, shard: ShardId) -> Result<ShardId> {
+        let last_shard = self.genesis().shard_groups.len() - 1;
+        ensure!(
+            usize::from(shard.0) <= last_shard,
+            "shard {shard} does not exist; the venue has shards 0 to {last_shard}"
+        );
+        Ok(shard)
+    }
+
+    /// Waits for a quorum of the shard's nodes, whatever the state of other shards.
+    pub fn connect_shard(&self, shard: ShardId) -> Result<()> {
+        let group = self.genesis().shard_groups[usize::from(self.check_shard(shard)?.0)];
+        let is_host = |node: &NodeAddress| node.groups.contains(&group);
+        let host_count = self.topology.nodes.iter().filter(|node| is_host(node)).count();
+        let (start, mut is_stopped) = (Instant::now(), None);
+        loop {
+            let mut failures = self.client.get_status().wait()?.disconnected_nodes;
+            failures.retain(|(node, _)| is_host(node));
+            let connected_count = host_count - failures.len();
+            if connected_count >= QUORUM {
+                return Ok(());
+            }
+            if start.elapsed() >= STOPPED_CHECK_DELAY
+                && connected_count == 0
+                && *is_stopped.get_or_insert_with(|| self.context.is_stopped_local_cluster())
+            {
+                bail!(Failure::new(
+                    FailureKind::Unavailable,
+                    "the local cluster is not running; start it with `qcx cluster up`"
+                ));
+            }
+            if start.elapsed() >= self.context.timeout {
+                let mut message = format!(
+                    "shard {shard} is unavailable: {connected_count} of its nodes are reachable \
+                     and {QUORUM} are required"
+                );
+                for (node, cause) in failures {
+                    message += &format!(
+                        "\n  operator {} at {}: {cause}",
+                        node.operator, node.client_address
+                    );
+                }
+                bail!(Failure::new(FailureKind::Unavailable, message));
+            }
+            std::thread::sleep(CONNECT_POLL_INTERVAL);
+        }
+    }
+
+    /// Runs `read` for all `shards` concurrently, and returns the results in that order.
+    pub fn read_shards<T, F>(
+        &self,
+        shards: &[ShardId],
+        read: impl Fn(ShardId) -> F,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        shards.iter().try_for_each(|&shard| self.connect_shard(shard))?;
+        let results = join_all(shards.iter().copied().map(read)).wait();
+        let results = shards.iter().zip(results).map(|(shard, result)| match result {
+            Err(ClientError::ReadTimeout(cause)) => bail!(Failure::new(
+                FailureKind::Unavailable,
+                format!("cannot read shard {shard}: {cause}")
+            )),
+            result => result.with_context(|| format!("cannot read shard {shard}")),
+        });
+        results.collect()
+    }
+
+    pub fn read_shard<T, F>(&self, shard: ShardId, read: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        Ok(self.read_shards(&[shard], |_| read())?.remove(0))
+    }
+
+    /// Reads the current assets, pairs and rules of `shards`, and adds them to the directory.
+    pub fn fetch_listings(&self, shards: &[ShardId]) -> Result<Vec<ShardMarkets>> {
+        let listings = self.read_shards(shards, |shard| self.client.get_markets(shard))?;
+        Ok(listings.into_iter().map(|Verified { value, .. }| value).collect())
+    }
+
+    pub fn get_formatter(&self, shard: ShardId) -> ShardFormatter {
+        ShardFormatter::new(self.client.get_directory(), shard)
+    }
+
+    /// Calls `format`, and again with the shard's current listings if it met an unknown ID.
+    pub fn format_values<T>(
+        &self,
+        shard: ShardId,
+        format: impl Fn(&ShardFormatter) -> T,
+    ) -> Result<T> {
+        let formatter = self.get_formatter(shard);
+        let value = format(&formatter);
+        if !formatter.has_missed() {
+            return Ok(value);
+        }
+        self.fetch_listings(&[shard])?;
+        Ok(format(&self.get_formatter(shard)))
+    }
+
+    /// Asks the cluster only for a name that is not in the directory.
+    pub fn resolve_market(&self, name: &str) -> Result<Pair> {
+        if self.client.get_directory().find_pair(name).is_err() {
+            self.fetch_listings(&self.list_shards())
+                .with_context(|| format!("pair {name:?} is not in the genesis file"))?;
+        }
+        (self.client.get_directory().find_pair(name).cloned())
+            .map_err(|error| anyhow::anyhow!("{error}; `qcx markets` prints the pairs"))
+    }
+
+    /// Asks the cluster only for a name that is not in the genesis.
+    pub fn resolve_asset(&self, shard: ShardId, name: &str) -> Result<AssetId> {
+        if self.genesis().find_asset(name).is_none() {
+            self.fetch_listings(&[shard])
+                .with_context(|| format!("asset {name:?} is not in the genesis file"))?;
+        }
+        self.client
+            .get_directory()
+            .find_asset(shard, name)
+            .map_err(|error| anyhow::anyhow!("{error} in shard {shard}"))
+    }
+}

@@ -1,0 +1,207 @@
+//! Submits one event and reports its certified outcome.
+
+use crate::arguments::AccountArguments;
+use crate::describe::{describe_certificate, describe_execution, describe_origin};
+use crate::failure::{Failure, FailureKind};
+use crate::json_file::{PendingFile, read_json};
+use crate::report::{Report, print_notice};
+use crate::session::Session;
+use anyhow::{Result, ensure};
+use qcx_client::{Account, ClientError, Execution, SubmissionFailure, Wait};
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::outcome::Outcome;
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::request::Approval;
+use qcx_protocol::*;
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
+
+/// After this time the ID is printed, so that an interrupted command can be repeated safely.
+const ID_NOTICE_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Default, clap::Args)]
+pub struct EventArguments {
+    /// The event's ID. It executes at most once, and repeating it returns the original outcome
+    /// [default: the Unix time in microseconds]
+    #[arg(long)]
+    pub id: Option<OrderNumber>,
+
+    /// Save the receipt, for `qcx verify`
+    #[arg(long = "receipt", value_name = "FILE")]
+    pub receipt_path: Option<PathBuf>,
+}
+
+impl EventArguments {
+    pub fn create_event(&self, session: &Session, action: Action) -> Event {
+        Event { number: self.id.unwrap_or_else(|| session.client.allocate_number()), action }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SenderArguments {
+    #[command(flatten)]
+    pub account: AccountArguments,
+    #[command(flatten)]
+    pub event: EventArguments,
+}
+
+impl SenderArguments {
+    pub fn create_submission(
+        &self,
+        session: &Session,
+        shard: ShardId,
+        action: Action,
+    ) -> Result<Submission> {
+        Ok(Submission {
+            shard,
+            account: self.account.open_account(session)?,
+            event: self.event.create_event(session, action),
+            approvals: Vec::new(),
+        })
+    }
+
+    pub fn submit_action(
+        &self,
+        session: &Session,
+        shard: ShardId,
+        action: Action,
+    ) -> Result<Report> {
+        let submission = self.create_submission(session, shard, action)?;
+        Ok(submission.execute(session, self.event.receipt_path.as_deref())?.0)
+    }
+}
+
+pub struct Submission {
+    pub shard: ShardId,
+    pub account: Account,
+    pub event: Event,
+    pub approvals: Vec<Approval>,
+}
+
+impl Submission {
+    /// A rejection or an ID conflict is the report's `failure`, not an error.
+    pub fn execute(
+        &self,
+        session: &Session,
+        receipt_path: Option<&Path>,
+    ) -> Result<(Report, Receipt)> {
+        let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
+        let execution = self.wait_for_execution(session)?;
+        let mut report = describe_receipt(session, &execution);
+        let is_conflict = *execution.event() != self.event;
+        report.json["is_resubmission"] = json!(execution.is_resubmission || is_conflict);
+        report.json["is_id_conflict"] = json!(is_conflict);
+        if is_conflict {
+            report
+                .text
+                .insert_str(0, "Not executed: the ID belongs to a different, earlier event.\n");
+            report.failure = Some(FailureKind::IdConflict);
+        } else if execution.is_resubmission {
+            report
+                .text
+                .insert_str(0, "The ID has executed before; this is its original outcome.\n");
+        }
+        if let Outcome::Rejected(_) = execution.outcome() {
+            report.failure.get_or_insert(FailureKind::Rejected);
+        }
+        let receipt = execution.to_receipt();
+        if let Some(file) = receipt_file {
+            let to_failure =
+                |error| self.create_unknown_outcome(format!("the ID has executed, but {error:#}"));
+            report = report.merge("\n", save_receipt(file, &receipt).map_err(to_failure)?);
+        }
+        Ok((report, receipt))
+    }
+
+    fn wait_for_execution(&self, session: &Session) -> Result<Execution> {
+        session.connect_shard(self.shard)?;
+        let (events, approvals) = (vec![self.event.clone()], self.approvals.clone());
+        let pending = self.account.submit_approved(self.shard, events, approvals).remove(0);
+        let (id, (_sender, completion)) = (self.event.number, mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            if completion.recv_timeout(ID_NOTICE_DELAY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                print_notice(format_args!("Waiting for the receipt of ID {id}"));
+            }
+        });
+        Ok(pending.wait().map_err(|error| self.convert_error(&error))?)
+    }
+
+    fn convert_error(&self, error: &ClientError) -> Failure {
+        use SubmissionFailure::{Expired, NotSent, Unknown};
+        let kind = match error {
+            ClientError::Submission { failure: Unknown { last_refusal }, .. } => {
+                let refusal = last_refusal
+                    .map(|cause| format!(" (last refusal: {cause})"))
+                    .unwrap_or_default();
+                return self.create_unknown_outcome(format!(
+                    "the outcome is unknown: no receipt arrived in time{refusal}"
+                ));
+            }
+            _ if error.is_outcome_unknown() => return self.create_unknown_outcome(error),
+            ClientError::Submission { failure: Expired { .. } | NotSent, .. } => {
+                FailureKind::Unavailable
+            }
+            _ => FailureKind::Error,
+        };
+        Failure::new(kind, format!("account {}, shard {}, {error}", self.account.id(), self.shard))
+    }
+
+    fn create_unknown_outcome(&self, cause: impl std::fmt::Display) -> Failure {
+        let id = self.event.number;
+        let message = format!(
+            "{cause}. Repeat the command with the same ID (--id {id}); it executes at most once"
+        );
+        Failure { kind: FailureKind::UnknownOutcome, message, id: Some(id) }
+    }
+}
+
+pub fn describe_receipt(session: &Session, execution: &Execution) -> Report {
+    let update = execution.update();
+    let formatter = session.get_formatter(update.update.shard);
+    let outcome = describe_execution(
+        &formatter,
+        execution.sequence(),
+        execution.event(),
+        execution.outcome(),
+    );
+    describe_origin(update.update.account, update.update.shard)
+        .merge(", ", outcome)
+        .merge("\n", describe_certificate(session.genesis(), &execution.to_receipt()))
+}
+
+/// Only a receipt, which history can supply again, may be overwritten.
+pub fn create_receipt_file(path: &Path) -> Result<PendingFile> {
+    let is_replaceable = !path.exists() || path.is_file() && read_json::<Receipt>(path)?.is_ok();
+    ensure!(is_replaceable, "--receipt {} exists and is not a receipt", path.display());
+    PendingFile::create(path)
+}
+
+pub fn save_receipt(file: PendingFile, receipt: &Receipt) -> Result<Report> {
+    let path = file.path.display().to_string();
+    file.write_json(receipt)?;
+    Ok(Report::new(format!("Receipt saved to {path}"), json!({"receipt_file": path})))
+}
+
+/// Calls `submit` for each shard in turn. An error names the shards that already have an outcome.
+pub fn submit_to_shards(
+    shards: impl IntoIterator<Item = ShardId>,
+    mut submit: impl FnMut(ShardId) -> Result<Report>,
+) -> Result<Report> {
+    let (mut reports, mut completed_shards) = (Vec::new(), Vec::new());
+    for shard in shards {
+        match submit(shard) {
+            Ok(report) => reports.push(report),
+            Err(error) if reports.is_empty() => return Err(error),
+            Err(error) => {
+                return Err(error.context(format!(
+                    "completed only in shards {}",
+                    crate::report::join_values(completed_shards)
+                )));
+            }
+        }
+        completed_shards.push(shard);
+    }
+    Ok(Report::join("results", reports))
+}

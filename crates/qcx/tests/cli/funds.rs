@@ -1,0 +1,79 @@
+use crate::harness::*;
+use qcx_client::{Client, Wait};
+use qcx_config::KeyFile;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::*;
+use serde_json::json;
+
+#[test]
+fn only_an_executed_withdrawal_is_payable_and_it_has_one_id() {
+    let mut workspace = Workspace::start_funded_cluster();
+    workspace.run_command("withdraw 0.5 BTC --to bc1q -a 1 --id 1");
+    workspace.run_command("withdraw 0.5 BTC --to bc1q -a 1 --id 1 --receipt again.json");
+    workspace.assert_rejection("withdraw 2 BTC --to bc1q -a 1 --id 2", "insufficient_escrow");
+    workspace.assert_result("balance -a 1", json!({"balances": [{"available": "1.5"}]}));
+
+    workspace.cluster = None;
+    let withdrawal =
+        workspace.run_command("verify --withdrawal withdrawal-1-0-1.json")["withdrawal"].take();
+    assert_includes(&withdrawal, json!({"amount": "0.5", "asset": "BTC", "address": "bc1q"}));
+    workspace.assert_result("verify --withdrawal again.json", json!({"withdrawal": withdrawal}));
+    workspace.run_command("verify withdrawal-1-0-2.json");
+    workspace.assert_error("verify --withdrawal withdrawal-1-0-2.json", 5, "do not pay");
+}
+
+#[test]
+fn a_transfer_interrupted_after_its_debit_completes_exactly_once() {
+    let workspace = Workspace::start_funded_cluster();
+    workspace.run_command("transfer 100 USD --from BTC-USD --to SOL-USD -a 2");
+
+    let cluster = workspace.cluster.as_ref().unwrap();
+    let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
+    let key = KeyFile::load(&workspace.get_path("qcx-local/keys/account-2.key")).unwrap();
+    let (asset, amount) = (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(900));
+    let event = Event {
+        number: OrderNumber(5),
+        action: Action::TransferOut { destination: ShardId(1), asset, amount },
+    };
+    client
+        .open_account(AccountId(2), key.to_secret_key())
+        .submit_event(ShardId(0), event)
+        .wait()
+        .unwrap();
+
+    for status in ["applied", "already_credited"] {
+        workspace.assert_result(
+            "transfer 900 USD --from 0 --to 1 -a 2 --id 5",
+            json!({"is_resubmission": true, "credit": {"status": status}}),
+        );
+    }
+    let balances = json!([{"shard": 0, "available": "99000"}, {"shard": 1, "available": "1000"}]);
+    workspace.assert_result("balance -a 2", json!({"balances": balances}));
+}
+
+#[test]
+fn an_api_key_acts_within_its_scopes_until_it_is_revoked_in_every_shard() {
+    let workspace = Workspace::start_funded_cluster();
+    workspace.run_command("deposit 10 SOL -a 2");
+    let key = workspace.generate_key("bot.key");
+    let both_shards = json!({"results": [{"shard": 0}, {"shard": 1}]});
+    workspace
+        .assert_result(&format!("api-key add {key} --scopes read,trade -a 2"), both_shards.clone());
+    let keys = json!([{"scopes": ["owner"]}, {"key": key, "scopes": ["read", "trade"]}]);
+    workspace.assert_result("api-key list --shard 0 -a 2 --key bot.key", json!({"keys": keys}));
+    let order = "order sell 1 SOL-USD -p 100 -a 2 --key bot.key";
+    workspace.run_command(order);
+    workspace.assert_error("withdraw 1 SOL --to address -a 2 --key bot.key", 1, "do not authorize");
+
+    workspace.run_command(&format!("api-key add {key} --scopes read,withdraw --shard 0 -a 2"));
+    workspace.assert_error(
+        "transfer 1 USD --from 0 --to 1 -a 2 --key bot.key",
+        1,
+        "withdraw scope in shard 1",
+    );
+    workspace
+        .assert_result("balance --shard 0 -a 2", json!({"balances": [{"available": "100000"}]}));
+
+    workspace.assert_result(&format!("api-key revoke {key} -a 2"), both_shards);
+    workspace.assert_error(order, 1, "do not authorize");
+}

@@ -1,0 +1,80 @@
+use crate::harness::*;
+use serde_json::json;
+
+/// Stops the detached nodes even if the test fails.
+struct ClusterGuard<'a>(&'a Workspace);
+
+impl Drop for ClusterGuard<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.create_command("cluster down").output();
+    }
+}
+
+#[test]
+fn the_demo_trades_without_one_node_and_deletes_its_files() {
+    let workspace = Workspace::new();
+    let directory = tempfile::tempdir().unwrap();
+    let output = workspace.create_command("demo").env("TMPDIR", directory.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    let expected =
+        "filled 0.5 at 64000\n  completely filled\nCertified by operator-1, operator-2, operator-3";
+    assert!(text.contains(expected), "{text}");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_loaded_cluster_keeps_its_state_from_down_to_up() {
+    let workspace = Workspace::new();
+    let _guard = ClusterGuard(&workspace);
+    workspace.assert_result("cluster up --cells 2", json!({"node_count": 8}));
+    let status = workspace.run_command("cluster status");
+    assert_includes(&status["nodes"], json!(vec![json!({"state": "ready"}); 8]));
+    assert!(status["operators"][3]["leader_delay_us"].is_u64());
+
+    workspace.write_file("deposits.csv", "account,shard,asset,amount\n1,1,SOL,10\n2,1,USD,1000\n");
+    let orders = "time_us,account,pair,action,order_id,side,price,quantity,time_in_force,target_id
+-1,1,SOL-USD,place,1,sell,150,5,gtc,
+0,2,SOL-USD,place,1,buy,151,2,ioc,
+900,2,SOL-USD,cancel,2,,,,,1
+";
+    workspace.write_file("orders.csv", orders.replace("151", "151.001"));
+    workspace.assert_error("load --workload .", 1, "orders.csv, line 3: price");
+    workspace.write_file("orders.csv", orders);
+    for resubmitted_count in [0, 2] {
+        workspace.assert_result(
+            "load --workload . --clients 2 --threads 1",
+            json!({"events_certified": 2, "events_resubmitted": resubmitted_count}),
+        );
+    }
+
+    workspace.run_command("cluster down");
+    assert_eq!(workspace.run_expecting("cluster status", 6)["nodes"][0]["state"], "stopped");
+    workspace.assert_error("book SOL-USD", 6, "qcx cluster up");
+    workspace.assert_error("cluster up --groups 1", 1, "already holds a cluster");
+    workspace.run_command("cluster up");
+    let balances =
+        json!([{"asset": "USD", "available": "700"}, {"asset": "SOL", "available": "2"}]);
+    workspace.assert_result("balance -a 2", json!({"balances": balances}));
+}
+
+#[test]
+fn a_shard_without_a_quorum_is_unavailable_and_a_wiped_node_restores_it() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.nodes[0].wipe().unwrap();
+    cluster.nodes[1].pause().unwrap();
+    workspace.assert_error(
+        "order sell 2 BTC-USD -p 100 -a 1 --timeout 1s",
+        6,
+        "operator 1 at 127.0.0.1",
+    );
+
+    cluster.nodes[1].resume().unwrap();
+    cluster.start().unwrap();
+    cluster.nodes[3].kill().unwrap();
+    workspace.assert_result(
+        "order sell 2 BTC-USD -p 100 -a 1",
+        json!({"status": "open", "signers": ["operator-0", "operator-1", "operator-2"]}),
+    );
+}

@@ -1,0 +1,9 @@
+//! Runs the `qcx` executable as users do, against real clusters.
+
+mod administration;
+mod funds;
+mod harness;
+mod lifecycle;
+mod setup;
+mod streams;
+mod trading;
