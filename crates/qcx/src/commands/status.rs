@@ -3,8 +3,10 @@ use crate::arguments::AccountArguments;
 use crate::context::Context;
 use crate::report::Report;
 use crate::session::Session;
+use crate::submission::describe_receipt;
 use anyhow::Result;
 use qcx_protocol::OrderNumber;
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::query::OrderStatus;
 use serde_json::json;
 
@@ -26,6 +28,10 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let (id, shard) = (arguments.id, session.resolve_market(&arguments.pair)?.shard);
     let account = arguments.account.open_account(session)?;
     let status = session.read_shard(shard, || account.get_order_status(shard, id))?.value;
+    let execution = match status {
+        OrderStatus::Unused => None,
+        _ => session.read_shard(shard, || account.get_outcome(shard, Authorizer::Account, id))?,
+    };
     let (state, text, order) = match status {
         OrderStatus::Open(order) => session.format_values(shard, |formatter| {
             let quantity = formatter.format_quantity(order.pair, order.open_quantity);
@@ -36,7 +42,14 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             )
         })?,
         OrderStatus::Unused => ("unused", "has not executed yet".to_owned(), None),
+        OrderStatus::BelowFloor if execution.is_none() => {
+            ("unusable", "has not executed, and is too low to execute now".to_owned(), None)
+        }
         OrderStatus::Closed | OrderStatus::BelowFloor => ("closed", "is closed".to_owned(), None),
     };
-    Ok(Report::new(format!("ID {id} {text}"), json!({"id": id, "state": state, "order": order})))
+    let report =
+        Report::new(format!("ID {id} {text}"), json!({"id": id, "state": state, "order": order}));
+    let Some(execution) = execution else { return Ok(report) };
+    let Report { text, json, .. } = describe_receipt(session, &execution);
+    Ok(report.merge(". Its original outcome:\n", Report::new(text, json!({"outcome": json}))))
 }

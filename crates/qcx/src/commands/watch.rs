@@ -97,7 +97,7 @@ fn watch_market(
         loop {
             let update = feed.next_update().wait()?;
             let (pair, feed_index, time) =
-                (&market.name, update.feed_index, format_time(Default::default()));
+                (&market.name, update.feed_index, format_time(feed.time()));
             let describe_change = |change: &BookChange| {
                 let (kind, side) = (get_variant_name(&change.kind), get_variant_name(&change.side));
                 let price = market.format_price(change.price);

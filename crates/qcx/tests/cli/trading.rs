@@ -13,7 +13,10 @@ fn an_order_fills_and_is_reduced_replaced_and_cancelled() {
     workspace.assert_result("reduce 1 BTC-USD --by 0.05 -a 1", json!({"open_quantity": "0.7"}));
     workspace.assert_result("status 1 BTC-USD -a 1", json!({"order": {"open_quantity": "0.7"}}));
     workspace.run_command("replace 1 sell 0.3 BTC-USD -p 64002 --tif post_only -a 1 --id 2");
-    workspace.assert_result("status 1 BTC-USD -a 1", json!({"state": "closed"}));
+    workspace.assert_result(
+        "status 1 BTC-USD -a 1",
+        json!({"state": "closed", "outcome": {"price": "64000.5"}}),
+    );
     workspace.assert_result("status 9 BTC-USD -a 1", json!({"state": "unused"}));
     workspace.assert_result("orders -a 1", json!({"open_orders": [{"id": 2, "price": "64002"}]}));
     workspace.assert_result("book BTC-USD", json!({"bids": [], "asks": [{"quantity": "0.3"}]}));
