@@ -5,9 +5,10 @@ use crate::report::Report;
 use crate::session::Session;
 use crate::submission::describe_receipt;
 use anyhow::Result;
-use qcx_protocol::OrderNumber;
+use qcx_client::{Account, ClientError, Execution, ReadTimeout, SubmissionFailure};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::query::OrderStatus;
+use qcx_protocol::{OrderNumber, ShardId};
 use serde_json::json;
 
 /// Show whether an order is open, and the outcome of its placement
@@ -30,7 +31,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let status = session.read_shard(shard, || account.get_order_status(shard, id))?.value;
     let execution = match status {
         OrderStatus::Unused => None,
-        _ => session.read_shard(shard, || account.get_outcome(shard, Authorizer::Account, id))?,
+        _ => session.read_shard(shard, || fetch_outcome(&account, shard, id))?,
     };
     let (state, text, order) = match status {
         OrderStatus::Open(order) => session.format_values(shard, |formatter| {
@@ -52,4 +53,20 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let Some(execution) = execution else { return Ok(report) };
     let Report { text, json, .. } = describe_receipt(session, &execution);
     Ok(report.merge(". Its original outcome:\n", Report::new(text, json!({"outcome": json}))))
+}
+
+/// The SDK reports a lookup's failures as those of a submission.
+async fn fetch_outcome(
+    account: &Account,
+    shard: ShardId,
+    id: OrderNumber,
+) -> Result<Option<Execution>, ClientError> {
+    use SubmissionFailure::{BelowFloor, Unknown};
+    match account.get_outcome(shard, Authorizer::Account, id).await {
+        Err(ClientError::Submission { failure: BelowFloor, .. }) => Ok(None),
+        Err(ClientError::Submission { failure: Unknown { last_refusal }, .. }) => {
+            Err(ReadTimeout { last_refusal }.into())
+        }
+        result => result,
+    }
 }
