@@ -31,8 +31,9 @@ impl Cluster {
         executable: &Path,
         mode: ProcessMode,
     ) -> Result<Self, ClusterError> {
-        let ports = create_files(directory, spec)?;
-        let cluster = Self { _ports: ports, ..Self::open(directory, executable, mode)? };
+        let (manifest, ports) = create_files(directory, spec)?;
+        let cluster =
+            Self { _ports: ports, ..Self::from_manifest(directory, &manifest, executable, mode)? };
         std::thread::scope(|scope| {
             let threads: Vec<_> = (cluster.nodes.chunks(cluster.nodes.len() / OPERATOR_COUNT))
                 .map(|nodes| scope.spawn(|| nodes.iter().try_for_each(Node::initialize)))
@@ -41,6 +42,8 @@ impl Cluster {
                 .into_iter()
                 .try_for_each(|thread| thread.join().expect("initialize does not panic"))
         })?;
+        // Written last, so that a directory with an uninitialized node never opens as a cluster.
+        qcx_config::save_toml(&directory.join(MANIFEST_FILE), &manifest)?;
         Ok(cluster)
     }
 
@@ -50,16 +53,25 @@ impl Cluster {
         executable: &Path,
         mode: ProcessMode,
     ) -> Result<Self, ClusterError> {
+        let manifest = qcx_config::load_toml(&directory.join(MANIFEST_FILE))?;
+        Self::from_manifest(directory, &manifest, executable, mode)
+    }
+
+    fn from_manifest(
+        directory: &Path,
+        manifest: &Manifest,
+        executable: &Path,
+        mode: ProcessMode,
+    ) -> Result<Self, ClusterError> {
         let directory =
             std::path::absolute(directory).map_err(ClusterError::from_io("open", directory))?;
-        let manifest: Manifest = qcx_config::load_toml(&directory.join(MANIFEST_FILE))?;
         let create_node = |(index, info)| {
             Node::new(info, get_node_directory(&directory, index), executable, mode)
         };
         Ok(Self {
             genesis: qcx_config::load_genesis(&directory.join("genesis.toml"))?,
             topology: qcx_config::load_topology(&directory.join("topology.toml"))?,
-            nodes: manifest.nodes.into_iter().enumerate().map(create_node).collect(),
+            nodes: manifest.nodes.iter().cloned().enumerate().map(create_node).collect(),
             directory,
             _ports: Vec::new(),
         })

@@ -88,7 +88,7 @@ pub(crate) fn get_node_directory(directory: &Path, node_index: usize) -> PathBuf
 pub(crate) fn create_files(
     directory: &Path,
     spec: &ClusterSpec,
-) -> Result<Vec<PortReservation>, ClusterError> {
+) -> Result<(Manifest, Vec<PortReservation>), ClusterError> {
     if directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(ClusterError::DirectoryNotEmpty(directory.to_owned()));
     }
@@ -112,8 +112,10 @@ pub(crate) fn create_files(
         merge_tables(&mut config, &spec.config_overrides);
         qcx_config::save_toml(&get_node_directory(directory, index).join("node.toml"), &config)?;
     }
-    qcx_config::save_toml(&directory.join(MANIFEST_FILE), &Manifest { nodes })?;
-    Ok(ports)
+    // The directory is often inside a checkout, and its private keys must stay out of commits.
+    let ignore_path = directory.join(".gitignore");
+    std::fs::write(&ignore_path, "*\n").map_err(ClusterError::from_io("write", &ignore_path))?;
+    Ok((Manifest { nodes }, ports))
 }
 
 fn create_genesis(directory: &Path, spec: &ClusterSpec) -> (Genesis, Vec<(PathBuf, KeyFile)>) {

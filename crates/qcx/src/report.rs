@@ -83,6 +83,7 @@ fn format_cell(value: &Value) -> String {
         Value::Null => "-".to_owned(),
         Value::Bool(value) => if *value { "yes" } else { "no" }.to_owned(),
         Value::String(text) => text.replace(char::is_control, " "),
+        Value::Array(values) if values.is_empty() => "none".to_owned(),
         Value::Array(values) => join_values(values.iter().map(format_cell)),
         _ => value.to_string(),
     }

@@ -15,6 +15,7 @@ const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Time to connect to the nodes of a local cluster that `qcx cluster up` did not start.
 const STOPPED_CHECK_DELAY: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub struct Session {
     pub context: Context,
     pub client: Client,

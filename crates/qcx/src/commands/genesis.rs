@@ -1,4 +1,4 @@
-use super::operator::{OperatorDescriptor, check_absent};
+use super::operator::{OperatorDescriptor, check_absent, split_address};
 use super::venue::describe_genesis;
 use crate::context::Context;
 use crate::report::Report;
@@ -95,6 +95,15 @@ fn load_descriptors(paths: &[PathBuf]) -> Result<Vec<OperatorDescriptor>> {
         let is_unique = descriptors.iter().all(|other| other.operator.name != *name);
         ensure!(is_unique, "{}: operator name {name:?} occurs more than once", path.display());
         ensure!(!descriptor.nodes.is_empty(), "{}: nodes is empty", path.display());
+        for address in
+            descriptor.nodes.iter().flat_map(|node| [&node.client_address, &node.peer_address])
+        {
+            ensure!(
+                split_address(address).is_some(),
+                "{}: address {address:?} is not HOST:PORT",
+                path.display()
+            );
+        }
         descriptors.push(descriptor);
     }
     Ok(descriptors)

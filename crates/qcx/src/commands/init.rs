@@ -36,7 +36,10 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
     if !arguments.config_path.exists() {
         let config = create_config(&arguments)
             .with_context(|| format!("{config_path} does not exist and cannot be generated"))?;
-        config.save(&arguments.config_path)?;
+        // The tuning sections are omitted, so that a later release's defaults apply.
+        let mut table = toml::Table::try_from(config)?;
+        table.retain(|_, value| !value.is_table());
+        qcx_config::save_toml(&arguments.config_path, &table)?;
     }
     let config = NodeConfig::load(&arguments.config_path)?;
     let cluster_id = qcx_config::load_genesis(&config.genesis_file)?.compute_cluster_id();

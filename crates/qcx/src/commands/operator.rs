@@ -5,6 +5,7 @@ use qcx_config::KeyFile;
 use qcx_protocol::committee::Operator;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 /// Generate an operator's private keys and its public descriptor for `qcx genesis`
@@ -40,18 +41,16 @@ pub struct NodeDescriptor {
     pub peer_address: String,
 }
 
+pub fn split_address(address: &str) -> Option<(&str, NonZeroU16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    (!host.is_empty() && !host.contains([' ', '/'])).then_some((host, port.parse().ok()?))
+}
+
 fn parse_node(text: &str) -> Result<NodeDescriptor, &'static str> {
-    match text.rsplit_once(':').map(|(host, port)| (host, port.parse())) {
-        Some((host, Ok(port @ 1..=65_534u16)))
-            if !host.is_empty() && !host.contains([' ', '/']) =>
-        {
-            Ok(NodeDescriptor {
-                client_address: text.to_owned(),
-                peer_address: format!("{host}:{}", port + 1),
-            })
-        }
-        _ => Err("expected HOST:PORT with a port from 1 to 65534"),
-    }
+    let peer_address = split_address(text)
+        .and_then(|(host, port)| Some(format!("{host}:{}", port.checked_add(1)?)))
+        .ok_or("expected HOST:PORT with a port from 1 to 65534")?;
+    Ok(NodeDescriptor { client_address: text.to_owned(), peer_address })
 }
 
 pub fn run(_: &Context, Arguments { name, nodes, output_directory }: Arguments) -> Result<Report> {

@@ -7,9 +7,13 @@ use crate::report::print_notice;
 use crate::session::Session;
 use anyhow::{Context as _, Result};
 use qcx_client::Wait;
+use qcx_protocol::ShardId;
 use qcx_protocol::market_data::{BookChange, BookChangeKind};
 use serde_json::json;
 use std::io::ErrorKind;
+use std::time::Duration;
+
+const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stream verified trades, book changes, depth or an account's feed
 ///
@@ -83,6 +87,25 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     Ok(Report::default())
 }
 
+/// Reports when the shard loses and regains its quorum, because an outage looks like an idle feed.
+fn spawn_connection_monitor(session: &Session, shard: ShardId) {
+    let session = session.clone();
+    std::thread::spawn(move || {
+        let mut was_connected = true;
+        loop {
+            std::thread::sleep(MONITOR_INTERVAL);
+            let result = session.connect_shard(shard);
+            match (std::mem::replace(&mut was_connected, result.is_ok()), result) {
+                (true, Err(error)) => {
+                    print_notice(format_args!("warning: the stream is stalled: {error}"))
+                }
+                (false, Ok(())) => print_notice("Reconnected; the stream resumes without a gap"),
+                _ => {}
+            }
+        }
+    });
+}
+
 fn watch_market(
     session: &Session,
     arguments: MarketFeedArguments,
@@ -92,6 +115,7 @@ fn watch_market(
     let depth = session.read_shard(market.shard, || session.client.get_depth(&market, 1))?.value;
     let first_index = arguments.start.first_index.unwrap_or(depth.feed_index + 1);
     let mut feed = session.client.subscribe_market(market.shard, first_index);
+    spawn_connection_monitor(session, market.shard);
     print_notice(format_args!("Watching from feed index {first_index}"));
     Ok(Box::new(move |_| {
         loop {
@@ -129,6 +153,7 @@ fn watch_market(
 fn watch_book(session: &Session, arguments: book::Arguments) -> Result<UpdateSource> {
     let market = session.resolve_market(&arguments.pair)?;
     let mut feed = session.read_shard(market.shard, || session.client.subscribe_book(&market))?;
+    spawn_connection_monitor(session, market.shard);
     let mut printed_levels = None;
     Ok(Box::new(move |_| {
         loop {
@@ -152,6 +177,7 @@ fn watch_account(
     let (shard, account) = (shard.resolve_shard(session)?, account.open_account(session)?);
     let mut feed =
         session.read_shard(shard, || account.subscribe_feed(shard, start.first_index))?;
+    spawn_connection_monitor(session, shard);
     print_notice(format_args!("Watching from feed index {}", feed.next_index()));
     Ok(Box::new(move |session| {
         let receipt = feed.next_update().wait()?.to_receipt();

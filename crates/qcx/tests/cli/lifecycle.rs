@@ -1,4 +1,6 @@
 use crate::harness::*;
+use qcx_client::Client;
+use qcx_cluster::{Node, reserve_ports};
 use serde_json::json;
 
 /// Stops the detached nodes even if the test fails.
@@ -77,4 +79,32 @@ fn a_shard_without_a_quorum_is_unavailable_and_a_wiped_node_restores_it() {
         "order sell 2 BTC-USD -p 100 -a 1",
         json!({"status": "open", "signers": ["operator-0", "operator-1", "operator-2"]}),
     );
+}
+
+#[test]
+fn an_order_in_a_partition_has_an_unknown_outcome_and_executes_once_when_repeated() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    let changes = workspace.start_stream("watch book BTC-USD");
+    changes.assert_next(json!({"asks": []}));
+    let (mut partitioned, closed_ports) = (cluster.topology.clone(), reserve_ports(4).unwrap());
+    for (node, port) in partitioned.nodes.iter_mut().zip(&closed_ports) {
+        node.peer_address = port.address.to_string();
+    }
+    let restart_nodes = |nodes: &mut [Node], topology| {
+        nodes.iter_mut().try_for_each(Node::kill).unwrap();
+        nodes.iter().try_for_each(|node| node.override_topology(topology)).unwrap();
+        nodes.iter_mut().try_for_each(Node::start).unwrap();
+    };
+
+    restart_nodes(&mut cluster.nodes, &partitioned);
+    let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
+    client.with_timeout(TIMEOUT).wait_until_ready().unwrap();
+    let order = "order sell 1 BTC-USD -p 100 -a 1";
+    let id = workspace.run_expecting(&format!("{order} --timeout 3s"), 4)["error"]["id"].take();
+
+    restart_nodes(&mut cluster.nodes, &cluster.topology);
+    workspace.assert_result(&format!("{order} --id {id}"), json!({"status": "open"}));
+    workspace.assert_result("orders -a 1", json!({"open_orders": [{"id": id}]}));
+    changes.assert_next(json!({"asks": [{"quantity": "1"}]}));
 }
