@@ -130,7 +130,7 @@ impl Proposal {
     }
 }
 
-#[derive(Default, clap::Args)]
+#[derive(clap::Args)]
 pub struct ProposalArguments {
     /// Write a proposal for `qcx approve` and `qcx submit`. Without this option, the keys of a
     /// local cluster approve the event and it is submitted at once

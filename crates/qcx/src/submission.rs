@@ -4,7 +4,7 @@ use crate::arguments::AccountArguments;
 use crate::describe::{describe_certificate, describe_execution, describe_origin};
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
-use crate::report::{Report, print_notice};
+use crate::report::{Report, join_values, print_notice};
 use crate::session::Session;
 use anyhow::{Result, ensure};
 use qcx_client::{Account, ClientError, Execution, SubmissionFailure, Wait};
@@ -21,7 +21,7 @@ use std::time::Duration;
 /// After this time the ID is printed, so that an interrupted command can be repeated safely.
 const ID_NOTICE_DELAY: Duration = Duration::from_millis(500);
 
-#[derive(Default, clap::Args)]
+#[derive(clap::Args)]
 pub struct EventArguments {
     /// The event's ID. It executes at most once, and repeating it returns the original outcome
     /// [default: the Unix time in microseconds]
@@ -197,7 +197,7 @@ pub fn submit_to_shards(
             Err(error) => {
                 return Err(error.context(format!(
                     "completed only in shards {}",
-                    crate::report::join_values(completed_shards)
+                    join_values(completed_shards)
                 )));
             }
         }

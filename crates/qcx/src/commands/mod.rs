@@ -38,7 +38,7 @@ macro_rules! define_commands {
     ($($variant:ident => $module:ident,)*) => {
         #[derive(clap::Subcommand)]
         pub enum Command {
-            $($variant(Box<$module::Arguments>),)*
+            $(#[command(allow_negative_numbers = true)] $variant(Box<$module::Arguments>),)*
         }
 
         impl Command {

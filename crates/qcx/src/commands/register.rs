@@ -3,10 +3,14 @@ use crate::context::Context;
 use crate::proposal::ProposalArguments;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
+use crate::submission::EventArguments;
 use anyhow::Result;
 use qcx_client::Wait;
 use qcx_protocol::event::Action;
-use qcx_protocol::{AccountId, PublicKey, ShardId};
+use qcx_protocol::{AccountId, OrderNumber, PublicKey, ShardId};
+
+/// `qcx load` sends the same event, so either command may come first.
+const LOCAL_REGISTRATION_ID: OrderNumber = OrderNumber(0);
 
 /// Register an account in a shard, with the custodians' approval
 ///
@@ -44,13 +48,11 @@ pub fn register_local_account(session: &Session, shard: ShardId, account: Accoun
     if arguments.open_account(session)?.get_settings(shard).wait().is_ok() {
         return Ok(());
     }
-    // A rejection means that `qcx register` or a concurrent command registered the account.
-    let report = ProposalArguments::default().propose_action(
-        session,
-        shard,
-        account,
-        Action::Register { owner_key },
-    )?;
+    // A rejection means that `qcx register` registered the account under another key.
+    let event = EventArguments { id: Some(LOCAL_REGISTRATION_ID), receipt_path: None };
+    let proposal = ProposalArguments { proposal_path: None, event };
+    let report =
+        proposal.propose_action(session, shard, account, Action::Register { owner_key })?;
     if report.failure.is_none() {
         // The second check covers a concurrent command that registered the account in another shard.
         if !key_path.exists()
