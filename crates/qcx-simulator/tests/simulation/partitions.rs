@@ -61,3 +61,17 @@ fn isolated_replica_catches_up_and_carries_the_quorum() -> TestResult {
     simulation.check_liveness()?;
     simulation.finish().map(drop)
 }
+
+#[test]
+fn backlog_beyond_the_segment_limit_commits_within_two_seconds() -> TestResult {
+    let mut simulation =
+        Simulation::start(SimulationConfig { client_count: 8, ..SimulationConfig::new(3) }, None)?;
+    simulation.set_message_filter(|sender, recipient, _| sender / 2 == recipient / 2);
+    for index in 0..qcx_sequencer::MAX_UNCOMMITTED_SEGMENTS + 500 {
+        simulation.submit_order(index % 8, select_operators(&[0, 1 + index % 3]));
+        simulation.run_for(Duration::from_micros(600))?;
+    }
+    simulation.heal_faults();
+    simulation.check_liveness()?;
+    simulation.finish().map(drop)
+}

@@ -5,6 +5,15 @@ use qcx_protocol::ShardId;
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage;
 
+/// Restarts the node with an empty disk, and withholds the first blocks from it.
+fn restore_from_checkpoint(simulation: &mut Simulation, node: NodeIndex) {
+    simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
+    simulation.heal_faults();
+    simulation.set_message_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Ordering(OrderingMessage::Chain { first_height: 1, .. }))
+    });
+}
+
 #[test]
 fn all_replicas_restart_after_consecutive_timeouts() -> TestResult {
     for seed in 0..4 {
@@ -51,14 +60,7 @@ fn old_ids_return_their_outcomes_after_each_replica_is_restored_from_a_snapshot(
     let submissions = commit_orders(&mut simulation, 100)?;
     for node in 0..4 {
         simulation.wait_for_convergence()?;
-        simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
-        simulation.heal_faults();
-        simulation.set_message_filter(|_, _, message| {
-            !matches!(
-                message,
-                PeerMessage::Ordering(OrderingMessage::Chain { first_height: 1, .. })
-            )
-        });
+        restore_from_checkpoint(&mut simulation, node);
         simulation.wait_for_convergence()?;
         simulation.run_for(SECOND)?;
         assert!(get_status(&simulation, node).checkpoints.installed_count > 0);
@@ -77,7 +79,9 @@ fn old_ids_return_their_outcomes_after_each_replica_is_restored_from_a_snapshot(
 #[test]
 fn replica_with_an_empty_disk_does_not_vote_until_all_peers_answer() -> TestResult {
     let mut simulation = start_simulation(4)?;
-    simulation.inject_fault(Fault::Kill(0), 5 * SECOND);
+    // After their restart, no peer can show the replica a vote that it has forgotten.
+simulation.inject_fault(Fault::LosePower(vec![2, 3]), Duration::ZERO);
+simulation.inject_fault(Fault::Kill(0), 5 * SECOND);
     simulation.inject_fault(Fault::DamageDisk(1, DiskDamage::Wipe), Duration::ZERO);
     let submission = simulation.submit_order(1, OperatorSet::ALL);
     simulation.run_for(5 * SECOND)?;
@@ -85,4 +89,47 @@ fn replica_with_an_empty_disk_does_not_vote_until_all_peers_answer() -> TestResu
     assert!(simulation.get_record(submission).result.is_none());
     simulation.check_liveness()?;
     simulation.finish().map(drop)
+}
+
+#[test]
+fn rejoin_survives_a_power_loss_at_each_write() -> TestResult {
+    for successful_count in 0.. {
+        let config = SimulationConfig {
+            checkpoint_interval: 500,
+            ..SimulationConfig::new(successful_count)
+        };
+        let mut simulation = Simulation::start(config, None)?;
+        commit_orders(&mut simulation, 10)?;
+        simulation.run_for(SECOND)?;
+        restore_from_checkpoint(&mut simulation, 0);
+        simulation.inject_fault(Fault::FailSync { node: 0, successful_count }, Duration::ZERO);
+        simulation.run_for(2 * SECOND)?;
+        simulation.heal_faults();
+        simulation.wait_for_convergence()?;
+        simulation.inject_fault(Fault::Kill(1), 100 * SECOND);
+        simulation.check_liveness()?;
+        if simulation.finish()?.get_count("halts on I/O errors") == 0 {
+            assert!(successful_count > 5, "a rejoin took only {successful_count} syncs");
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn replica_with_many_corrupt_files_recovers_and_carries_the_quorum() -> TestResult {
+    for seed in 0..10 {
+        let mut simulation = start_simulation(seed)?;
+        commit_orders(&mut simulation, 30)?;
+        simulation.wait_for_convergence()?;
+        for _ in 0..4 << seed {
+            simulation.inject_fault(Fault::DamageDisk(0, DiskDamage::CorruptByte), Duration::ZERO);
+        }
+        simulation.heal_faults();
+        simulation.wait_for_convergence()?;
+        simulation.inject_fault(Fault::Kill(1), 100 * SECOND);
+        simulation.check_liveness()?;
+        simulation.finish()?;
+    }
+    Ok(())
 }
