@@ -1,0 +1,5 @@
+//! Tests the Rust SDK against clusters of real node processes.
+
+mod fixture;
+mod trading;
+mod venue;

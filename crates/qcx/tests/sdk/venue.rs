@@ -1,0 +1,132 @@
+use crate::fixture::*;
+use qcx_protocol::genesis::Market;
+use qcx_protocol::rules::{MarketRules, MarketStatus};
+
+#[test]
+fn withdrawal_and_transfer_take_effect_once_across_client_restarts() {
+    let fixture = Fixture::start();
+    let (source, destination, amount) = (ShardId(0), ShardId(1), Amount::from_integer(100));
+    let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
+    // The first client stops between the debit and the credit.
+    let action = Action::TransferOut { destination, asset: USD, amount };
+    fixture.maker.submit_event(source, Event { number: transfer.number, action }).wait().unwrap();
+    for expected in [Outcome::Applied, Outcome::Rejected(RejectReason::TransferAlreadyCredited)] {
+        let account = open_test_account(&connect_client(&fixture.cluster), 1);
+        assert_eq!(*account.transfer_escrow(transfer).wait().unwrap().1.outcome(), expected);
+        let withdrawal =
+            account.withdraw_funds(OrderNumber(2), source, USD, amount, "bank".to_owned());
+        fixture.assert_verifies(withdrawal.wait().unwrap().update());
+        assert_eq!(
+            get_available_usd(&account, source),
+            Amount::from_integer(INITIAL_BALANCE - 200)
+        );
+        assert_eq!(
+            get_available_usd(&account, destination),
+            Amount::from_integer(INITIAL_BALANCE + 100)
+        );
+    }
+    let result = fixture.maker.transfer_escrow(Transfer { amount: Amount::ONE, ..transfer }).wait();
+    assert!(matches!(result, Err(ClientError::NumberConflict(OrderNumber(1)))));
+}
+
+#[test]
+fn api_key_is_limited_to_its_scopes_until_revoked() {
+    let fixture = Fixture::start();
+    let (owner, shard, key) = (&fixture.maker, fixture.pair.shard, derive_test_key("api", 0));
+    let api_key =
+        ApiKey { key: key.public_key(), scopes: Scopes { trade: true, ..Scopes::default() } };
+    assert_eq!(
+        wait_for_outcome(owner.set_api_key(shard, api_key.key, api_key.scopes)),
+        Outcome::Applied
+    );
+    assert_eq!(owner.get_settings(shard).wait().unwrap().value.api_keys, [api_key]);
+
+    let delegate = fixture.client.open_account(owner.id(), key);
+    let assert_unauthorized = |pending: PendingEvent| {
+        // A slow machine can cause a retry, after which the SDK cannot rule out an execution.
+        use SubmissionFailure::{OutcomeInaccessible, Unauthorized};
+        assert!(matches!(
+            pending.wait(),
+            Err(ClientError::Submission { failure: Unauthorized | OutcomeInaccessible, .. })
+        ));
+    };
+    assert!(matches!(
+        wait_for_outcome(fixture.place_order(&delegate, Side::Buy, "5", "1")),
+        Outcome::Placed { .. }
+    ));
+    assert_unauthorized(delegate.withdraw_funds(
+        fixture.client.allocate_number(),
+        shard,
+        USD,
+        Amount::ONE,
+        "bank".to_owned(),
+    ));
+    assert!(matches!(
+        delegate.subscribe_feed(shard, None).wait(),
+        Err(ClientError::Query(QueryError::Unauthorized))
+    ));
+
+    assert_eq!(wait_for_outcome(owner.revoke_api_key(shard, api_key.key)), Outcome::Applied);
+    assert_unauthorized(delegate.cancel_all_orders(&fixture.pair));
+    assert_eq!(get_available_usd(owner, shard), Amount::from_integer(INITIAL_BALANCE - 5));
+}
+
+#[test]
+fn dead_man_switch_cancels_orders_on_an_idle_shard() {
+    let fixture = Fixture::start();
+    let (maker, shard) = (&fixture.maker, fixture.pair.shard);
+    fixture.place_order(maker, Side::Buy, "5", "1").wait().unwrap();
+    let armed = maker.set_dead_man_switch(shard, Some(300)).wait().unwrap();
+    let next_index = armed.update().update.feed_index.map(|index| index + 1);
+    let removal =
+        maker.subscribe_feed(shard, next_index).wait().unwrap().next_update().wait().unwrap();
+    assert!(matches!(
+        removal.update.records[..],
+        [Record::OrderRemoved { cause: RemovalCause::DeadManSwitch, .. }]
+    ));
+    assert_eq!(maker.list_open_orders(shard).wait().unwrap().value, []);
+}
+
+#[test]
+fn pair_listed_while_running_trades_with_fees_until_halted() {
+    let fixture = Fixture::start();
+    let Fixture { client, maker, taker, .. } = &fixture;
+    assert!(matches!(client.find_pair("NEW-USD").wait(), Err(ClientError::UnknownPair(_))));
+    let (shard, asset) = (fixture.pair.shard, AssetId(50));
+    let market = Box::new(Market {
+        pair: PairId(50),
+        name: "NEW-USD".to_owned(),
+        base: asset,
+        tick_size: "0.25".parse().unwrap(),
+        ..fixture.pair.market.clone()
+    });
+    let rules = Box::new(MarketRules { taker_fee_ppm: 10_000, ..MarketRules::default() });
+    let listings = vec![
+        Action::ListAsset { asset, name: "NEW".to_owned() },
+        Action::ListPair { market, rules },
+    ];
+    assert_eq!(fixture.execute_approved(maker.id(), shard, listings), vec![Outcome::Applied; 2]);
+    fixture.execute_approved(
+        maker.id(),
+        shard,
+        vec![Action::Deposit { asset, amount: Amount::from_integer(40) }],
+    );
+
+    let pair = client.find_pair("new-usd").wait().unwrap();
+    assert_eq!(client.find_asset(shard, &pair.base_name).wait().unwrap(), asset);
+    maker
+        .place_order(&pair, pair.create_limit_order(Side::Sell, "2.5", "40").unwrap())
+        .wait()
+        .unwrap();
+    let buy = pair.create_market_order(Side::Buy, "40").unwrap();
+    taker.place_order(&pair, buy).wait().unwrap();
+    let rules = Box::new(MarketRules { status: MarketStatus::Halted, ..MarketRules::default() });
+    let actions =
+        vec![Action::CollectFees { asset: USD }, Action::SetRules { pair: pair.pair, rules }];
+    let outcomes = fixture.execute_approved(maker.id(), shard, actions);
+    assert_eq!(outcomes, [Outcome::FeesCollected { amount: Amount::ONE }, Outcome::Applied]);
+    assert_eq!(
+        wait_for_outcome(taker.place_order(&pair, buy)),
+        Outcome::Rejected(RejectReason::MarketHalted)
+    );
+}
