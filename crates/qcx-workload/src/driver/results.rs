@@ -94,7 +94,9 @@ impl Worker<'_> {
     pub fn complete_row(&mut self, sample: EventSample) {
         let row = &self.context.workload.rows[sample.row_index as usize];
         let (shard, account) = self.get_row_origin(sample.row_index);
+        let now = self.last_completion_at;
         let state = self.get_origin_mut((shard, account));
+        state.last_progress_at = now;
         let was_delayed = state.first_refused.is_some();
         state.pending_row_count -= 1;
         if state.pending_row_count == 0 {

@@ -24,6 +24,25 @@ pub struct OriginState {
     pub pending_row_count: usize,
     /// The first row that was refused since `pending_row_count` was last 0. Later rows wait for it.
     pub first_refused: Option<OrderNumber>,
+    /// When a row last completed, or became the only pending one.
+    pub last_progress_at: Timestamp,
+    may_be_queueing: bool,
+}
+
+impl OriginState {
+    /// Returns whether the SDK is certain to send the row at its next flush. It queues rows at its
+    /// limit of requests in flight, and during the backoff after a refusal or an expiry.
+    fn add_pending_row(&mut self, number: OrderNumber, now: Timestamp) -> bool {
+        let ClientConfig { max_requests_in_flight, request_lifetime, .. } = ClientConfig::default();
+        if self.pending_row_count == 0 {
+            (self.last_progress_at, self.may_be_queueing) = (now, false);
+        }
+        self.may_be_queueing |=
+            self.first_refused.is_some() || now - self.last_progress_at > request_lifetime / 2;
+        self.highest_number = self.highest_number.max(Some(number));
+        self.pending_row_count += 1;
+        !self.may_be_queueing && self.pending_row_count <= max_requests_in_flight
+    }
 }
 
 pub struct PendingRow {
@@ -115,6 +134,8 @@ impl<'a> Worker<'a> {
                     highest_number: None,
                     pending_row_count: 0,
                     first_refused: None,
+                    last_progress_at: Timestamp::ZERO,
+                    may_be_queueing: false,
                 };
                 self.origins.insert((shard, plan.account), state);
             }
@@ -217,10 +238,7 @@ impl<'a> Worker<'a> {
             (Action::Cancel { target, .. }, Some(first_refused)) => *target < first_refused,
             _ => false,
         };
-        let is_sent_at_once = state.first_refused.is_none()
-            && state.pending_row_count < ClientConfig::default().max_requests_in_flight;
-        state.highest_number = state.highest_number.max(Some(event.number));
-        state.pending_row_count += 1;
+        let is_sent_at_once = state.add_pending_row(event.number, now);
         let OriginState { client, origin, .. } = *state;
         let send_lag_us = to_latency_us(now - scheduled_at);
         let sample = EventSample { send_lag_us, is_expedited, ..EventSample::new(row_index) };
