@@ -1,5 +1,6 @@
 //! The node's configuration file.
 
+use qcx_archive::{ArchiveConfig, StorageLocation};
 use qcx_config::ConfigError;
 use qcx_protocol::GroupId;
 use qcx_replica::ReplicaConfig;
@@ -35,6 +36,8 @@ pub struct NodeConfig {
     pub frontend: FrontendConfig,
     #[serde(default)]
     pub replica: ReplicaConfig,
+    /// Without an archive, all history stays on the local disk.
+    pub archive: Option<ArchiveConfig>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +144,7 @@ impl NodeConfig {
             network: NetworkConfig::default(),
             frontend: FrontendConfig::default(),
             replica: ReplicaConfig::default(),
+            archive: None,
         }
     }
 
@@ -158,12 +162,17 @@ impl NodeConfig {
         ] {
             *field = directory.join(&field);
         }
+        if let Some(ArchiveConfig { location: StorageLocation::Directory(path), .. }) =
+            &mut config.archive
+        {
+            *path = directory.join(&path);
+        }
         Ok(config)
     }
 
     /// The directory of one replica's log, checkpoints and history.
     pub fn get_group_directory(&self, group: GroupId) -> PathBuf {
-        self.data_directory.join(format!("group-{group}"))
+        crate::data_directory::join_group_directory(&self.data_directory, group)
     }
 
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {

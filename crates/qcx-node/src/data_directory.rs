@@ -2,11 +2,13 @@
 
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
+use qcx_archive::{ArchivedDisk, ObjectDirectory, StorageLocation};
 use qcx_config::ConfigError;
 use qcx_protocol::{Digest, GroupId, OperatorId};
 use qcx_replica::Replica;
 use qcx_storage::{DirectoryDisk, Disk};
 use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const OWNER_FILE: &str = "owner.toml";
@@ -68,13 +70,31 @@ pub(crate) fn lock_data_directory(
     Ok(lock)
 }
 
+pub(crate) fn join_group_directory(data_directory: &Path, group: GroupId) -> PathBuf {
+    data_directory.join(format!("group-{group}"))
+}
+
+/// Each replica has its own prefix, so that venues, operators and nodes can share a location.
+pub(crate) fn open_objects(
+    location: &StorageLocation,
+    identity: &NodeIdentity,
+    group: GroupId,
+) -> std::io::Result<ObjectDirectory> {
+    let (cluster_id, operator) = (identity.committee.cluster_id, identity.operator);
+    ObjectDirectory::open(location, &format!("{cluster_id}/operator-{operator}/group-{group}"))
+}
+
 pub(crate) fn open_replica(
     config: &NodeConfig,
     identity: &NodeIdentity,
     group: GroupId,
 ) -> Result<Replica, NodeError> {
     let directory = config.get_group_directory(group);
-    let disk = Arc::new(DirectoryDisk::open(&directory)?);
+    let mut disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
+    if let Some(archive) = &config.archive {
+        let objects = open_objects(&archive.location, identity, group)?;
+        disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone())?);
+    }
     let mut replica_config = config.replica.clone();
     let worker_count = &mut replica_config.execution.worker_thread_count;
     *worker_count =

@@ -15,6 +15,8 @@ pub enum NodeError {
     Listen { address: SocketAddr, cause: io::Error },
     #[error("data directory {0} is not empty; a replica is initialized only once")]
     AlreadyInitialized(PathBuf),
+    #[error("{0} holds no backup of this node's cluster, operator and groups")]
+    MissingBackup(qcx_archive::StorageLocation),
     #[error("cannot open the replica in {directory}: {cause}")]
     Replica { directory: PathBuf, cause: Box<qcx_replica::ReplicaError> },
     #[error("the open file limit is {limit}; this node needs at least {required} (ulimit -n)")]

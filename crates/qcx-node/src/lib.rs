@@ -18,6 +18,7 @@ mod identity;
 mod intake;
 mod lifecycle;
 mod mailbox;
+pub mod maintenance;
 mod monitoring;
 mod node;
 mod ordering_thread;

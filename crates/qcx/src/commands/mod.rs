@@ -3,6 +3,8 @@
 mod admin;
 mod api_key;
 mod approve;
+mod audit;
+mod backup;
 mod balance;
 mod book;
 mod cancel;
@@ -23,6 +25,7 @@ mod orders;
 mod reduce;
 mod register;
 mod replace;
+mod restore;
 mod status;
 mod submit;
 mod transfer;
@@ -87,4 +90,7 @@ define_commands! {
     Venue => venue,
     Init => init,
     Node => node,
+    Audit => audit,
+    Backup => backup,
+    Restore => restore,
 }

@@ -29,10 +29,15 @@ impl Workspace {
     }
 
     pub fn start_cluster() -> Self {
+        Self::start_custom_cluster(|_| {})
+    }
+
+    pub fn start_custom_cluster(configure: impl FnOnce(&mut ClusterSpec)) -> Self {
         let mut workspace = Self::new();
         let listing = Listing::read(&workspace.get_path("markets.csv")).unwrap();
         let mut spec = ClusterSpec::new(listing.assets, listing.markets);
         spec.config_overrides = "threads.core_count = 1".parse().unwrap();
+        configure(&mut spec);
         let cluster = Cluster::create(
             &workspace.get_path("qcx-local"),
             &spec,

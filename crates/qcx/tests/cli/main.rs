@@ -5,5 +5,6 @@ mod funds;
 mod harness;
 mod lifecycle;
 mod setup;
+mod storage;
 mod streams;
 mod trading;

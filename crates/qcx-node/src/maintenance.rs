@@ -1,0 +1,83 @@
+//! Backup, restore and read-only access to a node's data directory.
+
+use crate::data_directory::{join_group_directory, lock_data_directory, open_objects};
+use crate::identity::NodeIdentity;
+use crate::{NodeConfig, NodeError};
+use qcx_archive::{ArchivedDisk, CopySummary, StorageLocation};
+use qcx_protocol::{Genesis, GroupId};
+use qcx_storage::{DirectoryDisk, Disk};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+pub type GroupDisks = BTreeMap<GroupId, Arc<dyn Disk>>;
+
+/// Opens the groups that `data_directory` holds, without a node's keys or archive.
+pub fn open_directory_read_only(
+    data_directory: &Path,
+    genesis: &Genesis,
+) -> Result<GroupDisks, NodeError> {
+    let mut disks = GroupDisks::new();
+    for group in genesis.list_groups() {
+        let directory = join_group_directory(data_directory, group);
+        if directory.try_exists()? {
+            disks.insert(group, Arc::new(DirectoryDisk::open_unlocked(directory)?));
+        }
+    }
+    Ok(disks)
+}
+
+/// Opens each hosted group's files, including the archived ones. The node may be running.
+pub fn open_groups_read_only(config: &NodeConfig) -> Result<GroupDisks, NodeError> {
+    let identity = NodeIdentity::load(config)?;
+    let open_group = |&group: &GroupId| {
+        let mut disk: Arc<dyn Disk> =
+            Arc::new(DirectoryDisk::open_unlocked(config.get_group_directory(group))?);
+        if let Some(archive) = &config.archive {
+            let objects = open_objects(&archive.location, &identity, group)?;
+            disk = Arc::new(ArchivedDisk::open_read_only(disk, objects)?);
+        }
+        Ok((group, disk))
+    };
+    identity.groups.iter().map(open_group).collect()
+}
+
+/// Copies each hosted group's local files to `location`. The node may be running.
+pub fn create_backup(
+    config: &NodeConfig,
+    location: &StorageLocation,
+) -> Result<Vec<(GroupId, CopySummary)>, NodeError> {
+    let identity = NodeIdentity::load(config)?;
+    if let StorageLocation::Directory(path) = location {
+        std::fs::create_dir_all(path)?;
+    }
+    let copy_group = |&group: &GroupId| {
+        let disk = DirectoryDisk::open_unlocked(config.get_group_directory(group))?;
+        Ok((group, qcx_archive::create_backup(&disk, &open_objects(location, &identity, group)?)?))
+    };
+    identity.groups.iter().map(copy_group).collect()
+}
+
+/// Fills an empty data directory from `location`. The node must be stopped.
+pub fn restore_backup(
+    config: &NodeConfig,
+    location: &StorageLocation,
+) -> Result<Vec<(GroupId, CopySummary)>, NodeError> {
+    let identity = NodeIdentity::load(config)?;
+    let mut backups = Vec::new();
+    for &group in &identity.groups {
+        let backup = open_objects(location, &identity, group)?;
+        if !backup.list_files()?.is_empty() {
+            backups.push((group, backup));
+        }
+    }
+    if backups.is_empty() {
+        return Err(NodeError::MissingBackup(location.clone()));
+    }
+    let _lock = lock_data_directory(config, &identity)?;
+    let copy_group = |(group, backup)| {
+        let disk = DirectoryDisk::open(config.get_group_directory(group))?;
+        Ok((group, qcx_archive::restore_backup(&backup, &disk)?))
+    };
+    backups.into_iter().map(copy_group).collect()
+}

@@ -1,0 +1,39 @@
+use crate::context::Context;
+use crate::report::Report;
+use anyhow::Result;
+use qcx_archive::{CopySummary, StorageLocation};
+use qcx_node::NodeConfig;
+use qcx_protocol::GroupId;
+use serde_json::json;
+use std::path::PathBuf;
+
+/// Copy a node's checkpoints and history to a directory or an S3 bucket
+///
+/// The node may be running. Only the files that LOCATION lacks are copied. Keys, configuration and
+/// archived history are not included.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: BackupTarget,
+}
+
+#[derive(clap::Args)]
+pub struct BackupTarget {
+    /// A directory, or s3://bucket/prefix with the AWS_* environment variables
+    pub location: StorageLocation,
+    /// The node's configuration file
+    #[arg(long = "config", value_name = "FILE", default_value = "node.toml")]
+    pub config_path: PathBuf,
+}
+
+pub fn describe_summaries(summaries: Vec<(GroupId, CopySummary)>) -> Report {
+    let rows = summaries.into_iter().map(|(group, CopySummary { file_count, byte_count })| {
+        json!({"group": group, "copied_files": file_count, "copied_bytes": byte_count})
+    });
+    Report::from_rows("groups", &["group", "copied_files", "copied_bytes"], rows.collect())
+}
+
+pub fn run(_: &Context, Arguments { target }: Arguments) -> Result<Report> {
+    let config = NodeConfig::load(&target.config_path)?;
+    Ok(describe_summaries(qcx_node::maintenance::create_backup(&config, &target.location)?))
+}

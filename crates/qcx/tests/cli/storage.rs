@@ -1,0 +1,60 @@
+use crate::harness::*;
+use serde_json::json;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+fn has_archived_file(data_directory: &Path) -> bool {
+    let mut entries = data_directory.join("group-0").read_dir().unwrap();
+    entries.any(|entry| entry.unwrap().file_name().to_string_lossy().contains(".archived-"))
+}
+
+#[test]
+fn resubmission_and_audit_work_from_the_archive_and_after_a_restore() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (1, 200);
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 BTC -a 1");
+    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
+    let order = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
+    let expected =
+        json!({"is_resubmission": true, "sequence": workspace.run_command(order)["sequence"]});
+    // The restart seals the order's segment, and the trades cause two checkpoints above it.
+    cluster.stop().unwrap();
+    cluster.start().unwrap();
+    for _ in 0..15 {
+        workspace.run_command("order buy 0.01 BTC-USD -p 100 -a 2");
+    }
+    cluster.stop().unwrap();
+    std::fs::create_dir(workspace.get_path("archive")).unwrap();
+    let archive = format!(
+        "archive = {{location = {:?}, retained_local_bytes = 0}}",
+        workspace.get_path("archive")
+    );
+    cluster.nodes.iter().for_each(|node| node.override_config(&archive.parse().unwrap()).unwrap());
+    cluster.start().unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while !cluster.nodes.iter().all(|node| has_archived_file(&node.data_directory())) {
+        assert!(Instant::now() < deadline, "a node archived nothing within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    workspace.assert_result(order, expected.clone());
+
+    let config = format!("--config {}", cluster.nodes[0].config_path().display());
+    workspace.assert_error(&format!("restore . {config}"), 1, "holds no backup");
+    workspace.run_command(&format!("backup backups {config}"));
+    workspace.assert_error(&format!("restore backups {config}"), 1, "locked");
+    cluster.nodes[0].wipe().unwrap();
+    workspace.run_command(&format!("restore backups {config}"));
+    workspace.assert_result(&format!("audit {config}"), json!({"groups": [{"fill_count": 15}]}));
+    let data_directory = cluster.nodes[0].data_directory();
+    let audit_without_archive = format!(
+        "audit --genesis qcx-local/genesis.toml --data-directory {}",
+        data_directory.display()
+    );
+    workspace.assert_error(&audit_without_archive, 1, "height 1 is missing or corrupt");
+
+    cluster.start().unwrap();
+    cluster.nodes[3].kill().unwrap();
+    workspace.assert_result(order, expected);
+}
