@@ -153,13 +153,16 @@ impl NodeConfig {
         let mut config: Self = qcx_config::load_toml(path)?;
         config.network.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
         let directory = path.parent().unwrap_or(path);
-        for field in [
-            &mut config.genesis_file,
-            &mut config.topology_file,
-            &mut config.signing_key_file,
-            &mut config.tls_key_file,
-            &mut config.data_directory,
+        for (name, field) in [
+            ("genesis_file", &mut config.genesis_file),
+            ("topology_file", &mut config.topology_file),
+            ("signing_key_file", &mut config.signing_key_file),
+            ("tls_key_file", &mut config.tls_key_file),
+            ("data_directory", &mut config.data_directory),
         ] {
+            if field.as_os_str().is_empty() {
+                return Err(ConfigError::new_invalid(path, format!("{name} is empty")));
+            }
             *field = directory.join(&field);
         }
         if let Some(ArchiveConfig { location: StorageLocation::Directory(path), .. }) =

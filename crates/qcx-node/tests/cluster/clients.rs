@@ -1,0 +1,98 @@
+//! Clients that send bad frames, stop reading, or exceed the connection limit.
+
+use crate::fixture::{TIMEOUT, TestCluster, Trader, wait_until};
+use crate::raw_connection::RawConnection;
+use qcx_protocol::codec;
+use qcx_protocol::message::{ClientMessage, MAX_CLIENT_FRAME_BYTES, NodeMessage};
+use qcx_transport::TransportError;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+fn connect_client(cluster: &TestCluster) -> RawConnection {
+    let mut client = RawConnection::connect(cluster.configs[0].client_listen_address, 0, None);
+    assert!(matches!(client.receive_message(), NodeMessage::Welcome { .. }));
+    client
+}
+
+#[track_caller]
+fn assert_error_frame(client: &mut RawConnection, expected: &str) {
+    let message = client.receive_message();
+    assert!(
+        matches!(&message, NodeMessage::Error { description } if description.contains(expected)),
+        "{message:?}"
+    );
+    assert!(matches!(client.receive_frame(), Err(TransportError::Closed)));
+}
+
+#[test]
+fn bad_frame_gets_its_cause_and_affects_no_other_client() {
+    let cluster = TestCluster::start(|_| {});
+    let ping = codec::encode(&ClientMessage::Ping { call: 1 });
+    Trader::register(&cluster, "A0-USD").trade_during(|| {
+        for (payload, expected) in [
+            (vec![], "not a valid message"),
+            (vec![0x7f; 40], "not a valid message"),
+            ([&ping[..], &[0]].concat(), "1 trailing bytes"),
+            (vec![0; MAX_CLIENT_FRAME_BYTES + 1], "frame has 65537 bytes; the limit is 65536"),
+            (vec![0; 32 << 20], "frame has 33554432 bytes"),
+        ] {
+            let mut client = connect_client(&cluster);
+            client.connection.queue_frame(&payload).unwrap();
+            assert_error_frame(&mut client, expected);
+        }
+    });
+    assert_eq!(cluster.sum_metric(0, "qcx_client_invalid_frames_total"), 5.0);
+    wait_until("every connection is released", || {
+        let status = cluster.get_node(0).get_status();
+        status.client_count == 0 && status.frontends.iter().all(|stage| stage.connection_count == 0)
+    });
+}
+
+#[test]
+fn client_that_stops_reading_is_disconnected_by_either_limit() {
+    for (client_limit, total_limit) in [(1 << 16, usize::MAX), (usize::MAX, 1 << 16)] {
+        let mut cluster = TestCluster::create();
+        cluster.configs[0].network.max_client_unsent_bytes = client_limit;
+        cluster.configs[0].network.max_total_client_unsent_bytes = total_limit;
+        cluster.start_node(0);
+        let [mut slow_client, others @ ..] = [(); 3].map(|()| connect_client(&cluster));
+        let ping = codec::encode(&ClientMessage::Ping { call: u64::MAX });
+        wait_until("the write fails", || slow_client.send_frames(&ping, 20_000).is_err());
+        assert_eq!(cluster.sum_metric(0, "qcx_client_slow_disconnects_total"), 1.0);
+        others.into_iter().for_each(|mut client| client.assert_responsive());
+    }
+}
+
+#[test]
+fn clients_are_balanced_over_frontends_up_to_the_limit() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[0].network.max_client_count = 40;
+    cluster.start_node(0);
+    let mut clients: Vec<_> = (0..40).map(|_| connect_client(&cluster)).collect();
+    wait_until("each frontend has half of the clients", || {
+        cluster.get_node(0).get_status().frontends.iter().all(|stage| stage.connection_count == 20)
+    });
+    let address = cluster.configs[0].client_listen_address;
+    assert_error_frame(&mut RawConnection::connect(address, 0, None), "limit of 40 clients");
+    clients.pop();
+    wait_until("a slot is free", || cluster.get_node(0).get_status().client_count == 39);
+    connect_client(&cluster).assert_responsive();
+}
+
+#[test]
+fn silent_and_plaintext_connections_are_closed() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[0].network.client_handshake_timeout_ms = 100;
+    cluster.start_node(0);
+    let config = &cluster.configs[0];
+    for address in [config.client_listen_address, config.peer_listen_address] {
+        for request in ["", "GET / HTTP/1.1\r\n\r\n"] {
+            let mut socket = TcpStream::connect(address).unwrap();
+            socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+            socket.write_all(request.as_bytes()).unwrap();
+            let result = socket.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+            assert!(matches!(result, Ok(_) | Err(std::io::ErrorKind::ConnectionReset)));
+        }
+    }
+    wait_until("failures are counted", || cluster.sum_metric(0, "qcx_handshake_failures") == 4.0);
+}

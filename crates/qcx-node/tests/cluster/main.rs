@@ -1,0 +1,9 @@
+//! Four nodes in one process, with real sockets, TLS and disks.
+
+mod clients;
+mod fixture;
+mod monitoring;
+mod peers;
+mod raw_connection;
+mod startup;
+mod trading;

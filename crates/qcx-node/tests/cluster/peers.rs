@@ -1,0 +1,83 @@
+//! Connections that hold operator 0's TLS key and misbehave towards operator 1.
+
+use crate::fixture::{TestCluster, Trader};
+use crate::raw_connection::RawConnection;
+use qcx_protocol::testing::derive_test_seed;
+use qcx_protocol::{Digest, OperatorId, codec};
+use qcx_replica::PeerMessage;
+use qcx_replica::execution::ExecutionMessage;
+use qcx_replica::ordering::OrderingMessage;
+use qcx_transport::TlsIdentity;
+
+/// The wire form of `Hello`: protocol version, cluster ID, group and lane.
+type Hello = (u32, Digest, u16, u8);
+
+fn connect_peer(cluster: &TestCluster, key_index: u64, hello: Hello) -> RawConnection {
+    let identity = TlsIdentity::from_seed(&derive_test_seed("tls", key_index));
+    let mut peer =
+        RawConnection::connect(cluster.configs[1].peer_listen_address, 1, Some(&identity));
+    peer.connection.queue_message(&hello).unwrap();
+    peer
+}
+
+#[test]
+fn handshake_requires_the_key_version_cluster_and_group() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[1].network.peer_timeout_ms = 30_000;
+    cluster.start_node(1);
+    let cluster_id = cluster.genesis.compute_cluster_id();
+    for (key_index, hello) in [
+        (9, (1, cluster_id, 0, 0)),
+        (2, (1, cluster_id, 0, 0)),
+        (0, (2, cluster_id, 0, 0)),
+        (0, (1, Digest([0; 32]), 0, 0)),
+        (0, (1, cluster_id, 2, 0)),
+        (0, (1, cluster_id, 0, 2)),
+    ] {
+        assert!(connect_peer(&cluster, key_index, hello).receive_frame().is_err(), "{hello:?}");
+    }
+    assert!(connect_peer(&cluster, 0, (1, cluster_id, 1, 1)).receive_frame().unwrap().is_empty());
+}
+
+#[test]
+fn silent_peer_and_malformed_message_end_the_connection() {
+    let mut cluster = TestCluster::create();
+    cluster.start_node(1);
+    for (payload, expected_count) in [(&[][..], 1.0), (&[0x7f; 9], 2.0)] {
+        let mut peer = connect_peer(&cluster, 0, (1, cluster.genesis.compute_cluster_id(), 0, 0));
+        peer.connection.queue_frame(payload).unwrap();
+        peer.wait_until_closed();
+        assert_eq!(cluster.sum_metric(1, "qcx_peer_disconnects_total"), expected_count);
+        assert_eq!(cluster.get_node(1).get_status().groups[0].connected_peers, []);
+    }
+}
+
+/// Operator 1 is part of the only quorum, so trades commit only if it keeps serving its other peers.
+#[test]
+fn flooding_peer_does_not_starve_the_quorum() {
+    let mut cluster = TestCluster::start(|config| config.network.peer_timeout_ms = 30_000);
+    cluster.nodes[0] = None;
+    let mut trader = Trader::register(&cluster, "A0-USD");
+    let mut peer = connect_peer(&cluster, 0, (1, cluster.genesis.compute_cluster_id(), 0, 0));
+    peer.receive_frame().unwrap();
+    let messages = [
+        PeerMessage::Execution(ExecutionMessage::Headers(Vec::new())),
+        PeerMessage::Ordering(OrderingMessage::Chain { first_height: 1, blocks: Vec::new() }),
+    ];
+    let mut send_flood = || {
+        messages
+            .iter()
+            .for_each(|message| peer.send_frames(&codec::encode(message), 100_000).unwrap());
+    };
+    send_flood();
+    std::thread::scope(|scope| {
+        let trading = scope.spawn(|| (0..20).for_each(|_| drop(trader.execute_trade())));
+        while !trading.is_finished() {
+            send_flood();
+        }
+    });
+    trader.assert_balance();
+    assert!(
+        cluster.get_node(1).get_status().groups[0].connected_peers.contains(&OperatorId::ALL[0])
+    );
+}

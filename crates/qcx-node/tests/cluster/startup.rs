@@ -1,0 +1,97 @@
+//! Configuration errors, the data directory's guards, and failing stages.
+
+use crate::fixture::{TestCluster, wait_until};
+use qcx_node::{Node, NodeConfig, StageWrapper, initialize};
+use qcx_protocol::{GroupId, Timestamp};
+use qcx_replica::log_writer::LogInput;
+use qcx_replica::{Effect, Outbox, Replica, ReplicaContext, Stage};
+
+#[track_caller]
+fn assert_error<T>(result: Result<T, impl std::fmt::Display>, expected: &str) {
+    let message = result.err().expect("the call fails").to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn invalid_configuration_file_is_refused_with_its_cause() {
+    let cluster = TestCluster::create();
+    let path = cluster.directory.path().join("node.toml");
+    let example = include_str!("../../../../deploy/node.toml");
+    std::fs::write(&path, example).unwrap();
+    assert_eq!(NodeConfig::load(&path).unwrap().genesis_file, path.with_file_name("genesis.toml"));
+    for (text, expected) in [
+        (format!("group = [0]\n{example}"), "line 1: unknown field `group`"),
+        (example.replace("/var/lib/qcx", ""), "data_directory is empty"),
+        (format!("{example}[replica.history]\nsize = 1"), "unknown field `size`"),
+        (format!("{example}[threads]\nfrontend_count = 0"), "expected a nonzero"),
+        (format!("{example}[network]\npeer_timeout_ms = 0"), "network.peer_timeout_ms is 0"),
+    ] {
+        std::fs::write(&path, text).unwrap();
+        assert_error(NodeConfig::load(&path), expected);
+    }
+}
+
+#[test]
+fn keys_and_groups_must_match_the_genesis() {
+    let cluster = TestCluster::create();
+    let [config, other, ..] = cluster.configs.clone();
+    let (signing_key_file, tls_key_file) = (config.tls_key_file.clone(), other.tls_key_file);
+    assert_error(
+        Node::start(NodeConfig { signing_key_file, ..config.clone() }),
+        "no operator's signing_key",
+    );
+    assert_error(
+        Node::start(NodeConfig { tls_key_file, ..config.clone() }),
+        "not the tls_key of operator-0",
+    );
+    assert_error(Node::start(NodeConfig { groups: vec![GroupId(2)], ..config }), "group 2");
+}
+
+#[test]
+fn data_directory_has_one_initialization_one_process_and_one_owner() {
+    let mut cluster = TestCluster::create();
+    let [config, other, ..] = cluster.configs.clone();
+    initialize(&config).unwrap();
+    assert_error(initialize(&config), "initialized only once");
+    cluster.start_node(0);
+    assert_error(Node::start(config.clone()), "locked by another process");
+    let peer_listen_address = config.peer_listen_address;
+    assert_error(Node::start(NodeConfig { peer_listen_address, ..other.clone() }), "cannot listen");
+    cluster.stop_node(0);
+    let data_directory = config.data_directory;
+    assert_error(Node::start(NodeConfig { data_directory, ..other }), "belongs to operator 0");
+}
+
+/// Replaces the log stage. Its first `poll` calls the function.
+#[derive(Clone, Copy)]
+struct FailingLog(fn(&mut Outbox));
+
+impl Stage for FailingLog {
+    type Input = LogInput;
+
+    fn handle(&mut self, _: LogInput, _: Timestamp, _: &mut Outbox) {}
+
+    fn poll(&mut self, _: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        self.0(outbox);
+        None
+    }
+}
+
+impl StageWrapper for FailingLog {
+    fn wrap_replica(&mut self, _: &ReplicaContext, replica: Replica) -> Replica {
+        Replica { log: Box::new(*self), ..replica }
+    }
+}
+
+#[test]
+fn halt_or_panic_of_a_stage_stops_the_node() {
+    for (mut stage, expected) in [
+        (FailingLog(|outbox| outbox.push(Effect::Halt("fsync failed".into()))), "fsync failed"),
+        (FailingLog(|_| panic!("broken invariant")), "panicked: broken invariant"),
+    ] {
+        let cluster = TestCluster::create();
+        let node = Node::start_with_wrapper(cluster.configs[0].clone(), &mut stage).unwrap();
+        wait_until("the node has failed", || node.has_failed());
+        assert_error(node.stop(), expected);
+    }
+}

@@ -1,0 +1,73 @@
+//! Trades through the SDK while nodes stop, restart, move and lose their disks.
+
+use crate::fixture::{TestCluster, Trader, wait_until};
+use qcx_client::Wait;
+use qcx_protocol::OPERATOR_COUNT;
+
+#[test]
+fn restart_of_all_nodes_keeps_fills_and_original_receipts() {
+    let mut cluster = TestCluster::start(|_| {});
+    let mut traders = ["A0-USD", "A1-USD"].map(|name| Trader::register(&cluster, name));
+    let originals = traders.each_mut().map(Trader::execute_trade);
+    cluster.nodes = Default::default();
+    (0..OPERATOR_COUNT).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_ready();
+    for (mut trader, original) in traders.into_iter().zip(originals) {
+        let pending = trader.buyer.submit_event(trader.pair.shard, original.event().clone());
+        let resubmitted = pending.wait().unwrap();
+        assert_eq!(resubmitted.sequence(), original.sequence());
+        assert_eq!(resubmitted.outcome(), original.outcome());
+        trader.execute_trade();
+        trader.assert_balance();
+    }
+}
+
+#[test]
+fn rolling_restart_fails_and_duplicates_no_order() {
+    let mut cluster = TestCluster::start(|_| {});
+    Trader::register(&cluster, "A0-USD").trade_during(|| {
+        for index in 0..OPERATOR_COUNT {
+            cluster.stop_node(index);
+            cluster.start_node(index);
+            cluster.wait_until_ready();
+        }
+    });
+}
+
+#[test]
+fn node_on_an_empty_directory_rejoins_and_carries_the_quorum() {
+    let mut cluster = TestCluster::start(|_| {});
+    let mut trader = Trader::register(&cluster, "A0-USD");
+    wait_until("a checkpoint exists", || {
+        let pending: Vec<_> = (0..200).flat_map(|_| trader.submit_trade()).collect();
+        pending.into_iter().for_each(|pending| drop(pending.wait().unwrap()));
+        cluster.get_node(0).get_status().groups[0].checkpoints.height > 0
+    });
+    trader.trade_during(|| {
+        cluster.nodes[2] = None;
+        std::fs::remove_dir_all(&cluster.configs[2].data_directory).unwrap();
+        cluster.start_node(2);
+        cluster.wait_until_ready();
+        cluster.nodes[0] = None;
+    });
+    wait_until("history is complete", || {
+        cluster.get_node(2).get_status().groups[0].history.missing_batch_count == 0
+    });
+}
+
+#[test]
+fn topology_reload_reaches_a_moved_peer_and_rejects_an_invalid_file() {
+    let mut cluster = TestCluster::start(|_| {});
+    let port = qcx_cluster::reserve_ports(1).unwrap().remove(0);
+    cluster.stop_node(3);
+    cluster.configs[3].peer_listen_address = port.address;
+    cluster.start_node(3);
+    std::fs::write(&cluster.configs[0].topology_file, "nodes = []").unwrap();
+    let error = cluster.get_node(0).reload_topology().unwrap_err();
+    assert!(error.to_string().contains("no node of operator 1 hosts group 0"), "{error}");
+    assert!(!cluster.get_node(3).get_status().is_ready);
+    cluster.save_topology();
+    cluster.nodes.iter().flatten().for_each(|node| node.reload_topology().unwrap());
+    cluster.wait_until_ready();
+    Trader::register(&cluster, "A1-USD").trade_during(|| cluster.stop_node(1));
+}
