@@ -36,7 +36,10 @@ then found an SDK bug: an account read failed unless the key had already submitt
 - `PR_SET_PDEATHSIG` fires when the spawning thread exits, not the process, so one long-lived thread spawns
   all attached nodes. A pipe that the node watches was not used: a paused node cannot read it. After SIGKILL
   of `qcx demo`, all four nodes had exited at the check 0.5 s later; only the temporary directory remains.
-- A detached node's standard input is its locked PID file. The lock ends with the process, so
-  `cluster down` never signals a process that reused the ID, including after a reboot.
+- A node holds a lock on its PID file. The lock ends with the process, so
+  `cluster down` never signals a process that reused the ID, including after a reboot. At first the
+  launcher took the lock and passed the descriptor on. A test failed on an overloaded machine: a child that
+  another thread has forked holds a copy until its `exec`, so a dead node can look alive. The child now
+  opens and locks the file itself.
 - Binding port 0 and releasing it races with parallel tests and, while a node is down, with outgoing
   connections. Ports come from outside the ephemeral range, and a UDP socket with the same number is the lock.

@@ -1,12 +1,16 @@
 //! One node process, which this or an earlier launcher started.
 
+use crate::node::wait_until;
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal};
+use std::ffi::CString;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, mpsc};
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProcessMode {
@@ -16,7 +20,7 @@ pub enum ProcessMode {
     Detached,
 }
 
-/// The standard input of the process is its locked PID file. The lock lasts exactly as long as the
+/// The process holds a lock on its PID file. The lock lasts exactly as long as the
 /// process, so a stale file never directs a signal to a process that reuses the ID.
 #[derive(Debug)]
 pub(crate) struct NodeProcess {
@@ -30,22 +34,15 @@ impl NodeProcess {
     }
 
     pub fn spawn(&mut self, mut command: Command, mode: ProcessMode) -> io::Result<()> {
-        let mut pid_file = File::options().append(true).create(true).open(&self.pid_path)?;
-        // `find_pid` in another process holds the lock for an instant.
-        crate::node::wait_until(std::time::Duration::from_secs(1), || {
-            io::Result::Ok(pid_file.try_lock().is_ok())
-        })?
-        .then_some(())
-        .ok_or(io::ErrorKind::ResourceBusy)?;
-        pid_file.set_len(0)?;
+        lock_pid_file_in_child(&mut command, &self.pid_path)?;
         // In its own process group, the node does not receive the terminal's signals.
-        command.stdin(pid_file.try_clone()?).process_group(0);
+        command.stdin(Stdio::null()).process_group(0);
         let child = match mode {
             ProcessMode::Attached => spawn_attached(command)?,
             ProcessMode::Detached => command.spawn()?,
         };
-        let (child, _) = self.child.insert((child, mode));
-        pid_file.write_all(format!("{}\n", child.id()).as_bytes())
+        self.child = Some((child, mode));
+        Ok(())
     }
 
     /// Returns the process ID, or `None` if the process is not running.
@@ -58,7 +55,7 @@ impl NodeProcess {
             result => result?,
         };
         match pid_file.try_lock_shared() {
-            Ok(()) => Ok(None),
+            Ok(()) => pid_file.unlock().map(|()| None),
             Err(TryLockError::WouldBlock) => {
                 io::read_to_string(pid_file)?.trim().parse().map(Some).map_err(io::Error::other)
             }
@@ -86,6 +83,28 @@ impl Drop for NodeProcess {
     }
 }
 
+/// The child opens the file itself. A descriptor of the parent would also be inherited, with its
+/// lock, by any child that another thread is spawning.
+#[expect(unsafe_code, reason = "the standard library has no safe hook between fork and exec")]
+fn lock_pid_file_in_child(command: &mut Command, pid_path: &Path) -> io::Result<()> {
+    let path = CString::new(pid_path.as_os_str().as_encoded_bytes())?;
+    let hook = move || {
+        let flags = OFlags::WRONLY | OFlags::CREATE;
+        let mut file = File::from(rustix::fs::open(&*path, flags, Mode::RUSR | Mode::WUSR)?);
+        // `find_pid` holds the lock for an instant.
+        if !wait_until(Duration::from_secs(10), || io::Result::Ok(file.try_lock().is_ok()))? {
+            return Err(rustix::io::Errno::BUSY.into());
+        }
+        file.set_len(0)?;
+        write!(file, "{}", std::process::id())?;
+        std::mem::forget(file);
+        Ok(())
+    };
+    // SAFETY: the hook only makes system calls and formats an integer on the stack.
+    unsafe { command.pre_exec(hook) };
+    Ok(())
+}
+
 /// The parent-death signal fires when the spawning *thread* exits, so one thread that lasts as long
 /// as the process spawns every child.
 fn spawn_attached(mut command: Command) -> io::Result<Child> {
@@ -94,9 +113,7 @@ fn spawn_attached(mut command: Command) -> io::Result<Child> {
         let (sender, requests) = mpsc::channel::<SpawnRequest>();
         std::thread::spawn(move || {
             for (mut command, reply) in requests {
-                let result = command.spawn();
-                drop(command);
-                let _ = reply.send(result);
+                let _ = reply.send(command.spawn());
             }
         });
         sender

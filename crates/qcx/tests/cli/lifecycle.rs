@@ -34,6 +34,7 @@ fn a_loaded_cluster_keeps_its_state_from_down_to_up() {
     assert_includes(&status["nodes"], json!(vec![json!({"state": "ready"}); 8]));
     assert!(status["operators"][3]["leader_delay_us"].is_u64());
 
+    workspace.run_command("deposit 50 USD --pair SOL-USD -a 2");
     workspace.write_file("deposits.csv", "account,shard,asset,amount\n1,1,SOL,10\n2,1,USD,1000\n");
     let orders = "time_us,account,pair,action,order_id,side,price,quantity,time_in_force,target_id
 -1,1,SOL-USD,place,1,sell,150,5,gtc,
@@ -56,7 +57,7 @@ fn a_loaded_cluster_keeps_its_state_from_down_to_up() {
     workspace.assert_error("cluster up --groups 1", 1, "already holds a cluster");
     workspace.run_command("cluster up");
     let balances =
-        json!([{"asset": "USD", "available": "700"}, {"asset": "SOL", "available": "2"}]);
+        json!([{"asset": "USD", "available": "750"}, {"asset": "SOL", "available": "2"}]);
     workspace.assert_result("balance -a 2", json!({"balances": balances}));
 }
 

@@ -75,7 +75,7 @@ fn fund_account(
     }
     let deposits =
         deposits.iter().map(|&Deposit { asset, amount, .. }| Action::Deposit { asset, amount });
-    let events: Vec<_> = (std::iter::once(Action::Register { owner_key }).chain(deposits).zip(1..))
+    let events: Vec<_> = (std::iter::once(Action::Register { owner_key }).chain(deposits).zip(0..))
         .map(|(action, number)| Event { number: OrderNumber(number), action })
         .collect();
     for events in events.chunks(MAX_EVENTS_PER_REQUEST) {
