@@ -38,6 +38,12 @@ BUGS = {
         "ready_view = Some(high_block.view);",
         "ready_view = Some(0);",
     ),
+    "history-tail-not-committed": (
+        "qcx-replica/src/ordering/catch_up.rs",
+        "self.catch_up.commit_target = Some(last.certificate.block());",
+        "",
+    ),
+    "no-clock-sampling": ("qcx-client/src/core/mod.rs", "self.context.sessions.resample_clocks(now);", ""),
     "no-fsync": ("qcx-storage/src/wal/mod.rs", "self.file.sync_data()?;", ""),
     "no-deduplication-after-snapshot": (
         "qcx-engine/src/account.rs",

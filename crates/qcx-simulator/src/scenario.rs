@@ -4,6 +4,8 @@
 use crate::workload::choose_value;
 use crate::*;
 use qcx_protocol::OPERATOR_COUNT;
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,6 +35,8 @@ pub struct Scenario {
     pub failed_node: Option<NodeIndex>,
     /// Whether all nodes lose power at the moment that a client obtains its last receipt.
     pub has_final_power_loss: bool,
+    /// Receives no old blocks before `heal_time`, so that it catches up by checkpoints.
+    pub checkpoint_only_node: Option<NodeIndex>,
 }
 
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
@@ -96,7 +100,14 @@ impl Scenario {
         steps.sort_by_key(|&(time, _)| time);
         let has_damage = steps.iter().any(|(_, step)| is_disk_damage(step));
         let failed_node = (!has_damage && rng.random_bool(0.3)).then_some(damaged_node);
-        Self { config, steps, heal_time, failed_node, has_final_power_loss: rng.random() }
+        Self {
+            config,
+            steps,
+            heal_time,
+            failed_node,
+            has_final_power_loss: rng.random(),
+            checkpoint_only_node: rng.random_bool(0.25).then_some(damaged_node),
+        }
     }
 
     /// An adversary is the one fault, so with it no disk is damaged and no node stops for good.
@@ -106,8 +117,13 @@ impl Scenario {
             self.failed_node = None;
         }
         catch_panic(|| {
-            tracing::info!("{:?}", self.config);
+            tracing::info!(?self.checkpoint_only_node, ?self.config);
             let mut simulation = Simulation::start(self.config, adversary)?;
+            simulation.set_message_filter(move |_, recipient, message| {
+                let is_chain =
+                    matches!(message, PeerMessage::Ordering(OrderingMessage::Chain { .. }));
+                !is_chain || Some(recipient) != self.checkpoint_only_node
+            });
             let start = simulation.now();
             for (time, step) in self.steps {
                 simulation.run_for(start + time - simulation.now())?;

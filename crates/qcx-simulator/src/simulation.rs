@@ -11,6 +11,7 @@ use qcx_protocol::testing::{create_test_genesis, derive_test_key};
 use qcx_protocol::*;
 use qcx_reference::ClientLog;
 use qcx_replica::{ConnectionId, PeerMessage, ReplicaContext};
+use qcx_storage::MemoryDisk;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
@@ -117,6 +118,10 @@ impl Simulation {
 
     pub fn get_context(&self, node: NodeIndex) -> &ReplicaContext {
         &self.nodes[node].context
+    }
+
+    pub fn get_disk(&self, node: NodeIndex) -> &MemoryDisk {
+        &self.nodes[node].disk
     }
 
     /// `None` while the node is stopped.

@@ -57,7 +57,7 @@ fn flood_keeps_memory_flat_while_orders_commit() -> Result<(), Violation> {
     let adversary = Adversary::Wrapped(operator, Box::new(|_, stages| stages));
     let mut simulation = Simulation::start(SimulationConfig::new(0), Some(adversary))?;
     let mut heap_sizes = Vec::new();
-    for phase in 1..=3 {
+    for phase in 1..=7 {
         let submission = simulation.submit_order(0, OperatorSet::ALL);
         let header = simulation
             .wait_for_receipt(submission, LIVENESS_LIMIT)?
@@ -72,7 +72,9 @@ fn flood_keeps_memory_flat_while_orders_commit() -> Result<(), Violation> {
         }
         heap_sizes.push(ALLOCATOR.allocated());
     }
-    // Three replicas that kept only the votes of one phase would add 5 MB.
-    assert!(heap_sizes[2] < heap_sizes[1] + 1_000_000, "heap sizes {heap_sizes:?}");
+    // Three replicas that kept only the votes would add 5 MB per phase. The mean tolerates the one
+    // doubling of each replica's fetch table, whose time depends on the random hash seed.
+    let mean_growth = heap_sizes[6].saturating_sub(heap_sizes[1]) / 5;
+    assert!(mean_growth < 1_000_000, "heap sizes {heap_sizes:?}");
     simulation.finish().map(drop)
 }

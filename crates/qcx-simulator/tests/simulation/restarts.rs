@@ -3,7 +3,9 @@
 use crate::*;
 use qcx_protocol::ShardId;
 use qcx_replica::PeerMessage;
+use qcx_replica::audit::audit_group;
 use qcx_replica::ordering::OrderingMessage;
+use std::sync::Arc;
 
 /// Restarts the node with an empty disk, and withholds the first blocks from it.
 fn restore_from_checkpoint(simulation: &mut Simulation, node: NodeIndex) {
@@ -72,6 +74,8 @@ fn old_ids_return_their_outcomes_after_each_replica_is_restored_from_a_snapshot(
             let repeated = simulation.wait_for_receipt(resubmission, LIVENESS_LIMIT)?;
             assert_eq!(repeated.to_receipt().update, original.to_receipt().update);
         }
+        let disk = Arc::new(simulation.get_disk(node).copy_contents());
+        audit_group(simulation.genesis(), GROUP, disk, |_, _| {}).expect("history is backfilled");
     }
     simulation.finish().map(drop)
 }
@@ -80,8 +84,8 @@ fn old_ids_return_their_outcomes_after_each_replica_is_restored_from_a_snapshot(
 fn replica_with_an_empty_disk_does_not_vote_until_all_peers_answer() -> TestResult {
     let mut simulation = start_simulation(4)?;
     // After their restart, no peer can show the replica a vote that it has forgotten.
-simulation.inject_fault(Fault::LosePower(vec![2, 3]), Duration::ZERO);
-simulation.inject_fault(Fault::Kill(0), 5 * SECOND);
+    simulation.inject_fault(Fault::LosePower(vec![2, 3]), Duration::ZERO);
+    simulation.inject_fault(Fault::Kill(0), 5 * SECOND);
     simulation.inject_fault(Fault::DamageDisk(1, DiskDamage::Wipe), Duration::ZERO);
     let submission = simulation.submit_order(1, OperatorSet::ALL);
     simulation.run_for(5 * SECOND)?;
