@@ -16,6 +16,6 @@ pub use block_tree::{BlockTree, StoredBlock};
 pub use certificate::*;
 pub use evidence::{Conflict, Evidence, EvidenceError};
 pub use pacemaker::{Certificates, Pacemaker};
-pub use reputation::Reputation;
+pub use reputation::{Reputation, compute_tolerated_delay};
 pub use safety::{SafetyError, SafetyState};
 pub use schedule::{count_complaints, select_excluded, select_leader};

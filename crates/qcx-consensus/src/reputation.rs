@@ -20,6 +20,11 @@ const MAX_COMPLAINT_PERIOD: Duration = Duration::from_secs(320);
 /// A leader's delay is a baseline for others only if it led one of this many recent views.
 const BASELINE_VIEW_COUNT: View = 16;
 
+/// The longest delay of a view that adds no excess, if the slowest other leader takes `baseline`.
+pub fn compute_tolerated_delay(baseline: Duration) -> Duration {
+    baseline * 3 / 2 + DELAY_TOLERANCE
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct LeaderRecord {
     delay: Option<Duration>,
@@ -68,7 +73,7 @@ impl Reputation {
         let Some(baseline) = baseline else { return };
 
         // An excess that is small against the baseline hardly moves the tail, so it counts less.
-        let excess = delay.saturating_sub(baseline * 3 / 2 + DELAY_TOLERANCE);
+        let excess = delay.saturating_sub(compute_tolerated_delay(baseline));
         let weight = excess.div_duration_f64(baseline * 2 + DELAY_TOLERANCE).min(1.0);
         let penalty = if has_failed { FAILED_VIEW_EXCESS } else { Duration::ZERO };
         record.excess += (excess.mul_f64(weight) + penalty).min(MAX_VIEW_EXCESS + baseline);

@@ -5,6 +5,7 @@ mod chaos;
 mod check;
 mod load;
 mod markets;
+mod node;
 
 /// Benchmarks, fault injection and checks for qcx
 #[derive(clap::Parser)]
@@ -20,6 +21,8 @@ pub enum Command {
     Load(load::Arguments),
     /// Merge and check the records of `load`, and report the latency
     Check(check::Arguments),
+    /// Run a Byzantine node in a test cluster
+    Node(node::Arguments),
     /// Run seeded fault scenarios in the deterministic simulator
     Simulate(qcx_simulator::command::Arguments),
 }
@@ -32,6 +35,7 @@ impl Command {
             Self::Markets(arguments) => markets::run(arguments),
             Self::Load(arguments) => load::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::Node(arguments) => node::run(arguments),
             Self::Simulate(arguments) => qcx_simulator::command::run(arguments),
         }
     }

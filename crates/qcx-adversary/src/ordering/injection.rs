@@ -1,0 +1,77 @@
+//! Requests that the operator makes up. Its peers can get them only through the relay.
+
+use super::{Attack, AttackContext};
+use crate::VICTIM_ACCOUNT;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::request::Request;
+use qcx_protocol::{AccountId, OrderNumber, PairId, ShardId, SignedRequest};
+use qcx_replica::ordering::{AdmittedRequest, OrderingInput};
+use std::time::Duration;
+
+const OPERATOR_ACCOUNT: AccountId = AccountId(1 << 62);
+const INJECTION_INTERVAL: Duration = Duration::from_micros(500);
+
+pub enum Injection {
+    /// Copies a client's request under other event numbers, which invalidates its signature.
+    Forged,
+    /// Copies each request of the victim for the operator's own account.
+    Racing,
+    /// Signs `request_count` valid requests in each `INJECTION_INTERVAL`.
+    Periodic { request_count: u64 },
+}
+
+fn sign_request(request: Request, context: &AttackContext) -> Option<AdmittedRequest> {
+    let replica = &context.replica;
+    let request = SignedRequest::sign(request, &replica.committee.cluster_id, &replica.signing_key);
+    Some(AdmittedRequest { request: request.ok()?, received_at: context.now })
+}
+
+impl Attack for Injection {
+    fn filter_input(&mut self, input: &mut OrderingInput, context: &mut AttackContext) -> bool {
+        let OrderingInput::Admit(admitted) = input else { return true };
+        let originals = admitted.iter().filter(|entry| entry.request.account == VICTIM_ACCOUNT);
+        let copies = originals.filter_map(|original| {
+            let mut request = Request::clone(&original.request);
+            match self {
+                Self::Forged => {
+                    request.events.iter_mut().for_each(|event| event.number.0 ^= 1 << 40);
+                    context.count_action("forged orders");
+                }
+                Self::Racing => {
+                    request.account = OPERATOR_ACCOUNT;
+                    request.key = context.replica.signing_key.public_key();
+                    context.count_action("racing orders");
+                }
+                Self::Periodic { .. } => return None,
+            }
+            sign_request(Request { after: None, ..request }, context)
+        });
+        admitted.extend(copies.collect::<Vec<_>>());
+        true
+    }
+
+    fn create_input(&mut self, context: &mut AttackContext) -> Option<OrderingInput> {
+        let Self::Periodic { request_count } = *self else { return None };
+        if !context.start_interval(INJECTION_INTERVAL) {
+            return None;
+        }
+        let replica = &context.replica;
+        let mut shards = (0..=u16::MAX).map(ShardId);
+        let shard =
+            shards.find(|&shard| replica.genesis.get_group(shard) == Some(replica.group))?;
+        let requests = (0..request_count).map(OrderNumber).filter_map(|number| {
+            context.count_action("injected requests");
+            let request = Request {
+                shard,
+                account: OPERATOR_ACCOUNT,
+                key: replica.signing_key.public_key(),
+                after: None,
+                expires_at: context.now + Duration::from_secs(3),
+                events: vec![Event { number, action: Action::CancelAll { pair: PairId(0) } }],
+                approvals: Vec::new(),
+            };
+            sign_request(request, context)
+        });
+        Some(OrderingInput::Admit(requests.collect()))
+    }
+}

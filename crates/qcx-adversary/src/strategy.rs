@@ -1,0 +1,119 @@
+//! The named adversaries, and the attacks that each combines.
+
+use crate::VICTIM_ACCOUNT;
+use crate::forgery::*;
+use crate::ordering::*;
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Strategy {
+    /// Follows the protocol: the baseline of measurements
+    Honest,
+    /// Delays each proposal until just before the adaptive view timeout
+    SlowLeader,
+    /// Delays each proposal by just less than causes complaints
+    SlowBelowThreshold,
+    /// Proposes promptly, except for a stall of a few view durations every 300 ms
+    SlowIntermittent,
+    /// Proposes promptly, without any peer's new segments
+    StaleCut,
+    /// Omits one honest log and its own watermark, so its blocks release nothing
+    OmitLog,
+    /// Logs even accounts at time 0 and odd ones never, with the largest watermark, and omits a log
+    Reorder,
+    /// Like reorder, and signs an order of its own for each request of account 1
+    Race,
+    /// Neither logs nor fetches the requests of account 1
+    Censor,
+    /// Neither logs nor fetches requests that contain a cancellation
+    CensorCancels,
+    /// Sends two versions of proposals, votes and segments to every peer
+    Equivocate,
+    /// Sends one version of proposals, votes and segments to one peer and another to the rest
+    EquivocateSplit,
+    /// Times out the view before its own, and proposes on that view's parent
+    ForkTail,
+    /// Withholds its proposal and its vote from the next leader, and serves and certifies nothing
+    WithholdProposal,
+    /// Lets every replica but the next leader form its view's QC, and serves and certifies nothing
+    WithholdQuorum,
+    /// Complains about one honest leader, and gives only that leader requests and no proposals
+    FrameLeader,
+    /// Sends validly signed segments, votes, timeouts, fetches and requests that serve no purpose
+    Flood,
+    /// All forge-* strategies together
+    Forge,
+    /// Logs altered copies of clients' requests
+    ForgeOrders,
+    /// Signs and proves false outcomes
+    ForgeOutcomes,
+    /// Signs false read answers, and denies that history holds anything
+    ForgeReads,
+    /// Claims heights and times far in the future
+    ForgeHeights,
+    /// Serves false checkpoints, blocks and history to a peer that catches up
+    ForgeSnapshots,
+    /// Sends no outcomes or makers' fills to clients, and no header signatures to peers
+    WithholdReceipts,
+}
+
+impl std::fmt::Display for Strategy {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(self.to_possible_value().expect("no variant is skipped").get_name())
+    }
+}
+
+impl Strategy {
+    /// The wrappers of the ordering stage, innermost first.
+    pub(crate) fn create_attacks(self) -> Vec<Box<dyn Attack>> {
+        macro_rules! box_all {
+            ($($attack:expr),*) => { vec![$(Box::new($attack)),*] };
+        }
+        match self {
+            Self::SlowLeader => box_all![SlowLeader::BelowTimeout],
+            Self::SlowBelowThreshold => box_all![SlowLeader::BelowThreshold],
+            Self::SlowIntermittent => box_all![SlowLeader::Intermittent],
+            Self::StaleCut => box_all![OmittedLogs::All],
+            Self::OmitLog => box_all![OmittedLogs::Victim, FalseLog::new(withhold_watermark)],
+            Self::Reorder => box_all![OmittedLogs::Victim, FalseLog::new(favor_accomplices)],
+            Self::Race => {
+                box_all![OmittedLogs::Victim, FalseLog::new(favor_accomplices), Injection::Racing]
+            }
+            Self::Censor => box_all![Censorship(|request| request.account == VICTIM_ACCOUNT)],
+            Self::CensorCancels => box_all![Censorship(|request| {
+                request.events.iter().any(|event| event.action.is_cancellation())
+            })],
+            Self::Equivocate => box_all![Equivocation::BothToAll],
+            Self::EquivocateSplit => box_all![Equivocation::Split],
+            Self::ForkTail => box_all![TailFork::default()],
+            Self::WithholdProposal => box_all![PartialDelivery::new(Withheld::Proposal)],
+            Self::WithholdQuorum => box_all![PartialDelivery::new(Withheld::Quorum)],
+            Self::FrameLeader => box_all![
+                FalseLog::new(accuse_victim),
+                Injection::Periodic { request_count: 1 },
+                PartialDelivery::new(Withheld::ProposalAndRequests)
+            ],
+            Self::Flood => box_all![
+                FalseLog::new(add_expired_entries),
+                Injection::Periodic { request_count: 4 },
+                MessageFlood::default()
+            ],
+            Self::Forge | Self::ForgeOrders => box_all![Injection::Forged],
+            _ => Vec::new(),
+        }
+    }
+
+    pub(crate) fn list_forgeries(self) -> &'static [Forgery] {
+        match self {
+            Self::Forge => &[forge_outcomes, forge_reads, forge_heights, forge_snapshots],
+            Self::ForgeOutcomes => &[forge_outcomes],
+            Self::ForgeReads => &[forge_reads],
+            Self::ForgeHeights => &[forge_heights],
+            Self::ForgeSnapshots => &[forge_snapshots],
+            Self::WithholdReceipts | Self::WithholdProposal | Self::WithholdQuorum => {
+                &[withhold_receipts]
+            }
+            _ => &[],
+        }
+    }
+}
