@@ -42,7 +42,7 @@ impl Worker<'_> {
             }
             ClientEvent::AccountUpdate(update) => self.record_update(client, &update, now),
             ClientEvent::FeedUnauthorized(feed) => {
-                self.last_error = Some(format!("the key is not authorized for {feed:?}"));
+                self.count_failure(&format_args!("the owner key was denied the feed {feed:?}"));
             }
             ClientEvent::NodeFault(node, fault) => {
                 self.last_error = Some(format!("node {node}: {fault}"));

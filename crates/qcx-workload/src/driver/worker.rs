@@ -266,10 +266,12 @@ impl<'a> Worker<'a> {
     fn record_flushed_rows(&mut self, started_at: Timestamp, completed_at: Timestamp) {
         for &(row_index, is_sent) in &self.unflushed_rows {
             let (shard, account) = self.get_row_origin(row_index);
-            let event = self.context.workload.rows[row_index as usize].to_event();
+            let row = &self.context.workload.rows[row_index as usize];
+            // The preload saturates the sockets, so its send times say nothing about arrival.
+            let is_sent = is_sent && !row.is_preload();
             let interval =
                 SendInterval { started_at, completed_at: is_sent.then_some(completed_at) };
-            self.result.log.record_send(interval, shard, account, &event);
+            self.result.log.record_send(interval, shard, account, &row.to_event());
         }
         self.unflushed_rows.clear();
     }

@@ -1,0 +1,175 @@
+//! Runs `qcx-lab` against real node processes. It needs the `qcx` binary, which
+//! `cargo test --workspace` or `cargo build -p qcx` builds.
+
+use qcx_cluster::*;
+use qcx_workload::Listing;
+use serde_json::Value;
+use std::fs;
+use std::process::{Command, Output};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::UNIX_EPOCH;
+
+/// A working directory. One exists at a time, so that the clusters fit on two cores.
+struct Lab {
+    directory: tempfile::TempDir,
+    _lock: MutexGuard<'static, ()>,
+}
+
+impl Lab {
+    fn new() -> Self {
+        static LOCK: Mutex<()> = Mutex::new(());
+        let lock = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        Self { directory: tempfile::tempdir().unwrap(), _lock: lock }
+    }
+
+    fn try_command(&self, arguments: &str) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_qcx-lab"));
+        command.args(arguments.split_whitespace()).current_dir(&self.directory).output().unwrap()
+    }
+
+    fn run_command(&self, arguments: &str) -> String {
+        let Output { status, stdout, stderr } = self.try_command(arguments);
+        let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert!(status.success(), "qcx-lab {arguments}\n{stdout}{stderr}");
+        stdout
+    }
+
+    /// Runs a command, asserts that every event was certified correctly, and returns the report.
+    fn run_checked(&self, arguments: &str) -> Value {
+        let summary = self.run_command(&format!("{arguments} --report report.json"));
+        assert!(summary.len() < 1200, "{summary}");
+        let report: Value = serde_json::from_str(&self.read_file("report.json")).unwrap();
+        assert_eq!(report["violations"], 0);
+        assert_eq!(report["events_certified"], report["events_offered"]);
+        assert!(report["checked"]["events"].as_u64() > report["events_offered"].as_u64());
+        report
+    }
+
+    fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.path().join(name)).unwrap()
+    }
+
+    fn write_file(&self, name: &str, contents: &str) {
+        fs::write(self.directory.path().join(name), contents).unwrap();
+    }
+
+    /// Writes a workload of one pair in which accounts 1 to 100 are funded.
+    fn write_workload(&self, orders: &str) {
+        let markets = "pair,base,quote,tick_size,lot_size,shard\nX-USD,X,USD,0.01,0.5,0\n";
+        self.write_file("markets.csv", markets);
+        let deposits: String = (1..=100)
+            .map(|account| format!("{account},0,USD,90000\n{account},0,X,900\n"))
+            .collect();
+        self.write_file("deposits.csv", &format!("account,shard,asset,amount\n{deposits}"));
+        let columns = "time_us,account,pair,action,order_id,side,price,quantity,time_in_force";
+        self.write_file("orders.csv", &format!("{columns},target_id\n{orders}"));
+    }
+}
+
+#[test]
+fn ordered_run_exports_fills_and_outcomes() {
+    let lab = Lab::new();
+    lab.write_workload(
+        "-1,1,X-USD,place,1,sell,10.50,2,gtc,\n\
+         0,2,X-USD,place,1,sell,10.50,2,gtc,\n\
+         0,2,X-USD,place,1,sell,9,2,gtc,\n\
+         0,2,X-USD,cancel,2,,,,,7\n\
+         0,3,X-USD,place,5,buy,11,2.5,ioc,\n",
+    );
+    lab.run_checked("bench --workload . --ordered --clients 4 --fills fills --outcomes outcomes");
+    assert_eq!(
+        lab.read_file("fills"),
+        "pair,taker_account,taker_order_id,maker_account,maker_order_id,price,quantity\n\
+         X-USD,3,5,1,1,10.5,2\n\
+         X-USD,3,5,2,1,10.5,0.5\n"
+    );
+    // The registrations and deposits have the first 300 sequence numbers.
+    assert_eq!(
+        lab.read_file("outcomes"),
+        "shard,sequence,account,order_id,row,status\n\
+         0,301,1,1,0,executed\n\
+         0,302,2,1,1,executed\n\
+         0,303,2,2,3,rejected\n\
+         0,304,3,5,4,executed\n"
+    );
+}
+
+/// 20,000 orders are sent 100 ms before the kill, and a commit takes several round trips of 200 ms.
+/// The leader changes with every view, so each operator is killed in one run.
+#[test]
+fn killing_any_leader_with_20000_orders_in_flight_loses_and_duplicates_none() {
+    let lab = Lab::new();
+    let format_order = |index: u32| {
+        let (account, number) = (1 + index % 100, 1 + index / 100);
+        let side = if account % 2 == 0 { "buy" } else { "sell" };
+        format!("400000,{account},X-USD,place,{number},{side},{},1,gtc,\n", 10 + index % 7)
+    };
+    let orders: String = (0..20_000).map(format_order).collect();
+    lab.write_workload(&format!("{orders}1500000,1,X-USD,cancel_all,999,,,,,\n"));
+    for operator in 0..4 {
+        let report = lab.run_checked(&format!(
+            "bench --workload . --clients 4 --rtt-ms 200 --fault kill --fault-operator {operator}"
+        ));
+        assert_eq!(report["fault"]["events_in_flight"], 20_000);
+        assert_eq!(report["checked"]["events"], 300 + 20_001);
+    }
+}
+
+#[test]
+fn every_event_is_certified_once_under_each_crash_fault() {
+    let lab = Lab::new();
+    for fault in ["kill", "pause", "partition", "wipe"] {
+        let report = lab.run_checked(&format!(
+            "bench --profile small --rate 500 --seed 1 --clients 4 --fault {fault}"
+        ));
+        assert_eq!(report["fault"]["name"], fault);
+    }
+}
+
+#[test]
+fn each_replica_can_be_its_own_process() {
+    let arguments = "bench --profile small --rate 200 --seconds 1 --seed 2 --clients 2";
+    let report = Lab::new().run_checked(&format!("{arguments} --process-per-replica"));
+    assert_eq!(report["node_process_count"], 16);
+}
+
+#[test]
+fn chaos_run_violates_no_invariant() {
+    let report = Lab::new().run_checked(
+        "chaos --seconds 15 --rate 500 --probes-per-second 100 --seed 3 --clients 4 \
+         --max-fault-ms 800 --checkpoint-interval 5000",
+    );
+    assert_ne!(report["chaos"]["episodes"].as_array().unwrap().len(), 0);
+    assert_ne!(report["checked"]["resubmissions"], 0);
+}
+
+#[test]
+fn records_of_separate_generators_are_checked_together() {
+    let lab = Lab::new();
+    let workload = "--profile small --rate 500 --seconds 1 --seed 4 --resting-orders 500";
+    lab.write_file("markets.csv", &lab.run_command(&format!("markets {workload}")));
+    let listing = Listing::read(&lab.directory.path().join("markets.csv")).unwrap();
+    let spec = ClusterSpec::new(listing.assets, listing.markets);
+    let (directory, executable) =
+        (lab.directory.path().join("venue"), find_qcx_executable().unwrap());
+    let mut cluster =
+        Cluster::create(&directory, &spec, &executable, ProcessMode::Attached).unwrap();
+    cluster.start().unwrap();
+
+    let start_at = UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
+    let send_share = |index: u32| {
+        lab.run_command(&format!(
+            "load {workload} --genesis venue/genesis.toml --topology venue/topology.toml \
+             --custodian-key venue/keys/custodian-0.key --custodian-key venue/keys/custodian-1.key \
+             --clients 2 --share-index {index} --share-count 2 --start-at {start_at} \
+             --record record-{index}"
+        ))
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| send_share(0));
+        send_share(1);
+    });
+    lab.run_checked("check record-0 record-1");
+    let stderr = String::from_utf8(lab.try_command("check record-1").stderr).unwrap();
+    assert!(stderr.contains("expected each index below 2 once"), "{stderr}");
+}
