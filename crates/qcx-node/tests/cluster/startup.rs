@@ -1,10 +1,12 @@
 //! Configuration errors, the data directory's guards, and failing stages.
 
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::{TestCluster, fetch_endpoint, wait_until};
 use qcx_node::{Node, NodeConfig, StageWrapper, initialize};
 use qcx_protocol::{GroupId, Timestamp};
 use qcx_replica::log_writer::LogInput;
 use qcx_replica::{Effect, Outbox, Replica, ReplicaContext, Stage};
+use signal_hook::consts::{SIGHUP, SIGTERM};
+use signal_hook::low_level::raise;
 
 #[track_caller]
 fn assert_error<T>(result: Result<T, impl std::fmt::Display>, expected: &str) {
@@ -94,4 +96,23 @@ fn halt_or_panic_of_a_stage_stops_the_node() {
         wait_until("the node has failed", || node.has_failed());
         assert_error(node.stop(), expected);
     }
+}
+
+/// Signal handlers belong to the process, so no other test may call `run`.
+#[test]
+fn sighup_reloads_the_topology_and_sigterm_stops_the_node() {
+    let mut cluster = TestCluster::start(|_| {});
+    let port = qcx_cluster::reserve_ports(1).unwrap().remove(0);
+    cluster.nodes[..2].fill_with(|| None);
+    cluster.configs[1].peer_listen_address = port.address;
+    cluster.start_node(1);
+    let config = cluster.configs[0].clone();
+    let status_address = config.status_listen_address;
+    let thread = std::thread::spawn(|| qcx_node::run(config));
+    wait_until("the node is ready", || fetch_endpoint(status_address, "/ready").is_ok());
+    cluster.save_topology();
+    raise(SIGHUP).unwrap();
+    wait_until("the moved peer connects", || cluster.sum_metric(0, "qcx_peer_connected") == 12.0);
+    raise(SIGTERM).unwrap();
+    thread.join().unwrap().unwrap();
 }

@@ -71,3 +71,34 @@ fn topology_reload_reaches_a_moved_peer_and_rejects_an_invalid_file() {
     cluster.wait_until_ready();
     Trader::register(&cluster, "A1-USD").trade_during(|| cluster.stop_node(1));
 }
+
+#[test]
+fn two_lost_disks_halt_the_group_until_one_is_recovered() {
+    let mut cluster = TestCluster::start(|_| {});
+    let mut trader = Trader::register(&cluster, "A0-USD");
+    trader.execute_trade();
+    let original_directory = cluster.configs[3].data_directory.clone();
+    cluster.nodes[2..].fill_with(|| None);
+    for index in [2, 3] {
+        cluster.configs[index].data_directory.set_file_name("empty");
+        cluster.start_node(index);
+    }
+    let get_group = |index| cluster.get_node(index).get_status().groups.remove(0);
+    let pending = trader.submit_trade();
+    wait_until("a request is pending and all peers are connected", || {
+        get_group(0).ordering.pending_request_count > 0
+            && [2, 3].iter().all(|&index| cluster.sum_metric(index, "qcx_peer_connected") == 12.0)
+    });
+    // A halted group produces no event to wait for, so this observes 40 recovery heartbeats.
+    for _ in 0..40 {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        assert!(!get_group(2).ordering.is_voting && !get_group(3).ordering.is_voting);
+        assert!(get_group(0).execution.executed_event_count <= 6, "the second trade executed");
+    }
+    cluster.stop_node(3);
+    cluster.configs[3].data_directory = original_directory;
+    cluster.start_node(3);
+    cluster.wait_until_ready();
+    pending.into_iter().for_each(|pending| drop(pending.wait().unwrap()));
+    trader.assert_balance();
+}
