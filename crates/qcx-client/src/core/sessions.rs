@@ -297,7 +297,10 @@ impl Sessions {
 
     /// The median of at least three replicas' clocks, which lies between two honest clocks.
     pub fn estimate_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
-        let offset = find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset))?;
+        // A disconnected node's sample is never corrected, so it counts only when it is needed.
+        let connected = self.iter_nodes(shard).filter(|node| node.session.is_some());
+        let offset = find_median(connected.filter_map(|node| node.clock_offset))
+            .or_else(|| find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset)))?;
         Some(Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64))
     }
 
