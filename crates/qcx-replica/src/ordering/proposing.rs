@@ -18,7 +18,12 @@ impl Ordering {
             return false;
         }
         let Some(parent_cut) = self.tree.compute_cut(parent) else { return false };
-        if !self.has_uncommitted_segments() && !self.is_new_work_ready(&parent_cut) {
+        // After a restart, no known QC may commit the root. Peers that lack it need further views.
+        let is_root_proven = self.pacemaker.commit_target().view >= self.tree.root().view;
+        if is_root_proven
+            && !self.has_uncommitted_segments()
+            && !self.is_new_work_ready(&parent_cut)
+        {
             return false;
         }
         if !self.reserve_proposal_view(view) {
