@@ -32,6 +32,10 @@ impl OwnLog {
         self.watermark
     }
 
+    pub fn tip(&self) -> LogTip {
+        self.segments.back().map_or(self.committed_tip, |sealed| sealed.tip)
+    }
+
     pub fn has_unsealed_entries(&self) -> bool {
         !self.unsealed.is_empty()
     }
@@ -58,7 +62,7 @@ impl OwnLog {
         let limits = self.unsealed.iter().map(|entry| Timestamp(entry.timestamp.0 - 1));
         self.watermark = self.watermark.max(limits.fold(complete_until, Timestamp::min));
         let segment = Arc::new(Segment::new(self.incarnation, entries, self.watermark, complaint));
-        let parent = self.segments.back().map_or(self.committed_tip, |sealed| sealed.tip);
+        let parent = self.tip();
         let tip = parent.append_segment(&segment);
         let signed = SignedSegment { parent, segment, signature: sign_tip(tip) };
         self.segments.push_back(SealedSegment { signed: signed.clone(), tip, sealed_at: now });

@@ -99,6 +99,13 @@ impl PeerLog {
         (buffered.tip == *tip).then_some(&buffered.check)
     }
 
+    /// The end of the buffered segments that follow `start` without a gap.
+    pub fn find_linked_tip(&self, start: &LogTip) -> LogTip {
+        let successors = self.segments.range(start.segment_count.saturating_add(1)..);
+        successors
+            .fold(*start, |tip, (_, next)| if next.signed.parent == tip { next.tip } else { tip })
+    }
+
     /// Resumes the checks in log order, and returns those that are still incomplete.
     pub fn resume_checks(
         &mut self,

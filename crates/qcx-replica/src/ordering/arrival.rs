@@ -8,9 +8,6 @@ use qcx_sequencer::*;
 use rand::Rng;
 use std::time::Duration;
 
-/// Uncommitted segments are sent again at this interval.
-const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(300);
-
 pub(super) struct Arrival {
     pub own_log: OwnLog,
     /// Indexed by operator. This replica's entry stays empty.
@@ -21,7 +18,6 @@ pub(super) struct Arrival {
     pub clock_offset: Duration,
     peer_clock_offsets: [Duration; OPERATOR_COUNT],
     sealed_at: Timestamp,
-    retransmitted_at: Timestamp,
 }
 
 impl Arrival {
@@ -34,7 +30,6 @@ impl Arrival {
             clock_offset: Duration::ZERO,
             peer_clock_offsets: Default::default(),
             sealed_at: Timestamp::ZERO,
-            retransmitted_at: Timestamp::ZERO,
         }
     }
 }
@@ -112,18 +107,6 @@ impl Ordering {
                 self.check_deadline(self.now + interval);
             }
         }
-        let committed_tip = self.tree.root_cut()[self.context.operator.index()];
-        if let Some(sealed_at) = self.arrival.own_log.get_successor_time(&committed_tip)
-            && self
-                .check_deadline(sealed_at.max(self.arrival.retransmitted_at) + RETRANSMIT_INTERVAL)
-        {
-            self.arrival.retransmitted_at = self.now;
-            for peer in self.context.operator.peers() {
-                if self.peers[peer.index()].is_reachable(self.now) {
-                    self.retransmit_segments(peer);
-                }
-            }
-        }
     }
 
     /// Whether there are entries to publish, or the horizon waits for this log's watermark.
@@ -173,12 +156,42 @@ impl Ordering {
         self.broadcast_message(OrderingMessage::Segment(Box::new(signed)));
     }
 
-    pub(super) fn retransmit_segments(&mut self, peer: OperatorId) {
-        let committed_tip = self.tree.root_cut()[self.context.operator.index()];
-        let segments: Vec<_> =
-            self.arrival.own_log.list_successors(&committed_tip).cloned().collect();
+    /// Requests the segments that were lost before a heartbeat. A timer at the author could not
+    /// tell loss from congestion, and would add to the latter.
+    pub(super) fn fetch_lost_segments(&mut self, author: OperatorId, announced_tip: &LogTip) {
+        let committed_tip = &self.tree.root_cut()[author.index()];
+        let held_tip = self.arrival.peer_logs[author.index()].find_linked_tip(committed_tip);
+        let is_complete = held_tip.incarnation == announced_tip.incarnation
+            && held_tip.segment_count >= announced_tip.segment_count;
+        if !is_complete
+            && !self.is_lagging()
+            && announced_tip.segment_count > committed_tip.segment_count
+        {
+            self.send_message(author, OrderingMessage::FetchSegments { held_tip });
+        }
+    }
+
+    pub(super) fn serve_segments(
+        &mut self,
+        peer: OperatorId,
+        held_tip: &LogTip,
+    ) -> Result<(), PeerError> {
+        if !self.peers[peer.index()].has_service_budget(self.now) {
+            return Ok(());
+        }
+        let (own_log, cut) = (&self.arrival.own_log, self.tree.root_cut());
+        let start = if own_log.contains_tip(held_tip) {
+            held_tip
+        } else {
+            &cut[self.context.operator.index()]
+        };
+        let segments: Vec<_> = own_log.list_successors(start).cloned().collect();
+        let mut byte_count = 0;
         for signed in segments {
+            byte_count += size_of_val(&signed) + size_of_val(signed.segment.entries());
             self.send_message(peer, OrderingMessage::Segment(Box::new(signed)));
         }
+        self.peers[peer.index()].charge_service(byte_count, self.now);
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use super::CertifiedBlock;
 use qcx_consensus::*;
 use qcx_protocol::committee::CertificateError;
 use qcx_protocol::{Height, OPERATOR_COUNT, Signature, SignedRequest, Timestamp};
-use qcx_sequencer::{RequestKey, SignedSegment};
+use qcx_sequencer::{LogTip, RequestKey, SignedSegment};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -15,6 +15,9 @@ pub enum OrderingMessage {
     Vote(Signed<VoteStatement>),
     Timeout(Signed<TimeoutStatement>, Box<Certificates>),
     Heartbeat(Box<Heartbeat>),
+    FetchSegments {
+        held_tip: LogTip,
+    },
     FetchRequests(Vec<RequestKey>),
     Requests(Vec<SignedRequest>),
     FetchChain {
@@ -45,6 +48,8 @@ pub struct Heartbeat {
     pub is_voting: bool,
     pub height: Height,
     pub log_clock: Timestamp,
+    /// The end of the segments that the sender has broadcast.
+    pub log_tip: LogTip,
     /// Random for each start of the sender.
     pub nonce: u64,
     /// The recipient's latest nonce, which shows that this heartbeat follows its restart.

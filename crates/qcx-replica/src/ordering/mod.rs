@@ -114,6 +114,7 @@ impl Ordering {
                 self.handle_timeout(sender, timeout, &certificates)
             }
             OrderingMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, &heartbeat),
+            OrderingMessage::FetchSegments { held_tip } => self.serve_segments(sender, &held_tip),
             OrderingMessage::FetchRequests(keys) => self.serve_requests(sender, &keys),
             OrderingMessage::Requests(requests) => self.handle_fetched_requests(sender, requests),
             OrderingMessage::FetchChain { first_height } => self.serve_chain(sender, first_height),

@@ -82,7 +82,6 @@ impl Ordering {
     pub(super) fn update_link(&mut self, operator: OperatorId, is_connected: bool) {
         if is_connected {
             self.send_heartbeat(operator);
-            self.retransmit_segments(operator);
         } else {
             let peer = &mut self.peers[operator.index()];
             (peer.heard_at, peer.is_current) = (None, false);
@@ -120,6 +119,7 @@ impl Ordering {
             is_voting: self.is_voting(),
             height: self.chain.height,
             log_clock: self.now + self.arrival.clock_offset,
+            log_tip: self.arrival.own_log.tip(),
             nonce: self.recovery.nonce,
             recipient_nonce: peer.nonce,
             recipient_statements: peer.latest_statements,
@@ -139,6 +139,7 @@ impl Ordering {
         self.process_certificates(&heartbeat.certificates)?;
         self.observe_peer_clock(sender, heartbeat.log_clock);
         self.record_recovery_answer(sender, heartbeat);
+        self.fetch_lost_segments(sender, &heartbeat.log_tip);
         let peer = &mut self.peers[sender.index()];
         (peer.height, peer.rejoin_view) = (heartbeat.height, heartbeat.rejoin_view);
         peer.is_current = heartbeat.is_voting
