@@ -2,6 +2,7 @@
 
 mod merge;
 mod own_log;
+mod packed_entries;
 mod peer_log;
 mod segment;
 mod tombstones;

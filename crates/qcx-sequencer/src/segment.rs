@@ -30,7 +30,7 @@ impl From<&SignedRequest> for RequestKey {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub key: RequestKey,
     /// When the log's author received the request, by its log clock.
@@ -41,6 +41,7 @@ pub struct Entry {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Segment {
     incarnation: u64,
+    #[serde(with = "crate::packed_entries")]
     entries: Vec<Entry>,
     watermark: Timestamp,
     complaint: Option<OperatorId>,
