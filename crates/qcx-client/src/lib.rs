@@ -56,4 +56,4 @@ pub use client::*;
 pub use driver::{ConnectionError, CoreIndex, Driver};
 pub use error::ClientError;
 pub use markets::{MarketDirectory, Pair};
-pub use qcx_transport::Clock;
+pub use qcx_transport::{Clock, ReadPacer};

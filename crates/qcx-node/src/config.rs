@@ -80,6 +80,9 @@ impl ThreadConfig {
 pub struct NetworkConfig {
     pub max_client_count: usize,
     pub client_handshake_timeout_ms: u64,
+    /// A busy frontend reads its clients at most this often, so that signature batches fill and
+    /// senders need not wake it. An idle one reads at once.
+    pub client_read_interval_us: u64,
     /// A client with this much unsent data is disconnected.
     pub max_client_unsent_bytes: usize,
     /// Above this sum over all clients, those with the most unsent data are disconnected.
@@ -95,6 +98,7 @@ impl Default for NetworkConfig {
         Self {
             max_client_count: 100_000,
             client_handshake_timeout_ms: 10_000,
+            client_read_interval_us: 500,
             max_client_unsent_bytes: 128 << 20,
             max_total_client_unsent_bytes: 1 << 30,
             peer_timeout_ms: 1_000,

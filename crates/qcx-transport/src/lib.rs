@@ -16,6 +16,7 @@ mod connection;
 mod dialer;
 mod error;
 mod frame_buffer;
+mod pacer;
 mod poller;
 mod tls;
 
@@ -23,5 +24,6 @@ pub use clock::Clock;
 pub use connection::{Connection, ConnectionLimits};
 pub use dialer::Dialer;
 pub use error::TransportError;
+pub use pacer::ReadPacer;
 pub use poller::Poller;
 pub use tls::{TlsAcceptor, TlsConnector, TlsIdentity};

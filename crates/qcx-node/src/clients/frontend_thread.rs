@@ -10,7 +10,7 @@ use qcx_protocol::{GroupId, Timestamp};
 use qcx_replica::frontend::{FrontendInput, FrontendNotice};
 use qcx_replica::stage::StageReport;
 use qcx_replica::{ConnectionId, Effect, Outbox};
-use qcx_transport::Connection;
+use qcx_transport::{Connection, ReadPacer};
 use std::time::Duration;
 
 /// Also bounds how long deferred notices accumulate in the mailbox.
@@ -44,6 +44,8 @@ pub(crate) fn run_frontend_thread(
     let (stage_deadline, outbox) = (Timestamp::ZERO, Outbox::new());
     let mut thread = FrontendThread { shared, index, stage, stage_deadline, clients, outbox };
     let mut next_eviction_at = Timestamp::ZERO;
+    let mut pacer =
+        ReadPacer::new(Duration::from_micros(shared.config.network.client_read_interval_us));
     while !shared.lifecycle.is_stopped() {
         // Results leave before new requests are read, so they wait for no signature verification,
         // and writing them does not hold back the intake watermark.
@@ -52,10 +54,13 @@ pub(crate) fn run_frontend_thread(
             thread.poll_stage()?;
         }
         thread.clients.flush();
+        let read_at = shared.clock.now();
         if thread.clients.has_input() {
             thread.admit_requests()?;
             thread.clients.flush();
+            pacer.record_read(read_at);
         }
+        std::thread::sleep(pacer.next_read_at() - shared.clock.now());
         let now = shared.clock.now();
         if now >= next_eviction_at {
             next_eviction_at = now + EVICTION_INTERVAL;

@@ -38,8 +38,9 @@ impl Ordering {
     pub(super) fn admit_requests(&mut self, requests: Vec<AdmittedRequest>) {
         self.reporting.has_admitted = true;
         if self.is_accepting() {
-            for AdmittedRequest { request, received_at } in requests {
-                self.log_request(request, received_at);
+            // Requests of one socket read share a time. Distinct timestamps keep their order.
+            for (index, AdmittedRequest { request, received_at }) in (0..).zip(requests) {
+                self.log_request(request, received_at + Duration::from_nanos(index));
             }
         }
     }

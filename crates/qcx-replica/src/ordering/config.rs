@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 pub struct OrderingConfig {
     /// Minimum time between two segments of the arrival log.
     pub segment_interval_us: u64,
+    /// Minimum time between two proposals while requests keep arriving. Each block costs every
+    /// node a write to each of its active clients, so faster views only take CPU from orders.
+    pub block_interval_us: u64,
     /// How long a request that a peer has logged may take to arrive from its client, before this
     /// replica fetches it from the peer.
     pub relay_delay_us: u64,
@@ -21,6 +24,7 @@ impl Default for OrderingConfig {
     fn default() -> Self {
         Self {
             segment_interval_us: 250,
+            block_interval_us: 0,
             relay_delay_us: 1000,
             min_view_timeout_ms: 40,
             leader_reputation: true,

@@ -50,6 +50,8 @@ pub struct Ordering {
     tree: BlockTree,
     view_state: view_change::ViewState,
     last_proposed_view: View,
+    /// When the latest proposal by any leader arrived.
+    last_proposal_at: Timestamp,
     reputation: Reputation,
     evidence: Vec<Evidence>,
     chain: commit::CommittedChain,
@@ -84,6 +86,7 @@ impl Ordering {
             tree: BlockTree::new(snapshot.block, snapshot.cut),
             view_state: Default::default(),
             last_proposed_view: 0,
+            last_proposal_at: Timestamp::ZERO,
             reputation: Reputation::default(),
             evidence: Vec::new(),
             chain: commit::CommittedChain::new(snapshot),

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// How long an otherwise idle leader waits for a quorum of logs. Fewer logs release nothing.
 const QUORUM_WAIT: Duration = Duration::from_millis(1);
+/// With fewer pending requests, blocks are cheap and `block_interval_us` does not apply.
+const BUSY_REQUEST_COUNT: usize = 32;
 
 impl Ordering {
     /// Proposes if this replica leads the view and there is work. Returns whether it did.
@@ -23,6 +25,12 @@ impl Ordering {
         if is_root_proven
             && !self.has_uncommitted_segments()
             && !self.is_new_work_ready(&parent_cut)
+        {
+            return false;
+        }
+        let block_interval = Duration::from_micros(self.config.block_interval_us);
+        if self.pool.request_count() >= BUSY_REQUEST_COUNT
+            && !self.check_deadline(self.last_proposal_at + block_interval)
         {
             return false;
         }

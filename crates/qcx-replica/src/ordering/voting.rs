@@ -66,6 +66,7 @@ impl Ordering {
         self.peers[author.index()].latest_proposal = Some(signed);
         self.tree.insert_block(id, block.clone());
         if id.view == self.pacemaker.view() {
+            self.last_proposal_at = self.now;
             self.view_state.candidates.push(Candidate {
                 author,
                 checks: Vec::new(),

@@ -180,9 +180,13 @@ impl<'a> Worker<'a> {
     ) -> Result<(), LoadError> {
         let RunContext { clock, options, .. } = self.context;
         let mut events = Vec::new();
+        let mut pacer =
+            ReadPacer::new(if options.is_ordered { Duration::ZERO } else { options.send_interval });
         let (mut is_finished, mut last_idle_at) = (false, clock.now());
         while state.unfinished_thread_count.load(Relaxed) > 0 && !state.is_cancelled.load(Relaxed) {
+            std::thread::sleep(pacer.next_read_at() - clock.now());
             let now = clock.now();
+            pacer.record_read(now);
             let was_idle = self.count_pending() == 0;
             let wake_at = if is_finished { None } else { source.start_tasks(self, now)? };
             if !is_finished && wake_at.is_none() && self.count_pending() == 0 {

@@ -48,7 +48,7 @@ impl TaskSource for ScheduledRows {
             let time_us = worker.context.workload.rows[row_index as usize].time_us;
             let scheduled_at = self.started_at + Duration::from_micros(time_us.unsigned_abs());
             if scheduled_at > now {
-                self.next_send_at = scheduled_at.max(now + worker.context.options.send_interval);
+                self.next_send_at = scheduled_at;
                 break;
             }
             worker.submit_row(row_index, scheduled_at, now);
