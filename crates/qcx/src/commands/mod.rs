@@ -13,6 +13,7 @@ mod cluster;
 mod dead_man_switch;
 mod demo;
 mod deposit;
+mod gateway;
 mod genesis;
 mod init;
 mod keygen;
@@ -59,6 +60,7 @@ define_commands! {
     Demo => demo,
     Cluster => cluster,
     Load => load,
+    Gateway => gateway,
 
     Order => order,
     Replace => replace,

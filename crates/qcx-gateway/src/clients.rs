@@ -1,0 +1,62 @@
+//! The gateway's clients and their authentication.
+
+use crate::config::{ClientSection, read_token_file};
+use crate::error::{ApiResult, ErrorCode};
+use qcx_config::{ConfigError, KeyFile};
+use qcx_protocol::{AccountId, SecretKey};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+/// An authenticated client.
+#[derive(Debug)]
+pub struct Principal {
+    pub name: Arc<str>,
+    pub account: AccountId,
+    pub is_read_only: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    Rest,
+    WebSocket,
+    Fix,
+}
+
+pub struct Clients {
+    /// Keyed by the hash of the token, so that the lookup time reveals nothing about tokens.
+    principals: HashMap<blake3::Hash, Arc<Principal>>,
+    pub account_keys: BTreeMap<AccountId, SecretKey>,
+}
+
+impl Clients {
+    pub fn load(sections: &[ClientSection]) -> Result<Self, ConfigError> {
+        let mut clients = Self { principals: HashMap::new(), account_keys: BTreeMap::new() };
+        for ClientSection { name, account, key_file, token_file, read_only } in sections {
+            let key = KeyFile::load(key_file)?;
+            let account_key = clients.account_keys.entry(*account).or_insert(key.to_secret_key());
+            if account_key.public_key() != key.public_key() {
+                let cause = format!("the clients of account {account} must share one key_file");
+                return Err(ConfigError::new_invalid(key_file, cause));
+            }
+            let hash = blake3::hash(read_token_file(token_file)?.as_bytes());
+            let principal =
+                Principal { name: name[..].into(), account: *account, is_read_only: *read_only };
+            if let Some(other) = clients.principals.insert(hash, Arc::new(principal)) {
+                let cause = format!("clients {:?} and {name:?} have the same token", other.name);
+                return Err(ConfigError::new_invalid(token_file, cause));
+            }
+        }
+        Ok(clients)
+    }
+
+    pub fn authenticate_token(&self, token: &[u8]) -> ApiResult<Arc<Principal>> {
+        let principal = self.principals.get(&blake3::hash(token)).cloned();
+        principal.ok_or_else(|| ErrorCode::Unauthenticated.with_message("the token is not valid"))
+    }
+
+    pub fn iter_principals(&self) -> impl Iterator<Item = &Arc<Principal>> {
+        self.principals.values()
+    }
+}

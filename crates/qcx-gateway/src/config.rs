@@ -1,0 +1,166 @@
+//! `gateway.toml` and token files.
+
+use qcx_config::ConfigError;
+use qcx_protocol::AccountId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+const MIN_TOKEN_LENGTH: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// Serves REST, WebSocket and the console.
+    pub listen_address: SocketAddr,
+    /// Permits addresses other than loopback. Tokens travel in clear text.
+    pub allow_remote_clients: bool,
+    pub data_directory: PathBuf,
+    pub request_timeout_ms: u32,
+    /// Whether a client order ID is fsynced before its order is sent. Without it, the ID survives
+    /// a killed process but not a power loss; see `journal/gateway-latency.md` for the cost.
+    pub fsync: bool,
+    pub thread_count: u16,
+    pub fix: Option<FixSection>,
+    pub clients: Vec<ClientSection>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FixSection {
+    pub listen_address: SocketAddr,
+    /// The `TargetCompID` that clients send.
+    pub comp_id: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientSection {
+    /// Also the client's FIX `SenderCompID`.
+    pub name: String,
+    pub account: AccountId,
+    pub key_file: PathBuf,
+    pub token_file: PathBuf,
+    #[serde(default)]
+    pub read_only: bool,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, 8080).into(),
+            allow_remote_clients: false,
+            data_directory: "data".into(),
+            request_timeout_ms: 10_000,
+            fsync: true,
+            thread_count: 4,
+            fix: None,
+            clients: Vec::new(),
+        }
+    }
+}
+
+impl Default for FixSection {
+    fn default() -> Self {
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 9878).into(), comp_id: "QCX".to_owned() }
+    }
+}
+
+impl GatewayConfig {
+    /// Relative paths in the file are relative to its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = qcx_config::load_toml(path)?;
+        config.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
+        let directory = path.parent().unwrap_or(path);
+        config.data_directory = directory.join(&config.data_directory);
+        for client in &mut config.clients {
+            client.key_file = directory.join(&client.key_file);
+            client.token_file = directory.join(&client.token_file);
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        self.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
+        qcx_config::save_toml(path, self)
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        let fix_address = self.fix.as_ref().map(|fix| fix.listen_address);
+        for address in fix_address.into_iter().chain([self.listen_address]) {
+            if !address.ip().is_loopback() && !self.allow_remote_clients {
+                return Err(format!(
+                    "listen_address {address} is not a loopback address and the gateway has no \
+                     TLS; put a TLS proxy in front of it and set allow_remote_clients = true"
+                ));
+            }
+        }
+        if !(100..=600_000).contains(&self.request_timeout_ms) {
+            let value = self.request_timeout_ms;
+            return Err(format!("request_timeout_ms {value} is not from 100 to 600000"));
+        }
+        if !(1..=256).contains(&self.thread_count) {
+            return Err(format!("thread_count {} is not from 1 to 256", self.thread_count));
+        }
+        if self.clients.is_empty() {
+            return Err("at least one [[clients]] section is required".to_owned());
+        }
+        check_path("data_directory", &self.data_directory)?;
+        self.fix.iter().try_for_each(|fix| check_name("fix.comp_id", &fix.comp_id))?;
+        let mut names = BTreeSet::new();
+        for client in &self.clients {
+            check_name("clients.name", &client.name)?;
+            check_path("clients.key_file", &client.key_file)?;
+            check_path("clients.token_file", &client.token_file)?;
+            if !names.insert(&client.name) {
+                return Err(format!("clients.name {:?} occurs more than once", client.name));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Names become parts of file names and FIX fields.
+fn check_name(field: &str, name: &str) -> Result<(), String> {
+    let is_valid = (1..=32).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    let describe = || format!("{field} {name:?} is not 1 to 32 ASCII letters, digits, '-' or '_'");
+    is_valid.then_some(()).ok_or_else(describe)
+}
+
+fn check_path(field: &str, path: &Path) -> Result<(), String> {
+    if path.as_os_str().is_empty() { Err(format!("{field} is empty")) } else { Ok(()) }
+}
+
+/// Writes a random token to a new file with mode 0600, and returns the token.
+pub fn create_token_file(path: &Path) -> Result<String, ConfigError> {
+    let token = hex::encode(rand::random::<[u8; 32]>());
+    let write_token = || {
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{token}")?;
+        file.sync_all()
+    };
+    write_token().map_err(|cause| ConfigError::Write { path: path.into(), cause })?;
+    Ok(token)
+}
+
+pub fn read_token_file(path: &Path) -> Result<String, ConfigError> {
+    let to_error = |cause| ConfigError::Read { path: path.into(), cause };
+    let text = fs::read_to_string(path).map_err(to_error)?;
+    let mode = fs::metadata(path).map_err(to_error)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(ConfigError::InsecurePermissions { path: path.into(), mode });
+    }
+    let token = text.trim_start_matches('\u{feff}').trim();
+    if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        let cause =
+            format!("a token must have at least {MIN_TOKEN_LENGTH} ASCII characters and no spaces");
+        return Err(ConfigError::new_invalid(path, cause));
+    }
+    Ok(token.to_owned())
+}

@@ -1,0 +1,111 @@
+//! Errors that stop the gateway, and errors that its clients receive.
+
+use crate::values::ReceiptId;
+use qcx_client::{ClientError, InputError};
+use qcx_protocol::outcome::RejectReason;
+use qcx_protocol::query::QueryError;
+use serde::Serialize;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error(transparent)]
+    Config(#[from] qcx_config::ConfigError),
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: std::io::Error },
+    #[error("cannot open the order store in {path}: {cause}")]
+    OpenStore { path: PathBuf, cause: StoreError },
+    #[error("the order store failed: {0}")]
+    Store(#[from] StoreError),
+    #[error("the FIX engine failed: {0}")]
+    Fix(String),
+    #[error(transparent)]
+    Task(#[from] tokio::task::JoinError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error(transparent)]
+    Database(#[from] fjall::Error),
+    #[error(transparent)]
+    Decode(#[from] qcx_protocol::codec::DecodeError),
+    #[error("another gateway process has locked it")]
+    Locked,
+    #[error("it has another format version, or belongs to a venue with another genesis file")]
+    WrongIdentity,
+    #[error("a referenced record is missing")]
+    MissingRecord,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    UnknownPair,
+    UnknownOrder,
+    ClientOrderIdConflict,
+    /// The venue executed the request and certified its rejection.
+    Rejected,
+    Overloaded,
+    /// The venue proved that the request did not execute.
+    NotExecuted,
+    /// A read failed.
+    Unavailable,
+    /// The request may have executed.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<RejectReason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt_id: Option<ReceiptId>,
+    /// See `Completion::duplicate`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub duplicate: bool,
+}
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+impl ErrorCode {
+    pub fn with_message(self, message: impl ToString) -> ApiError {
+        let message = message.to_string();
+        ApiError { code: self, message, reason: None, receipt_id: None, duplicate: false }
+    }
+}
+
+/// For reads. `orders::writer` classifies the errors of submissions.
+impl From<ClientError> for ApiError {
+    fn from(error: ClientError) -> Self {
+        let code = match error {
+            ClientError::UnknownPair(_) => ErrorCode::UnknownPair,
+            ClientError::Query(QueryError::Unauthorized) => ErrorCode::Forbidden,
+            ClientError::Input(InputError::UnknownShard(_)) => ErrorCode::NotFound,
+            _ => ErrorCode::Unavailable,
+        };
+        code.with_message(error)
+    }
+}
+
+impl From<RejectReason> for ApiError {
+    fn from(reason: RejectReason) -> Self {
+        Self { reason: Some(reason), ..ErrorCode::Rejected.with_message(reason) }
+    }
+}
+
+impl From<StoreError> for ApiError {
+    fn from(error: StoreError) -> Self {
+        ErrorCode::Unknown.with_message(GatewayError::Store(error))
+    }
+}

@@ -1,0 +1,293 @@
+//! Builds the messages that the gateway sends.
+
+use super::requests::{Echo, RequestType};
+use super::tags::*;
+use crate::error::{ApiError, ApiResult, ErrorCode};
+use crate::orders::*;
+use crate::values::{Time, add_amounts};
+use fixer::fix_utc_timestamp::FIXUTCTimestamp;
+use fixer::message::Message;
+use qcx_protocol::Amount;
+use qcx_protocol::event::Side;
+use qcx_protocol::outcome::RejectReason;
+
+// Values of ExecType. Those up to `EXPIRED` are also values of OrdStatus.
+const NEW: char = '0';
+const CANCELED: char = '4';
+const PENDING_CANCEL: char = '6';
+const REJECTED: char = '8';
+const PENDING_NEW: char = 'A';
+const PENDING_REPLACE: char = 'E';
+const EXPIRED: char = 'C';
+const REPLACED: char = '5';
+const RESTATED: char = 'D';
+const TRADE: char = 'F';
+const ORDER_STATUS: char = 'I';
+// Values of OrdStatus only.
+const PARTIALLY_FILLED: char = '1';
+const FILLED: char = '2';
+
+const NO_ORDER_ID: &str = "NONE";
+const OTHER_REASON: u8 = 99;
+const ABSOLUTE_COMMISSION: u8 = 3;
+const PARTIAL_DECLINE: u8 = 5;
+const APPLICATION_NOT_AVAILABLE: u8 = 4;
+
+pub struct Builder(pub Message);
+
+impl Builder {
+    pub fn new(message_type: &str) -> Self {
+        let mut message = Message::new();
+        message.header.set_string(MSG_TYPE, message_type);
+        Self(message)
+    }
+
+    /// Replaces any earlier value. A separator in `value` cannot start another field.
+    pub fn add_field(mut self, tag: Tag, value: impl ToString) -> Self {
+        let mut bytes = value.to_string().into_bytes();
+        bytes.iter_mut().filter(|byte| byte.is_ascii_control()).for_each(|byte| *byte = b' ');
+        self.0.body.set_bytes(tag, &bytes);
+        self
+    }
+
+    fn add_optional(self, tag: Tag, value: Option<impl ToString>) -> Self {
+        value.into_iter().fold(self, |builder, value| builder.add_field(tag, value))
+    }
+
+    fn add_time(mut self, time: Time) -> Self {
+        let time = FIXUTCTimestamp { time: time.to_utc(), precision: Default::default() };
+        self.0.body.set_field(TRANSACT_TIME, time);
+        self
+    }
+}
+
+fn encode_side(side: Side) -> char {
+    if side == Side::Buy { '1' } else { '2' }
+}
+
+fn encode_status(order: &OrderState) -> char {
+    match order.status {
+        OrderStatus::Open if order.prior_filled_quantity == Amount::ZERO => NEW,
+        OrderStatus::Open | OrderStatus::PartiallyFilled => PARTIALLY_FILLED,
+        OrderStatus::Filled => FILLED,
+        OrderStatus::Cancelled | OrderStatus::Replaced => CANCELED,
+        OrderStatus::Expired => EXPIRED,
+        OrderStatus::Rejected => REJECTED,
+    }
+}
+
+/// Returns OrdRejReason and CxlRejReason.
+fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
+    use RejectReason::*;
+    match (error.code, error.reason) {
+        (ErrorCode::UnknownPair, _) => (1, OTHER_REASON),
+        (_, Some(MarketHalted | CancelOnly)) => (2, 2),
+        (_, Some(InsufficientEscrow | TooManyOpenOrders)) => (3, OTHER_REASON),
+        (_, Some(UnknownTarget)) if has_order => (5, 0),
+        (ErrorCode::UnknownOrder, _) | (_, Some(UnknownTarget)) => (5, 1),
+        (ErrorCode::ClientOrderIdConflict, _) => (6, 6),
+        _ => (OTHER_REASON, OTHER_REASON),
+    }
+}
+
+/// Returns `value / quantity`, rounded down to 12 decimal places.
+fn compute_average_price(value: Amount, quantity: Amount) -> Amount {
+    const DECIMAL_PLACES: u32 = 12;
+    let Some(mut quotient) = value.0.checked_div(quantity.0) else { return Amount::ZERO };
+    let mut remainder = value.0 % quantity.0;
+    for _ in 0..DECIMAL_PLACES {
+        remainder = remainder.saturating_mul(10);
+        quotient = quotient.saturating_mul(10).saturating_add(remainder / quantity.0);
+        remainder %= quantity.0;
+    }
+    Amount(quotient.saturating_mul(Amount::ONE.0 / 10u128.pow(DECIMAL_PLACES)))
+}
+
+fn describe_order(exec_type: char, order: &OrderState) -> Builder {
+    let (filled_quantity, filled_value) = order.sum_chain_fills();
+    let quantity = if order.is_open() || order.status == OrderStatus::Filled {
+        add_amounts(filled_quantity, order.open_quantity)
+    } else {
+        add_amounts(order.prior_filled_quantity, order.quantity)
+    };
+    Builder::new("8")
+        .add_field(EXEC_TYPE, exec_type)
+        .add_field(ORDER_ID, order.order_id)
+        .add_optional(CL_ORD_ID, order.client_order_id.as_ref())
+        .add_field(ORD_STATUS, encode_status(order))
+        .add_field(SYMBOL, &order.pair)
+        .add_field(SIDE, encode_side(order.side))
+        .add_field(ORD_TYPE, if order.price.is_some() { '2' } else { '1' })
+        .add_optional(PRICE, order.price)
+        .add_field(ORDER_QTY, quantity)
+        .add_field(LEAVES_QTY, order.open_quantity)
+        .add_field(CUM_QTY, filled_quantity)
+        .add_field(AVG_PX, compute_average_price(filled_value, filled_quantity))
+}
+
+/// For an order that has no certified state.
+fn describe_request(exec_type: char, status: char, echo: &Echo) -> Builder {
+    let builder = Builder::new("8")
+        .add_field(EXEC_TYPE, exec_type)
+        .add_field(ORDER_ID, NO_ORDER_ID)
+        .add_field(ORD_STATUS, status)
+        .add_optional(SYMBOL, echo.symbol.as_ref())
+        .add_optional(SIDE, echo.side.map(encode_side));
+    [LEAVES_QTY, CUM_QTY, AVG_PX]
+        .into_iter()
+        .fold(builder, |builder, tag| builder.add_field(tag, 0))
+}
+
+fn create_cancel_reject(is_replace: bool, error: &ApiError, order: Option<&OrderState>) -> Builder {
+    Builder::new("9")
+        .add_field(ORDER_ID, NO_ORDER_ID)
+        .add_optional(ORDER_ID, order.map(|order| order.order_id))
+        .add_field(ORD_STATUS, order.map_or(REJECTED, encode_status))
+        .add_field(CXL_REJ_RESPONSE_TO, if is_replace { '2' } else { '1' })
+        .add_field(CXL_REJ_REASON, encode_reasons(error, order.is_some()).1)
+}
+
+/// `cancelled_count` is `None` for a rejection.
+fn create_mass_cancel_report(has_symbol: bool, cancelled_count: Option<u64>) -> Builder {
+    let request_type = if has_symbol { '1' } else { '7' };
+    Builder::new("r")
+        .add_field(ORDER_ID, NO_ORDER_ID)
+        .add_field(MASS_CANCEL_REQUEST_TYPE, request_type)
+        .add_field(MASS_CANCEL_RESPONSE, cancelled_count.map_or('0', |_| request_type))
+        .add_optional(TOTAL_AFFECTED_ORDERS, cancelled_count)
+}
+
+/// Returns the messages about the requests and orders of `source`.
+pub fn translate_update(update: &FeedUpdate, source: &Source) -> Vec<Builder> {
+    let messages = update.reports.iter().enumerate().filter_map(|(index, report)| {
+        let builder = translate_report(report, source)?.add_time(update.time);
+        if !builder.0.is_msg_type_of("8") {
+            return Some(builder);
+        }
+        let builder = builder.add_field(SECONDARY_EXEC_ID, update.receipt_id);
+        Some(builder.add_field(EXEC_ID, format_args!("{}-{index}", update.receipt_id)))
+    });
+    messages.collect()
+}
+
+fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
+    let order = report.order.as_ref();
+    let request = report.request.as_ref().filter(|request| request.source.as_ref() == Some(source));
+    if request.is_none() && order?.source.as_ref() != Some(source) {
+        return None;
+    }
+    let target = request.and_then(|request| request.target_client_order_id.as_ref());
+    let error = report.reject_reason.map(ApiError::from);
+    let builder = match report.kind {
+        ReportKind::Accepted => describe_order(target.map_or(NEW, |_| REPLACED), order?),
+        ReportKind::Cancelled if target.is_some() => describe_order(CANCELED, order?),
+        ReportKind::Rejected => describe_order(REJECTED, order?)
+            .add_field(ORD_REJ_REASON, encode_reasons(error.as_ref()?, true).0),
+        ReportKind::CancelRejected => create_cancel_reject(false, error.as_ref()?, order),
+        ReportKind::ReplaceRejected => create_cancel_reject(true, error.as_ref()?, order),
+        ReportKind::CancelledAll | ReportKind::CancelAllRejected => {
+            create_mass_cancel_report(true, report.cancelled_count)
+                .add_field(ORDER_ID, request?.event_id)
+        }
+        ReportKind::Fill => return Some(describe_fill(order?, &report.fill?)),
+        ReportKind::Replaced if request.is_some() => return None,
+        ReportKind::Cancelled | ReportKind::Replaced => {
+            return Some(describe_order(CANCELED, order?));
+        }
+        ReportKind::Expired => return Some(describe_order(EXPIRED, order?)),
+        ReportKind::Reduced => {
+            let builder = describe_order(RESTATED, order?);
+            return Some(builder.add_field(EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE));
+        }
+        ReportKind::Other => return None,
+    };
+    let builder = builder.add_optional(CL_ORD_ID, request?.client_order_id.as_ref());
+    Some(builder.add_optional(ORIG_CL_ORD_ID, target).add_optional(TEXT, report.reject_reason))
+}
+
+fn describe_fill(order: &OrderState, fill: &Fill) -> Builder {
+    describe_order(TRADE, order)
+        .add_field(LAST_PX, fill.price)
+        .add_field(LAST_QTY, fill.quantity)
+        .add_field(COMMISSION, fill.fee)
+        .add_field(COMM_TYPE, ABSOLUTE_COMMISSION)
+        .add_field(LAST_LIQUIDITY_IND, if fill.liquidity == Liquidity::Maker { 1 } else { 2 })
+}
+
+/// Answers a status request, a repeated request, or a request without a certified outcome.
+pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderState>) -> Builder {
+    use {ErrorCode::*, RequestType::*};
+    let describe = |exec_type, default_status| {
+        // The specification reserves ExecID 0 for status reports.
+        let exec_id = if exec_type == ORDER_STATUS { 0 } else { rand::random::<u64>() };
+        let builder = match order {
+            Some(order) => {
+                describe_order(exec_type, order).add_field(SECONDARY_EXEC_ID, order.receipt_id)
+            }
+            None => describe_request(exec_type, default_status, echo),
+        };
+        builder
+            .add_field(EXEC_ID, exec_id)
+            .add_optional(ORD_STATUS_REQ_ID, echo.status_request_id.as_ref())
+    };
+    let describe_pending = |status| match order {
+        Some(order) if status == PENDING_NEW || !order.is_open() => describe(ORDER_STATUS, status),
+        _ => describe(status, status).add_field(ORD_STATUS, status),
+    };
+    let builder = match (echo.request_type, result.as_ref().map_err(|error| (error.code, error))) {
+        (MassCancel, Ok(&count)) => create_mass_cancel_report(echo.symbol.is_some(), Some(count)),
+        (_, Ok(_)) => describe(ORDER_STATUS, REJECTED),
+        (NewOrder, Err((Unknown, _))) => describe_pending(PENDING_NEW),
+        (Cancel, Err((Unknown, _))) => describe_pending(PENDING_CANCEL),
+        (Replace, Err((Unknown, _))) => describe_pending(PENDING_REPLACE),
+        (Status, Err((Unknown, _))) => describe(ORDER_STATUS, PENDING_NEW),
+        (MassCancel, Err((Unknown, error))) => return describe_outage("q", echo, error),
+        (Status, Err((Unavailable | Forbidden, error))) => {
+            return describe_outage("H", echo, error);
+        }
+        (MassCancel, Err((code, _))) => create_mass_cancel_report(echo.symbol.is_some(), None)
+            .add_optional(MASS_CANCEL_REJECT_REASON, (code == UnknownPair).then_some('1')),
+        (NewOrder, Err((NotExecuted, _))) => describe(EXPIRED, EXPIRED),
+        (request_type @ (NewOrder | Status), Err((code, error))) => {
+            let is_status = request_type == Status || code == Rejected;
+            describe(if is_status { ORDER_STATUS } else { REJECTED }, REJECTED)
+                .add_field(ORD_REJ_REASON, encode_reasons(error, order.is_some()).0)
+        }
+        (request_type, Err((_, error))) => {
+            create_cancel_reject(request_type == Replace, error, order)
+        }
+    };
+    builder
+        .add_field(CL_ORD_ID, &echo.client_order_id)
+        .add_optional(ORIG_CL_ORD_ID, echo.target_client_order_id.as_ref())
+        .add_optional(TEXT, result.as_ref().err().map(|error| &error.message))
+}
+
+fn describe_outage(message_type: &str, echo: &Echo, error: &ApiError) -> Builder {
+    Builder::new("j")
+        .add_field(REF_MSG_TYPE, message_type)
+        .add_field(BUSINESS_REJECT_REF_ID, &echo.client_order_id)
+        .add_field(BUSINESS_REJECT_REASON, APPLICATION_NOT_AVAILABLE)
+        .add_field(TEXT, &error.message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn average_price_is_rounded_down() {
+        for (value, quantity, expected) in
+            [("0", "0", "0"), ("32000.005", "0.5", "64000.01"), ("2", "3", "0.666666666666")]
+        {
+            let price = compute_average_price(value.parse().unwrap(), quantity.parse().unwrap());
+            assert_eq!(price.to_string(), expected);
+        }
+    }
+
+    #[test]
+    fn separator_in_a_value_stays_in_its_field() {
+        let Builder(message) = Builder::new("8").add_field(TEXT, "a\x0139=2");
+        assert_eq!(message.body.get_bytes(TEXT).unwrap(), b"a 39=2");
+    }
+}

@@ -1,0 +1,171 @@
+//! Connects one client's FIX session to order entry.
+//!
+//! Outcomes are reported from the account's feed, whether or not the client is connected. The
+//! engine stores each message, and the feed position is saved afterwards.
+
+use super::reports::{self, Builder};
+use super::requests::{Echo, Instruction, RequestType};
+use super::{tags, to_engine_error};
+use crate::GatewayError;
+use crate::clients::{Principal, Protocol};
+use crate::error::{ApiResult, ErrorCode};
+use crate::gateway::Services;
+use crate::orders::{Command, FeedUpdate, OrderReference, ReportStream, Request, Source};
+use fixer::registry::lookup_admin_tx;
+use fixer::session::session_id::SessionID;
+use fixer::session::{AdminEnum, QueueForSend};
+use futures_util::FutureExt;
+use std::sync::Arc;
+use tokio::sync::{mpsc, oneshot};
+
+/// A request whose answer does not come from the feed. The value is a count of cancelled orders.
+type Reply = (Echo, ApiResult<u64>);
+
+pub struct Session {
+    pub id: Arc<SessionID>,
+    services: Arc<Services>,
+    principal: Arc<Principal>,
+    replies: mpsc::UnboundedSender<Reply>,
+}
+
+impl Session {
+    pub fn new(
+        services: &Arc<Services>,
+        principal: &Arc<Principal>,
+        id: Arc<SessionID>,
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Reply>) {
+        let (replies, receiver) = mpsc::unbounded_channel();
+        let (services, principal) = (services.clone(), principal.clone());
+        (Arc::new(Self { id, services, principal, replies }), receiver)
+    }
+
+    fn queue_reply(&self, echo: Echo, result: ApiResult<u64>) {
+        // This fails only while the gateway stops.
+        let _ = self.replies.send((echo, result));
+    }
+
+    pub fn execute_instruction(self: &Arc<Self>, echo: Echo, instruction: Instruction) {
+        let (session, orders) = (self.clone(), &self.services.orders);
+        match instruction {
+            Instruction::Submit(command) => {
+                let request =
+                    Request { client_order_id: Some(echo.client_order_id.clone()), command };
+                orders.submit_request(&self.principal, Protocol::Fix, request, move |result| {
+                    match result {
+                        Ok(completion) if !completion.duplicate => {}
+                        Err(error) if error.code == ErrorCode::Rejected && !error.duplicate => {}
+                        _ => {
+                            let count = result.map(|result| result.cancelled_count.unwrap_or(0));
+                            session.queue_reply(echo, count);
+                        }
+                    }
+                });
+            }
+            Instruction::CancelAllPairs => {
+                tokio::spawn(
+                    self.cancel_all_pairs().map(move |count| session.queue_reply(echo, count)),
+                );
+            }
+            Instruction::ReportStatus => {
+                tokio::spawn(async move {
+                    let (account, reference) = (session.principal.account, echo.to_reference());
+                    let result = session.services.orders.get_order(account, &reference).await;
+                    session.queue_reply(echo, result.map(|_| 0));
+                });
+            }
+        }
+    }
+
+    /// Submits one event for each pair before it returns, so they keep their order in the session.
+    fn cancel_all_pairs(&self) -> impl Future<Output = ApiResult<u64>> + use<> {
+        let (sender, mut results) = mpsc::unbounded_channel();
+        let (orders, directory) = (&self.services.orders, self.services.sdk.get_directory());
+        for pair in directory.iter_pairs() {
+            let (sender, command) =
+                (sender.clone(), Command::CancelAll { pair: pair.name.clone() });
+            let request = Request { client_order_id: None, command };
+            let is_registered = orders.is_registered(self.principal.account, pair.shard);
+            let reply = move |result| drop(sender.send((is_registered, result)));
+            orders.submit_request(&self.principal, Protocol::Fix, request, reply);
+        }
+        async move {
+            let mut cancelled_count = 0;
+            while let Some((is_registered, result)) = results.recv().await {
+                match result {
+                    Err(error) if error.code == ErrorCode::Forbidden && !is_registered => {}
+                    _ => cancelled_count += result?.cancelled_count.unwrap_or(0),
+                }
+            }
+            Ok(cancelled_count)
+        }
+    }
+
+    pub async fn send_reports(
+        self: Arc<Self>,
+        mut stream: ReportStream,
+        mut replies: mpsc::UnboundedReceiver<Reply>,
+    ) -> Result<(), GatewayError> {
+        loop {
+            tokio::select! {
+                update = stream.next_update() => self.send_update(&*update?).await?,
+                Some(reply) = replies.recv() => self.send_reply(reply, &mut stream).await?,
+            }
+        }
+    }
+
+    async fn send_update(&self, update: &FeedUpdate) -> Result<(), GatewayError> {
+        let orders = &self.services.orders;
+        let source = Source { client: self.principal.name.clone(), protocol: Protocol::Fix };
+        let mut messages = reports::translate_update(update, &source);
+        if orders.is_from_earlier_run(self.principal.account, update.receipt_id) {
+            for Builder(message) in &mut messages {
+                message.header.set_bool(tags::POSS_RESEND, true);
+            }
+        }
+        self.send_messages(messages).await?;
+        orders.save_fix_position(&self.principal, update.receipt_id);
+        Ok(())
+    }
+
+    async fn send_reply(
+        &self,
+        (echo, result): Reply,
+        stream: &mut ReportStream,
+    ) -> Result<(), GatewayError> {
+        let reference = match (echo.request_type, &result) {
+            (RequestType::Replace, Ok(_)) => {
+                OrderReference::ClientOrderId(echo.client_order_id.clone())
+            }
+            _ => echo.to_reference(),
+        };
+        let order = self.services.orders.get_known_order(self.principal.account, &reference).ok();
+        // The reports that led to the reply must precede it.
+        let latest_indexes = stream.list_latest_indexes();
+        while stream.last_indexes.iter().zip(&latest_indexes).any(|(last, latest)| last < latest) {
+            self.send_update(&*stream.next_update().await?).await?;
+        }
+        self.send_messages([reports::create_reply(&echo, &result, order.as_ref())]).await
+    }
+
+    pub fn send_command(&self, command: AdminEnum) -> Result<(), GatewayError> {
+        let result = lookup_admin_tx(&self.id).and_then(|engine| engine.send(command).ok());
+        result.ok_or_else(|| to_engine_error(format!("session {} has stopped", self.id)))
+    }
+
+    /// Returns once the engine has stored the messages.
+    pub async fn send_messages(
+        &self,
+        messages: impl IntoIterator<Item = Builder>,
+    ) -> Result<(), GatewayError> {
+        let mut results = Vec::new();
+        for Builder(msg) in messages {
+            let (result, receiver) = oneshot::channel();
+            self.send_command(AdminEnum::QueueForSend(QueueForSend { msg, result }))?;
+            results.push(receiver);
+        }
+        for result in results {
+            result.await.map_err(to_engine_error)?.map_err(to_engine_error)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! Starts the gateway's tasks and stops when one of them fails.
+
+use crate::clients::Clients;
+use crate::health::HealthMonitor;
+use crate::market_data::MarketData;
+use crate::orders::{OrderEntry, Receipts};
+use crate::{GatewayConfig, GatewayError, fix, http};
+use qcx_client::{Client, ClientConfig};
+use qcx_protocol::topology::Topology;
+use qcx_protocol::{Genesis, ShardId};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::JoinSet;
+
+const LISTEN_BACKLOG: u32 = 1024;
+
+/// Tasks that run for the gateway's lifetime.
+pub type Tasks = JoinSet<Result<(), GatewayError>>;
+
+/// What the protocols share.
+pub struct Services {
+    pub sdk: Client,
+    pub clients: Clients,
+    pub orders: Arc<OrderEntry>,
+    pub receipts: Receipts,
+    pub market_data: MarketData,
+    pub health: Arc<HealthMonitor>,
+}
+
+pub fn iter_shards(sdk: &Client) -> impl Iterator<Item = ShardId> + use<> {
+    (0..sdk.genesis().shard_groups.len() as u16).map(ShardId)
+}
+
+/// A running gateway. Dropping it closes all connections.
+pub struct Gateway {
+    pub http_address: SocketAddr,
+    pub fix_address: Option<SocketAddr>,
+    orders: Arc<OrderEntry>,
+    tasks: Tasks,
+    signals: [Signal; 2],
+    runtime: Runtime,
+}
+
+impl Gateway {
+    /// Returns once the gateway listens. It connects to the venue in the background.
+    pub fn start(
+        config: &GatewayConfig,
+        genesis: &Genesis,
+        topology: &Topology,
+    ) -> Result<Self, GatewayError> {
+        let clients = Clients::load(&config.clients)?;
+        let runtime = (tokio::runtime::Builder::new_multi_thread().enable_all())
+            .worker_threads(config.thread_count.into())
+            .thread_name("gateway")
+            .build()?;
+        let _runtime_guard = runtime.enter();
+        let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        let http_listener = bind_listener(config.listen_address)?;
+        let timeout = Duration::from_millis(config.request_timeout_ms.into());
+        let sdk_config = ClientConfig { seed: rand::random(), ..ClientConfig::default() };
+        let sdk = Client::new(genesis, topology, sdk_config)?.with_timeout(timeout);
+        let mut tasks = Tasks::new();
+        let orders = Arc::new(OrderEntry::open(config, &sdk, &clients)?);
+        let services = Arc::new(Services {
+            orders: orders.clone(),
+            receipts: Receipts::new(topology, timeout),
+            market_data: MarketData::start(&sdk, timeout),
+            health: HealthMonitor::start(&sdk, topology, &mut tasks),
+            sdk,
+            clients,
+        });
+        let mut fix_address = None;
+        if let Some(section) = &config.fix {
+            let listener = bind_listener(section.listen_address)?;
+            fix_address = Some(listener.local_addr()?);
+            let directory = config.data_directory.join("fix");
+            let start = fix::start_acceptor(&services, section, &directory, listener, &mut tasks);
+            runtime.block_on(start)?;
+        }
+        let http_address = http_listener.local_addr()?;
+        tasks.spawn(http::serve_requests(services, http_listener));
+        orders.spawn_tasks(&mut tasks);
+        Ok(Self { http_address, fix_address, orders, tasks, signals, runtime })
+    }
+
+    /// Blocks until SIGINT, SIGTERM or a fatal error.
+    pub fn run_until_signal(mut self) -> Result<(), GatewayError> {
+        let [interrupt, terminate] = &mut self.signals;
+        self.runtime.block_on(async {
+            tokio::select! {
+                Some(result) = self.tasks.join_next() => result?,
+                _ = interrupt.recv() => Ok(()),
+                _ = terminate.recv() => Ok(()),
+            }
+        })
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.orders.stop_writer();
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> Result<TcpListener, GatewayError> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        // Accepted sockets inherit this option.
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    listen().map_err(|cause| GatewayError::Listen { address, cause })
+}

@@ -1,0 +1,162 @@
+//! REST endpoints for the client's account.
+
+use super::bodies::*;
+use super::{Authenticated, Json, Path, Query, SharedServices, to_invalid_request};
+use crate::clients::{Principal, Protocol};
+use crate::error::{ApiResult, ErrorCode};
+use crate::gateway::{Services, iter_shards};
+use crate::orders::{Completion, OrderReference, OrderState, Request};
+use crate::values::ReceiptId;
+use futures_util::future::try_join_all;
+use qcx_protocol::query::{AccountSummary, Balance};
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::{AccountId, ShardId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::oneshot;
+
+type CompletionResponse = ApiResult<Json<Completion>>;
+
+async fn execute_request(
+    services: &Services,
+    principal: &Principal,
+    request: Request,
+) -> CompletionResponse {
+    let (sender, receiver) = oneshot::channel();
+    // The send fails if the client has disconnected.
+    let reply = |result| drop(sender.send(result));
+    services.orders.submit_request(principal, Protocol::Rest, request, reply);
+    let result = receiver.await;
+    result.map_err(|_| ErrorCode::Unknown.with_message("the gateway is stopping"))?.map(Json)
+}
+
+pub async fn place_order(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Json(body): Json<PlaceOrder>,
+) -> CompletionResponse {
+    execute_request(&services, &principal, body.into_request()?).await
+}
+
+pub async fn replace_order(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Path(order): Path<String>,
+    Json(body): Json<ReplaceOrder>,
+) -> CompletionResponse {
+    execute_request(&services, &principal, body.into_request(OrderReference::parse(&order)?)).await
+}
+
+pub async fn reduce_order(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Path(order): Path<String>,
+    Json(body): Json<ReduceOrder>,
+) -> CompletionResponse {
+    execute_request(&services, &principal, body.into_request(OrderReference::parse(&order)?)).await
+}
+
+pub async fn cancel_order(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Path(order): Path<String>,
+    Query(query): Query<CancelOrder>,
+) -> CompletionResponse {
+    execute_request(&services, &principal, query.into_request(OrderReference::parse(&order)?)).await
+}
+
+pub async fn cancel_all_orders(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Query(query): Query<CancelAllOrders>,
+) -> CompletionResponse {
+    execute_request(&services, &principal, query.into_request()).await
+}
+
+pub async fn set_dead_man_switch(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Json(body): Json<SetDeadManSwitch>,
+) -> CompletionResponse {
+    execute_request(&services, &principal, body.into_request()).await
+}
+
+pub async fn get_order(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Path(order): Path<String>,
+) -> ApiResult<Json<OrderState>> {
+    services.orders.get_order(principal.account, &OrderReference::parse(&order)?).await.map(Json)
+}
+
+/// With a pair, a read depends on that pair's shard only.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PairFilter {
+    pair: Option<String>,
+}
+
+impl PairFilter {
+    pub fn list_shards(&self, services: &Services) -> ApiResult<Vec<ShardId>> {
+        Ok(match &self.pair {
+            Some(name) => vec![services.sdk.get_directory().find_pair(name)?.shard],
+            None => iter_shards(&services.sdk).collect(),
+        })
+    }
+
+    pub fn matches_name(&self, name: &str) -> bool {
+        self.pair.as_ref().is_none_or(|pair| pair.eq_ignore_ascii_case(name))
+    }
+
+    async fn read_summaries(
+        &self,
+        services: &Services,
+        account: AccountId,
+    ) -> ApiResult<Vec<(ShardId, AccountSummary)>> {
+        let read_summary = |shard| async move {
+            let summary = services.orders.synchronize_shard(account, shard).await?;
+            ApiResult::Ok(summary.map(|summary| (shard, summary)))
+        };
+        let summaries = try_join_all(self.list_shards(services)?.into_iter().map(read_summary));
+        Ok(summaries.await?.into_iter().flatten().collect())
+    }
+}
+
+pub async fn list_orders(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Query(filter): Query<PairFilter>,
+) -> ApiResult<Json<Value>> {
+    let mut orders = Vec::new();
+    for (shard, _) in filter.read_summaries(&services, principal.account).await? {
+        orders.extend(services.orders.list_open_orders(principal.account, shard));
+    }
+    orders.retain(|order| filter.matches_name(&order.pair));
+    Ok(Json(json!({"orders": orders})))
+}
+
+pub async fn list_balances(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Query(filter): Query<PairFilter>,
+) -> ApiResult<Json<Value>> {
+    let summaries = filter.read_summaries(&services, principal.account).await?;
+    let (directory, mut balances) = (services.sdk.get_directory(), Vec::new());
+    for (shard, summary) in summaries {
+        balances.extend(summary.balances.iter().map(|Balance { asset, available, reserved }| {
+            let asset = directory.format_asset(shard, *asset);
+            json!({"shard": shard, "asset": asset, "available": available, "reserved": reserved})
+        }));
+    }
+    Ok(Json(json!({"account": principal.account.to_string(), "balances": balances})))
+}
+
+pub async fn get_receipt(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Path(text): Path<String>,
+) -> ApiResult<Json<Receipt>> {
+    let id = ReceiptId::parse(&text)
+        .ok_or_else(|| to_invalid_request(format!("{text:?} is not a receipt_id such as 0-17")))?;
+    services.receipts.get_receipt(&services, principal.account, id).await.map(Json)
+}

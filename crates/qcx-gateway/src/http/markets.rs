@@ -1,0 +1,103 @@
+//! REST endpoints for the venue's public data.
+
+use super::account::PairFilter;
+use super::{Authenticated, Json, Path, Query, SharedServices};
+use crate::error::ApiResult;
+use crate::health::Health;
+use crate::values::scale_step;
+use futures_util::future::join_all;
+use qcx_protocol::rules::Listing;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::num::NonZeroU16;
+
+const DEFAULT_LIMIT: usize = 100;
+const DEFAULT_CANDLE_INTERVAL: NonZeroU16 = NonZeroU16::new(60).unwrap();
+
+pub async fn get_health(services: SharedServices, _: Authenticated) -> ApiResult<Json<Health>> {
+    services.health.get_health().await.map(Json)
+}
+
+pub async fn list_markets(
+    services: SharedServices,
+    _: Authenticated,
+    Query(filter): Query<PairFilter>,
+) -> ApiResult<Json<Value>> {
+    let shards = filter.list_shards(&services)?;
+    let answers = join_all(shards.iter().map(|&shard| services.sdk.get_markets(shard))).await;
+    let failures = shards.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
+    let unavailable_shards: Vec<_> = failures.map(|(shard, _)| shard).collect();
+    let directory = services.sdk.get_directory();
+    let listings = answers.into_iter().flatten().flat_map(|answer| answer.value.listings);
+    let describe_listing = |Listing { market, rules }| {
+        let band = rules.price_band.map(|band| [band.min, band.max]);
+        json!({
+            "pair": market.name,
+            "base": directory.format_asset(market.shard, market.base),
+            "quote": directory.format_asset(market.shard, market.quote),
+            "shard": market.shard,
+            "tick_size": market.tick_size,
+            "lot_size": market.lot_size,
+            "status": rules.status,
+            "maker_fee_ppm": rules.maker_fee_ppm,
+            "taker_fee_ppm": rules.taker_fee_ppm,
+            "min_notional": rules.min_notional,
+            "max_open_orders": rules.max_open_orders,
+            "price_band": band.map(|band| band.map(|price| scale_step(market.tick_size, price.0))),
+        })
+    };
+    let listings = listings.filter(|listing| filter.matches_name(&listing.market.name));
+    let markets: Vec<_> = listings.map(describe_listing).collect();
+    Ok(Json(json!({"markets": markets, "unavailable_shards": unavailable_shards})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LimitQuery {
+    limit: Option<usize>,
+}
+
+pub async fn get_book(
+    services: SharedServices,
+    _: Authenticated,
+    Path(pair): Path<String>,
+    Query(query): Query<LimitQuery>,
+) -> ApiResult<Json<Value>> {
+    let market = services.market_data.get_market(&pair).await?;
+    let book = market.lock_book();
+    let [bids, asks] = book.list_levels(query.limit.unwrap_or(DEFAULT_LIMIT));
+    let sequence = book.sequence;
+    drop(book);
+    Ok(Json(json!({"pair": market.pair.name, "sequence": sequence, "bids": bids, "asks": asks})))
+}
+
+pub async fn list_trades(
+    services: SharedServices,
+    _: Authenticated,
+    Path(pair): Path<String>,
+    Query(query): Query<LimitQuery>,
+) -> ApiResult<Json<Value>> {
+    let market = services.market_data.get_market(&pair).await?;
+    let trades = market.lock_book().history.list_trades(query.limit.unwrap_or(DEFAULT_LIMIT));
+    Ok(Json(json!({"trades": trades})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CandleQuery {
+    interval_seconds: Option<NonZeroU16>,
+    limit: Option<usize>,
+}
+
+pub async fn list_candles(
+    services: SharedServices,
+    _: Authenticated,
+    Path(pair): Path<String>,
+    Query(query): Query<CandleQuery>,
+) -> ApiResult<Json<Value>> {
+    let market = services.market_data.get_market(&pair).await?;
+    let interval_seconds = query.interval_seconds.unwrap_or(DEFAULT_CANDLE_INTERVAL);
+    let mut candles = market.lock_book().history.list_candles(interval_seconds);
+    candles.drain(..candles.len().saturating_sub(query.limit.unwrap_or(DEFAULT_LIMIT)));
+    Ok(Json(json!({"candles": candles})))
+}

@@ -1,0 +1,305 @@
+//! One WebSocket connection: requests, their responses, and subscriptions.
+
+use super::bodies::*;
+use super::streams::{Channel, stream_account, stream_market};
+use super::*;
+use crate::clients::Protocol;
+use crate::orders::{OrderReference, Request};
+use axum::extract::ws::rejection::WebSocketUpgradeRejection;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use qcx_protocol::ShardId;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that reads nothing for this long is disconnected.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const PING_INTERVAL: Duration = Duration::from_secs(20);
+/// With this many unanswered requests, the gateway stops reading from the connection.
+const MAX_PENDING_REQUESTS: usize = 8192;
+const MAX_SUBSCRIPTIONS: usize = 1024;
+const MAX_ID_BYTES: usize = 128;
+const STREAM_QUEUE_CAPACITY: usize = 64;
+const READ_BUFFER_BYTES: usize = 16 * 1024;
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Operation {
+    Authenticate,
+    Subscribe,
+    Unsubscribe,
+    PlaceOrder,
+    ReplaceOrder,
+    ReduceOrder,
+    CancelOrder,
+    CancelAllOrders,
+    SetDeadManSwitch,
+}
+
+#[derive(Deserialize)]
+struct Call {
+    id: Option<Box<RawValue>>,
+    method: Option<Box<RawValue>>,
+    /// The target of a replace, reduce or cancel.
+    order: Option<String>,
+    params: Option<Box<RawValue>>,
+}
+
+impl Call {
+    fn decode_params<T: DeserializeOwned>(&self) -> ApiResult<T> {
+        decode_json(self.params.as_deref().map_or("{}", RawValue::get).as_bytes())
+    }
+
+    fn decode_target(&self) -> ApiResult<OrderReference> {
+        let order = self.order.as_deref();
+        OrderReference::parse(order.ok_or_else(|| to_invalid_request("missing field `order`"))?)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    token: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Subscription {
+    channel: Channel,
+    pair: Option<String>,
+    /// For the account channel: the last `feed_index` that the client has, by shard.
+    #[serde(default)]
+    after: BTreeMap<ShardId, u64>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Answer<T> {
+    Result { id: Option<Box<RawValue>>, result: T },
+    Error { id: Option<Box<RawValue>>, error: ApiError },
+}
+
+/// The permit is released when the response has been written.
+type ResponseQueue = mpsc::UnboundedSender<(String, OwnedSemaphorePermit)>;
+
+/// Sends the one response to a call.
+pub struct Responder {
+    id: Option<Box<RawValue>>,
+    queue: ResponseQueue,
+    permit: OwnedSemaphorePermit,
+}
+
+impl Responder {
+    pub fn send_result(self, result: ApiResult<impl Serialize>) {
+        let answer = match result {
+            Ok(result) => Answer::Result { id: self.id, result },
+            Err(error) => Answer::Error { id: self.id, error },
+        };
+        // This fails only if the connection is closed.
+        let _ = self.queue.send((encode_json(&answer), self.permit));
+    }
+
+    pub fn send_error(self, error: ApiError) {
+        self.send_result(Err::<(), _>(error));
+    }
+}
+
+/// What remains to be done for a valid call.
+enum Step {
+    Acknowledge,
+    Submit(Arc<Principal>, Box<Request>),
+    Subscribe(Arc<Principal>, Subscription),
+}
+
+struct Connection {
+    services: Arc<Services>,
+    principal: Option<Arc<Principal>>,
+    responses: ResponseQueue,
+    stream_queue: mpsc::Sender<String>,
+    /// Dropping a `JoinSet` aborts the subscription's task.
+    subscriptions: HashMap<(Channel, Option<String>), JoinSet<Option<()>>>,
+}
+
+pub async fn accept_connection(
+    extract::State(services): SharedServices,
+    headers: HeaderMap,
+    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+) -> ApiResult<Response> {
+    // Browsers cannot set the header, so they call `authenticate` instead.
+    let has_header = headers.contains_key(header::AUTHORIZATION);
+    let principal = has_header.then(|| authenticate_headers(&services, &headers)).transpose()?;
+    let upgrade = (upgrade.map_err(to_invalid_request)?.read_buffer_size(READ_BUFFER_BYTES))
+        .max_frame_size(MAX_REQUEST_BYTES)
+        .max_message_size(MAX_REQUEST_BYTES);
+    Ok(upgrade.on_upgrade(async move |socket| {
+        let (sink, source) = socket.split();
+        let (responses, response_receiver) = mpsc::unbounded_channel();
+        let (stream_queue, stream_receiver) = mpsc::channel(STREAM_QUEUE_CAPACITY);
+        let subscriptions = HashMap::new();
+        let connection = Connection { services, principal, responses, stream_queue, subscriptions };
+        let mut writer = std::pin::pin!(write_messages(sink, response_receiver, stream_receiver));
+        tokio::select! {
+            _ = connection.read_messages(source) => writer.await.unwrap_or_default(),
+            _ = &mut writer => {}
+        }
+    }))
+}
+
+/// Ends when the connection fails, or when the reader has ended and every response is written.
+async fn write_messages(
+    mut sink: SplitSink<WebSocket, Message>,
+    mut responses: mpsc::UnboundedReceiver<(String, OwnedSemaphorePermit)>,
+    mut stream_queue: mpsc::Receiver<String>,
+) -> Option<()> {
+    let mut pings = tokio::time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
+    loop {
+        let message = tokio::select! {
+            biased;
+            response = responses.recv() => match response {
+                Some((text, _permit)) => Message::text(text),
+                None => return timeout(WRITE_TIMEOUT, sink.close()).await.ok()?.ok(),
+            },
+            Some(text) = stream_queue.recv() => Message::text(text),
+            _ = pings.tick() => Message::Ping(Bytes::new()),
+        };
+        let write = async {
+            sink.feed(message).await?;
+            if responses.is_empty() && stream_queue.is_empty() {
+                sink.flush().await?;
+            }
+            Ok::<_, axum::Error>(())
+        };
+        timeout(WRITE_TIMEOUT, write).await.ok()?.ok()?;
+    }
+}
+
+impl Connection {
+    async fn read_messages(mut self, mut source: SplitStream<WebSocket>) -> Option<()> {
+        let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUESTS));
+        let authentication_deadline = Instant::now() + AUTHENTICATION_TIMEOUT;
+        loop {
+            let permit = permits.clone().acquire_owned().await.ok()?;
+            let responder = Responder { id: None, queue: self.responses.clone(), permit };
+            let message = match self.principal {
+                Some(_) => source.next().await?,
+                None => timeout_at(authentication_deadline, source.next()).await.ok()??,
+            };
+            match message {
+                Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
+                    self.handle_message(&message.into_data(), responder);
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    responder.send_error(to_invalid_request(error));
+                    return None;
+                }
+            }
+        }
+    }
+
+    fn handle_message(&mut self, bytes: &[u8], mut responder: Responder) {
+        let step = decode_json(bytes).and_then(|mut call: Call| {
+            if call.id.as_ref().is_some_and(|id| id.get().len() > MAX_ID_BYTES) {
+                return Err(to_invalid_request(format!("id exceeds {MAX_ID_BYTES} bytes")));
+            }
+            responder.id = call.id.take();
+            self.interpret_call(&call)
+        });
+        match step {
+            Ok(Step::Acknowledge) => responder.send_result(Ok(())),
+            Ok(Step::Submit(principal, request)) => {
+                let (orders, reply) =
+                    (&self.services.orders, |result| responder.send_result(result));
+                orders.submit_request(&principal, Protocol::WebSocket, *request, reply);
+            }
+            Ok(Step::Subscribe(principal, Subscription { channel, pair, after })) => {
+                let (services, queue) = (self.services.clone(), self.stream_queue.clone());
+                let mut task = JoinSet::new();
+                match pair.clone() {
+                    Some(pair) => {
+                        task.spawn(stream_market(services, channel, pair, responder, queue))
+                    }
+                    None => task.spawn(stream_account(
+                        services,
+                        principal.account,
+                        after,
+                        responder,
+                        queue,
+                    )),
+                };
+                self.subscriptions.insert((channel, pair), task);
+            }
+            Err(error) => responder.send_error(error),
+        }
+    }
+
+    fn interpret_call(&mut self, call: &Call) -> ApiResult<Step> {
+        let method =
+            call.method.as_ref().ok_or_else(|| to_invalid_request("missing field `method`"))?;
+        let principal = self.principal.clone().ok_or_else(|| {
+            ErrorCode::Unauthenticated.with_message("call the method `authenticate` first")
+        });
+        let request = match decode_json(method.get().as_bytes())? {
+            Operation::Authenticate if principal.is_ok() => {
+                return Err(to_invalid_request("the connection is already authenticated"));
+            }
+            Operation::Authenticate => {
+                let Credentials { token } = call.decode_params()?;
+                self.principal = Some(self.services.clients.authenticate_token(token.as_bytes())?);
+                return Ok(Step::Acknowledge);
+            }
+            Operation::Subscribe if self.subscriptions.len() >= MAX_SUBSCRIPTIONS => {
+                let message = format!("the connection has {MAX_SUBSCRIPTIONS} subscriptions");
+                return Err(ErrorCode::Overloaded.with_message(message));
+            }
+            Operation::Subscribe => {
+                return Ok(Step::Subscribe(principal?, self.decode_subscription(call)?));
+            }
+            Operation::Unsubscribe => {
+                let Subscription { channel, pair, .. } =
+                    principal.and(self.decode_subscription(call))?;
+                self.subscriptions.remove(&(channel, pair));
+                return Ok(Step::Acknowledge);
+            }
+            Operation::PlaceOrder => PlaceOrder::into_request(call.decode_params()?)?,
+            Operation::ReplaceOrder => {
+                ReplaceOrder::into_request(call.decode_params()?, call.decode_target()?)
+            }
+            Operation::ReduceOrder => {
+                ReduceOrder::into_request(call.decode_params()?, call.decode_target()?)
+            }
+            Operation::CancelOrder => {
+                CancelOrder::into_request(call.decode_params()?, call.decode_target()?)
+            }
+            Operation::CancelAllOrders => CancelAllOrders::into_request(call.decode_params()?),
+            Operation::SetDeadManSwitch => SetDeadManSwitch::into_request(call.decode_params()?),
+        };
+        Ok(Step::Submit(principal?, Box::new(request)))
+    }
+
+    fn decode_subscription(&self, call: &Call) -> ApiResult<Subscription> {
+        let (sdk, mut subscription) = (&self.services.sdk, call.decode_params::<Subscription>()?);
+        let is_account = subscription.channel == Channel::Account;
+        if is_account == subscription.pair.is_some()
+            || !(is_account || subscription.after.is_empty())
+        {
+            let message = "the account channel takes only `after`; all others require only `pair`";
+            return Err(to_invalid_request(message));
+        }
+        let mut shards = subscription.after.keys();
+        if let Some(shard) = shards.find(|&&shard| sdk.genesis().get_group(shard).is_none()) {
+            return Err(to_invalid_request(format!("after: shard {shard} does not exist")));
+        }
+        if let Some(name) = &mut subscription.pair {
+            *name = sdk.get_directory().find_pair(name)?.name.clone();
+        }
+        Ok(subscription)
+    }
+}

@@ -1,0 +1,21 @@
+//! REST, WebSocket and FIX 4.4 access to a venue, and its web console. `docs/gateway.md` is the
+//! manual.
+//!
+//! The gateway holds account keys and reports only what the SDK has verified. All three protocols
+//! share `orders::OrderEntry`.
+
+mod clients;
+mod config;
+mod error;
+mod fix;
+mod gateway;
+mod health;
+mod http;
+mod market_data;
+mod orders;
+mod values;
+
+pub use config::{ClientSection, FixSection, GatewayConfig, create_token_file, read_token_file};
+pub use error::GatewayError;
+pub use fix::framing::find_message_size as find_fix_message_size;
+pub use gateway::Gateway;

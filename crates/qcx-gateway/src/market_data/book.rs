@@ -1,0 +1,136 @@
+//! One pair's book by order and by price level, in decimals.
+
+use super::trades::{Trade, TradeHistory};
+use crate::values::{Time, scale_step};
+use qcx_client::{ClientError, LocalBook, Pair};
+use qcx_protocol::event::Side;
+use qcx_protocol::market_data::{BookChangeKind, MarketUpdate};
+use qcx_protocol::{Amount, Price, Sequence};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+
+const SIDES: [Side; 2] = [Side::Buy, Side::Sell];
+
+/// A price and the total quantity at it.
+pub type Level = [Amount; 2];
+
+#[derive(Serialize)]
+pub struct OrderChange {
+    kind: BookChangeKind,
+    order: Sequence,
+    side: Side,
+    price: Amount,
+    quantity: Amount,
+}
+
+/// The effect of one market update on one pair. Arrays are indexed by `Side`.
+pub struct BookUpdate {
+    pub sequence: u64,
+    pub previous_sequence: u64,
+    pub time: Time,
+    pub changes: Vec<OrderChange>,
+    /// The new totals of the levels that changed.
+    pub levels: [Vec<Level>; 2],
+    pub best_levels: [Option<Level>; 2],
+    pub trades: Vec<Trade>,
+}
+
+pub struct Book {
+    pair: Pair,
+    orders: LocalBook,
+    /// Lots by price, indexed by `Side`.
+    levels: [BTreeMap<Price, u128>; 2],
+    /// The feed index of the initial snapshot, or of the last update that changed this pair.
+    pub sequence: u64,
+    pub history: TradeHistory,
+}
+
+impl Book {
+    pub fn new(pair: Pair, orders: LocalBook) -> Self {
+        let levels = SIDES.map(|side| {
+            orders.iter_levels(side).map(|level| (level.price, level.lot_count)).collect()
+        });
+        Self { pair, sequence: orders.feed_index(), orders, levels, history: Default::default() }
+    }
+
+    fn to_level(&self, price: Price, lot_count: impl Into<u128>) -> Level {
+        [scale_step(self.pair.tick_size, price.0), scale_step(self.pair.lot_size, lot_count)]
+    }
+
+    /// Returns bids and asks, best first.
+    pub fn list_levels(&self, max_count: usize) -> [Vec<Level>; 2] {
+        let to_level = |(&price, &lot_count): (&Price, &u128)| self.to_level(price, lot_count);
+        let [bids, asks] = &self.levels;
+        [
+            bids.iter().rev().take(max_count).map(to_level).collect(),
+            asks.iter().take(max_count).map(to_level).collect(),
+        ]
+    }
+
+    pub fn get_best_levels(&self) -> [Option<Level>; 2] {
+        self.list_levels(1).map(|levels| levels.first().copied())
+    }
+
+    /// Returns the price, quantity and public number of all bids and asks, in priority order.
+    pub fn list_orders(&self) -> [Vec<(Amount, Amount, Sequence)>; 2] {
+        SIDES.map(|side| {
+            let orders = self.orders.iter_orders(side).map(|order| {
+                let [price, quantity] = self.to_level(order.price, order.quantity.0);
+                (price, quantity, order.order_sequence)
+            });
+            orders.collect()
+        })
+    }
+
+    /// Returns `None` if `update` concerns only other pairs of the shard.
+    pub fn apply_update(
+        &mut self,
+        update: &MarketUpdate,
+        time: Time,
+    ) -> Result<Option<BookUpdate>, ClientError> {
+        self.orders.apply_update(update)?;
+        let (mut changes, mut trades) = (Vec::new(), Vec::new());
+        let mut changed_prices: [BTreeSet<Price>; 2] = Default::default();
+        for (index, change) in update.changes.iter().enumerate() {
+            if change.pair != self.pair.pair {
+                continue;
+            }
+            let (kind, side, order) = (change.kind, change.side, change.order_sequence);
+            let levels = &mut self.levels[side as usize];
+            let lot_count = levels.entry(change.price).or_default();
+            match kind {
+                BookChangeKind::Added => *lot_count += u128::from(change.quantity.0),
+                _ => *lot_count -= u128::from(change.quantity.0),
+            }
+            if *lot_count == 0 {
+                levels.remove(&change.price);
+            }
+            changed_prices[side as usize].insert(change.price);
+            let [price, quantity] = self.to_level(change.price, change.quantity.0);
+            changes.push(OrderChange { kind, order, side, price, quantity });
+            if kind == BookChangeKind::Traded {
+                let trade_id = format!("{}-{}-{index}", update.shard, update.feed_index).into();
+                let trade = Trade { trade_id, price, quantity, taker_side: side.opposite(), time };
+                self.history.add_trade(trade.clone());
+                trades.push(trade);
+            }
+        }
+        if changes.is_empty() {
+            return Ok(None);
+        }
+        let levels = std::array::from_fn(|side| {
+            let get_total = |price| self.levels[side].get(price).copied().unwrap_or(0);
+            let prices = changed_prices[side].iter();
+            prices.map(|price| self.to_level(*price, get_total(price))).collect()
+        });
+        Ok(Some(BookUpdate {
+            sequence: update.feed_index,
+            previous_sequence: std::mem::replace(&mut self.sequence, update.feed_index),
+            time,
+            changes,
+            levels,
+            best_levels: self.get_best_levels(),
+            trades,
+        }))
+    }
+}

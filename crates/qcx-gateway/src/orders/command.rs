@@ -1,0 +1,168 @@
+//! What clients ask for, in names and decimals.
+
+use crate::clients::Protocol;
+use crate::error::{ApiResult, ErrorCode};
+use crate::values::{OrderId, Time};
+use qcx_client::Pair;
+use qcx_protocol::event::{self, Order, SelfTradePrevention, Side};
+use qcx_protocol::{Amount, Price, Quantity, ShardId};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+const MAX_CLIENT_ORDER_ID_LENGTH: usize = 64;
+
+pub struct Request {
+    /// Makes the request idempotent. Its scope is the account.
+    pub client_order_id: Option<Arc<str>>,
+    pub command: Command,
+}
+
+/// Variants are stored by position: only append.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Place(OrderTerms),
+    /// The new order keeps the target's other terms.
+    Replace {
+        target: OrderReference,
+        price: Amount,
+        quantity: Amount,
+    },
+    /// A replace whose quantity includes what the target and its predecessors have filled.
+    Amend {
+        target: OrderReference,
+        terms: OrderTerms,
+    },
+    Cancel(OrderReference),
+    Reduce {
+        target: OrderReference,
+        quantity: Amount,
+    },
+    CancelAll {
+        pair: String,
+    },
+    SetDeadManSwitch {
+        shard: ShardId,
+        timeout_ms: Option<u32>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrderReference {
+    OrderId(OrderId),
+    ClientOrderId(Arc<str>),
+}
+
+impl OrderReference {
+    /// Parses an order ID, or `client:` followed by a client order ID.
+    pub fn parse(text: &str) -> ApiResult<Self> {
+        let client_order_id = text.strip_prefix("client:").map(|id| Self::ClientOrderId(id.into()));
+        client_order_id.or(OrderId::parse(text).map(Self::OrderId)).ok_or_else(|| {
+            ErrorCode::InvalidRequest.with_message(format!(
+                "{text:?} is neither an order_id such as 0-17 nor client:<client_order_id>"
+            ))
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderTerms {
+    pub pair: String,
+    pub side: Side,
+    pub order_type: OrderType,
+    pub price: Option<Amount>,
+    pub quantity: Amount,
+    pub time_in_force: Option<TimeInForce>,
+    pub expire_time: Option<Time>,
+    pub self_trade_prevention: SelfTradePrevention,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderType {
+    #[default]
+    Limit,
+    Market,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TimeInForce {
+    Gtc,
+    Ioc,
+    Fok,
+    PostOnly,
+    Gtt,
+}
+
+/// The gateway client that sent a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub client: Arc<str>,
+    pub protocol: Protocol,
+}
+
+impl OrderTerms {
+    /// Returns the order that amends one of `pair` and `side`.
+    pub fn to_remainder(&self, pair: &Pair, side: Side, filled: Amount) -> ApiResult<Order> {
+        let message = if side != self.side || !pair.name.eq_ignore_ascii_case(&self.pair) {
+            "a replace cannot change the order's pair or side".to_owned()
+        } else if self.quantity <= filled {
+            format!("quantity {} is not above the filled quantity {filled}", self.quantity)
+        } else {
+            let quantity = Amount(self.quantity.0 - filled.0);
+            return Self { quantity, ..self.clone() }.to_order(pair);
+        };
+        Err(ErrorCode::InvalidRequest.with_message(message))
+    }
+
+    pub fn to_order(&self, pair: &Pair) -> ApiResult<Order> {
+        let fail = |message| Err(ErrorCode::InvalidRequest.with_message(message));
+        let (price, default) = match (self.order_type, self.price) {
+            (OrderType::Limit, Some(price)) => (Some(count_ticks(pair, price)?), TimeInForce::Gtc),
+            (OrderType::Market, None) => (None, TimeInForce::Ioc),
+            (OrderType::Limit, None) => return fail("a limit order requires a price"),
+            (OrderType::Market, Some(_)) => return fail("a market order must not have a price"),
+        };
+        let time_in_force = match (self.time_in_force.unwrap_or(default), self.expire_time) {
+            (TimeInForce::Gtt, Some(time)) => event::TimeInForce::GoodTillTime(time.0),
+            (TimeInForce::Gtt, None) => return fail("time_in_force gtt requires an expire_time"),
+            (_, Some(_)) => return fail("an expire_time requires time_in_force gtt"),
+            (TimeInForce::Gtc, None) => event::TimeInForce::Gtc,
+            (TimeInForce::Ioc, None) => event::TimeInForce::Ioc,
+            (TimeInForce::Fok, None) => event::TimeInForce::Fok,
+            (TimeInForce::PostOnly, None) => event::TimeInForce::PostOnly,
+        };
+        Ok(Order {
+            pair: pair.pair,
+            side: self.side,
+            price,
+            quantity: count_lots(pair, self.quantity)?,
+            time_in_force,
+            self_trade: self.self_trade_prevention,
+        })
+    }
+}
+
+fn count_steps(field: &str, value: Amount, step: Amount) -> ApiResult<u64> {
+    (value.count_steps(step))
+        .map_err(|cause| ErrorCode::InvalidRequest.with_message(format!("{field}: {cause}")))
+}
+
+pub fn count_ticks(pair: &Pair, price: Amount) -> ApiResult<Price> {
+    count_steps("price", price, pair.tick_size).map(Price)
+}
+
+pub fn count_lots(pair: &Pair, quantity: Amount) -> ApiResult<Quantity> {
+    count_steps("quantity", quantity, pair.lot_size).map(Quantity)
+}
+
+pub fn check_client_order_id(id: &str) -> ApiResult<()> {
+    let is_valid = (1..=MAX_CLIENT_ORDER_ID_LENGTH).contains(&id.len())
+        && id.bytes().all(|byte| byte.is_ascii_graphic());
+    is_valid.then_some(()).ok_or_else(|| {
+        ErrorCode::InvalidRequest.with_message(format!(
+            "client_order_id must have 1 to {MAX_CLIENT_ORDER_ID_LENGTH} printable ASCII \
+             characters and no spaces"
+        ))
+    })
+}

@@ -1,0 +1,196 @@
+//! Follows each account's certified feeds, and streams the resulting reports without gaps.
+
+use super::OrderEntry;
+use super::report::FeedUpdate;
+use super::state::{iter_event_reports, summarize_reports};
+use super::store::Key;
+use super::tracker::Tracker;
+use crate::error::{GatewayError, StoreError};
+use crate::values::{ReceiptId, Time};
+use qcx_client::{CertifiedUpdate, ClientError};
+use qcx_protocol::event::{Action, Order};
+use qcx_protocol::outcome::Record;
+use qcx_protocol::query::QueryError;
+use qcx_protocol::{AccountId, PairId, ShardId};
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::{Notify, broadcast, watch};
+
+/// How often a shard is asked whether the account has been registered in it.
+const SUBSCRIBE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_RECENT_RECEIPTS: usize = 256;
+
+/// One account's feed in one shard.
+pub struct ShardFeed {
+    /// The index of the last update applied.
+    pub index: watch::Sender<u64>,
+    /// The venue's index when this process first read it. No earlier process saw a later update.
+    pub start_index: OnceLock<u64>,
+    /// Ends the wait between two attempts to subscribe.
+    pub activity: Notify,
+    pub recent_receipts: parking_lot::Mutex<VecDeque<Arc<CertifiedUpdate>>>,
+}
+
+impl ShardFeed {
+    pub fn new(index: u64) -> Self {
+        let (start_index, activity, recent_receipts) = Default::default();
+        Self { index: watch::Sender::new(index), start_index, activity, recent_receipts }
+    }
+}
+
+fn find_pair(record: &Record) -> Option<PairId> {
+    match record {
+        Record::Executed { event, .. } => match event.action {
+            Action::Place(Order { pair, .. })
+            | Action::Replace { order: Order { pair, .. }, .. }
+            | Action::Reduce { pair, .. }
+            | Action::CancelAll { pair } => Some(pair),
+            _ => None,
+        },
+        Record::MakerFill { pair, .. } => Some(*pair),
+        _ => None,
+    }
+}
+
+impl OrderEntry {
+    pub(super) async fn follow_feed(
+        self: Arc<Self>,
+        account: AccountId,
+        shard: ShardId,
+    ) -> Result<(), GatewayError> {
+        let feed = self.get_feed(account, shard);
+        loop {
+            match self.apply_updates(account, shard).await {
+                Err(GatewayError::Client(ClientError::Query(QueryError::Unauthorized))) => {
+                    feed.start_index.get_or_init(|| *feed.index.borrow());
+                }
+                Err(GatewayError::Client(error)) => {
+                    tracing::warn!(%account, %shard, %error, "cannot read the account feed");
+                    if let ClientError::ReadTimeout(_) = error {
+                        continue;
+                    }
+                }
+                result => return result,
+            }
+            let _ = tokio::time::timeout(SUBSCRIBE_RETRY_INTERVAL, feed.activity.notified()).await;
+        }
+    }
+
+    async fn apply_updates(&self, id: AccountId, shard: ShardId) -> Result<(), GatewayError> {
+        let (account, feed) = (&self.accounts[&id].account, self.get_feed(id, shard));
+        let latest_index = account.get_summary(shard).await?.value.feed_index;
+        feed.start_index.get_or_init(|| latest_index);
+        let first_index = *feed.index.borrow() + 1;
+        let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
+        loop {
+            let feed_index = subscription.next_index();
+            let certified = subscription.next_update().await?;
+            let directory = self.sdk.get_directory();
+            let mut pairs = certified.update.records.iter().filter_map(find_pair);
+            if pairs.any(|pair| directory.get_pair(shard, pair).is_none()) {
+                self.sdk.get_markets(shard).await?;
+            }
+            self.apply_update(id, ReceiptId { shard, feed_index }, certified)?;
+            // The SDK's queue does not yield to other tasks while it has updates.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn apply_update(
+        &self,
+        account: AccountId,
+        id: ReceiptId,
+        certified: Arc<CertifiedUpdate>,
+    ) -> Result<(), StoreError> {
+        let feed = self.get_feed(account, id.shard);
+        let mut receipts = feed.recent_receipts.lock();
+        receipts.push_front(certified.clone());
+        receipts.truncate(MAX_RECENT_RECEIPTS);
+        drop(receipts);
+
+        let (directory, time) = (self.sdk.get_directory(), Time(certified.header().time));
+        let mut state = self.state.lock();
+        let mut tracker = Tracker::new(&mut state, &directory, account, id, time);
+        let records = &certified.update.records;
+        let result = records.iter().try_for_each(|record| tracker.apply_record(record));
+        let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);
+        // A partly applied update must not be committed.
+        state.is_stopped |= result.is_err();
+        result?;
+        state.store.insert(Key::Update(account, id), &update);
+        state.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
+        // Under the lock, so that no order state is visible before the reports that led to it.
+        feed.index.send_replace(id.feed_index);
+        drop(state);
+
+        // This fails only if the account has no subscriber.
+        let _ = self.accounts[&account].updates.send(update.clone());
+        for (event_id, reports) in iter_event_reports(&update) {
+            if let Some((_, pending)) = completed.pop_front_if(|(id, _)| *id == event_id) {
+                pending.send_result(summarize_reports(id, reports));
+            }
+        }
+        Ok(())
+    }
+
+    /// Delivers the updates after the latest ones. Lower `last_indexes` to resume earlier.
+    pub fn subscribe_reports(self: &Arc<Self>, account: AccountId) -> ReportStream {
+        let (entry, receiver) = (self.clone(), self.accounts[&account].updates.subscribe());
+        let stream =
+            ReportStream { entry, account, receiver, last_indexes: vec![], is_behind: true };
+        ReportStream { last_indexes: stream.list_latest_indexes(), ..stream }
+    }
+}
+
+/// An account's updates, in index order within each shard. A slow consumer reads from the store.
+pub struct ReportStream {
+    entry: Arc<OrderEntry>,
+    account: AccountId,
+    receiver: broadcast::Receiver<Arc<FeedUpdate>>,
+    /// The last index delivered, by shard.
+    pub last_indexes: Vec<u64>,
+    is_behind: bool,
+}
+
+impl ReportStream {
+    /// The index of the last update applied, by shard.
+    pub fn list_latest_indexes(&self) -> Vec<u64> {
+        self.entry.accounts[&self.account].shards.iter().map(|feed| *feed.index.borrow()).collect()
+    }
+
+    /// The future may be dropped without losing an update.
+    pub async fn next_update(&mut self) -> Result<Arc<FeedUpdate>, StoreError> {
+        loop {
+            if self.is_behind
+                && let Some(update) = self.load_missed_update()?
+            {
+                return Ok(Arc::new(update));
+            }
+            self.is_behind = false;
+            let Ok(update) = self.receiver.recv().await else {
+                self.is_behind = true;
+                continue;
+            };
+            let ReceiptId { shard, feed_index } = update.receipt_id;
+            let last_index = &mut self.last_indexes[usize::from(shard.0)];
+            if feed_index - 1 == *last_index {
+                *last_index = feed_index;
+                return Ok(update);
+            }
+            self.is_behind = feed_index > *last_index;
+        }
+    }
+
+    fn load_missed_update(&mut self) -> Result<Option<FeedUpdate>, StoreError> {
+        for (shard, last_index) in (0..).map(ShardId).zip(&mut self.last_indexes) {
+            let latest_index = *self.entry.get_feed(self.account, shard).index.borrow();
+            if *last_index < latest_index {
+                *last_index += 1;
+                let id = ReceiptId { shard, feed_index: *last_index };
+                return self.entry.state.lock().load_update(self.account, id).map(Some);
+            }
+        }
+        Ok(None)
+    }
+}

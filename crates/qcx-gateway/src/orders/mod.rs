@@ -1,0 +1,251 @@
+//! Order entry for all protocols.
+//!
+//! 1. `state` binds a request's client order ID to an event number.
+//! 2. `writer` stores that binding and only then sends the event. The venue executes a number at
+//!    most once, so a repeated request executes at most once, whenever the gateway is killed.
+//! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
+//!    Every answer comes from those reports, so none precedes its receipt.
+
+mod command;
+mod feed;
+mod receipts;
+mod report;
+mod state;
+mod store;
+mod tracker;
+mod writer;
+
+pub use command::*;
+pub use feed::ReportStream;
+pub use receipts::Receipts;
+pub use report::*;
+
+use crate::GatewayConfig;
+use crate::clients::{Clients, Principal, Protocol};
+use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError, StoreError};
+use crate::gateway::{Tasks, iter_shards};
+use crate::values::ReceiptId;
+use feed::ShardFeed;
+use parking_lot::{Condvar, Mutex};
+use qcx_client::{Account, CertifiedUpdate, Client, ClientError};
+use qcx_protocol::query::{AccountSummary, QueryError};
+use qcx_protocol::{AccountId, ShardId};
+use state::{Admission, PendingEvent, State, describe_unknown_order};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use store::{Key, Store};
+use tokio::sync::broadcast;
+
+/// Exceeds the SDK's `expiry_check_timeout`, so that its more precise result normally comes first.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(4);
+const UPDATE_QUEUE_CAPACITY: usize = 256;
+
+struct AccountFeeds {
+    account: Account,
+    updates: broadcast::Sender<Arc<FeedUpdate>>,
+    shards: Vec<ShardFeed>,
+}
+
+pub struct OrderEntry {
+    sdk: Client,
+    accounts: BTreeMap<AccountId, AccountFeeds>,
+    state: Mutex<State>,
+    writer_signal: Condvar,
+    timeout: Duration,
+    should_fsync: bool,
+}
+
+impl OrderEntry {
+    pub fn open(
+        config: &GatewayConfig,
+        sdk: &Client,
+        clients: &Clients,
+    ) -> Result<Self, GatewayError> {
+        let path = config.data_directory.join("orders");
+        let mut state = (Store::open(&path, sdk.cluster_id()).and_then(State::load))
+            .map_err(|cause| GatewayError::OpenStore { path, cause })?;
+        let mut accounts = BTreeMap::new();
+        for (&id, key) in &clients.account_keys {
+            let mut shards = Vec::new();
+            for shard in iter_shards(sdk) {
+                let index = state.store.get(Key::FeedIndex(id, shard))?;
+                shards.push(ShardFeed::new(index.unwrap_or(0)));
+            }
+            let account = sdk.open_account(id, key.clone());
+            let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
+            accounts.insert(id, AccountFeeds { account, updates, shards });
+        }
+        Ok(Self {
+            sdk: sdk.clone(),
+            accounts,
+            state: Mutex::new(state),
+            writer_signal: Condvar::new(),
+            timeout: Duration::from_millis(config.request_timeout_ms.into()),
+            should_fsync: config.fsync,
+        })
+    }
+
+    pub fn spawn_tasks(self: &Arc<Self>, tasks: &mut Tasks) {
+        for &account in self.accounts.keys() {
+            for shard in iter_shards(&self.sdk) {
+                tasks.spawn(self.clone().follow_feed(account, shard));
+            }
+        }
+        tasks.spawn(self.clone().expire_requests());
+        let entry = self.clone();
+        tasks.spawn_blocking(|| entry.run_writer());
+    }
+
+    pub fn stop_writer(&self) {
+        self.state.lock().is_stopped = true;
+        self.writer_signal.notify_one();
+    }
+
+    fn get_feed(&self, account: AccountId, shard: ShardId) -> &ShardFeed {
+        &self.accounts[&account].shards[usize::from(shard.0)]
+    }
+
+    pub fn is_registered(&self, account: AccountId, shard: ShardId) -> bool {
+        *self.get_feed(account, shard).index.borrow() > 0
+    }
+
+    /// Calls `reply` exactly once. New requests of an account execute in call order within a shard.
+    pub fn submit_request(
+        &self,
+        principal: &Principal,
+        protocol: Protocol,
+        request: Request,
+        reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
+    ) {
+        if principal.is_read_only {
+            let message = format!("client {:?} is read_only", principal.name);
+            return reply(Err(ErrorCode::Forbidden.with_message(message)));
+        }
+        let source = Source { client: principal.name.clone(), protocol };
+        let mut state = self.state.lock();
+        let result = match state.admit_request(&self.sdk, principal.account, source, request) {
+            Ok(Admission::Unsettled(submission)) => {
+                let State { pending, submissions, .. } = &mut *state;
+                let duplicate = submission.is_duplicate;
+                let pending = pending.entry(submission.to_key()).or_insert_with(|| {
+                    let event = submission.event.clone();
+                    let deadline = Instant::now() + self.timeout + TIMEOUT_MARGIN;
+                    submissions.push(submission);
+                    PendingEvent { event, replies: Vec::new(), deadline }
+                });
+                pending.replies.push(Box::new(move |result| {
+                    reply(mark_duplicate(result, duplicate));
+                }));
+                drop(state);
+                self.writer_signal.notify_one();
+                return;
+            }
+            Ok(Admission::Executed(original)) => mark_duplicate(*original, true),
+            Err(error) => Err(error),
+        };
+        drop(state);
+        reply(result);
+    }
+
+    /// Reads the account's summary, and waits until the order states are at least as new.
+    /// Returns `None` if the account is not registered in the shard.
+    pub async fn synchronize_shard(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> ApiResult<Option<AccountSummary>> {
+        let summary = match self.accounts[&account].account.get_summary(shard).await {
+            // For a registered account, this error means that its key has been revoked.
+            Err(ClientError::Query(QueryError::Unauthorized))
+                if !self.is_registered(account, shard) =>
+            {
+                return Ok(None);
+            }
+            result => result?.value,
+        };
+        let feed = self.get_feed(account, shard);
+        feed.activity.notify_one();
+        let mut index = feed.index.subscribe();
+        let catch_up = index.wait_for(|&index| index >= summary.feed_index);
+        if tokio::time::timeout(self.timeout, catch_up).await.is_err() {
+            let message = format!("the gateway is still reading the account feed of shard {shard}");
+            return Err(ErrorCode::Unavailable.with_message(message));
+        }
+        Ok(Some(summary))
+    }
+
+    /// Returns a state that is no older than the call.
+    pub async fn get_order(
+        &self,
+        account: AccountId,
+        reference: &OrderReference,
+    ) -> ApiResult<OrderState> {
+        let (id, _) = self.state.lock().resolve_reference(account, reference)?;
+        self.synchronize_shard(account, id.shard).await?;
+        self.get_known_order(account, reference)
+    }
+
+    /// Returns the state after the last update applied.
+    pub fn get_known_order(
+        &self,
+        account: AccountId,
+        reference: &OrderReference,
+    ) -> ApiResult<OrderState> {
+        let mut state = self.state.lock();
+        let (id, submitted) = state.resolve_reference(account, reference)?;
+        state.find_order(account, id)?.ok_or_else(|| match submitted {
+            Some(_) => writer::describe_unknown_outcome("the order has no receipt yet"),
+            None => describe_unknown_order(id),
+        })
+    }
+
+    /// Call `synchronize_shard` first.
+    pub fn list_open_orders(&self, account: AccountId, shard: ShardId) -> Vec<OrderState> {
+        self.state.lock().iter_open_orders(account, shard).cloned().collect()
+    }
+
+    fn find_recent_receipt(
+        &self,
+        account: AccountId,
+        id: ReceiptId,
+    ) -> Option<Arc<CertifiedUpdate>> {
+        let feed = self.accounts[&account].shards.get(usize::from(id.shard.0))?;
+        let receipts = feed.recent_receipts.lock();
+        receipts.iter().find(|receipt| receipt.update.feed_index == Some(id.feed_index)).cloned()
+    }
+
+    /// Whether an earlier run of the gateway may have reported the update.
+    pub fn is_from_earlier_run(&self, account: AccountId, id: ReceiptId) -> bool {
+        let start_index = self.get_feed(account, id.shard).start_index.get();
+        start_index.is_none_or(|&start_index| id.feed_index <= start_index)
+    }
+
+    /// Continues after the last update passed to `save_fix_position`.
+    pub fn resume_fix_reports(
+        self: &Arc<Self>,
+        Principal { account, name, .. }: &Principal,
+    ) -> Result<ReportStream, StoreError> {
+        let mut stream = self.subscribe_reports(*account);
+        let store = &mut self.state.lock().store;
+        for (shard, last_index) in iter_shards(&self.sdk).zip(&mut stream.last_indexes) {
+            match store.get(Key::FixFeedIndex(*account, name, shard))? {
+                Some(index) => *last_index = index,
+                None => store.insert(Key::FixFeedIndex(*account, name, shard), last_index),
+            }
+        }
+        Ok(stream)
+    }
+
+    pub fn save_fix_position(&self, Principal { account, name, .. }: &Principal, id: ReceiptId) {
+        let key = Key::FixFeedIndex(*account, name, id.shard);
+        self.state.lock().store.insert(key, &id.feed_index);
+    }
+}
+
+fn mark_duplicate(result: ApiResult<Completion>, duplicate: bool) -> ApiResult<Completion> {
+    match result {
+        Ok(completion) => Ok(Completion { duplicate, ..completion }),
+        Err(error) => Err(ApiError { duplicate, ..error }),
+    }
+}

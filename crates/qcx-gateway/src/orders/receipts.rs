@@ -1,0 +1,53 @@
+//! Serves receipts: recent ones from memory, and older ones from the venue's history.
+
+use crate::error::{ApiResult, ErrorCode};
+use crate::gateway::Services;
+use crate::values::ReceiptId;
+use qcx_client::{Client, ClientConfig};
+use qcx_protocol::AccountId;
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::topology::Topology;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+
+const MAX_CONCURRENT_LOOKUPS: usize = 4;
+
+pub struct Receipts {
+    topology: Topology,
+    timeout: Duration,
+    lookup_permits: Semaphore,
+}
+
+impl Receipts {
+    pub fn new(topology: &Topology, timeout: Duration) -> Self {
+        let lookup_permits = Semaphore::new(MAX_CONCURRENT_LOOKUPS);
+        Self { topology: topology.clone(), timeout, lookup_permits }
+    }
+
+    pub async fn get_receipt(
+        &self,
+        services: &Services,
+        account: AccountId,
+        id: ReceiptId,
+    ) -> ApiResult<Receipt> {
+        if let Some(certified) = services.orders.find_recent_receipt(account, id) {
+            return Ok(certified.to_receipt());
+        }
+        let summary = services.orders.synchronize_shard(account, id.shard).await?;
+        if !summary.is_some_and(|summary| (1..=summary.feed_index).contains(&id.feed_index)) {
+            return Err(ErrorCode::NotFound.with_message(format!("receipt {id} does not exist")));
+        }
+        let fetch_receipt = async {
+            let _permit = self.lookup_permits.acquire().await;
+            // A subscription on the shared client would rewind the account's live feed.
+            let sdk = Client::new(services.sdk.genesis(), &self.topology, ClientConfig::default())?;
+            let key = services.clients.account_keys[&account].clone();
+            let account = sdk.with_timeout(self.timeout).open_account(account, key);
+            let mut feed = account.subscribe_feed(id.shard, Some(id.feed_index)).await?;
+            Ok(feed.next_update().await?.to_receipt())
+        };
+        tokio::time::timeout(self.timeout, fetch_receipt).await.unwrap_or_else(|_| {
+            Err(ErrorCode::Unavailable.with_message(format!("no node delivered receipt {id}")))
+        })
+    }
+}

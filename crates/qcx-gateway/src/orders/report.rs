@@ -1,0 +1,204 @@
+//! What clients are told. These types are both the JSON objects and the stored records, so a
+//! change needs a new store format version.
+
+use super::command::{OrderType, Source, TimeInForce};
+use crate::values::*;
+use qcx_client::Pair;
+use qcx_protocol::Amount;
+use qcx_protocol::event::{self, Order, SelfTradePrevention, Side};
+use qcx_protocol::outcome::{self, RejectReason};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderStatus {
+    Open,
+    PartiallyFilled,
+    Filled,
+    Cancelled,
+    Replaced,
+    Expired,
+    Rejected,
+}
+
+/// An order as of the certified update `receipt_id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OrderState {
+    pub order_id: OrderId,
+    /// `None` for an order that was not placed through this gateway.
+    pub client_order_id: Option<Arc<str>>,
+    pub source: Option<Source>,
+    pub pair: Arc<str>,
+    pub side: Side,
+    #[serde(rename = "type")]
+    pub order_type: OrderType,
+    pub price: Option<Amount>,
+    pub quantity: Amount,
+    pub time_in_force: TimeInForce,
+    pub expire_time: Option<Time>,
+    pub self_trade_prevention: SelfTradePrevention,
+    pub status: OrderStatus,
+    pub open_quantity: Amount,
+    pub filled_quantity: Amount,
+    /// In the quote asset, without fees.
+    pub filled_value: Amount,
+    pub fees: Amount,
+    /// Totals of the chain of orders that this order replaced.
+    pub prior_filled_quantity: Amount,
+    pub prior_filled_value: Amount,
+    pub created_at: Time,
+    pub updated_at: Time,
+    pub receipt_id: ReceiptId,
+}
+
+impl OrderState {
+    pub fn new(id: OrderId, order: &Order, pair: &Pair, time: Time, receipt_id: ReceiptId) -> Self {
+        let (time_in_force, expire_time) = match order.time_in_force {
+            event::TimeInForce::Gtc => (TimeInForce::Gtc, None),
+            event::TimeInForce::Ioc => (TimeInForce::Ioc, None),
+            event::TimeInForce::Fok => (TimeInForce::Fok, None),
+            event::TimeInForce::PostOnly => (TimeInForce::PostOnly, None),
+            event::TimeInForce::GoodTillTime(time) => (TimeInForce::Gtt, Some(Time(time))),
+        };
+        let quantity = scale_step(pair.lot_size, order.quantity.0);
+        Self {
+            order_id: id,
+            client_order_id: None,
+            source: None,
+            pair: pair.name[..].into(),
+            side: order.side,
+            order_type: order.price.map_or(OrderType::Market, |_| OrderType::Limit),
+            price: order.price.map(|price| scale_step(pair.tick_size, price.0)),
+            quantity,
+            time_in_force,
+            expire_time,
+            self_trade_prevention: order.self_trade,
+            status: OrderStatus::Open,
+            open_quantity: quantity,
+            filled_quantity: Amount::ZERO,
+            filled_value: Amount::ZERO,
+            fees: Amount::ZERO,
+            prior_filled_quantity: Amount::ZERO,
+            prior_filled_value: Amount::ZERO,
+            created_at: time,
+            updated_at: time,
+            receipt_id,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.status, OrderStatus::Open | OrderStatus::PartiallyFilled)
+    }
+
+    pub fn add_fill(&mut self, fill: &Fill) {
+        self.open_quantity.0 = self.open_quantity.0.saturating_sub(fill.quantity.0);
+        self.filled_quantity = add_amounts(self.filled_quantity, fill.quantity);
+        self.filled_value = add_amounts(self.filled_value, fill.value);
+        self.fees = add_amounts(self.fees, fill.fee);
+        self.status = match self.open_quantity {
+            Amount::ZERO => OrderStatus::Filled,
+            _ => OrderStatus::PartiallyFilled,
+        };
+    }
+
+    pub fn close(&mut self, status: OrderStatus) {
+        (self.status, self.open_quantity) = (status, Amount::ZERO);
+    }
+
+    /// The filled quantity and value of this order and of the orders that it replaced.
+    pub fn sum_chain_fills(&self) -> (Amount, Amount) {
+        (
+            add_amounts(self.prior_filled_quantity, self.filled_quantity),
+            add_amounts(self.prior_filled_value, self.filled_value),
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Liquidity {
+    Maker,
+    Taker,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fill {
+    pub price: Amount,
+    pub quantity: Amount,
+    pub value: Amount,
+    pub fee: Amount,
+    pub liquidity: Liquidity,
+}
+
+impl Fill {
+    pub fn new(fill: &outcome::Fill, pair: &Pair, liquidity: Liquidity) -> Self {
+        let tick_lot_count = u128::from(fill.price.0) * u128::from(fill.quantity.0);
+        Self {
+            price: scale_step(pair.tick_size, fill.price.0),
+            quantity: scale_step(pair.lot_size, fill.quantity.0),
+            value: scale_step(pair.tick_lot_value().unwrap_or_default(), tick_lot_count),
+            fee: fill.fee,
+            liquidity,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReportKind {
+    Accepted,
+    Fill,
+    Reduced,
+    Cancelled,
+    Expired,
+    /// The target of a replace is closed. `Accepted` follows for the new order.
+    Replaced,
+    Rejected,
+    CancelRejected,
+    ReplaceRejected,
+    CancelledAll,
+    CancelAllRejected,
+    /// An event that concerns no order, such as a deposit.
+    Other,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub kind: ReportKind,
+    /// The account's own event that caused the report.
+    pub request: Option<RequestInfo>,
+    /// The order after the change.
+    pub order: Option<OrderState>,
+    pub fill: Option<Fill>,
+    pub cancelled_count: Option<u64>,
+    pub reject_reason: Option<RejectReason>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestInfo {
+    pub event_id: OrderId,
+    pub client_order_id: Option<Arc<str>>,
+    /// The client order ID by which the request named its target.
+    pub target_client_order_id: Option<Arc<str>>,
+    pub source: Option<Source>,
+}
+
+/// The reports of one certified update of an account's feed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedUpdate {
+    pub receipt_id: ReceiptId,
+    pub time: Time,
+    pub reports: Vec<Report>,
+}
+
+/// The answer to a request that the venue executed and did not reject.
+#[derive(Clone, Debug, Serialize)]
+pub struct Completion {
+    pub order: Option<OrderState>,
+    pub fills: Vec<Fill>,
+    pub cancelled_count: Option<u64>,
+    pub receipt_id: ReceiptId,
+    /// Whether the gateway had seen the client order ID before.
+    pub duplicate: bool,
+}

@@ -1,0 +1,312 @@
+//! The state behind `OrderEntry`'s lock, and the admission of requests.
+
+use super::command::*;
+use super::report::{Completion, FeedUpdate, OrderState, Report};
+use super::store::{Key, Store};
+use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
+use crate::values::{OrderId, ReceiptId};
+use qcx_client::Client;
+use qcx_protocol::event::{Action, Event, Order};
+use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+const MAX_PENDING_COUNT: usize = 100_000;
+
+/// Binds a client order ID to one event number, permanently.
+#[derive(Serialize, Deserialize)]
+pub struct StoredRequest {
+    pub command: Command,
+    pub source: Source,
+    pub shard: ShardId,
+    pub event: Event,
+    /// The update that holds the outcome.
+    pub feed_index: Option<u64>,
+}
+
+/// An event that is sent once the store's changes before it are committed.
+pub struct Submission {
+    pub account: AccountId,
+    pub client_order_id: Option<Arc<str>>,
+    pub shard: ShardId,
+    pub event: Event,
+    pub is_duplicate: bool,
+}
+
+impl Submission {
+    pub fn to_key(&self) -> (AccountId, OrderId) {
+        (self.account, OrderId { shard: self.shard, number: self.event.number })
+    }
+}
+
+pub enum Admission {
+    Executed(Box<ApiResult<Completion>>),
+    Unsettled(Submission),
+}
+
+pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
+
+/// The clients that wait for one event.
+pub struct PendingEvent {
+    pub event: Event,
+    pub replies: Vec<Reply>,
+    pub deadline: Instant,
+}
+
+impl PendingEvent {
+    pub fn send_result(self, result: ApiResult<Completion>) {
+        let results = std::iter::repeat_n(result, self.replies.len());
+        self.replies.into_iter().zip(results).for_each(|(reply, result)| reply(result));
+    }
+}
+
+pub struct State {
+    pub store: Store,
+    pub open_orders: BTreeMap<(AccountId, OrderId), OrderState>,
+    pub pending: foldhash::HashMap<(AccountId, OrderId), PendingEvent>,
+    pub submissions: Vec<Submission>,
+    /// Once set, nothing is committed any more.
+    pub is_stopped: bool,
+    last_number: OrderNumber,
+}
+
+impl State {
+    pub fn load(mut store: Store) -> Result<Self, StoreError> {
+        let mut open_orders = BTreeMap::new();
+        for (account, id) in store.list_open_orders()? {
+            let order = store.get(Key::Order(account, id))?.ok_or(StoreError::MissingRecord)?;
+            open_orders.insert((account, id), order);
+        }
+        let last_number = store.get(Key::LastNumber)?.unwrap_or_default();
+        let (pending, submissions, is_stopped) = Default::default();
+        Ok(Self { store, open_orders, pending, submissions, is_stopped, last_number })
+    }
+
+    pub fn save_order(&mut self, account: AccountId, order: &OrderState) {
+        let id = order.order_id;
+        self.store.insert(Key::Order(account, id), order);
+        if order.is_open() {
+            if self.open_orders.insert((account, id), order.clone()).is_none() {
+                self.store.insert(Key::OpenOrder(account, id), &());
+            }
+        } else if self.open_orders.remove(&(account, id)).is_some() {
+            self.store.remove(Key::OpenOrder(account, id));
+        }
+    }
+
+    pub fn iter_open_orders(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> impl Iterator<Item = &OrderState> {
+        let [first, last] =
+            [0, u64::MAX].map(|number| (account, OrderId { shard, number: OrderNumber(number) }));
+        self.open_orders.range(first..=last).map(|(_, order)| order)
+    }
+
+    pub fn load_update(
+        &mut self,
+        account: AccountId,
+        id: ReceiptId,
+    ) -> Result<FeedUpdate, StoreError> {
+        self.store.get(Key::Update(account, id))?.ok_or(StoreError::MissingRecord)
+    }
+
+    pub fn admit_request(
+        &mut self,
+        sdk: &Client,
+        account: AccountId,
+        source: Source,
+        Request { client_order_id, command }: Request,
+    ) -> ApiResult<Admission> {
+        if let Some(id) = &client_order_id {
+            check_client_order_id(id)?;
+            if let Some(stored) = self.store.get(Key::Request(account, id))? {
+                return self.admit_duplicate(account, id, stored, &command);
+            }
+        }
+        if self.pending.len().max(self.submissions.len()) >= MAX_PENDING_COUNT {
+            let message = format!("{MAX_PENDING_COUNT} requests are pending; nothing was sent");
+            return Err(ErrorCode::Overloaded.with_message(message));
+        }
+        let (shard, action) = self.create_action(sdk, account, &command)?;
+        // The clock may have stepped back since the previous run.
+        self.last_number = sdk.allocate_number().max(OrderNumber(self.last_number.0 + 1));
+        self.store.insert(Key::LastNumber, &self.last_number);
+        let event = Event { number: self.last_number, action };
+        if let Some(id) = &client_order_id {
+            let event_id = OrderId { shard, number: event.number };
+            let stored =
+                StoredRequest { command, source, shard, event: event.clone(), feed_index: None };
+            self.store.insert(Key::Request(account, id), &stored);
+            self.store.insert(Key::ClientOrderId(account, event_id), id);
+        }
+        let submission = Submission { account, client_order_id, shard, event, is_duplicate: false };
+        Ok(Admission::Unsettled(submission))
+    }
+
+    fn admit_duplicate(
+        &mut self,
+        account: AccountId,
+        id: &Arc<str>,
+        StoredRequest { command: original, shard, event, feed_index, .. }: StoredRequest,
+        command: &Command,
+    ) -> ApiResult<Admission> {
+        if original != *command {
+            let message = format!("client_order_id {id:?} was used for a different request");
+            return Err(ErrorCode::ClientOrderIdConflict.with_message(message));
+        }
+        let Some(feed_index) = feed_index else {
+            let (client_order_id, is_duplicate) = (Some(id.clone()), true);
+            let submission = Submission { account, client_order_id, shard, event, is_duplicate };
+            return Ok(Admission::Unsettled(submission));
+        };
+        let update = self.load_update(account, ReceiptId { shard, feed_index })?;
+        let found = iter_event_reports(&update).find(|(id, _)| id.number == event.number);
+        let (_, reports) = found.ok_or(StoreError::MissingRecord)?;
+        Ok(Admission::Executed(Box::new(summarize_reports(update.receipt_id, reports))))
+    }
+
+    fn create_action(
+        &mut self,
+        sdk: &Client,
+        account: AccountId,
+        command: &Command,
+    ) -> ApiResult<(ShardId, Action)> {
+        let directory = sdk.get_directory();
+        let mut find_target = |reference| -> ApiResult<_> {
+            let (id, order, filled_quantity) = self.find_target(&directory, account, reference)?;
+            let message = "the listing of the order's pair has not been read yet";
+            let pair = (directory.get_pair(id.shard, order.pair))
+                .ok_or_else(|| ErrorCode::Unavailable.with_message(message))?;
+            Ok((pair, id.number, order, filled_quantity))
+        };
+        Ok(match command {
+            Command::Place(terms) => {
+                let pair = directory.find_pair(&terms.pair)?;
+                (pair.shard, Action::Place(terms.to_order(pair)?))
+            }
+            Command::Replace { target, price, quantity } => {
+                let (pair, target, order, _) = find_target(target)?;
+                let (price, quantity) = (count_ticks(pair, *price)?, count_lots(pair, *quantity)?);
+                let order = Order { price: Some(price), quantity, ..order };
+                (pair.shard, Action::Replace { target, order })
+            }
+            Command::Amend { target, terms } => {
+                let (pair, target, order, filled_quantity) = find_target(target)?;
+                let order = terms.to_remainder(pair, order.side, filled_quantity)?;
+                (pair.shard, Action::Replace { target, order })
+            }
+            Command::Cancel(target) => {
+                let (pair, target, ..) = find_target(target)?;
+                (pair.shard, Action::Cancel { pair: pair.pair, target })
+            }
+            Command::Reduce { target, quantity } => {
+                let (pair, target, ..) = find_target(target)?;
+                let quantity = count_lots(pair, *quantity)?;
+                (pair.shard, Action::Reduce { pair: pair.pair, target, quantity })
+            }
+            Command::CancelAll { pair } => {
+                let pair = directory.find_pair(pair)?;
+                (pair.shard, Action::CancelAll { pair: pair.pair })
+            }
+            &Command::SetDeadManSwitch { shard, timeout_ms } => {
+                if sdk.genesis().get_group(shard).is_none() {
+                    let message = format!("shard {shard} does not exist");
+                    return Err(ErrorCode::InvalidRequest.with_message(message));
+                }
+                (shard, Action::SetDeadManSwitch { timeout_ms })
+            }
+        })
+    }
+
+    /// Returns the order that `reference` names, which may still be in flight, and the filled
+    /// quantity of its chain.
+    fn find_target(
+        &mut self,
+        directory: &qcx_client::MarketDirectory,
+        account: AccountId,
+        reference: &OrderReference,
+    ) -> ApiResult<(OrderId, Order, Amount)> {
+        let (id, submitted) = self.resolve_reference(account, reference)?;
+        let Some(order) = self.find_order(account, id)? else {
+            return Ok((id, submitted.ok_or_else(|| describe_unknown_order(id))?, Amount::ZERO));
+        };
+        let terms = OrderTerms {
+            pair: order.pair.to_string(),
+            side: order.side,
+            order_type: order.order_type,
+            price: order.price,
+            quantity: order.quantity,
+            time_in_force: Some(order.time_in_force),
+            expire_time: order.expire_time,
+            self_trade_prevention: order.self_trade_prevention,
+        };
+        Ok((id, terms.to_order(directory.find_pair(&order.pair)?)?, order.sum_chain_fills().0))
+    }
+
+    pub fn find_order(
+        &mut self,
+        account: AccountId,
+        id: OrderId,
+    ) -> Result<Option<OrderState>, StoreError> {
+        match self.open_orders.get(&(account, id)) {
+            Some(order) => Ok(Some(order.clone())),
+            None => self.store.get(Key::Order(account, id)),
+        }
+    }
+
+    /// The client order ID of a cancellation names its target. Also returns the submitted order
+    /// if it has no outcome yet.
+    pub fn resolve_reference(
+        &mut self,
+        account: AccountId,
+        reference: &OrderReference,
+    ) -> ApiResult<(OrderId, Option<Order>)> {
+        let id = match reference {
+            OrderReference::OrderId(id) => return Ok((*id, None)),
+            OrderReference::ClientOrderId(id) => id,
+        };
+        check_client_order_id(id)?;
+        let create_error = || describe_unknown_order(format_args!("client:{id}"));
+        let StoredRequest { shard, event, feed_index, .. } =
+            self.store.get(Key::Request(account, id))?.ok_or_else(create_error)?;
+        match event.action {
+            Action::Place(order) | Action::Replace { order, .. } => {
+                Ok((OrderId { shard, number: event.number }, feed_index.is_none().then_some(order)))
+            }
+            Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
+                Ok((OrderId { shard, number: target }, None))
+            }
+            _ => Err(create_error()),
+        }
+    }
+}
+
+pub fn describe_unknown_order(reference: impl std::fmt::Display) -> ApiError {
+    ErrorCode::UnknownOrder.with_message(format!("the account has no order {reference}"))
+}
+
+/// Yields each of the account's own events in `update` with its reports.
+pub fn iter_event_reports(update: &FeedUpdate) -> impl Iterator<Item = (OrderId, &[Report])> {
+    let get_event = |report: &Report| report.request.as_ref().map(|request| request.event_id);
+    let chunks = update.reports.chunk_by(move |left, right| get_event(left) == get_event(right));
+    chunks.filter_map(move |reports| Some((get_event(&reports[0])?, reports)))
+}
+
+pub fn summarize_reports(receipt_id: ReceiptId, reports: &[Report]) -> ApiResult<Completion> {
+    if let Some(reason) = reports.iter().find_map(|report| report.reject_reason) {
+        return Err(ApiError { receipt_id: Some(receipt_id), ..reason.into() });
+    }
+    let cancelled_count = reports.iter().find_map(|report| report.cancelled_count);
+    let last_report = reports.last().filter(|_| cancelled_count.is_none());
+    Ok(Completion {
+        order: last_report.and_then(|report| report.order.clone()),
+        fills: reports.iter().filter_map(|report| report.fill).collect(),
+        cancelled_count,
+        receipt_id,
+        duplicate: false,
+    })
+}

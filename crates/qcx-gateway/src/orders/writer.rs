@@ -1,0 +1,129 @@
+//! Commits the store in groups, and sends each event only after its client order ID is stored.
+
+use super::OrderEntry;
+use super::state::{StoredRequest, Submission};
+use super::store::Key;
+use crate::error::{ApiError, ErrorCode, GatewayError};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qcx_client::{ClientError, Execution, SubmissionFailure};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// The longest delay of changes that no event waits for. They can be derived again after a crash.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl OrderEntry {
+    pub(super) fn run_writer(self: Arc<Self>) -> Result<(), GatewayError> {
+        loop {
+            let mut state = self.state.lock();
+            while state.submissions.is_empty() && !state.is_stopped {
+                self.writer_signal.wait_for(&mut state, COMMIT_INTERVAL);
+                if state.store.has_changes() {
+                    break;
+                }
+            }
+            if state.is_stopped {
+                return Ok(());
+            }
+            let batch = state.store.take_batch();
+            let submissions = std::mem::take(&mut state.submissions);
+            drop(state);
+            batch.commit(self.should_fsync && !submissions.is_empty())?;
+            if !submissions.is_empty() {
+                self.send_events(submissions);
+            }
+        }
+    }
+
+    /// Outcomes reach clients through the feed. The SDK's results matter only for failures.
+    fn send_events(self: &Arc<Self>, submissions: Vec<Submission>) {
+        let send_event = |submission: Submission| {
+            let account = &self.accounts[&submission.account].account;
+            let (shard, event) = (submission.shard, submission.event.clone());
+            let result = if submission.is_duplicate {
+                account.without_chaining().submit_event(shard, event)
+            } else {
+                account.submit_event(shard, event)
+            };
+            async move { (submission, result.await) }
+        };
+        let mut results: FuturesUnordered<_> = submissions.into_iter().map(send_event).collect();
+        let entry = self.clone();
+        tokio::spawn(async move {
+            while let Some((submission, result)) = results.next().await {
+                if let Some(error) = entry.find_failure(&submission, result) {
+                    let pending = entry.state.lock().pending.remove(&submission.to_key());
+                    if let Some(pending) = pending {
+                        pending.send_result(Err(error));
+                    }
+                }
+            }
+        });
+    }
+
+    fn find_failure(
+        &self,
+        submission: &Submission,
+        result: Result<Execution, ClientError>,
+    ) -> Option<ApiError> {
+        let failure = match result {
+            Ok(execution) if *execution.event() == submission.event => {
+                self.get_feed(submission.account, submission.shard).activity.notify_one();
+                return None;
+            }
+            Ok(_) => {
+                self.release_client_order_id(submission);
+                let error = ClientError::NumberConflict(submission.event.number);
+                return Some(ErrorCode::NotExecuted.with_message(error));
+            }
+            Err(ClientError::Submission { failure, .. }) => failure,
+            Err(error) => return Some(describe_unknown_outcome(error)),
+        };
+        Some(match failure {
+            SubmissionFailure::BelowFloor => {
+                self.release_client_order_id(submission);
+                ErrorCode::NotExecuted.with_message(failure)
+            }
+            SubmissionFailure::Expired { .. } => ErrorCode::NotExecuted.with_message(failure),
+            // For a duplicate, an earlier attempt may have executed before the key was revoked.
+            SubmissionFailure::Unauthorized if !submission.is_duplicate => ErrorCode::Forbidden
+                .with_message(format!(
+                    "account {} is not registered in shard {}, or its key may not trade there",
+                    submission.account, submission.shard
+                )),
+            SubmissionFailure::Unknown { .. } => describe_unknown_outcome("no receipt arrived"),
+            _ => describe_unknown_outcome(failure),
+        })
+    }
+
+    /// The event can never execute, so a repetition of the request must get a new number.
+    fn release_client_order_id(&self, submission: &Submission) {
+        let Some(id) = &submission.client_order_id else { return };
+        let store = &mut self.state.lock().store;
+        let stored = store.get::<StoredRequest>(Key::Request(submission.account, id));
+        if matches!(stored, Ok(Some(stored)) if stored.event == submission.event) {
+            store.remove(Key::Request(submission.account, id));
+        }
+    }
+
+    /// Bounds the wait when the store or the feed stalls, which the SDK's timeout does not cover.
+    pub(super) async fn expire_requests(self: Arc<Self>) -> Result<(), GatewayError> {
+        loop {
+            tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
+            let now = Instant::now();
+            let overdue: Vec<_> =
+                self.state.lock().pending.extract_if(|_, event| event.deadline <= now).collect();
+            for (_, pending) in overdue {
+                pending.send_result(Err(describe_unknown_outcome("no receipt arrived")));
+            }
+        }
+    }
+}
+
+pub fn describe_unknown_outcome(cause: impl std::fmt::Display) -> ApiError {
+    ErrorCode::Unknown.with_message(format!(
+        "the outcome is unknown ({cause}); repeat the request with the same client_order_id"
+    ))
+}

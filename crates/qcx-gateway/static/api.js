@@ -1,0 +1,95 @@
+/** The gateway's REST and WebSocket interfaces. */
+
+const TOKEN_KEY = "qcx-token";
+const RETRY_DELAY_MS = 1000;
+
+export class ApiError extends Error {
+  /** @param {{code: string, message: string, receipt_id?: string}} body */
+  constructor({ code, message, receipt_id }) {
+    super(message);
+    this.code = code;
+    this.receiptId = receipt_id;
+  }
+}
+
+/**
+ * A request without a well-formed answer may have executed.
+ * @param {unknown} error
+ */
+export function toApiError(error) {
+  if (error instanceof ApiError) return error;
+  return new ApiError({ code: "unknown", message: `the gateway did not answer (${error})` });
+}
+
+/** @param {string} token */
+export function saveToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token.trim());
+}
+
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
+/** @type {(path: string, method?: string, body?: object) => Promise<string>} */
+export async function fetchText(path, method, body) {
+  const headers = { Authorization: `Bearer ${getToken()}` };
+  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body) });
+  if (!response.ok) throw new ApiError((await response.json()).error);
+  return response.text();
+}
+
+/** @param {Parameters<typeof fetchText>} request */
+export async function fetchJson(...request) {
+  return JSON.parse(await fetchText(...request));
+}
+
+/**
+ * Runs `task` forever, with a pause between two runs.
+ * @type {(task: () => Promise<void>, delayMs: number) => void}
+ */
+export function repeatTask(task, delayMs) {
+  task().finally(() => setTimeout(repeatTask, delayMs, task, delayMs));
+}
+
+/** A WebSocket that authenticates and reconnects. Any failed call also reconnects it. */
+export class Stream {
+  /** @type {WebSocket | undefined} */
+  #socket;
+  /** @type {Map<number, (result: unknown) => void>} */
+  #calls = new Map();
+  #lastId = 0;
+
+  /** @param {{onOpen(): void, onClose(): void, onMessage(message: StreamMessage): void}} listener */
+  openConnection(listener) {
+    const socket = new WebSocket(new URL("v1/ws", location.href).href.replace(/^http/, "ws"));
+    this.#socket = socket;
+    socket.onopen = () =>
+      this.callMethod("authenticate", { token: getToken() }).then(listener.onOpen);
+    socket.onclose = () => {
+      this.#calls.clear();
+      listener.onClose();
+      setTimeout(() => this.openConnection(listener), RETRY_DELAY_MS);
+    };
+    socket.onmessage = ({ data }) => {
+      const message = JSON.parse(data);
+      if (message.type === "error") socket.close();
+      else if (message.type === "result") this.#calls.get(message.id)?.(message.result);
+      else listener.onMessage(message);
+      this.#calls.delete(message.id);
+    };
+  }
+
+  /**
+   * The promise stays pending if the connection closes; `onOpen` then starts over.
+   * @param {string} method
+   * @param {object} params
+   * @returns {Promise<any>}
+   */
+  callMethod(method, params) {
+    return new Promise((resolve) => {
+      if (this.#socket?.readyState !== WebSocket.OPEN) return;
+      this.#calls.set(++this.#lastId, resolve);
+      this.#socket.send(JSON.stringify({ id: this.#lastId, method, params }));
+    });
+  }
+}

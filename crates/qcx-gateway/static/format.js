@@ -1,0 +1,35 @@
+/** Formats decimal strings without converting them to floating point. */
+
+/** @param {string} decimal */
+export function countDecimalPlaces(decimal) {
+  return (decimal.split(".")[1] ?? "").length;
+}
+
+/**
+ * Groups the thousands and pads the fraction to the decimal places of `step`. It never rounds.
+ * @param {string} decimal
+ */
+export function formatDecimal(decimal, step = "1") {
+  const [integer, fraction = ""] = decimal.split(".");
+  const padded = fraction.padEnd(countDecimalPlaces(step), "0");
+  return BigInt(integer).toLocaleString("en-US") + (padded && `.${padded}`);
+}
+
+/**
+ * For values that the console derives, such as totals and axis labels.
+ * @type {(value: number, step: string) => string}
+ */
+export function formatRounded(value, step) {
+  const digits = countDecimalPlaces(step);
+  return formatDecimal(value.toFixed(digits));
+}
+
+/** @param {string} time RFC 3339 */
+export function formatTime(time) {
+  return new Date(time).toTimeString().slice(0, "00:00:00".length);
+}
+
+/** @param {string} identifier Such as `partially_filled`. */
+export function formatLabel(identifier) {
+  return identifier[0].toUpperCase() + identifier.slice(1).replaceAll("_", " ");
+}

@@ -1,0 +1,90 @@
+/** The parts of the API's objects that the console uses; see openapi.json. */
+
+type Side = "buy" | "sell";
+type Level = [price: string, quantity: string];
+
+interface Market {
+  pair: string;
+  base: string;
+  quote: string;
+  shard: number;
+  tick_size: string;
+  lot_size: string;
+  status: string;
+  taker_fee_ppm: number;
+}
+
+interface Trade {
+  price: string;
+  quantity: string;
+  taker_side: Side;
+  time: string;
+}
+
+type Candle = Record<"time" | "open" | "high" | "low" | "close" | "volume", string>;
+
+interface Order {
+  order_id: string;
+  pair: string;
+  side: Side;
+  price: string | null;
+  quantity: string;
+  open_quantity: string;
+  filled_quantity: string;
+  status: string;
+  created_at: string;
+}
+
+interface Completion {
+  order: Order | null;
+  cancelled_count: number | null;
+  receipt_id: string;
+}
+
+interface AccountUpdate {
+  shard: number;
+  feed_index: number;
+  receipt_id: string;
+  time: string;
+  reports: {
+    kind: string;
+    order: Order | null;
+    fill: { price: string; quantity: string } | null;
+  }[];
+}
+
+interface Health {
+  status: string;
+  venue: string;
+  epoch: number;
+  operators: { name: string; status: string; errors: string[] }[];
+  shards: {
+    shard: number;
+    status: string;
+    connected_operators: number[];
+    height: number;
+    sequence: number;
+    read_latency_us: number;
+  }[];
+}
+
+interface Receipt {
+  update: { shard: number; records: object[] };
+  certificate: {
+    header: {
+      epoch: number;
+      group: number;
+      height: number;
+      time: number;
+      outcomes_root: string;
+      state_root: string;
+    };
+    signatures: { operator: number; signature: string }[];
+  };
+}
+
+type MarketMessage = { type: "snapshot" | "update"; pair: string; sequence: number } & (
+  { channel: "depth"; bids: Level[]; asks: Level[] } | { channel: "trades"; trades: Trade[] }
+);
+
+type StreamMessage = MarketMessage | (AccountUpdate & { channel: "account" });

@@ -1,0 +1,228 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import fs from "node:fs";
+import net from "node:net";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { text as readText } from "node:stream/consumers";
+import { after, test } from "node:test";
+import {
+  BUYER,
+  ChildProcess,
+  SELLER,
+  TIMEOUT_MS,
+  Venue,
+  assertIncludes,
+  waitUntil,
+} from "./harness.js";
+
+const buildDirectory = fs.mkdtempSync(path.join(tmpdir(), "qcx-initiator-"));
+after(() => fs.rmSync(buildDirectory, { recursive: true }));
+const executable = path.join(buildDirectory, "initiator");
+const compilerFlags = "-std=c++14 -Wall -Wextra -Werror -lquickfix -lpthread".split(" ");
+execFileSync("g++", [`${import.meta.dirname}/initiator.cpp`, "-o", executable, ...compilerFlags]);
+
+/** Debian's package lacks the standard data dictionary, but the `fixer` crate ships it. */
+function findDictionary() {
+  const args = "metadata --quiet --format-version 1 --filter-platform host-tuple".split(" ");
+  const { packages } = JSON.parse(execFileSync("cargo", args, { maxBuffer: 1 << 28 }));
+  return path.join(
+    packages.find(({ name }) => name === "fixer").manifest_path,
+    "../src/spec/FIX44.xml",
+  );
+}
+const dictionary = findDictionary();
+
+function parseFields(text) {
+  return Object.fromEntries(
+    text
+      .replaceAll("\x01", "|")
+      .split("|")
+      .map((field) => field.split("=")),
+  );
+}
+
+/** A QuickFIX session that validates every message against the FIX 4.4 dictionary. */
+class Initiator extends ChildProcess {
+  #execIds = new Set();
+
+  constructor(context, venue, account, previous) {
+    const settingsPath = path.join(venue.directory, `initiator-${account}.cfg`);
+    const settings = `[SESSION] ConnectionType=initiator BeginString=FIX.4.4 TargetCompID=QCX
+      SenderCompID=account-${account} Password=${venue.getToken(account)} HeartBtInt=30
+      StartTime=00:00:00 EndTime=00:00:00 FileStorePath=initiator SocketConnectHost=127.0.0.1
+      SocketConnectPort=${venue.addresses.fix_address.split(":")[1]}`;
+    fs.writeFileSync(
+      settingsPath,
+      `${settings.replace(/\s+/g, "\n")}\nDataDictionary=${dictionary}\n`,
+    );
+    super(executable, [settingsPath], venue.directory);
+    if (previous) this.#execIds = previous.#execIds;
+    context.after(() => this.sendSignal("SIGKILL"));
+  }
+
+  async waitForLogon() {
+    await waitUntil(
+      () => this.lines.includes("event=logon"),
+      () => this.lines,
+    );
+    return this;
+  }
+
+  /** Sends `request`, if there is one, and asserts the next reports and rejects. */
+  async assertExchange(request, ...expectedAnswers) {
+    if (request) this.child.stdin.write(`${request}\n`);
+    const answers = [];
+    while (answers.length < expectedAnswers.length) {
+      const fields = parseFields(
+        await waitUntil(
+          () => this.lines.shift(),
+          () => expectedAnswers,
+        ),
+      );
+      const isRepeated = fields[97] === "Y" && this.#execIds.has(fields[17]);
+      if ((!fields.event || fields[35] === "3") && !isRepeated) answers.push(fields);
+      this.#execIds.add(fields[17]);
+    }
+    assertIncludes(answers, expectedAnswers.map(parseFields));
+    return answers;
+  }
+}
+
+const ASK = "55=BTC-USD|54=2|40=2";
+const BID = "55=BTC-USD|54=1|40=2";
+
+test("QuickFIX trades, replaces and cancels, also after a node is killed", async (context) => {
+  const venue = await Venue.start(context);
+  const seller = await new Initiator(context, venue, SELLER).waitForLogon();
+  const buyer = await new Initiator(context, venue, BUYER).waitForLogon();
+  await seller.assertExchange(`35=D|11=a|${ASK}|44=100|38=10`, "35=8|150=0|39=0|11=a|151=10");
+  const [, fill] = await buyer.assertExchange(
+    "35=D|11=b|55=BTC-USD|54=1|40=1|38=4",
+    "150=0",
+    "150=F|39=2|31=100|32=4|851=2",
+  );
+  await venue.verifyReceipt(BUYER, fill[527]);
+  await seller.assertExchange(null, "150=F|39=1|11=a|14=4|151=6|851=1");
+
+  venue.signalNode(2, "SIGKILL");
+  await seller.assertExchange(
+    `35=G|11=a2|41=a|${ASK}|44=103|38=9`,
+    "150=5|39=1|11=a2|41=a|38=9|14=4|151=5",
+  );
+  await buyer.assertExchange(`35=D|11=b2|${BID}|44=103|38=2|59=4`, "150=0", "150=F|39=2|6=103");
+  await seller.assertExchange(null, "150=F|11=a2|14=6|151=3|6=101");
+  await seller.assertExchange(`35=H|11=a2|790=s|${ASK}`, "150=I|39=1|14=6|790=s");
+  await seller.assertExchange(`35=G|11=a3|41=a2|${ASK}|44=103|38=6`, "35=9|434=2|39=1");
+  await seller.assertExchange(`35=G|11=a3|41=a2|${BID}|44=103|38=9`, "35=9|434=2|39=1");
+  await buyer.assertExchange(`35=D|11=b3|${BID}|44=103|38=1|18=6`, "150=8|39=8|11=b3");
+  await seller.assertExchange(`35=F|11=c|41=a2|${ASK}`, "150=4|39=4|11=c|41=a2|14=6|151=0");
+  await seller.assertExchange(`35=F|11=c2|41=a2|${ASK}`, "35=9|434=1|102=0|39=4");
+  await seller.assertExchange(`35=F|11=c3|41=none|${ASK}`, "35=9|102=1|39=8");
+  await seller.assertExchange(`35=H|11=none|${ASK}`, "150=I|39=8|103=5");
+
+  const order = `35=D|11=d|${ASK}|44=200|38=1|59=6|126=22000101-00:00:00`;
+  await seller.assertExchange(order, "150=0");
+  await seller.assertExchange(order, "150=I|39=0");
+  await seller.assertExchange(`35=D|11=d|${ASK}|44=201|38=1`, "150=8|103=6|39=0");
+  await seller.assertExchange("35=q|11=m|530=1|55=BTC-USD", "35=r|11=m|531=1|533=1", "150=4|11=d");
+  await seller.assertExchange(`35=D|11=e|${ASK}|44=200|38=1`, "150=0");
+  await seller.assertExchange("35=q|11=m2|530=7", "150=4|11=e", "35=r|531=7|533=1");
+  await seller.assertExchange("35=q|11=m3|530=1|55=X", "35=r|531=0|532=1");
+  await seller.assertExchange(`35=D|11=f|${ASK}|44=1|38=1000`, "150=8|103=3");
+  await seller.assertExchange("35=D|11=g|55=X|54=2|40=1|38=1", "150=8|103=1");
+  await seller.assertExchange(`35=D|11=g|${ASK}|44=1`, "event=admin|35=3|371=38");
+  await seller.assertExchange(`35=D|11=g|${ASK}|44=1|38=1|111=1`, "event=admin|35=3|371=111");
+  await seller.assertExchange("35=V|262=x", "35=j|380=3");
+});
+
+test("fills that the client or the gateway missed are resent", async (context) => {
+  const venue = await Venue.start(context);
+  let seller = await new Initiator(context, venue, SELLER).waitForLogon();
+  const order = `35=D|11=a|${ASK}|44=100|38=10`;
+  await seller.assertExchange(order, "150=0");
+  seller.child.stdin.end();
+  await seller.exit;
+  await venue.placeOrder("bid", "buy", "100", "1");
+  const storePath = venue.getPath(`gateway/data/fix/FIX.4.4-QCX-account-${SELLER}.body`);
+  await waitUntil(() => fs.readFileSync(storePath, "utf8").includes("150=F"));
+  seller = new Initiator(context, venue, SELLER, seller);
+  await seller.assertExchange(null, "150=F|43=Y|32=1|14=1");
+
+  await venue.gateway.sendSignal("SIGKILL");
+  venue.runCommand(`order buy 2 BTC-USD --market -a ${BUYER}`);
+  // QuickFIX only stores this order, so the gateway must request it after the next Logon.
+  seller.child.stdin.end(`35=D|11=b|${ASK}|44=101|38=1\n`);
+  await seller.exit;
+  await venue.startGateway();
+  seller = new Initiator(context, venue, SELLER, seller);
+  await seller.assertExchange(null, "150=F|11=a|32=2|14=3", "150=0|11=b");
+  await seller.assertExchange(order, "150=I|14=3");
+  assert.equal(venue.runCommand(`orders -a ${SELLER}`).open_orders.length, 2);
+});
+
+test("killing the gateway during a burst of orders duplicates nothing", async (context) => {
+  const ORDER_COUNT = 1000;
+  const venue = await Venue.start(context);
+  await venue.placeOrder("ask", "sell", "100", "100");
+  const orders = Array.from(
+    { length: ORDER_COUNT },
+    (_, index) => `35=D|11=${index}|${BID}|44=100|38=0.01\n`,
+  );
+  const first = await new Initiator(context, venue, BUYER).waitForLogon();
+  const listFills = ({ lines }) =>
+    lines.filter((line) => line.includes("\x01150=F")).map(parseFields);
+  first.child.stdin.write(orders.join(""));
+  await waitUntil(() => listFills(first).length);
+  await venue.gateway.sendSignal("SIGKILL");
+  first.child.stdin.end();
+  await first.exit;
+  await venue.startGateway();
+  const second = await new Initiator(context, venue, BUYER).waitForLogon();
+  second.child.stdin.write(`${orders.join("")}35=D|11=last|${BID}|44=100|38=0.01\n`);
+  const countDistinct = (tag) =>
+    new Set([first, second].flatMap(listFills).map((fill) => fill[tag])).size;
+  await waitUntil(
+    () => countDistinct(11) === ORDER_COUNT + 1,
+    () => `${countDistinct(11)} fills; ${second.lines.slice(-3)}`,
+  );
+  assert.equal(countDistinct(17), ORDER_COUNT + 1);
+  const { balances } = await venue.sendRequest(BUYER, "GET", "balances");
+  assert.equal(balances[0].available, `${1_000_000 - ORDER_COUNT - 1}`);
+});
+
+test("a timeout is Pending New", async (context) => {
+  const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "200"));
+  const seller = await new Initiator(context, venue, SELLER).waitForLogon();
+  [0, 1].forEach((index) => venue.signalNode(index, "SIGKILL"));
+  const [report] = await seller.assertExchange(`35=D|11=a|${ASK}|44=100|38=1`, "150=A|39=A");
+  assert.match(report[58], /unknown/);
+});
+
+test("a bad Logon or malformed message leaves the session usable", async (context) => {
+  const venue = await Venue.start(context);
+  const time = new Date().toISOString().replaceAll("-", "").replace("T", "-").replace("Z", "");
+  function encodeMessage(type, fields) {
+    const body = `35=${type}|49=account-${SELLER}|56=QCX|52=${time}|${fields}|`;
+    const text = `8=FIX.4.4|9=${body.length}|${body}`.replaceAll("|", "\x01");
+    const checksum = Buffer.from(text).reduce((sum, byte) => sum + byte) % 256;
+    return `${text}10=${`${checksum}`.padStart(3, "0")}\x01`;
+  }
+  const encodeLogon = (account) =>
+    encodeMessage("A", `34=1|98=0|108=30|141=Y|554=${venue.getToken(account)}`);
+  for (const [input, expected] of [
+    ["GET / HTTP/1.1\r\n", /^$/],
+    ["8=FIX.4.4\x019=999999\x01", /^$/],
+    [encodeLogon(BUYER), /35=5.*Password/],
+    [encodeMessage("0", "34=1"), /must be a Logon/],
+    [encodeLogon(SELLER) + encodeMessage("0", "34="), /tag 34 has no value/],
+    [
+      encodeLogon(SELLER) + encodeMessage("1", "34=2|112=x") + encodeMessage("5", "34=3"),
+      /35=A.*112=x.*35=5/,
+    ],
+  ]) {
+    const socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");
+    socket.write(input);
+    assert.match(await readText(socket), expected);
+  }
+});

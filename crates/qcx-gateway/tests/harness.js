@@ -1,0 +1,200 @@
+/** Real `qcx` processes in a temporary directory, and clients of the gateway. */
+
+import Ajv from "ajv/dist/2020.js";
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import WebSocket from "ws";
+
+export const TIMEOUT_MS = 60_000;
+const TARGET_DIRECTORY = process.env.CARGO_TARGET_DIR ?? `${import.meta.dirname}/../../../target`;
+export const EXECUTABLE = path.resolve(
+  process.env.QCX_EXECUTABLE ?? `${TARGET_DIRECTORY}/debug/qcx`,
+);
+export const FREE_PORTS = "--listen 127.0.0.1:0 --fix-listen 127.0.0.1:0";
+export const [SELLER, BUYER] = [1, 2];
+
+const openapi = JSON.parse(fs.readFileSync(`${import.meta.dirname}/../static/openapi.json`));
+const validator = new Ajv({ strict: false, validateFormats: false }).addSchema(openapi, "api");
+
+/** Returns the first truthy result of `getValue`. */
+export async function waitUntil(getValue, describeState = () => `${getValue}`) {
+  for (const deadline = Date.now() + TIMEOUT_MS; Date.now() < deadline; await sleep(5)) {
+    const value = await getValue();
+    if (value) return value;
+  }
+  assert.fail(`timeout: ${describeState()}`);
+}
+
+function selectMembers(actual, expected) {
+  if (!(actual instanceof Object && expected instanceof Object)) return actual;
+  if (Array.isArray(actual))
+    return actual.map((item, index) => selectMembers(item, expected[index]));
+  return Object.fromEntries(
+    Object.keys(expected).map((key) => [key, selectMembers(actual[key], expected[key])]),
+  );
+}
+
+/** Asserts equality, except that objects in `actual` may have additional members. */
+export function assertIncludes(actual, expected) {
+  assert.deepEqual(selectMembers(actual, expected), expected, JSON.stringify({ actual, expected }));
+}
+
+export function createOrder(client_order_id, side, price, quantity, options = {}) {
+  return { client_order_id, pair: "BTC-USD", side, price, quantity, ...options };
+}
+
+export class ChildProcess {
+  lines = [];
+
+  constructor(executable, args, cwd) {
+    this.child = spawn(executable, args, { cwd, stdio: ["pipe", "pipe", "inherit"] });
+    this.exit = once(this.child, "exit");
+    createInterface(this.child.stdout).on("line", (line) => this.lines.push(line));
+  }
+
+  async readReport() {
+    await waitUntil(() => this.lines.length > 0 || this.child.exitCode !== null);
+    return JSON.parse(this.lines[0]);
+  }
+
+  sendSignal(signal) {
+    this.child.kill(signal);
+    return this.exit;
+  }
+}
+
+/** A cluster in which `SELLER` has BTC and `BUYER` has USD, and a gateway for both. */
+export class Venue {
+  directory = fs.mkdtempSync(path.join(tmpdir(), "qcx-gateway-"));
+
+  static async start(context, editConfig = (text) => text) {
+    const venue = new Venue();
+    context.after(async () => {
+      await venue.gateway?.sendSignal("SIGKILL");
+      venue.runCommand("cluster down");
+      fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
+    });
+    venue.runCommand("cluster up");
+    venue.runCommand(`deposit 100 BTC -a ${SELLER}`);
+    venue.runCommand(`deposit 1000000 USD --pair BTC-USD -a ${BUYER}`);
+    venue.runCommand(`gateway init -a ${SELLER} -a ${BUYER} ${FREE_PORTS}`);
+    const configPath = venue.getPath("gateway/gateway.toml");
+    const config = fs.readFileSync(configPath, "utf8").replace("= 10000", `= ${TIMEOUT_MS}`);
+    fs.writeFileSync(configPath, editConfig(config));
+    await venue.startGateway();
+    return venue;
+  }
+
+  getPath(name) {
+    return path.join(this.directory, "qcx-local", name);
+  }
+
+  getToken(account) {
+    return fs.readFileSync(this.getPath(`gateway/account-${account}.token`), "utf8").trim();
+  }
+
+  runCommand(command) {
+    const args = `${command} -C qcx-local --json --timeout ${TIMEOUT_MS}ms`.split(" ");
+    return JSON.parse(execFileSync(EXECUTABLE, args, { cwd: this.directory, encoding: "utf8" }));
+  }
+
+  async startGateway() {
+    this.gateway = new ChildProcess(
+      EXECUTABLE,
+      ["gateway", "-C", "qcx-local", "--json"],
+      this.directory,
+    );
+    this.addresses = await this.gateway.readReport();
+  }
+
+  signalNode(index, signal) {
+    process.kill(parseInt(fs.readFileSync(this.getPath(`nodes/node-${index}/node.pid`))), signal);
+  }
+
+  fetchResponse(account, method, target, body) {
+    return fetch(`http://${this.addresses.http_address}/v1/${target}`, {
+      method,
+      headers: account ? { Authorization: `Bearer ${this.getToken(account)}` } : {},
+      body: typeof body === "string" ? body : JSON.stringify(body),
+    });
+  }
+
+  /** Returns the body with `httpStatus`, after validating it against the OpenAPI document. */
+  async sendRequest(account, method, target, body) {
+    const response = await this.fetchResponse(account, method, target, body);
+    const result = await response.json();
+    const matchesTarget = (route) =>
+      RegExp(`^${route.replace(/{\w+}/, "[^/]+")}(\\?|$)`).test(`/v1/${target}`);
+    let pointer = "#/components/responses/Error";
+    if (response.ok) {
+      const [route, operation] = [
+        Object.keys(openapi.paths).find(matchesTarget),
+        method.toLowerCase(),
+      ];
+      pointer = openapi.paths[route][operation].responses[200].$ref;
+      pointer ??= `#/paths/${encodeURI(route.replaceAll("/", "~1"))}/${operation}/responses/200`;
+    }
+    assert(
+      validator.validate(`api${pointer}/content/application~1json/schema`, result),
+      validator.errorsText(),
+    );
+    return { httpStatus: response.status, ...result };
+  }
+
+  placeOrder(clientOrderId, side, ...terms) {
+    return this.sendRequest(
+      side === "buy" ? BUYER : SELLER,
+      "POST",
+      "orders",
+      createOrder(clientOrderId, side, ...terms),
+    );
+  }
+
+  /** Checks the receipt with `qcx verify`, and returns it. */
+  async verifyReceipt(account, id) {
+    const text = await (await this.fetchResponse(account, "GET", `receipts/${id}`)).text();
+    fs.writeFileSync(path.join(this.directory, "receipt.json"), text);
+    this.runCommand("verify receipt.json");
+    return JSON.parse(text);
+  }
+
+  async openStream(account) {
+    const headers = account ? { Authorization: `Bearer ${this.getToken(account)}` } : {};
+    const stream = new StreamClient(
+      new WebSocket(`ws://${this.addresses.http_address}/v1/ws`, { headers }),
+    );
+    await once(stream.socket, "open");
+    return stream;
+  }
+}
+
+class StreamClient {
+  messages = [];
+  #lastId = 0;
+
+  constructor(socket) {
+    this.socket = socket;
+    socket.on("message", (data) => this.messages.push(JSON.parse(data)));
+    socket.on("error", (error) => this.messages.push({ error }));
+  }
+
+  sendCall(method, params, order) {
+    this.socket.send(JSON.stringify({ id: ++this.#lastId, method, params, order }));
+    return this.#lastId;
+  }
+
+  callMethod(...call) {
+    const id = this.sendCall(...call);
+    return waitUntil(() => this.messages.find((message) => message.id === id));
+  }
+
+  listMessages(channel) {
+    return this.messages.filter((message) => message.channel === channel);
+  }
+}

@@ -1,0 +1,78 @@
+use crate::arguments::AccountArguments;
+use crate::context::Context;
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::{Result, ensure};
+use qcx_gateway::{ClientSection, FixSection, GatewayConfig, create_token_file};
+use qcx_protocol::AccountId;
+use serde_json::json;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+/// Write gateway.toml, with one client and one random token for each account
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Account number; may be repeated
+    #[arg(long = "account", short, value_name = "ACCOUNT", env = "QCX_ACCOUNT", required = true)]
+    pub accounts: Vec<AccountId>,
+
+    /// A key with the read and trade scopes [default: a copy of <cluster>/keys/account-<ACCOUNT>.key]
+    #[arg(long = "key", value_name = "FILE", env = "QCX_KEY")]
+    pub key_path: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub addresses: ListenAddresses,
+}
+
+#[derive(clap::Args)]
+pub struct ListenAddresses {
+    /// Address for REST, WebSocket and the console; port 0 selects a free port
+    #[arg(long, value_name = "ADDRESS", default_value_t = GatewayConfig::default().listen_address)]
+    listen: SocketAddr,
+
+    /// Address for FIX
+    #[arg(long, value_name = "ADDRESS", default_value_t = FixSection::default().listen_address)]
+    fix_listen: SocketAddr,
+}
+
+pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Result<Report> {
+    let Arguments { accounts, key_path, addresses } = arguments;
+    ensure!(!config_path.exists(), "{} already exists; edit it instead", config_path.display());
+    let (session, directory) = (Session::open(context)?, config_path.with_file_name(""));
+    let mut config = GatewayConfig {
+        listen_address: addresses.listen,
+        fix: Some(FixSection { listen_address: addresses.fix_listen, ..FixSection::default() }),
+        ..GatewayConfig::default()
+    };
+    let mut rows = Vec::new();
+    for account in accounts {
+        let name = format!("account-{account}");
+        let key = AccountArguments { account, key_path: key_path.clone() }.load_key(&session)?;
+        let key_file = match &key_path {
+            Some(path) => std::path::absolute(path)?,
+            None => format!("{name}.key").into(),
+        };
+        let token_file = PathBuf::from(format!("{name}.token"));
+        let (key_path, token_path) = (directory.join(&key_file), directory.join(&token_file));
+        if !key_path.exists() {
+            key.save(&key_path)?;
+        }
+        if !token_path.exists() {
+            create_token_file(&token_path)?;
+        }
+        let token_path = token_path.to_string_lossy();
+        rows.push(json!({"name": name, "account": account, "token_file": token_path}));
+        config.clients.push(ClientSection {
+            name,
+            account,
+            key_file,
+            token_file,
+            read_only: false,
+        });
+    }
+    config.save(config_path)?;
+    let path = config_path.to_string_lossy();
+    let report =
+        Report::new(format!("Wrote {path}. Next: `qcx gateway`."), json!({"config": path}));
+    Ok(Report::from_rows("clients", &["name", "account", "token_file"], rows).merge("\n\n", report))
+}
