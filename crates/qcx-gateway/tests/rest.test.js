@@ -24,7 +24,7 @@ for (const isNodeKilled of [false, true]) {
       PATH: `${path.dirname(EXECUTABLE)}:${process.env.PATH}`,
     };
     if (isNodeKilled) venue.signalNode(0, "SIGKILL");
-    const output = execFileSync("bash", ["-ec", script], {
+    const output = execFileSync("bash", ["--norc", "-euc", script], {
       cwd: venue.directory,
       env,
       encoding: "utf8",
