@@ -27,6 +27,10 @@ impl Adversary {
         Self { strategy, is_active: Arc::default(), action_counts: Arc::default() }
     }
 
+    pub fn strategy(&self) -> Strategy {
+        self.strategy
+    }
+
     pub fn set_active(&self, is_active: bool) {
         self.is_active.store(is_active, Ordering::Relaxed);
     }

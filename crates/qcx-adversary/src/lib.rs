@@ -4,14 +4,24 @@
 //! them. [`Strategy`] lists the adversaries; `docs/threat-model.md` says what each achieves.
 
 mod adversary;
+mod collusion;
+mod experiment;
 mod forgery;
 mod ordering;
+mod scenario;
 mod strategy;
 
 pub use adversary::Adversary;
-pub use strategy::Strategy;
+pub use experiment::*;
+pub use scenario::run_seed;
+pub use strategy::{Strategy, StrategySet};
 
-use qcx_protocol::AccountId;
+use qcx_protocol::{AccountId, OPERATOR_COUNT, OperatorId};
+
+/// The honest operator that attacks single out: the next one in the leader rotation.
+fn select_victim(adversary: OperatorId) -> OperatorId {
+    OperatorId::ALL[(adversary.index() + 1) % OPERATOR_COUNT]
+}
 
 /// Whether the operator colludes with `account`, and tries to execute its requests first.
 fn is_accomplice(account: AccountId) -> bool {

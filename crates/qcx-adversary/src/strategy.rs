@@ -55,6 +55,36 @@ pub enum Strategy {
     ForgeSnapshots,
     /// Sends no outcomes or makers' fills to clients, and no header signatures to peers
     WithholdReceipts,
+    /// Reorders. In a simulation, a client sends each replica different content under one order ID
+    ClientConflictingContent,
+    /// Complains about an honest leader. In a simulation, a client sends only to that leader
+    ClientOneReplica,
+    /// Complains about an honest leader. In a simulation, a client sends to all but that leader
+    ClientThreeReplicas,
+    /// Reorders. In a simulation, a client hides invalid signatures among valid ones
+    ClientBadSignatures,
+    /// Reorders. In a simulation, a client sends requests early and holds them back with `after`
+    ClientWaitingRequest,
+}
+
+/// Parsed from `all` or from comma-separated names.
+#[derive(Clone, Debug)]
+pub struct StrategySet(pub Vec<Strategy>);
+
+impl std::str::FromStr for StrategySet {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let all = Strategy::value_variants();
+        if text == "all" {
+            return Ok(Self(all.to_vec()));
+        }
+        let strategies = text.split(',').map(|name| ValueEnum::from_str(name, true));
+        strategies.collect::<Result<_, _>>().map(Self).map_err(|error| {
+            let names: Vec<_> = all.iter().map(Strategy::to_string).collect();
+            format!("{error}; expected all, or any of {}", names.join(", "))
+        })
+    }
 }
 
 impl std::fmt::Display for Strategy {
@@ -75,7 +105,12 @@ impl Strategy {
             Self::SlowIntermittent => box_all![SlowLeader::Intermittent],
             Self::StaleCut => box_all![OmittedLogs::All],
             Self::OmitLog => box_all![OmittedLogs::Victim, FalseLog::new(withhold_watermark)],
-            Self::Reorder => box_all![OmittedLogs::Victim, FalseLog::new(favor_accomplices)],
+            Self::Reorder
+            | Self::ClientConflictingContent
+            | Self::ClientBadSignatures
+            | Self::ClientWaitingRequest => {
+                box_all![OmittedLogs::Victim, FalseLog::new(favor_accomplices)]
+            }
             Self::Race => {
                 box_all![OmittedLogs::Victim, FalseLog::new(favor_accomplices), Injection::Racing]
             }
@@ -99,6 +134,9 @@ impl Strategy {
                 MessageFlood::default()
             ],
             Self::Forge | Self::ForgeOrders => box_all![Injection::Forged],
+            Self::ClientOneReplica | Self::ClientThreeReplicas => {
+                box_all![FalseLog::new(accuse_victim)]
+            }
             _ => Vec::new(),
         }
     }

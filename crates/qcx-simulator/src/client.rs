@@ -40,6 +40,8 @@ pub(crate) struct Client {
     pub pending_reads: BTreeMap<ReadId, Duration>,
     pub answers: BTreeMap<ReadId, ReadAnswer>,
     pub last_number: u64,
+    /// By operator. Replaces the network's `min_delay` on this client's connections.
+    pub delays: Option<[Duration; OPERATOR_COUNT]>,
     key: KeyId,
     flush_task: Option<TaskId>,
 }
@@ -74,6 +76,7 @@ impl Simulation {
             pending_reads: BTreeMap::new(),
             answers: BTreeMap::new(),
             last_number: 0,
+            delays: None,
             flush_task: None,
         });
         for operator in OperatorId::ALL {
@@ -87,6 +90,11 @@ impl Simulation {
         client
     }
 
+    pub fn reserve_number(&mut self, client: usize) -> OrderNumber {
+        self.clients[client].last_number += 1;
+        OrderNumber(self.clients[client].last_number)
+    }
+
     /// Submits `action` under the client's next event number.
     pub fn submit_action(
         &mut self,
@@ -95,8 +103,7 @@ impl Simulation {
         action: Action,
         options: SubmitOptions,
     ) -> Submission {
-        self.clients[client].last_number += 1;
-        let number = OrderNumber(self.clients[client].last_number);
+        let number = self.reserve_number(client);
         self.submit_event(client, shard, Event { number, action }, options)
     }
 

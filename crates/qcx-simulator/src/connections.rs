@@ -3,8 +3,8 @@
 use crate::node::START_TIME;
 use crate::scheduler::Task;
 use crate::{NodeIndex, Simulation};
-use qcx_protocol::codec;
 use qcx_protocol::message::{ClientMessage, NodeMessage};
+use qcx_protocol::{OPERATOR_COUNT, codec};
 use qcx_replica::ConnectionId;
 use qcx_replica::frontend::FrontendInput;
 use std::time::Duration;
@@ -67,6 +67,22 @@ impl Simulation {
         self.connections.iter().find(|(_, connection)| is_match(connection)).map(|(&id, _)| id)
     }
 
+    /// Sets the client's smallest one-way delay to each operator. `None` is the network's delay.
+    pub fn set_client_delays(&mut self, client: usize, delays: Option<[Duration; OPERATOR_COUNT]>) {
+        self.clients[client].delays = delays;
+    }
+
+    fn draw_frame_arrival(&mut self, id: ConnectionId) -> Duration {
+        let arrival = self.network.draw_arrival(self.now(), &mut self.rng);
+        let delay = self.connections.get(&id).and_then(|connection| {
+            let operator = self.nodes[connection.node].context.operator;
+            Some(self.clients[connection.client].delays?[operator.index()])
+        });
+        delay.map_or(arrival, |delay| {
+            self.now().max(arrival - self.config.network.min_delay) + delay
+        })
+    }
+
     /// Sends `message` on the client's connection to an operator, if that connection is open.
     pub fn send_client_message(
         &mut self,
@@ -77,7 +93,7 @@ impl Simulation {
         let Some(id) = self.find_connection(client, operator_index) else { return };
         let frame = codec::encode(message);
         self.hash_frame(&frame);
-        let arrival = self.network.draw_arrival(self.now(), &mut self.rng);
+        let arrival = self.draw_frame_arrival(id);
         let connection = self.connections.get_mut(&id).expect("the connection was just found");
         connection.last_arrival_at_node = arrival.max(connection.last_arrival_at_node);
         self.scheduler
@@ -87,7 +103,7 @@ impl Simulation {
     pub(crate) fn send_to_client(&mut self, id: ConnectionId, message: &NodeMessage) {
         let frame = codec::encode(message);
         self.hash_frame(&frame);
-        let arrival = self.network.draw_arrival(self.now(), &mut self.rng);
+        let arrival = self.draw_frame_arrival(id);
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.last_arrival_at_client = arrival.max(connection.last_arrival_at_client);
         self.scheduler

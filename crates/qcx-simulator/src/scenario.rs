@@ -111,7 +111,16 @@ impl Scenario {
     }
 
     /// An adversary is the one fault, so with it no disk is damaged and no node stops for good.
-    pub fn run(mut self, adversary: Option<Adversary>) -> Result<Statistics, Violation> {
+    pub fn run(self, adversary: Option<Adversary>) -> Result<Statistics, Violation> {
+        self.run_with(adversary, Simulation::start_random_operation)
+    }
+
+    /// Like `run`, and calls `start_operation` for each `Step::Operation`.
+    pub fn run_with(
+        mut self,
+        adversary: Option<Adversary>,
+        mut start_operation: impl FnMut(&mut Simulation),
+    ) -> Result<Statistics, Violation> {
         if adversary.is_some() {
             self.steps.retain(|(_, step)| !is_disk_damage(step));
             self.failed_node = None;
@@ -129,7 +138,7 @@ impl Scenario {
                 simulation.run_for(start + time - simulation.now())?;
                 match step {
                     Step::Fault(fault, duration) => simulation.inject_fault(fault, duration),
-                    Step::Operation => simulation.start_random_operation(),
+                    Step::Operation => start_operation(&mut simulation),
                 }
             }
             simulation.run_for(start + self.heal_time - simulation.now())?;

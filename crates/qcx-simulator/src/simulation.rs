@@ -111,11 +111,6 @@ impl Simulation {
         &self.statistics
     }
 
-    /// For recording the events that an adversary signs with a client's key.
-    pub fn client_log_mut(&mut self) -> &mut ClientLog {
-        &mut self.client_log
-    }
-
     pub fn get_context(&self, node: NodeIndex) -> &ReplicaContext {
         &self.nodes[node].context
     }

@@ -9,6 +9,7 @@ use qcx_protocol::query::{AccountQuery, Query};
 use qcx_protocol::request::{ApprovalStatement, Request};
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::*;
+use qcx_reference::SendInterval;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
@@ -175,26 +176,48 @@ impl Simulation {
         self.start_read(client, shard, query);
     }
 
-    /// Sends a request that names the account's key but is signed by another.
-    fn send_forged_request(&mut self, client: usize, shard: ShardId) {
+    /// Signs a request for shard 0 outside the SDK, for `send_client_message`.
+    pub fn sign_request(
+        &mut self,
+        client: usize,
+        event: Event,
+        after: Option<OrderNumber>,
+    ) -> SignedRequest {
+        let account = self.clients[client].account;
+        let interval = SendInterval { started_at: START_TIME + self.now(), completed_at: None };
+        self.client_log.record_send(interval, ShardId(0), account, &event);
+        self.sign_with_key(client, ShardId(0), event, after, &derive_test_key("account", account.0))
+    }
+
+    fn sign_with_key(
+        &self,
+        client: usize,
+        shard: ShardId,
+        event: Event,
+        after: Option<OrderNumber>,
+        key: &SecretKey,
+    ) -> SignedRequest {
         let (now, sender) = (START_TIME + self.now(), &self.clients[client]);
-        let action = Action::Place(draw_order(&mut self.rng, shard));
         let request = Request {
             shard,
             account: sender.account,
             key: sender.public_key,
-            after: None,
+            after,
             expires_at: sender.core.estimate_shard_time(now, shard).unwrap_or(now)
                 + Duration::from_secs(3),
-            events: vec![Event { number: OrderNumber(self.rng.random()), action }],
+            events: vec![event],
             approvals: Vec::new(),
         };
-        let request = SignedRequest::sign(
-            request,
-            &sender.core.committee().cluster_id,
-            &derive_test_key("forger", 0),
-        );
-        let message = ClientMessage::Submit(request.expect("the request is well-formed"));
+        SignedRequest::sign(request, &sender.core.committee().cluster_id, key)
+            .expect("the request is well-formed")
+    }
+
+    /// Sends a request that names the account's key but is signed by another.
+    fn send_forged_request(&mut self, client: usize, shard: ShardId) {
+        let action = Action::Place(draw_order(&mut self.rng, shard));
+        let event = Event { number: OrderNumber(self.rng.random()), action };
+        let request = self.sign_with_key(client, shard, event, None, &derive_test_key("forger", 0));
+        let message = ClientMessage::Submit(request);
         for operator_index in 0..OPERATOR_COUNT {
             self.send_client_message(client, operator_index, &message);
         }

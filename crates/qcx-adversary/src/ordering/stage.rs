@@ -1,9 +1,9 @@
 //! Runs an `Attack` between the ordering stage and its driver.
 
-use crate::Adversary;
+use crate::{Adversary, select_victim};
 use qcx_consensus::{Block, ProposalStatement, Signed};
 use qcx_protocol::signature::Statement;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{OperatorId, Timestamp};
 use qcx_replica::ordering::{OrderingInput, OrderingMessage, OrderingStatus, Proposal};
 use qcx_replica::stage::StageReport;
 use qcx_replica::{Effect, Outbox, PeerMessage, ReplicaContext, Stage};
@@ -49,9 +49,8 @@ impl AttackContext {
         self.adversary.count_action(action);
     }
 
-    /// The honest operator that attacks single out: the next one in the leader rotation.
     pub fn get_victim(&self) -> OperatorId {
-        OperatorId::ALL[(self.replica.operator.index() + 1) % OPERATOR_COUNT]
+        select_victim(self.replica.operator)
     }
 
     /// Returns true at most once per `interval`, and schedules a poll at the end of the interval.

@@ -3,9 +3,11 @@
 mod bench;
 mod chaos;
 mod check;
+mod fairness;
 mod load;
 mod markets;
 mod node;
+mod simulate;
 
 /// Benchmarks, fault injection and checks for qcx
 #[derive(clap::Parser)]
@@ -24,7 +26,9 @@ pub enum Command {
     /// Run a Byzantine node in a test cluster
     Node(node::Arguments),
     /// Run seeded fault scenarios in the deterministic simulator
-    Simulate(qcx_simulator::command::Arguments),
+    Simulate(simulate::Arguments),
+    /// Measure overtakes and latency under each adversary in the simulator, and print CSV
+    Fairness(fairness::Arguments),
 }
 
 impl Command {
@@ -36,7 +40,8 @@ impl Command {
             Self::Load(arguments) => load::run(arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Node(arguments) => node::run(arguments),
-            Self::Simulate(arguments) => qcx_simulator::command::run(arguments),
+            Self::Simulate(arguments) => simulate::run(arguments),
+            Self::Fairness(arguments) => fairness::run(arguments),
         }
     }
 }

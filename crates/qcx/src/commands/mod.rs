@@ -14,6 +14,7 @@ mod dead_man_switch;
 mod demo;
 mod deposit;
 mod gateway;
+mod evidence;
 mod genesis;
 mod init;
 mod keygen;
@@ -92,6 +93,7 @@ define_commands! {
     Venue => venue,
     Init => init,
     Node => node,
+    Evidence => evidence,
     Audit => audit,
     Backup => backup,
     Restore => restore,

@@ -1,0 +1,107 @@
+//! A simulated client that signs requests itself, and chooses what each replica receives.
+
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::message::ClientMessage;
+use qcx_protocol::{OperatorId, OrderNumber, PairId, SignedRequest};
+use qcx_simulator::Simulation;
+
+use crate::{Adversary, Strategy, select_victim};
+
+/// Clients 0 and 1 follow the protocol.
+pub(crate) const COLLUDING_CLIENT: usize = 2;
+const BATCH_REQUEST_COUNT: usize = 4;
+
+pub(crate) struct ColludingClient {
+    adversary: Adversary,
+    victim: OperatorId,
+    /// The unused number for which a request is waiting.
+    withheld_number: Option<OrderNumber>,
+}
+
+fn sign_cancel(
+    simulation: &mut Simulation,
+    number: OrderNumber,
+    target: OrderNumber,
+    after: Option<OrderNumber>,
+) -> SignedRequest {
+    let event = Event { number, action: Action::Cancel { pair: PairId(0), target } };
+    simulation.sign_request(COLLUDING_CLIENT, event, after)
+}
+
+fn sign_next_request(simulation: &mut Simulation, after: Option<OrderNumber>) -> SignedRequest {
+    let number = simulation.reserve_number(COLLUDING_CLIENT);
+    sign_cancel(simulation, number, OrderNumber(0), after)
+}
+
+fn send_request(simulation: &mut Simulation, recipients: &[OperatorId], request: SignedRequest) {
+    let message = ClientMessage::Submit(request);
+    for recipient in recipients {
+        simulation.send_client_message(COLLUDING_CLIENT, recipient.index(), &message);
+    }
+}
+
+impl ColludingClient {
+    pub fn new(adversary: &Adversary, operator: OperatorId) -> Self {
+        Self {
+            adversary: adversary.clone(),
+            victim: select_victim(operator),
+            withheld_number: None,
+        }
+    }
+
+    /// Does nothing unless the adversary is active and has a `client-*` strategy.
+    pub fn send_requests(&mut self, simulation: &mut Simulation) {
+        let action = match self.adversary.strategy() {
+            _ if !self.adversary.is_active() => return,
+            Strategy::ClientConflictingContent => {
+                let number = simulation.reserve_number(COLLUDING_CLIENT);
+                for (target, operator) in (0..).map(OrderNumber).zip(OperatorId::ALL) {
+                    let request = sign_cancel(simulation, number, target, None);
+                    send_request(simulation, &[operator], request);
+                }
+                "order IDs with four contents"
+            }
+            Strategy::ClientOneReplica => {
+                let request = sign_next_request(simulation, None);
+                send_request(simulation, &[self.victim], request);
+                "requests to one replica"
+            }
+            Strategy::ClientThreeReplicas => {
+                let request = sign_next_request(simulation, None);
+                send_request(simulation, &self.victim.peers(), request);
+                "requests to three replicas"
+            }
+            Strategy::ClientBadSignatures => {
+                Self::send_invalid_batch(simulation);
+                "batches with an invalid signature"
+            }
+            Strategy::ClientWaitingRequest => {
+                self.send_waiting_request(simulation);
+                "waiting requests"
+            }
+            _ => return,
+        };
+        self.adversary.count_action(action);
+    }
+
+    fn send_invalid_batch(simulation: &mut Simulation) {
+        for index in 0..BATCH_REQUEST_COUNT {
+            let mut bytes = sign_next_request(simulation, None).as_bytes().to_vec();
+            // The lowest byte of the scalar, so that only the verification equation fails.
+            bytes[32] ^= u8::from(index == 1);
+            let request = SignedRequest::from_bytes(&bytes).expect("the body is unchanged");
+            send_request(simulation, &OperatorId::ALL, request);
+        }
+    }
+
+    /// Releases the previous waiting request, and sends the next.
+    fn send_waiting_request(&mut self, simulation: &mut Simulation) {
+        let number = simulation.reserve_number(COLLUDING_CLIENT);
+        if let Some(released) = self.withheld_number.replace(number) {
+            let request = sign_cancel(simulation, released, OrderNumber(0), None);
+            send_request(simulation, &OperatorId::ALL, request);
+        }
+        let request = sign_next_request(simulation, Some(number));
+        send_request(simulation, &OperatorId::ALL, request);
+    }
+}

@@ -1,0 +1,26 @@
+//! The simulator's random fault scenarios, with one operator replaced by an adversary.
+
+use crate::collusion::{COLLUDING_CLIENT, ColludingClient};
+use crate::{Adversary, Strategy};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId};
+use qcx_simulator::{Scenario, Statistics, Violation};
+
+/// The adversary starts with the clients' first operation and never stops.
+pub fn run_seed(strategy: Strategy, seed: u64) -> Result<Statistics, Violation> {
+    let adversary = Adversary::new(strategy);
+    let operator = OperatorId::ALL[seed as usize % OPERATOR_COUNT];
+    let mut client = ColludingClient::new(&adversary, operator);
+    let mut scenario = Scenario::generate(seed);
+    scenario.config.client_count = scenario.config.client_count.max(COLLUDING_CLIENT + 1);
+    let result = scenario.run_with(Some(adversary.to_simulated(operator)), |simulation| {
+        adversary.set_active(true);
+        client.send_requests(simulation);
+        simulation.start_random_operation();
+    });
+    let mut statistics = result.map_err(|violation| Violation {
+        description: format!("--adversary {strategy}: {}", violation.description),
+        ..violation
+    })?;
+    statistics.counters.extend(adversary.get_action_counts());
+    Ok(statistics)
+}

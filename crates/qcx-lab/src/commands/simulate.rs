@@ -1,0 +1,28 @@
+//! `qcx-lab simulate`.
+
+use anyhow::Result;
+use qcx_adversary::StrategySet;
+use qcx_simulator::{Statistics, command};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Arguments {
+    #[command(flatten)]
+    simulator: command::Arguments,
+    /// Run each seed with each of these Byzantine operators: `all`, or names from `node --help`
+    #[arg(long, value_name = "NAME,...", conflicts_with = "twins")]
+    adversary: Option<StrategySet>,
+}
+
+pub fn run(Arguments { simulator, adversary }: Arguments) -> Result<()> {
+    let Some(StrategySet(strategies)) = adversary else { return command::run(simulator) };
+    command::run_with(simulator, |seed| {
+        let mut totals = Statistics::default();
+        for &strategy in &strategies {
+            for (name, count) in qcx_adversary::run_seed(strategy, seed)?.counters {
+                totals.add_count(name, count);
+            }
+        }
+        Ok(totals)
+    })
+}

@@ -1,0 +1,145 @@
+use crate::context::Context;
+use crate::failure::{Failure, FailureKind};
+use crate::json_file::{PendingFile, read_json};
+use crate::report::Report;
+use anyhow::{Context as _, Result, ensure};
+use qcx_consensus::{Conflict, Evidence};
+use qcx_node::NodeStatus;
+use qcx_protocol::Committee;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Export or verify proof that an operator signed two conflicting statements
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Collect the proofs that running nodes hold, and save them
+    Export {
+        /// The file to write. It is not written if there is no proof
+        #[arg(value_name = "FILE")]
+        path: PathBuf,
+        /// Ask this status address instead of the local cluster's. Repeat for several nodes
+        #[arg(long = "node", value_name = "HOST:PORT")]
+        status_addresses: Vec<String>,
+    },
+    /// Verify exported proofs offline, from the genesis file alone. Exit code 5 if one is invalid
+    Verify {
+        /// A file written by `qcx evidence export`
+        #[arg(value_name = "FILE")]
+        path: PathBuf,
+        /// The trusted genesis file [default: <cluster>/genesis.toml]
+        #[arg(long = "genesis", value_name = "FILE")]
+        genesis_path: Option<PathBuf>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EvidenceFile {
+    format_version: u32,
+    proofs: Vec<Evidence>,
+}
+
+pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report> {
+    let committee = Committee::from_genesis(&match &command {
+        Command::Verify { genesis_path: Some(path), .. } => qcx_config::load_genesis(path)?,
+        _ => context.load_genesis()?,
+    });
+    match command {
+        Command::Export { path, mut status_addresses } => {
+            if status_addresses.is_empty() {
+                let cluster = context.open_local_cluster().context("no --node was given")?;
+                let addresses =
+                    cluster.nodes.iter().map(|node| node.info.status_address.to_string());
+                status_addresses.extend(addresses);
+            }
+            export_proofs(&committee, &status_addresses, &path)
+        }
+        Command::Verify { path, .. } => {
+            let proofs = verify_file(&committee, read_json(&path)?).map_err(|error| {
+                let (path, cluster_id) = (path.display(), committee.cluster_id);
+                let message = format!("{path} is not evidence for cluster {cluster_id}: {error:#}");
+                Failure::new(FailureKind::InvalidReceipt, message)
+            })?;
+            let report = Report::new("Valid evidence", json!({"is_valid": true}));
+            Ok(report.merge("\n", describe_proofs(&committee, &proofs)))
+        }
+    }
+}
+
+fn export_proofs(committee: &Committee, addresses: &[String], path: &Path) -> Result<Report> {
+    let (file, mut proofs, mut errors) = (PendingFile::create(path)?, Vec::new(), Vec::new());
+    for address in addresses {
+        let received = fetch_proofs(committee, address)
+            .inspect_err(|error| errors.push(format!("Cannot use node {address}: {error:#}\n")));
+        for proof in received.into_iter().flatten() {
+            if !proofs.contains(&proof) {
+                proofs.push(proof);
+            }
+        }
+    }
+    let (warnings, json) =
+        (errors.concat(), json!({"failed_node_count": errors.len(), "proofs": []}));
+    if errors.len() == addresses.len() {
+        return Err(Failure::new(FailureKind::Unavailable, warnings.trim_end()).into());
+    }
+    if proofs.is_empty() {
+        return Ok(Report::new(format!("{warnings}No evidence was found."), json));
+    }
+    let table = describe_proofs(committee, &proofs);
+    file.write_json(&EvidenceFile { format_version: FORMAT_VERSION, proofs })?;
+    Ok(Report::new(format!("{warnings}Saved {}", path.display()), json).merge("\n", table))
+}
+
+fn fetch_proofs(committee: &Committee, address: &str) -> Result<Vec<Evidence>> {
+    let status: NodeStatus =
+        serde_json::from_str(&qcx_cluster::fetch_endpoint(address, "/status")?)?;
+    ensure!(status.cluster_id == committee.cluster_id, "it serves cluster {}", status.cluster_id);
+    let proofs = status.groups.into_iter().flat_map(|group| group.ordering.evidence);
+    verify_proofs(committee, proofs.collect())
+}
+
+fn verify_file(
+    committee: &Committee,
+    file: serde_json::Result<EvidenceFile>,
+) -> Result<Vec<Evidence>> {
+    let EvidenceFile { format_version, proofs } = file?;
+    ensure!(
+        format_version == FORMAT_VERSION,
+        "format_version is {format_version}; expected {FORMAT_VERSION}"
+    );
+    ensure!(!proofs.is_empty(), "proofs is empty");
+    verify_proofs(committee, proofs)
+}
+
+fn verify_proofs(committee: &Committee, proofs: Vec<Evidence>) -> Result<Vec<Evidence>> {
+    for (index, proof) in proofs.iter().enumerate() {
+        proof.verify(committee).with_context(|| format!("proofs[{index}]"))?;
+    }
+    Ok(proofs)
+}
+
+fn describe_proofs(committee: &Committee, proofs: &[Evidence]) -> Report {
+    let rows = proofs.iter().map(|proof| {
+        let (conflict, group, view) = match &proof.conflict {
+            Conflict::Proposals([first, _]) => {
+                ("proposals", first.statement.group, Some(first.statement.block.view))
+            }
+            Conflict::Votes([first, _]) => {
+                ("votes", first.statement.group, Some(first.statement.block.view))
+            }
+            Conflict::Segments([first, _]) => ("segments", first.statement.group, None),
+        };
+        let operator = &committee.operators[proof.operator.index()].name;
+        json!({"operator": operator, "conflict": conflict, "group": group, "view": view})
+    });
+    Report::from_rows("proofs", &["operator", "conflict", "group", "view"], rows.collect())
+}

@@ -1,0 +1,52 @@
+//! One operator's node runs in the test process and equivocates.
+
+use crate::harness::{TIMEOUT, Workspace};
+use qcx_adversary::{Adversary, Strategy};
+use qcx_node::{Node, NodeConfig};
+use serde_json::{Value, json};
+use std::time::{Duration, Instant};
+
+#[test]
+fn equivocation_is_exported_and_verified_offline() {
+    let mut workspace = Workspace::start_funded_cluster();
+    workspace.assert_result("evidence export evidence.json", json!({"proofs": []}));
+    assert!(!workspace.get_path("evidence.json").exists());
+
+    let cluster = workspace.cluster.as_mut().unwrap();
+    let operator_name = cluster.genesis.operators[3].name.clone();
+    cluster.nodes[3].kill().unwrap();
+    let mut adversary = Adversary::new(Strategy::Equivocate);
+    adversary.set_active(true);
+    let config = NodeConfig::load(&cluster.nodes[3].config_path()).unwrap();
+    let node = Node::start_with_wrapper(config, &mut adversary).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while workspace.run_command("evidence export evidence.json")["proofs"] == json!([]) {
+        assert!(Instant::now() < deadline, "no evidence of {:?}", adversary.get_action_counts());
+        workspace.run_command("order buy 0.0001 BTC-USD --price 100 -a 2");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    node.stop().unwrap();
+    workspace.assert_result("evidence export evidence.json", json!({"failed_node_count": 1}));
+    workspace.cluster.as_mut().unwrap().stop().unwrap();
+    workspace.assert_error("evidence export evidence.json", 6, "Cannot use node");
+
+    workspace.write_file("genesis.toml", workspace.read_file("qcx-local/genesis.toml"));
+    let command = "evidence verify evidence.json --genesis genesis.toml --cluster absent";
+    let proofs = workspace.run_command(command)["proofs"].take();
+    assert_eq!(proofs[0]["operator"], operator_name);
+    assert!(proofs.as_array().unwrap().iter().all(|proof| proof["operator"] == operator_name));
+
+    let original: Value = workspace.read_file("evidence.json").parse().unwrap();
+    let (kind, pair) = original["proofs"][0]["conflict"].as_object().unwrap().iter().next().unwrap();
+    for (pointer, value, expected_text) in [
+        ("/proofs/0/operator", json!(0), "the signature of operator 0 is invalid"),
+        (&format!("/proofs/0/conflict/{kind}/1"), pair[0].clone(), "do not conflict"),
+        ("/proofs", json!([]), "proofs is empty"),
+        ("/format_version", json!(2), "format_version is 2"),
+    ] {
+        let mut altered = original.clone();
+        *altered.pointer_mut(pointer).unwrap() = value;
+        workspace.write_file("evidence.json", altered.to_string());
+        workspace.assert_error(command, 5, expected_text);
+    }
+}
