@@ -27,6 +27,15 @@ pub(super) struct Persistence {
     durable_proposal_view: View,
 }
 
+impl Persistence {
+    /// Drops the votes and timeouts that wait for their fsync.
+    pub fn discard_messages(&mut self) {
+        for record in &mut self.pending_records {
+            record.message = None;
+        }
+    }
+}
+
 impl Ordering {
     pub(super) fn load_log_records(&mut self, records: Vec<(u64, LogRecord)>) {
         for (sequence, record) in records {

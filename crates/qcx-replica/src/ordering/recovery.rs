@@ -79,6 +79,7 @@ impl Ordering {
             tracing::warn!(%group, %peer, "the write-ahead log was rolled back; rejoining");
             self.recovery.phase = Phase::Rejoining { rejoin_view: None };
             self.recovery.ready_view = None;
+            self.persistence.discard_messages();
             self.deliver_input(ReplicaInput::Execution(ExecutionInput::SetReady(false)));
             self.append_log_record(self.tree.root());
         }

@@ -137,3 +137,35 @@ fn replica_with_many_corrupt_files_recovers_and_carries_the_quorum() -> TestResu
     }
     Ok(())
 }
+
+#[test]
+fn late_detection_of_a_rollback_discards_the_queued_timeout() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(Fault::BackUpDisk(1), Duration::ZERO);
+    // Only nodes 0 and 1 form the TC, so only node 0 sees node 1 time out in the next view.
+    simulation.set_message_filter(|sender, recipient, message| {
+        (sender >= 2 || recipient < 2)
+            && !matches!(message, PeerMessage::Ordering(OrderingMessage::Proposal(_)))
+    });
+    simulation.submit_order(0, OperatorSet::ALL);
+    simulation.run_for(SECOND)?;
+
+    simulation.set_message_filter(|sender, _, _| sender != 0);
+    simulation.inject_fault(Fault::DamageDisk(1, DiskDamage::Rollback), SECOND / 10);
+    simulation.run_for(SECOND / 10)?;
+    simulation.inject_fault(
+        Fault::SlowStage { node: 1, stage: StageKind::Log, extra_delay: SECOND },
+        SECOND,
+    );
+    simulation.run_for(SECOND / 2)?;
+    assert!(get_status(&simulation, 1).ordering.is_voting);
+
+    simulation.set_message_filter(|_, _, message| {
+        matches!(message, PeerMessage::Ordering(OrderingMessage::Heartbeat(_)))
+    });
+    simulation.run_for(SECOND)?;
+    assert!(!get_status(&simulation, 1).ordering.is_voting);
+    simulation.heal_faults();
+    simulation.finish().map(drop)
+}
