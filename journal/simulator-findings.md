@@ -1,0 +1,25 @@
+# Bugs that the simulator found
+
+No run showed a fork, an unfair order, a double execution or lost data. A seed reproduces a bug only
+with the code and the generator of its time, so most bugs also have a scripted test or a planted bug.
+
+| # | symptom and rate | cause | fix | regression test |
+| --- | --- | --- | --- | --- |
+| 1 | After a power loss on all four nodes, three replicas denied an account for whose registration the client held a receipt. 8 of 600 seeds. | The QC that commits a block becomes durable only with the next vote. The replicas restarted one block short and answered lookups before committing it again. | A restarted replica votes at once, but answers only when its highest certified block has committed or no block with segments is uncommitted. | `last_receipt_survives_power_loss_on_all_replicas` |
+| 2 | After a power loss, an idle replica never served clients again. 6 of 12,000. | History ended with an empty block whose commit QC was lost. Execution waited to replay it, and nothing commits an empty block on an idle shard. | Blocks from local history count as committed. | seed 639 |
+| 3 | With one node down, 4,000 views committed nothing. Seed 35702. | A replica's root was ahead of its commit QC, which fix 2 makes possible. It saw no work and proposed only after its peers had timed out, so no two consecutive views had a QC. | A leader proposes while no known QC commits its root. | seed 35702 |
+| 4 | A replica sent a timeout after it had detected the rollback of its disk. Seed 39845. | The third peer's proof arrived while the statement waited for its fsync. A queued vote would have left in the same way. | Detection discards the queued statements. | `late_detection_of_a_rollback_discards_the_queued_timeout` |
+| 5 | After shard time stepped forward, orders were refused for 2 s. 2 of 600. | The SDK signed each retry with the same stale clock estimate. | An `Expired` or `TooFarAhead` refusal resamples the clocks. | `order_commits_promptly_after_shard_time_steps_forward` |
+| 6 | An admitted order expired silently in such a step, and missed the 2 s limit. 3 of 12,000. | No refusal told the SDK. | It samples the clocks every 500 ms while submissions are pending. | seed 712 |
+| 7 | After all nodes restarted with earlier clocks, reads and expiry checks hung. 2 of 4,000. | A read's `min_time` never decreased, and the expiry check's timeout grew with the step. | `min_time` follows the estimate down, and the timeout is capped. | `read_completes_after_shard_time_steps_back` (reads only) |
+| 8 | With one node dead and one clock far ahead, every request was refused as `TooFarAhead`. Seed 26657. | The dead node's last sample stayed in the SDK's median forever. | The median uses connected nodes when there are three. | seeds 26657, 36886 |
+
+## Mistakes in the checks
+
+- The first finality check knew a header only if a replica had delivered its batch to a frontend. A
+  batch that executes during a restart is not delivered, so a valid receipt was reported. The check
+  now also records the headers that replicas send to peers and to history.
+- The flood test reported growth twice, and both times the test was wrong. Its first version ended
+  after 0.36 s, before the first unanswered fetch expires at 2 s. The second compared two adjacent
+  phases, and failed when bounded hash tables doubled between them. Over 14 phases the heap was 10.7,
+  11.9, 13.6, 13.8 … 14.3 MB. The same limit per phase now applies to the mean of five phases.
