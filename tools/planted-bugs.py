@@ -43,7 +43,11 @@ BUGS = {
         "self.catch_up.commit_target = Some(last.certificate.block());",
         "",
     ),
-    "no-clock-sampling": ("qcx-client/src/core/mod.rs", "self.context.sessions.resample_clocks(now);", ""),
+    "no-clock-sampling": (
+        "qcx-client/src/core/mod.rs",
+        "self.context.sessions.resample_clocks(now);",
+        "",
+    ),
     "no-fsync": ("qcx-storage/src/wal/mod.rs", "self.file.sync_data()?;", ""),
     "no-deduplication-after-snapshot": (
         "qcx-engine/src/account.rs",
@@ -56,7 +60,11 @@ BUGS = {
         "is_successor(self.block.view, self.parent.view)",
         "(self.block.view > self.parent.view)",
     ),
-    "second-vote-in-a-view": (SAFETY, "view <= self.last_voted_view", "view < self.last_voted_view"),
+    "second-vote-in-a-view": (
+        SAFETY,
+        "view <= self.last_voted_view",
+        "view < self.last_voted_view",
+    ),
     "no-tc-comparison": (SAFETY, "&& qc_view >= tc.max_high_qc_view()", ""),
     "timeout-hides-qc": (SAFETY, "high_qc_view < self.one_chain_view", "false"),
     "horizon-from-one-log": (
@@ -64,10 +72,16 @@ BUGS = {
         "select_second_smallest(self.watermarks)",
         "self.watermarks.into_iter().max().unwrap()",
     ),
-    "quorum-of-2": ("qcx-protocol/src/ids.rs", "const QUORUM: usize = 3;", "const QUORUM: usize = 2;"),
+    "quorum-of-2": (
+        "qcx-protocol/src/ids.rs",
+        "const QUORUM: usize = 3;",
+        "const QUORUM: usize = 2;",
+    ),
 }
 
-TEST_COMMAND = "cargo test --release --no-fail-fast -p qcx-simulator --test simulation --test model_check"
+TEST_COMMAND = (
+    "cargo test --release --no-fail-fast -p qcx-simulator --test simulation --test model_check"
+)
 
 
 def copy_repository(destination):
@@ -98,7 +112,9 @@ def run_tests(directory):
         TEST_COMMAND.split(), cwd=directory, env=environment, capture_output=True, text=True
     )
     failures = []
-    for test, output in re.findall(r"---- (\S+) stdout ----(.*?)(?=\n----|\nfailures:)", result.stdout, re.S):
+    for test, output in re.findall(
+        r"---- (\S+) stdout ----(.*?)(?=\n----|\nfailures:)", result.stdout, re.S
+    ):
         check = re.search(r"seed \d+: \w+|check: \w+", output)
         failures.append(f"{test} ({check[0] if check else 'assertion'})")
     if result.returncode != 0 and not failures:

@@ -1,4 +1,4 @@
-"""Writes protocol.json from the schema in docs/protocol.md. Requires `pip install blake3 pynacl`."""
+"""Writes protocol.json from the schema in docs/protocol.md. Needs `pip install blake3 pynacl`."""
 
 import copy
 import hashlib
@@ -27,7 +27,7 @@ rng = random.Random(1)
 
 
 def parse_schema():
-    """Maps names to types. A type is a name or expression, a dict of fields or a list of variants."""
+    """Maps names to types. A type is a name or expression, a field dict or a variant list."""
     page = (DIRECTORY.parents[3] / "docs/protocol.md").read_text()
     text = page.split("```text")[1].split("```")[0]
     schema = {}

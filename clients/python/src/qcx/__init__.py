@@ -1,0 +1,51 @@
+"""An asyncio client and an offline receipt verifier for the qcx matching engine."""
+
+from .account import Account
+from .client import Client
+from .crypto import SigningKey
+from .errors import (
+    NumberBelowFloorError,
+    NumberConflictError,
+    QcxError,
+    UnauthorizedError,
+    UnavailableError,
+    UnknownOutcomeError,
+    VerificationError,
+)
+from .feed import AccountFeed
+from .receipts import load_receipt, save_receipt, verify_receipt
+from .results import Balance, Depth, Execution, FeedUpdate, Fill, Level, Market, OpenOrder, Removal
+from .venue import Topology, Venue
+from .wire import Receipt, RejectReason, RemovalCause, Side
+
+__all__ = [
+    "Account",
+    "AccountFeed",
+    "Balance",
+    "Client",
+    "Depth",
+    "Execution",
+    "FeedUpdate",
+    "Fill",
+    "Level",
+    "Market",
+    "NumberBelowFloorError",
+    "NumberConflictError",
+    "OpenOrder",
+    "QcxError",
+    "Receipt",
+    "RejectReason",
+    "Removal",
+    "RemovalCause",
+    "Side",
+    "SigningKey",
+    "Topology",
+    "UnauthorizedError",
+    "UnavailableError",
+    "UnknownOutcomeError",
+    "Venue",
+    "VerificationError",
+    "load_receipt",
+    "save_receipt",
+    "verify_receipt",
+]

@@ -1,0 +1,125 @@
+"""Resolves pair and asset names, and converts wire records to results."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from decimal import Decimal
+
+from . import wire
+from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal
+
+
+class Catalog:
+    """The genesis listings, extended by verified reads when a name or an ID is unknown."""
+
+    def __init__(
+        self, genesis: wire.Genesis, read_markets: Callable[[int], Awaitable[wire.ShardMarkets]]
+    ) -> None:
+        self._genesis = genesis
+        self._read_markets = read_markets
+        self._markets = {(entry.shard, entry.pair): Market(entry) for entry in genesis.markets}
+        self._markets_by_name = {market.name: market for market in self._markets.values()}
+        self._asset_names: dict[tuple[int, int], str] = {}
+        self._search_lock = asyncio.Lock()
+
+    async def find_market(self, name: str) -> Market:
+        if name in self._markets_by_name:
+            return self._markets_by_name[name]
+        # The lock is first in, first out, so orders that wait for one search keep their order.
+        async with self._search_lock:
+            if name not in self._markets_by_name:
+                await asyncio.gather(*map(self._load_shard, range(len(self._genesis.shard_groups))))
+                matches = [market for market in self._markets.values() if market.name == name]
+                if not matches:
+                    raise ValueError(f"pair {name!r} is not listed; names are case-sensitive")
+                if len(matches) > 1:
+                    raise ValueError(f"pair {name!r} is listed in {len(matches)} shards")
+                self._markets_by_name[name] = matches[0]
+            return self._markets_by_name[name]
+
+    async def get_asset_name(self, shard: int, asset: int) -> str:
+        if asset < len(self._genesis.assets):
+            return self._genesis.assets[asset]
+        if (shard, asset) not in self._asset_names:
+            await self._load_shard(shard)
+        return self._asset_names[shard, asset]
+
+    async def convert_order(self, shard: int, order: wire.OpenOrder) -> OpenOrder:
+        market = await self._get_market(shard, order.pair)
+        price, quantity = market.to_price(order.price), market.to_quantity(order.open_quantity)
+        return OpenOrder(order.number, market.name, order.side, price, quantity)
+
+    async def convert_execution(
+        self, record: wire.RecordExecuted, receipt: wire.Receipt
+    ) -> Execution:
+        number, action, outcome = record.event.number, record.event.action, record.outcome
+        fills: tuple[Fill, ...] = ()
+        filled_quantity = open_quantity = cancelled_quantity = Decimal(0)
+        match action, outcome:
+            case (
+                wire.ActionPlace(value=order) | wire.ActionReplace(order=order),
+                wire.OutcomePlaced() as placed,
+            ):
+                market = await self._get_market(receipt.update.shard, order.pair)
+                fills = tuple(
+                    _convert_fill(market, number, order.side, fill, is_maker=False)
+                    for fill in placed.fills
+                )
+                filled_quantity = market.to_quantity(sum(fill.quantity for fill in placed.fills))
+                open_quantity = market.to_quantity(placed.open_quantity)
+                cancelled_quantity = market.to_quantity(placed.cancelled_quantity)
+            case (
+                wire.ActionCancel(pair=pair) | wire.ActionReduce(pair=pair),
+                wire.OutcomeReduced() as reduced,
+            ):
+                market = await self._get_market(receipt.update.shard, pair)
+                open_quantity = market.to_quantity(reduced.open_quantity)
+                cancelled_quantity = market.to_quantity(reduced.cancelled_quantity)
+        return Execution(
+            number=number,
+            sequence=record.sequence,
+            reject_reason=outcome.value if isinstance(outcome, wire.OutcomeRejected) else None,
+            fills=fills,
+            filled_quantity=filled_quantity,
+            open_quantity=open_quantity,
+            cancelled_quantity=cancelled_quantity,
+            action=action,
+            outcome=outcome,
+            receipt=receipt,
+        )
+
+    async def convert_update(self, feed_index: int, receipt: wire.Receipt) -> FeedUpdate:
+        shard = receipt.update.shard
+        executions, removals = [], []
+        fills: list[Fill] = []
+        for record in receipt.update.records:
+            match record:
+                case wire.RecordExecuted():
+                    executions.append(await self.convert_execution(record, receipt))
+                    fills.extend(executions[-1].fills)
+                case wire.RecordMakerFill(pair=pair, order=number, side=side, fill=fill):
+                    market = await self._get_market(shard, pair)
+                    fills.append(_convert_fill(market, number, side, fill, is_maker=True))
+                case wire.RecordOrderRemoved():
+                    market = await self._get_market(shard, record.pair)
+                    quantity = market.to_quantity(record.quantity)
+                    removals.append(Removal(market.name, record.order, quantity, record.cause))
+        return FeedUpdate(feed_index, tuple(executions), tuple(fills), tuple(removals), receipt)
+
+    async def _get_market(self, shard: int, pair_id: int) -> Market:
+        if (shard, pair_id) not in self._markets:
+            await self._load_shard(shard)
+        return self._markets[shard, pair_id]
+
+    async def _load_shard(self, shard: int) -> None:
+        listed = await self._read_markets(shard)
+        for listing in listed.listings:
+            self._markets.setdefault((shard, listing.market.pair), Market(listing.market))
+        for asset in listed.assets:
+            self._asset_names[shard, asset.asset] = asset.name
+
+
+def _convert_fill(
+    market: Market, number: int, side: wire.Side, fill: wire.Fill, *, is_maker: bool
+) -> Fill:
+    price, quantity = market.to_price(fill.price), market.to_quantity(fill.quantity)
+    return Fill(market.name, number, side, price, quantity, fill.fee, is_maker)

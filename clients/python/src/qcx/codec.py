@@ -1,0 +1,223 @@
+"""The binary (postcard) encoding, driven by the type annotations in `wire`."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, fields, is_dataclass
+from decimal import Decimal
+from enum import StrEnum
+from functools import cache
+from io import BytesIO
+from types import NoneType
+from typing import Annotated, Any, NamedTuple, TypeAlias, get_args, get_origin, get_type_hints
+
+from .amounts import from_units, to_units
+
+
+@dataclass(frozen=True)
+class Unsigned:
+    """Annotates an integer below 2^`bit_count`."""
+
+    bit_count: int
+
+    def check_value(self, value: object) -> int:
+        if type(value) is not int or value >> self.bit_count:
+            raise ValueError(f"{value!r} is not an unsigned {self.bit_count}-bit integer")
+        return value
+
+
+@dataclass(frozen=True)
+class FixedLength:
+    """Annotates a byte string of exactly `length` bytes."""
+
+    length: int
+
+    def check_value(self, value: bytes) -> bytes:
+        if len(value) != self.length:
+            raise ValueError(f"expected {self.length} bytes, found {len(value)}")
+        return value
+
+
+OperatorId: TypeAlias = Annotated[int, Unsigned(2)]
+U8: TypeAlias = Annotated[int, Unsigned(8)]
+U16: TypeAlias = Annotated[int, Unsigned(16)]
+U32: TypeAlias = Annotated[int, Unsigned(32)]
+U64: TypeAlias = Annotated[int, Unsigned(64)]
+U128: TypeAlias = Annotated[int, Unsigned(128)]
+Amount: TypeAlias = Decimal
+Bytes: TypeAlias = bytes
+Digest: TypeAlias = Annotated[bytes, FixedLength(32)]
+PublicKey: TypeAlias = Annotated[bytes, FixedLength(32)]
+Signature: TypeAlias = Annotated[bytes, FixedLength(64)]
+
+
+def encode(value: object, wire_type: Any = None) -> bytes:
+    """Encodes `value`. A variant needs its enum as `wire_type`, which supplies the index."""
+    output = bytearray()
+    resolved_type: Any = wire_type or type(value)
+    _build_codec(resolved_type).write(output, value)
+    return bytes(output)
+
+
+def decode(data: bytes, wire_type: Any) -> Any:
+    """Decodes all of `data` as `wire_type`. Raises `ValueError` if it is malformed."""
+    source = BytesIO(data)
+    try:
+        value = _build_codec(wire_type).read(source)
+    except IndexError:
+        raise ValueError(f"truncated input or unknown variant at byte {source.tell()}") from None
+    if source.tell() != len(data):
+        raise ValueError(f"{len(data) - source.tell()} trailing bytes")
+    return value
+
+
+@cache
+def get_field_types(struct: Any) -> dict[str, Any]:
+    hints = get_type_hints(struct, include_extras=True)
+    return {field.name: hints[field.name] for field in fields(struct)}
+
+
+class _Codec(NamedTuple):
+    write: Callable[[bytearray, Any], None]
+    read: Callable[[BytesIO], Any]
+
+
+def _write_varint(output: bytearray, value: int) -> None:
+    while value > 0x7F:
+        output.append(value & 0x7F | 0x80)
+        value >>= 7
+    output.append(value)
+
+
+def _read_varint(source: BytesIO, bit_count: int = 32) -> int:
+    value = source.read(1)[0]
+    if value < 0x80:
+        return value
+    value &= 0x7F
+    for shift in range(7, bit_count, 7):
+        byte = source.read(1)[0]
+        value |= (byte & 0x7F) << shift
+        if byte < 0x80:
+            if byte and not value >> bit_count:
+                return value
+            break
+    raise ValueError(f"invalid {bit_count}-bit varint before byte {source.tell()}")
+
+
+def _write_bytes(output: bytearray, value: bytes) -> None:
+    _write_varint(output, len(value))
+    output += value
+
+
+def _read_bytes(source: BytesIO) -> bytes:
+    length = _read_varint(source)
+    value = source.read(length)
+    if len(value) != length:
+        raise ValueError(f"truncated input: expected {length} bytes, found {len(value)}")
+    return value
+
+
+def _map_codec(
+    inner: _Codec, to_inner: Callable[[Any], Any], from_inner: Callable[[Any], Any]
+) -> _Codec:
+    write, read = inner
+    return _Codec(
+        lambda output, value: write(output, to_inner(value)),
+        lambda source: from_inner(read(source)),
+    )
+
+
+def _build_constrained_codec(constraint: Unsigned | FixedLength) -> _Codec:
+    if isinstance(constraint, FixedLength):
+        return _map_codec(_build_codec(bytes), constraint.check_value, constraint.check_value)
+    check_value, bit_count = constraint.check_value, constraint.bit_count
+    if bit_count <= 8:
+        byte_codec = _Codec(bytearray.append, lambda source: source.read(1)[0])
+        return _map_codec(byte_codec, check_value, check_value)
+    return _Codec(
+        lambda output, value: _write_varint(output, check_value(value)),
+        lambda source: _read_varint(source, bit_count),
+    )
+
+
+def _build_struct_codec(struct: Any) -> _Codec:
+    codecs = {name: _build_codec(hint) for name, hint in get_field_types(struct).items()}
+    readers = [codec.read for codec in codecs.values()]
+
+    def write(output: bytearray, value: Any) -> None:
+        for name, codec in codecs.items():
+            try:
+                codec.write(output, getattr(value, name))
+            except ValueError as error:
+                raise ValueError(f"{name}: {error}") from None
+
+    return _Codec(write, lambda source: struct(*[read(source) for read in readers]))
+
+
+def _build_list_codec(element_type: Any) -> _Codec:
+    write_element, read_element = _build_codec(element_type)
+
+    def write(output: bytearray, values: Any) -> None:
+        _write_varint(output, len(values))
+        for value in values:
+            write_element(output, value)
+
+    return _Codec(
+        write, lambda source: tuple([read_element(source) for _ in range(_read_varint(source))])
+    )
+
+
+def _build_tuple_codec(element_types: tuple[Any, ...]) -> _Codec:
+    codecs = [_build_codec(element_type) for element_type in element_types]
+
+    def write(output: bytearray, values: Any) -> None:
+        for codec, value in zip(codecs, values, strict=True):
+            codec.write(output, value)
+
+    return _Codec(write, lambda source: tuple([codec.read(source) for codec in codecs]))
+
+
+def _build_option_codec(content_type: Any) -> _Codec:
+    content, flag = _build_codec(content_type), _build_codec(bool)
+
+    def write(output: bytearray, value: Any) -> None:
+        output.append(value is not None)
+        if value is not None:
+            content.write(output, value)
+
+    return _Codec(write, lambda source: content.read(source) if flag.read(source) else None)
+
+
+def _build_union_codec(variants: tuple[Any, ...]) -> _Codec:
+    codecs = [_build_codec(variant) for variant in variants]
+
+    def write(output: bytearray, value: Any) -> None:
+        index = variants.index(type(value))
+        _write_varint(output, index)
+        codecs[index].write(output, value)
+
+    return _Codec(write, lambda source: codecs[_read_varint(source)].read(source))
+
+
+@cache
+def _build_codec(wire_type: Any) -> _Codec:
+    origin, arguments = get_origin(wire_type), get_args(wire_type)
+    if origin is Annotated:
+        return _build_constrained_codec(arguments[1])
+    if origin is tuple:
+        is_list = arguments[-1] is Ellipsis
+        return _build_list_codec(arguments[0]) if is_list else _build_tuple_codec(arguments)
+    if NoneType in arguments:
+        return _build_option_codec(arguments[0])
+    if arguments:
+        return _build_union_codec(arguments)
+    if wire_type is bytes:
+        return _Codec(_write_bytes, _read_bytes)
+    if wire_type is str:
+        return _map_codec(_build_codec(bytes), str.encode, bytes.decode)
+    if wire_type is bool:
+        return _map_codec(_build_constrained_codec(Unsigned(1)), int, bool)
+    if wire_type is Decimal:
+        return _map_codec(_build_constrained_codec(Unsigned(128)), to_units, from_units)
+    if is_dataclass(wire_type):
+        return _build_struct_codec(wire_type)
+    members: list[StrEnum] = list(wire_type)
+    return _map_codec(_Codec(_write_varint, _read_varint), members.index, members.__getitem__)

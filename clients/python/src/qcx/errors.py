@@ -1,0 +1,47 @@
+"""The package's exceptions. An invalid argument raises `ValueError` or `TypeError` instead."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .results import Execution
+
+
+class QcxError(Exception):
+    """The base class of the package's exceptions."""
+
+
+class VerificationError(QcxError):
+    """A receipt, a committee change or a node's message is malformed or does not verify."""
+
+
+class UnavailableError(QcxError):
+    """Two operators did not sign the same answer to a read within the timeout."""
+
+
+class UnauthorizedError(QcxError):
+    """The key lacks the scope, or the account is not registered. This call had no effect."""
+
+
+class UnknownOutcomeError(QcxError):
+    """The event may have executed. Repeat the call with `number` to get its one outcome."""
+
+    def __init__(self, number: int, cause: str) -> None:
+        super().__init__(
+            f"the outcome of event {number} is unknown: {cause}; "
+            f"repeat the call with number={number}"
+        )
+        self.number = number
+
+
+class NumberBelowFloorError(QcxError):
+    """The event's number is unused and below the deduplication floor, so it never executes."""
+
+
+class NumberConflictError(QcxError):
+    """The number belongs to a different event, whose result is `execution`."""
+
+    def __init__(self, execution: Execution) -> None:
+        super().__init__(f"number {execution.number} was already used by {execution.action}")
+        self.execution = execution

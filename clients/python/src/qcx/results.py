@@ -1,0 +1,123 @@
+"""Markets and verified results, with pair names and decimals instead of IDs, ticks and lots."""
+
+from dataclasses import dataclass, field
+from decimal import Decimal
+
+from . import wire
+from .amounts import DecimalLike, from_units, to_units
+
+
+class Market:
+    """A pair and its price and quantity grids. Conversions never round."""
+
+    def __init__(self, definition: wire.Market) -> None:
+        self.name = definition.name
+        self.pair_id = definition.pair
+        self.shard = definition.shard
+        self.tick_size = definition.tick_size
+        self.lot_size = definition.lot_size
+        self._tick_units = to_units(self.tick_size)
+        self._lot_units = to_units(self.lot_size)
+
+    def __repr__(self) -> str:
+        return f"<Market {self.name}, tick_size {self.tick_size:f}, lot_size {self.lot_size:f}>"
+
+    def to_ticks(self, price: DecimalLike) -> int:
+        return self._count_steps("price", price, "tick_size", self._tick_units)
+
+    def to_lots(self, quantity: DecimalLike) -> int:
+        return self._count_steps("quantity", quantity, "lot_size", self._lot_units)
+
+    def to_price(self, tick_count: int) -> Decimal:
+        return from_units(tick_count * self._tick_units)
+
+    def to_quantity(self, lot_count: int) -> Decimal:
+        return from_units(lot_count * self._lot_units)
+
+    def _count_steps(self, name: str, value: DecimalLike, step_name: str, step_units: int) -> int:
+        count, remainder = divmod(to_units(value, name), step_units)
+        if remainder or not count:
+            raise ValueError(
+                f"{name} {value} is not a positive multiple of the "
+                f"{step_name} {from_units(step_units):f} of {self.name}"
+            )
+        return count
+
+
+@dataclass(frozen=True, slots=True)
+class Fill:
+    """The account's side of one trade. `fee` is in the quote asset."""
+
+    pair: str
+    order_number: int
+    side: wire.Side
+    price: Decimal
+    quantity: Decimal
+    fee: Decimal
+    is_maker: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Execution:
+    """The one, final outcome of an event. The quantities are those right after the event."""
+
+    number: int
+    sequence: int
+    reject_reason: wire.RejectReason | None
+    fills: tuple[Fill, ...]
+    filled_quantity: Decimal
+    open_quantity: Decimal
+    cancelled_quantity: Decimal
+    action: wire.Action = field(repr=False)
+    outcome: wire.Outcome = field(repr=False)
+    receipt: wire.Receipt = field(repr=False, compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Removal:
+    """An order that the shard removed without a cancellation."""
+
+    pair: str
+    order_number: int
+    quantity: Decimal
+    cause: wire.RemovalCause
+
+
+@dataclass(frozen=True, slots=True)
+class FeedUpdate:
+    """One update of an account's feed. `fills` has both its maker and its taker fills."""
+
+    feed_index: int
+    executions: tuple[Execution, ...]
+    fills: tuple[Fill, ...]
+    removals: tuple[Removal, ...]
+    receipt: wire.Receipt = field(repr=False, compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Balance:
+    available: Decimal
+    reserved: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class OpenOrder:
+    number: int
+    pair: str
+    side: wire.Side
+    price: Decimal
+    open_quantity: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class Level:
+    price: Decimal
+    quantity: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class Depth:
+    """A pair's price levels, best first."""
+
+    bids: tuple[Level, ...]
+    asks: tuple[Level, ...]

@@ -1,0 +1,1011 @@
+"""The protocol's types. Generated from docs/protocol.md by tools/generate_wire.py.
+
+An enum with content is a union of one class per variant, in the order of the variant indexes.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import ClassVar, TypeAlias
+
+from .codec import U8, U16, U32, U64, U128, Amount, Bytes, Digest, OperatorId, PublicKey, Signature
+
+ShardId: TypeAlias = U16
+GroupId: TypeAlias = U16
+AccountId: TypeAlias = U64
+AssetId: TypeAlias = U32
+PairId: TypeAlias = U32
+OrderNumber: TypeAlias = U64
+Price: TypeAlias = U64
+Quantity: TypeAlias = U64
+Timestamp: TypeAlias = U64
+
+
+@dataclass(frozen=True, slots=True)
+class Genesis:
+    format_version: U32
+    name: str
+    checkpoint_interval: U64
+    shard_groups: tuple[GroupId, ...]
+    assets: tuple[str, ...]
+    operators: tuple[Operator, Operator, Operator, Operator]
+    custodians: Authority
+    administrators: Authority
+    markets: tuple[Market, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Operator:
+    name: str
+    signing_key: PublicKey
+    tls_key: PublicKey
+
+
+@dataclass(frozen=True, slots=True)
+class Authority:
+    threshold: U8
+    keys: tuple[PublicKey, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Market:
+    pair: PairId
+    name: str
+    shard: ShardId
+    base: AssetId
+    quote: AssetId
+    tick_size: Amount
+    lot_size: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class ClientMessageSubmit:
+    tag: ClassVar[str] = "Submit"
+    value: Bytes
+
+
+@dataclass(frozen=True, slots=True)
+class ClientMessageLogin:
+    tag: ClassVar[str] = "Login"
+    key: PublicKey
+    signature: Signature
+
+
+@dataclass(frozen=True, slots=True)
+class ClientMessagePing:
+    tag: ClassVar[str] = "Ping"
+    call: U64
+
+
+@dataclass(frozen=True, slots=True)
+class ClientMessageRead:
+    tag: ClassVar[str] = "Read"
+    call: U64
+    read: Read
+
+
+@dataclass(frozen=True, slots=True)
+class ClientMessageLookup:
+    tag: ClassVar[str] = "Lookup"
+    call: U64
+    lookup: Lookup
+
+
+@dataclass(frozen=True, slots=True)
+class ClientMessageSubscribeMarket:
+    tag: ClassVar[str] = "SubscribeMarket"
+    shard: ShardId
+    is_enabled: bool
+
+
+ClientMessage: TypeAlias = (
+    ClientMessageSubmit
+    | ClientMessageLogin
+    | ClientMessagePing
+    | ClientMessageRead
+    | ClientMessageLookup
+    | ClientMessageSubscribeMarket
+)
+
+
+@dataclass(frozen=True, slots=True)
+class LoginStatement:
+    operator: OperatorId
+    challenge: Digest
+
+
+@dataclass(frozen=True, slots=True)
+class LookupOutcome:
+    tag: ClassVar[str] = "Outcome"
+    shard: ShardId
+    account: AccountId
+    key: PublicKey
+    authorizer: Authorizer
+    number: OrderNumber
+
+
+@dataclass(frozen=True, slots=True)
+class LookupAccountFeed:
+    tag: ClassVar[str] = "AccountFeed"
+    shard: ShardId
+    account: AccountId
+    key: PublicKey
+    first_index: U64
+
+
+@dataclass(frozen=True, slots=True)
+class LookupMarketFeed:
+    tag: ClassVar[str] = "MarketFeed"
+    shard: ShardId
+    first_index: U64
+
+
+Lookup: TypeAlias = LookupOutcome | LookupAccountFeed | LookupMarketFeed
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageWelcome:
+    tag: ClassVar[str] = "Welcome"
+    protocol_version: U32
+    cluster_id: Digest
+    challenge: Digest
+    time: Timestamp
+    committee_changes: tuple[CertifiedCommitteeChange, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageBatch:
+    tag: ClassVar[str] = "Batch"
+    value: ProvenLeaves
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageRefused:
+    tag: ClassVar[str] = "Refused"
+    request: Digest
+    cause: RefusalCause
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessagePong:
+    tag: ClassVar[str] = "Pong"
+    call: U64
+    time: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageReadReply:
+    tag: ClassVar[str] = "ReadReply"
+    call: U64
+    answer: ReadAnswer
+    signature: Signature
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageLookupReply:
+    tag: ClassVar[str] = "LookupReply"
+    call: U64
+    batches: tuple[ProvenLeaves, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageCallRefused:
+    tag: ClassVar[str] = "CallRefused"
+    call: U64
+    cause: RefusalCause
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageError:
+    tag: ClassVar[str] = "Error"
+    description: str
+
+
+NodeMessage: TypeAlias = (
+    NodeMessageWelcome
+    | NodeMessageBatch
+    | NodeMessageRefused
+    | NodeMessagePong
+    | NodeMessageReadReply
+    | NodeMessageLookupReply
+    | NodeMessageCallRefused
+    | NodeMessageError
+)
+
+
+class RefusalCause(StrEnum):
+    INVALID_SIGNATURE = "invalid_signature"
+    UNKNOWN_SHARD = "unknown_shard"
+    EXPIRED = "expired"
+    TOO_FAR_AHEAD = "too_far_ahead"
+    RATE_LIMITED = "rate_limited"
+    OVERLOADED = "overloaded"
+    UNAVAILABLE = "unavailable"
+    DISK_FULL = "disk_full"
+    UNAUTHORIZED = "unauthorized"
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    shard: ShardId
+    account: AccountId
+    key: PublicKey
+    after: OrderNumber | None
+    expires_at: Timestamp
+    events: tuple[Event, ...]
+    approvals: tuple[Approval, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Approval:
+    key: PublicKey
+    signature: Signature
+
+
+@dataclass(frozen=True, slots=True)
+class ApprovalStatement:
+    shard: ShardId
+    account: AccountId
+    events: tuple[Event, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    number: OrderNumber
+    action: Action
+
+
+@dataclass(frozen=True, slots=True)
+class ActionPlace:
+    tag: ClassVar[str] = "place"
+    value: Order
+
+
+@dataclass(frozen=True, slots=True)
+class ActionCancel:
+    tag: ClassVar[str] = "cancel"
+    pair: PairId
+    target: OrderNumber
+
+
+@dataclass(frozen=True, slots=True)
+class ActionReduce:
+    tag: ClassVar[str] = "reduce"
+    pair: PairId
+    target: OrderNumber
+    quantity: Quantity
+
+
+@dataclass(frozen=True, slots=True)
+class ActionReplace:
+    tag: ClassVar[str] = "replace"
+    target: OrderNumber
+    order: Order
+
+
+@dataclass(frozen=True, slots=True)
+class ActionCancelAll:
+    tag: ClassVar[str] = "cancel_all"
+    pair: PairId
+
+
+@dataclass(frozen=True, slots=True)
+class ActionRegister:
+    tag: ClassVar[str] = "register"
+    owner_key: PublicKey
+
+
+@dataclass(frozen=True, slots=True)
+class ActionDeposit:
+    tag: ClassVar[str] = "deposit"
+    asset: AssetId
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class ActionWithdraw:
+    tag: ClassVar[str] = "withdraw"
+    asset: AssetId
+    amount: Amount
+    address: str
+
+
+@dataclass(frozen=True, slots=True)
+class ActionTransferOut:
+    tag: ClassVar[str] = "transfer_out"
+    destination: ShardId
+    asset: AssetId
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class ActionTransferIn:
+    tag: ClassVar[str] = "transfer_in"
+    value: TransferProof
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetKey:
+    tag: ClassVar[str] = "set_key"
+    value: ApiKey
+
+
+@dataclass(frozen=True, slots=True)
+class ActionRevokeKey:
+    tag: ClassVar[str] = "revoke_key"
+    key: PublicKey
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetDeadManSwitch:
+    tag: ClassVar[str] = "set_dead_man_switch"
+    timeout_ms: U32 | None
+
+
+@dataclass(frozen=True, slots=True)
+class ActionListAsset:
+    tag: ClassVar[str] = "list_asset"
+    asset: AssetId
+    name: str
+
+
+@dataclass(frozen=True, slots=True)
+class ActionListPair:
+    tag: ClassVar[str] = "list_pair"
+    market: Market
+    rules: MarketRules
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetRules:
+    tag: ClassVar[str] = "set_rules"
+    pair: PairId
+    rules: MarketRules
+
+
+@dataclass(frozen=True, slots=True)
+class ActionCollectFees:
+    tag: ClassVar[str] = "collect_fees"
+    asset: AssetId
+
+
+Action: TypeAlias = (
+    ActionPlace
+    | ActionCancel
+    | ActionReduce
+    | ActionReplace
+    | ActionCancelAll
+    | ActionRegister
+    | ActionDeposit
+    | ActionWithdraw
+    | ActionTransferOut
+    | ActionTransferIn
+    | ActionSetKey
+    | ActionRevokeKey
+    | ActionSetDeadManSwitch
+    | ActionListAsset
+    | ActionListPair
+    | ActionSetRules
+    | ActionCollectFees
+)
+
+
+class Authorizer(StrEnum):
+    ACCOUNT = "account"
+    CUSTODIANS = "custodians"
+    ADMINISTRATORS = "administrators"
+    ACCOUNT_MANAGEMENT = "account_management"
+
+
+@dataclass(frozen=True, slots=True)
+class Order:
+    pair: PairId
+    side: Side
+    price: Price | None
+    quantity: Quantity
+    time_in_force: TimeInForce
+    self_trade: SelfTradePrevention
+
+
+class Side(StrEnum):
+    BUY = "buy"
+    SELL = "sell"
+
+
+@dataclass(frozen=True, slots=True)
+class TimeInForceGtc:
+    tag: ClassVar[str] = "gtc"
+
+
+@dataclass(frozen=True, slots=True)
+class TimeInForceIoc:
+    tag: ClassVar[str] = "ioc"
+
+
+@dataclass(frozen=True, slots=True)
+class TimeInForceFok:
+    tag: ClassVar[str] = "fok"
+
+
+@dataclass(frozen=True, slots=True)
+class TimeInForcePostOnly:
+    tag: ClassVar[str] = "post_only"
+
+
+@dataclass(frozen=True, slots=True)
+class TimeInForceGoodTillTime:
+    tag: ClassVar[str] = "good_till_time"
+    value: Timestamp
+
+
+TimeInForce: TypeAlias = (
+    TimeInForceGtc | TimeInForceIoc | TimeInForceFok | TimeInForcePostOnly | TimeInForceGoodTillTime
+)
+
+
+class SelfTradePrevention(StrEnum):
+    CANCEL_MAKER = "cancel_maker"
+    CANCEL_TAKER = "cancel_taker"
+    CANCEL_BOTH = "cancel_both"
+
+
+@dataclass(frozen=True, slots=True)
+class ApiKey:
+    key: PublicKey
+    scopes: Scopes
+
+
+@dataclass(frozen=True, slots=True)
+class Scopes:
+    read: bool
+    trade: bool
+    withdraw: bool
+
+
+@dataclass(frozen=True, slots=True)
+class MarketRules:
+    status: MarketStatus
+    maker_fee_ppm: U32
+    taker_fee_ppm: U32
+    price_band: PriceBand | None
+    min_notional: Amount
+    max_open_orders: U32 | None
+
+
+class MarketStatus(StrEnum):
+    OPEN = "open"
+    CANCEL_ONLY = "cancel_only"
+    HALTED = "halted"
+
+
+@dataclass(frozen=True, slots=True)
+class PriceBand:
+    min: Price
+    max: Price
+
+
+@dataclass(frozen=True, slots=True)
+class TransferProof:
+    source: ShardId
+    transfer_index: U64
+    asset: AssetId
+    amount: Amount
+    number: OrderNumber
+    sequence: U64
+    feed_index: U64
+    proof: MerkleProof
+    certificate: SignedHeader
+    committee_changes: tuple[CertifiedCommitteeChange, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    format_version: U32
+    update: AccountUpdate
+    proof: MerkleProof
+    certificate: SignedHeader
+    committee_changes: tuple[CertifiedCommitteeChange, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ProvenLeaves:
+    header: SignedHeader
+    leaves: tuple[ProvenLeaf, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ProvenLeaf:
+    bytes: Bytes
+    proof: MerkleProof
+
+
+@dataclass(frozen=True, slots=True)
+class MerkleProof:
+    leaf_index: U32
+    siblings: tuple[Digest, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class SignedHeader:
+    header: Header
+    signatures: tuple[OperatorSignature, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Header:
+    epoch: U32
+    group: GroupId
+    height: U64
+    parent: Digest
+    block: Digest
+    requests_digest: Digest
+    time: Timestamp
+    outcomes_root: Digest
+    state_root: Digest
+
+
+@dataclass(frozen=True, slots=True)
+class OperatorSignature:
+    operator: OperatorId
+    signature: Signature
+
+
+@dataclass(frozen=True, slots=True)
+class CommitteeChange:
+    epoch: U32
+    seat: OperatorId
+    operator: Operator
+
+
+@dataclass(frozen=True, slots=True)
+class CertifiedCommitteeChange:
+    change: CommitteeChange
+    signatures: tuple[OperatorSignature, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class LeafAccount:
+    tag: ClassVar[str] = "account"
+    value: AccountUpdate
+
+
+@dataclass(frozen=True, slots=True)
+class LeafMarket:
+    tag: ClassVar[str] = "market"
+    value: MarketUpdate
+
+
+Leaf: TypeAlias = LeafAccount | LeafMarket
+
+
+@dataclass(frozen=True, slots=True)
+class AccountUpdate:
+    shard: ShardId
+    account: AccountId
+    feed_index: U64 | None
+    records: tuple[Record, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class RecordExecuted:
+    tag: ClassVar[str] = "executed"
+    sequence: U64
+    event: Event
+    outcome: Outcome
+
+
+@dataclass(frozen=True, slots=True)
+class RecordMakerFill:
+    tag: ClassVar[str] = "maker_fill"
+    sequence: U64
+    fill_index: U32
+    pair: PairId
+    order: OrderNumber
+    side: Side
+    fill: Fill
+    open_quantity: Quantity
+
+
+@dataclass(frozen=True, slots=True)
+class RecordOrderRemoved:
+    tag: ClassVar[str] = "order_removed"
+    sequence: U64
+    pair: PairId
+    order: OrderNumber
+    quantity: Quantity
+    cause: RemovalCause
+
+
+@dataclass(frozen=True, slots=True)
+class RecordSkipped:
+    tag: ClassVar[str] = "skipped"
+    request: Digest
+    event: Event
+    cause: SkipCause
+
+
+Record: TypeAlias = RecordExecuted | RecordMakerFill | RecordOrderRemoved | RecordSkipped
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomePlaced:
+    tag: ClassVar[str] = "placed"
+    fills: tuple[Fill, ...]
+    open_quantity: Quantity
+    cancelled_quantity: Quantity
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomeReduced:
+    tag: ClassVar[str] = "reduced"
+    cancelled_quantity: Quantity
+    open_quantity: Quantity
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomeCancelledAll:
+    tag: ClassVar[str] = "cancelled_all"
+    order_count: U64
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomeApplied:
+    tag: ClassVar[str] = "applied"
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomeRejected:
+    tag: ClassVar[str] = "rejected"
+    value: RejectReason
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomeTransferredOut:
+    tag: ClassVar[str] = "transferred_out"
+    transfer_index: U64
+
+
+@dataclass(frozen=True, slots=True)
+class OutcomeFeesCollected:
+    tag: ClassVar[str] = "fees_collected"
+    amount: Amount
+
+
+Outcome: TypeAlias = (
+    OutcomePlaced
+    | OutcomeReduced
+    | OutcomeCancelledAll
+    | OutcomeApplied
+    | OutcomeRejected
+    | OutcomeTransferredOut
+    | OutcomeFeesCollected
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Fill:
+    price: Price
+    quantity: Quantity
+    fee: Amount
+
+
+class RemovalCause(StrEnum):
+    SELF_TRADE = "self_trade"
+    EXPIRED = "expired"
+    DEAD_MAN_SWITCH = "dead_man_switch"
+
+
+class SkipCause(StrEnum):
+    DUPLICATE = "duplicate"
+    UNAUTHORIZED = "unauthorized"
+    PREDECESSOR_MISSING = "predecessor_missing"
+    TOO_MANY_WAITING = "too_many_waiting"
+
+
+class RejectReason(StrEnum):
+    UNKNOWN_PAIR = "unknown_pair"
+    MARKET_HALTED = "market_halted"
+    CANCEL_ONLY = "cancel_only"
+    UNKNOWN_TARGET = "unknown_target"
+    INVALID_QUANTITY = "invalid_quantity"
+    INVALID_PRICE = "invalid_price"
+    OVERFLOW = "overflow"
+    ALREADY_EXPIRED = "already_expired"
+    OUTSIDE_PRICE_BAND = "outside_price_band"
+    BELOW_MIN_NOTIONAL = "below_min_notional"
+    TOO_MANY_OPEN_ORDERS = "too_many_open_orders"
+    INSUFFICIENT_ESCROW = "insufficient_escrow"
+    WOULD_CROSS = "would_cross"
+    INSUFFICIENT_LIQUIDITY = "insufficient_liquidity"
+    UNKNOWN_ASSET = "unknown_asset"
+    ALREADY_REGISTERED = "already_registered"
+    UNKNOWN_ACCOUNT = "unknown_account"
+    INVALID_ADDRESS = "invalid_address"
+    INVALID_DESTINATION = "invalid_destination"
+    INVALID_TRANSFER_PROOF = "invalid_transfer_proof"
+    TRANSFER_ALREADY_CREDITED = "transfer_already_credited"
+    INVALID_KEY = "invalid_key"
+    UNKNOWN_KEY = "unknown_key"
+    TOO_MANY_KEYS = "too_many_keys"
+    ALREADY_LISTED = "already_listed"
+    INVALID_LISTING = "invalid_listing"
+    INVALID_RULES = "invalid_rules"
+
+
+@dataclass(frozen=True, slots=True)
+class MarketUpdate:
+    shard: ShardId
+    feed_index: U64
+    changes: tuple[BookChange, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class BookChange:
+    kind: BookChangeKind
+    pair: PairId
+    order_sequence: U64
+    side: Side
+    price: Price
+    quantity: Quantity
+
+
+class BookChangeKind(StrEnum):
+    ADDED = "added"
+    REMOVED = "removed"
+    TRADED = "traded"
+
+
+@dataclass(frozen=True, slots=True)
+class Read:
+    shard: ShardId
+    min_height: U64
+    min_time: Timestamp
+    query: Query
+
+
+@dataclass(frozen=True, slots=True)
+class QueryDepth:
+    tag: ClassVar[str] = "depth"
+    pair: PairId
+    max_levels: U32
+
+
+@dataclass(frozen=True, slots=True)
+class QueryAccount:
+    tag: ClassVar[str] = "account"
+    account: AccountId
+    key: PublicKey
+    query: AccountQuery
+
+
+@dataclass(frozen=True, slots=True)
+class QueryMarkets:
+    tag: ClassVar[str] = "markets"
+
+
+@dataclass(frozen=True, slots=True)
+class QueryBookOrders:
+    tag: ClassVar[str] = "book_orders"
+    pair: PairId
+    side: Side
+    after: tuple[Price, U64] | None
+    max_count: U32
+
+
+Query: TypeAlias = QueryDepth | QueryAccount | QueryMarkets | QueryBookOrders
+
+
+@dataclass(frozen=True, slots=True)
+class AccountQuerySummary:
+    tag: ClassVar[str] = "summary"
+
+
+@dataclass(frozen=True, slots=True)
+class AccountQueryOpenOrders:
+    tag: ClassVar[str] = "open_orders"
+    first: OrderNumber
+    max_count: U32
+
+
+@dataclass(frozen=True, slots=True)
+class AccountQueryOrderStatus:
+    tag: ClassVar[str] = "order_status"
+    authorizer: Authorizer
+    number: OrderNumber
+
+
+@dataclass(frozen=True, slots=True)
+class AccountQuerySettings:
+    tag: ClassVar[str] = "settings"
+
+
+AccountQuery: TypeAlias = (
+    AccountQuerySummary | AccountQueryOpenOrders | AccountQueryOrderStatus | AccountQuerySettings
+)
+
+
+@dataclass(frozen=True, slots=True)
+class ReadAnswer:
+    epoch: U32
+    read: Read
+    height: U64
+    time: Timestamp
+    sequence: U64
+    result: ReadResult
+
+
+@dataclass(frozen=True, slots=True)
+class ReadResultOk:
+    tag: ClassVar[str] = "Ok"
+    value: QueryResult
+
+
+@dataclass(frozen=True, slots=True)
+class ReadResultErr:
+    tag: ClassVar[str] = "Err"
+    value: QueryError
+
+
+ReadResult: TypeAlias = ReadResultOk | ReadResultErr
+
+
+class QueryError(StrEnum):
+    UNKNOWN_PAIR = "unknown_pair"
+    UNAUTHORIZED = "unauthorized"
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultDepth:
+    tag: ClassVar[str] = "depth"
+    value: Depth
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultSummary:
+    tag: ClassVar[str] = "summary"
+    value: AccountSummary
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultOpenOrders:
+    tag: ClassVar[str] = "open_orders"
+    value: tuple[OpenOrder, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultOrderStatus:
+    tag: ClassVar[str] = "order_status"
+    value: OrderStatus
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultMarkets:
+    tag: ClassVar[str] = "markets"
+    value: ShardMarkets
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultBookOrders:
+    tag: ClassVar[str] = "book_orders"
+    value: BookOrders
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultSettings:
+    tag: ClassVar[str] = "settings"
+    value: AccountSettings
+
+
+QueryResult: TypeAlias = (
+    QueryResultDepth
+    | QueryResultSummary
+    | QueryResultOpenOrders
+    | QueryResultOrderStatus
+    | QueryResultMarkets
+    | QueryResultBookOrders
+    | QueryResultSettings
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Depth:
+    feed_index: U64
+    bids: tuple[DepthLevel, ...]
+    asks: tuple[DepthLevel, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class DepthLevel:
+    price: Price
+    lot_count: U128
+
+
+@dataclass(frozen=True, slots=True)
+class AccountSummary:
+    balances: tuple[Balance, ...]
+    feed_index: U64
+    highest_number: OrderNumber | None
+    open_order_count: U64
+
+
+@dataclass(frozen=True, slots=True)
+class Balance:
+    asset: AssetId
+    available: Amount
+    reserved: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class OpenOrder:
+    number: OrderNumber
+    pair: PairId
+    side: Side
+    price: Price
+    open_quantity: Quantity
+    sequence: U64
+
+
+@dataclass(frozen=True, slots=True)
+class OrderStatusUnused:
+    tag: ClassVar[str] = "unused"
+
+
+@dataclass(frozen=True, slots=True)
+class OrderStatusOpen:
+    tag: ClassVar[str] = "open"
+    value: OpenOrder
+
+
+@dataclass(frozen=True, slots=True)
+class OrderStatusClosed:
+    tag: ClassVar[str] = "closed"
+
+
+@dataclass(frozen=True, slots=True)
+class OrderStatusBelowFloor:
+    tag: ClassVar[str] = "below_floor"
+
+
+OrderStatus: TypeAlias = (
+    OrderStatusUnused | OrderStatusOpen | OrderStatusClosed | OrderStatusBelowFloor
+)
+
+
+@dataclass(frozen=True, slots=True)
+class ShardMarkets:
+    assets: tuple[ListedAsset, ...]
+    listings: tuple[Listing, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ListedAsset:
+    asset: AssetId
+    name: str
+    accrued_fees: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class Listing:
+    market: Market
+    rules: MarketRules
+
+
+@dataclass(frozen=True, slots=True)
+class BookOrders:
+    feed_index: U64
+    orders: tuple[BookOrder, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class BookOrder:
+    order_sequence: U64
+    price: Price
+    quantity: Quantity
+
+
+@dataclass(frozen=True, slots=True)
+class AccountSettings:
+    owner_key: PublicKey
+    api_keys: tuple[ApiKey, ...]
+    dead_man_deadline: Timestamp | None

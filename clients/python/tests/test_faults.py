@@ -1,0 +1,84 @@
+"""Trading on real nodes that are killed, paused and restarted."""
+
+import asyncio
+from decimal import Decimal
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+
+import qcx
+
+PAIR = "BTC-USD"
+
+
+@pytest.mark.parametrize("operator", range(4))
+async def test_every_order_fills_once_while_a_node_is_killed(
+    cluster, client, maker, taker, operator
+):
+    order_count, worker_count, quantity = 200, 20, Decimal("0.01")
+    executions = []
+
+    async def run_worker():
+        for _ in range(order_count // worker_count):
+            executions.append(await taker.place_order(PAIR, "buy", quantity, price=100))
+            if len(executions) == order_count // 4:
+                # The delay lets the workers' next request reach the nodes first.
+                loop = asyncio.get_running_loop()
+                loop.call_later(0.002, cluster.signal_nodes, SIGKILL, operator)
+
+    await maker.place_order(PAIR, "sell", 10, price=100)
+    async with maker.open_feed(PAIR) as feed:
+        await asyncio.gather(*(run_worker() for _ in range(worker_count)))
+        cancellation = await maker.cancel_all_orders(PAIR)
+        updates = [await anext(feed)]
+        while cancellation not in updates[-1].executions:
+            updates.append(await anext(feed))
+    assert [execution.filled_quantity for execution in executions] == [quantity] * order_count
+    maker_quantities = [fill.quantity for update in updates for fill in update.fills]
+    assert maker_quantities == [quantity] * order_count
+    for result in [*executions, *updates]:
+        qcx.verify_receipt(client.venue, result.receipt)
+    assert operator not in {entry.operator for entry in cancellation.receipt.certificate.signatures}
+    assert (await taker.get_balances(PAIR))["BTC"].available == 12
+    assert (await maker.get_balances(PAIR))["BTC"] == qcx.Balance(8, 0)
+
+
+async def test_timeout_is_unknown_and_the_retry_executes_once(cluster, maker):
+    async with qcx.Client.from_directory(cluster.directory, timeout=60) as other_client:
+        account = cluster.open_account(other_client, 1)
+        await account.get_balances(PAIR)
+        cluster.signal_nodes(SIGSTOP, 0, 1)
+        other_client._session.timeout = 0.3
+        try:
+            with pytest.raises(qcx.UnknownOutcomeError) as unknown:
+                await account.place_order(PAIR, "sell", 1, price=100)
+            with pytest.raises(qcx.UnavailableError):
+                await account.get_balances(PAIR)
+        finally:
+            cluster.signal_nodes(SIGCONT, 0, 1)
+    execution = await maker.place_order(PAIR, "sell", 1, price=100, number=unknown.value.number)
+    assert execution.open_quantity == 1
+    assert (await maker.get_balances(PAIR))["BTC"] == qcx.Balance(9, 1)
+
+
+@pytest.mark.usefixtures("taker")
+async def test_feed_recovers_a_fill_that_happened_while_disconnected(cluster, maker):
+    order = await maker.place_order(PAIR, "sell", 1, price=100)
+    async with maker.open_feed(PAIR) as feed:
+        # These calls block the event loop, so the client cannot reconnect before the trade.
+        cluster.run_command("cluster down")
+        cluster.start_nodes()
+        cluster.run_command("order buy 1 BTC-USD --market --account 2")
+        update = await anext(feed)
+    assert [(fill.order_number, fill.quantity) for fill in update.fills] == [(order.number, 1)]
+    async with maker.open_feed(PAIR, first_index=1) as feed:
+        history = [await anext(feed) for _ in range(update.feed_index)]
+    assert history[-1] == update
+    assert history[-2].executions == (order,)
+
+
+async def test_slow_consumer_loses_no_update(maker, monkeypatch):
+    monkeypatch.setattr("qcx.feed._MAX_BUFFERED_COUNT", 4)
+    async with maker.open_feed(PAIR) as feed:
+        orders = [await maker.place_order(PAIR, "buy", 1, price=1) for _ in range(15)]
+        assert [(await anext(feed)).executions[0] for _ in orders] == orders

@@ -1,0 +1,75 @@
+"""Prints src/qcx/wire.py, generated from the schema in docs/protocol.md."""
+
+import re
+from pathlib import Path
+
+PROTOCOL_PAGE = Path(__file__).resolve().parents[3] / "docs/protocol.md"
+PREAMBLE = '''"""The protocol's types. Generated from docs/protocol.md by tools/generate_wire.py.
+
+An enum with content is a union of one class per variant, in the order of the variant indexes.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import ClassVar, TypeAlias
+
+from .codec import U8, U16, U32, U64, U128, Amount, Bytes, Digest, OperatorId, PublicKey, Signature
+'''
+DECORATOR = "@dataclass(frozen=True, slots=True)"
+
+
+def translate_type(name: str) -> str:
+    if name.endswith("?"):
+        return f"{translate_type(name[:-1])} | None"
+    if name.startswith("["):
+        element, _, count = name[1:-1].partition(";")
+        element = translate_type(element)
+        return f"tuple[{', '.join([element] * int(count) if count else [element, '...'])}]"
+    if name.startswith("("):
+        return f"tuple[{', '.join(map(translate_type, name[1:-1].split(';')))}]"
+    if re.fullmatch(r"u\d+|bytes", name):
+        return name.capitalize()
+    return "str" if name == "string" else name
+
+
+def format_class(name: str, fields: str, tag: str | None = None) -> str:
+    lines = [DECORATOR, f"class {name}:"]
+    if tag:
+        lines.append(f'    tag: ClassVar[str] = "{tag}"')
+    for field, field_type in re.findall(r"(\w+): ([^\s,]+)", fields):
+        lines.append(f"    {field}: {translate_type(field_type)}")
+    return "\n".join(lines)
+
+
+def format_enum(name: str, body: str) -> list[str]:
+    variants = re.findall(r"\| (\w+)\s*([^|]*?)\s*(?=\||$)", body)
+    if not any(content for _, content in variants):
+        members = [f'    {tag.upper()} = "{tag}"' for tag, _ in variants]
+        return ["\n".join([f"class {name}(StrEnum):", *members])]
+    classes = {}
+    for tag, content in variants:
+        class_name = name + "".join(word[0].upper() + word[1:] for word in tag.split("_"))
+        fields = f"value: {content[1:-1]}" if content.startswith("(") else content
+        classes[class_name] = format_class(class_name, fields, tag)
+    return [*classes.values(), f"{name}: TypeAlias = {' | '.join(classes)}"]
+
+
+def main() -> None:
+    page = PROTOCOL_PAGE.read_text(encoding="utf-8")
+    schema = page.split("## Schema")[1].split("```text")[1].split("```")[0]
+    aliases, definitions = [], []
+    for item in re.split(r"\n+(?=type |struct |enum )", schema.strip()):
+        kind, name, body = item.split(maxsplit=2)
+        if kind == "struct":
+            definitions.append(format_class(name, body))
+        elif kind == "enum":
+            definitions.extend(format_enum(name, body))
+        elif name != "OperatorId":  # The codec defines it with its range of 0 to 3.
+            aliases.append(f"{name}: TypeAlias = {translate_type(body.removeprefix('= '))}")
+    print(PREAMBLE, "\n".join(aliases), *definitions, sep="\n")
+
+
+if __name__ == "__main__":
+    main()
