@@ -23,3 +23,10 @@ with the code and the generator of its time, so most bugs also have a scripted t
   after 0.36 s, before the first unanswered fetch expires at 2 s. The second compared two adjacent
   phases, and failed when bounded hash tables doubled between them. Over 14 phases the heap was 10.7,
   11.9, 13.6, 13.8 … 14.3 MB. The same limit per phase now applies to the mean of five phases.
+
+## Runs
+
+About 72,000 seeds ran while these bugs were fixed. The 16,000 that started after the last fix
+(46000..52000 and 106000..116000) passed. 17,000 Twins runs and 500 fuzzer seeds passed on commits
+before the last fixes. The healthy hour committed 127,757 blocks through 4,280 stalls and periods of
+jitter, and excluded no operator (380 s on a busy machine).
