@@ -10,25 +10,38 @@ impl ShardEngine {
     /// The earliest consensus time at which the shard changes without a request. The replica must
     /// commit a batch that reaches it, also on an idle shard.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        let expiry = self.books.get_next_expiry().map(|(time, _)| time);
-        let dead_man = self.dead_man_deadlines.first().map(|&(time, _)| time);
-        [expiry, dead_man, self.waiting.next_deadline()].into_iter().flatten().min()
+        self.get_next_removal_time().into_iter().chain(self.waiting.next_deadline()).min()
     }
 
-    /// Handles deadlines in time order, so the result does not depend on batch boundaries.
+    fn get_next_removal_time(&self) -> Option<Timestamp> {
+        let expiry = self.books.get_next_expiry().map(|(time, _)| time);
+        let dead_man = self.dead_man_deadlines.first().map(|&(time, _)| time);
+        expiry.into_iter().chain(dead_man).min()
+    }
+
+    /// Removes orders in time order, so the result does not depend on batch boundaries.
     pub(super) fn advance_time(&mut self, time: Timestamp) {
         self.time = self.time.max(time);
-        while let Some(deadline) = self.next_deadline().filter(|&deadline| deadline <= self.time) {
+        while let Some(deadline) =
+            self.get_next_removal_time().filter(|&deadline| deadline <= self.time)
+        {
             self.root = None;
             if let Some((expiry, slot)) = self.books.get_next_expiry()
                 && expiry == deadline
             {
                 self.remove_order(slot, RemovalCause::Expired);
-            } else if let Some(request) = self.waiting.pop_expired(deadline) {
-                self.skip_expired_request(&request);
             } else if let Some((_, account)) = self.dead_man_deadlines.pop_first() {
                 self.trigger_dead_man_switch(account);
             }
+        }
+    }
+
+    /// Runs only at the end of a batch. After a stall, one batch holds a request and its
+    /// predecessor, in either order, at a time past the deadlines of both.
+    pub(super) fn skip_expired_requests(&mut self) {
+        while let Some(request) = self.waiting.pop_expired(self.time) {
+            self.root = None;
+            self.skip_expired_request(&request);
         }
     }
 

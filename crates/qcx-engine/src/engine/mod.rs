@@ -114,6 +114,7 @@ impl ShardEngine {
     /// Handles the deadlines up to `time`, the header's time, and appends the batch's leaves.
     pub fn finish_batch(&mut self, time: Timestamp, leaves: &mut LeafBuffer) {
         self.advance_time(time);
+        self.skip_expired_requests();
         if !self.output.is_empty() {
             self.output.flush_leaves(
                 self.shard,

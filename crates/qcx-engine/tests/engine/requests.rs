@@ -203,3 +203,15 @@ fn waiting_limits_leave_other_accounts_a_minimum() {
     let refused: Vec<_> = shard.list_records().map(|(account, _)| account.0).collect();
     assert_eq!(refused, [&[0, 0, 1, 1, 2, 2, 3, 3], &[4; 130][..]].concat());
 }
+
+#[test]
+fn batch_after_a_stall_executes_successors_that_precede_their_predecessor() {
+    let mut shard = TestShard::with_escrow(100);
+    assert_eq!(shard.execute_block(&[create_chained(&shard, 3, Some(2))]), []);
+    let expires_at = shard.time + Duration::from_secs(3);
+    let requests = [(2, Some(1)), (1, None)]
+        .map(|(number, after)| Request { expires_at, ..create_chained(&shard, number, after) });
+    shard.time = shard.time + Duration::from_secs(6);
+    assert_eq!(shard.execute_block(&requests), [EXECUTED; 3]);
+    assert_eq!(list_executed_numbers(&shard), [1, 2, 3]);
+}
