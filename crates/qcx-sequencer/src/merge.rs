@@ -52,6 +52,7 @@ impl Sequencer {
     }
 
     /// Whether the request was released or has expired, so that further entries have no effect.
+    /// A settled key stays settled.
     pub fn is_settled(&self, key: &RequestKey) -> bool {
         key.expires_at < self.horizon || self.tombstones.contains(key)
     }
@@ -77,7 +78,7 @@ impl Sequencer {
     /// Ends a block: advances the horizon and returns the released requests in execution order.
     pub fn release_requests(&mut self) -> Vec<RequestKey> {
         let horizon = self.horizon.max(select_second_smallest(self.watermarks));
-        self.tombstones.remove_expired(self.horizon, horizon);
+        self.tombstones.remove_expired(horizon);
         self.horizon = horizon;
         let mut released = Vec::new();
         let mut next_deadline = Timestamp::MAX;

@@ -1,81 +1,77 @@
 //! Released requests that have not expired, so that late log entries do not release them again.
 //!
-//! A ring of buckets by expiry time keeps the active set in cache, makes expiry O(1) and makes a
-//! snapshot a copy of pointers. A request that expires beyond the ring's 17 s loses its tombstone
-//! early; if it is then released again, execution skips it as a duplicate.
+//! A key that is reported here must stay reported until it expires, because replicas accept its log
+//! entries without holding its body. Buckets by expiry time keep the active set in cache, make
+//! expiry cheap and make a snapshot a copy of pointers.
 
 use crate::RequestKey;
 use foldhash::HashSet;
 use qcx_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-const BUCKET_COUNT: usize = 128;
 /// A bucket spans 2^27 ns, about 134 ms.
 const BUCKET_SHIFT: u32 = 27;
+/// A bucket of this size is likely to grow as large as its predecessor.
+const RESERVATION_THRESHOLD: usize = 100;
 
 /// The first half of a request digest. A collision suppresses only a request of its own creator.
 type Fingerprint = [u8; 16];
+type SortedBuckets = BTreeMap<u64, Vec<Fingerprint>>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "Vec<Vec<Fingerprint>>", into = "Vec<Vec<Fingerprint>>")]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "SortedBuckets", into = "SortedBuckets")]
 pub(crate) struct Tombstones {
-    buckets: Vec<Arc<HashSet<Fingerprint>>>,
+    buckets: BTreeMap<u64, Arc<HashSet<Fingerprint>>>,
 }
 
-fn locate_key(key: &RequestKey) -> (usize, Fingerprint) {
-    let bucket_index = (key.expires_at.0 >> BUCKET_SHIFT) as usize % BUCKET_COUNT;
-    (bucket_index, key.digest.0.as_chunks().0[0])
+fn locate_key(key: &RequestKey) -> (u64, Fingerprint) {
+    (key.expires_at.0 >> BUCKET_SHIFT, key.digest.0.as_chunks().0[0])
 }
 
 impl Tombstones {
     pub fn contains(&self, key: &RequestKey) -> bool {
-        let (bucket_index, fingerprint) = locate_key(key);
-        self.buckets[bucket_index].contains(&fingerprint)
+        let (bucket_number, fingerprint) = locate_key(key);
+        self.buckets.get(&bucket_number).is_some_and(|bucket| bucket.contains(&fingerprint))
     }
 
     pub fn insert(&mut self, key: &RequestKey) {
-        let (bucket_index, fingerprint) = locate_key(key);
-        let expected_size = self.buckets[(bucket_index + BUCKET_COUNT - 1) % BUCKET_COUNT].len();
-        let bucket = Arc::make_mut(&mut self.buckets[bucket_index]);
-        if bucket.is_empty() {
-            bucket.reserve(expected_size);
-        }
+        let (bucket_number, fingerprint) = locate_key(key);
+        let bucket = Arc::make_mut(self.buckets.entry(bucket_number).or_default());
         bucket.insert(fingerprint);
+        if bucket.len() == RESERVATION_THRESHOLD {
+            let mut latest = self.buckets.range_mut(..=bucket_number).rev();
+            if let (Some((_, bucket)), Some((_, previous))) = (latest.next(), latest.next()) {
+                Arc::make_mut(bucket).reserve(previous.len().saturating_sub(RESERVATION_THRESHOLD));
+            }
+        }
     }
 
-    /// Clears the buckets that the horizon passed completely.
-    pub fn remove_expired(&mut self, old_horizon: Timestamp, new_horizon: Timestamp) {
-        let slots = old_horizon.0 >> BUCKET_SHIFT..new_horizon.0 >> BUCKET_SHIFT;
-        for slot in slots.take(BUCKET_COUNT) {
-            self.buckets[slot as usize % BUCKET_COUNT] = Arc::default();
+    /// Removes the buckets that the horizon has passed completely.
+    pub fn remove_expired(&mut self, horizon: Timestamp) {
+        while let Some(oldest) = self.buckets.first_entry()
+            && *oldest.key() < horizon.0 >> BUCKET_SHIFT
+        {
+            oldest.remove();
         }
     }
 }
 
-impl Default for Tombstones {
-    fn default() -> Self {
-        Self { buckets: vec![Arc::default(); BUCKET_COUNT] }
+impl From<SortedBuckets> for Tombstones {
+    fn from(lists: SortedBuckets) -> Self {
+        let create_bucket = |(number, list)| (number, Arc::new(HashSet::from_iter(list)));
+        Self { buckets: lists.into_iter().map(create_bucket).collect() }
     }
 }
 
-impl From<Vec<Vec<Fingerprint>>> for Tombstones {
-    fn from(lists: Vec<Vec<Fingerprint>>) -> Self {
-        let mut tombstones = Self::default();
-        for (bucket, list) in tombstones.buckets.iter_mut().zip(lists) {
-            *bucket = Arc::new(list.into_iter().collect());
-        }
-        tombstones
-    }
-}
-
-impl From<Tombstones> for Vec<Vec<Fingerprint>> {
+impl From<Tombstones> for SortedBuckets {
     fn from(tombstones: Tombstones) -> Self {
-        let sort_bucket = |bucket: &Arc<HashSet<Fingerprint>>| {
+        let sort_bucket = |(number, bucket): (u64, Arc<HashSet<Fingerprint>>)| {
             let mut list: Vec<_> = bucket.iter().copied().collect();
             list.sort_unstable_by_key(|&fingerprint| u128::from_be_bytes(fingerprint));
-            list
+            (number, list)
         };
-        tombstones.buckets.iter().map(sort_bucket).collect()
+        tombstones.buckets.into_iter().map(sort_bucket).collect()
     }
 }

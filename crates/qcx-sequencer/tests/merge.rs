@@ -62,6 +62,23 @@ fn release_precedes_expiry_within_a_block() {
 }
 
 proptest! {
+    /// Replicas drop the body of a settled request, and vote for its entries without one.
+    #[test]
+    fn settled_key_stays_settled(expiry in 0..100 * EXPIRY, step in EXPIRY / 10..10 * EXPIRY) {
+        let key = RequestKey { expires_at: Timestamp(expiry), ..create_key(1) };
+        let aliases = (30..40).map(|bit| RequestKey { expires_at: Timestamp(expiry + (1 << bit)), ..key });
+        let mut sequencer = Sequencer::default();
+        let segment = Segment::new(0, vec![Entry { key, timestamp: Timestamp(1) }], Timestamp(1), None);
+        OperatorId::ALL.into_iter().for_each(|author| sequencer.apply_segment(author, &segment));
+        prop_assert_eq!(sequencer.release_requests(), [key]);
+        let settled: Vec<_> = aliases.filter(|alias| sequencer.is_settled(alias)).chain([key]).collect();
+        for time in (0..101 * EXPIRY).step_by(step as usize) {
+            (0..4).for_each(|author| apply_entries(&mut sequencer, author, &[], time));
+            sequencer.release_requests();
+            prop_assert!(settled.iter().all(|key| sequencer.is_settled(key)), "at horizon {time}");
+        }
+    }
+
     /// Three honest logs advance at the leader's pace, while the fourth claims arbitrary times.
     #[test]
     fn order_is_fair_for_any_cuts_and_any_liar(

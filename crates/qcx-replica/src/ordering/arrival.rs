@@ -1,5 +1,6 @@
 //! Writes this replica's arrival log, buffers the peers' logs and keeps the log clock.
 
+use super::expiry_limit::ExpiryLimit;
 use super::message::PeerError;
 use super::{AdmittedRequest, Ordering, OrderingMessage};
 use qcx_consensus::{Conflict, Signed};
@@ -17,6 +18,7 @@ pub(super) struct Arrival {
     /// The log clock minus the local clock. It never decreases.
     pub clock_offset: Duration,
     peer_clock_offsets: [Duration; OPERATOR_COUNT],
+    expiry_limit: ExpiryLimit,
     sealed_at: Timestamp,
 }
 
@@ -29,6 +31,7 @@ impl Arrival {
             execution_deadline: None,
             clock_offset: Duration::ZERO,
             peer_clock_offsets: Default::default(),
+            expiry_limit: ExpiryLimit::default(),
             sealed_at: Timestamp::ZERO,
         }
     }
@@ -50,7 +53,9 @@ impl Ordering {
         let key = RequestKey::from(&request);
         if self.chain.sequencer.is_settled(&key) {
             self.chain.supply_request(&request);
-        } else if self.pool.insert(&request, self.persistence.next_sequence) {
+        } else if self.arrival.expiry_limit.admit_expiry(key.expires_at, self.now)
+            && self.pool.insert(&request, self.persistence.next_sequence)
+        {
             self.arrival.own_log.append_entry(key, received_at + self.arrival.clock_offset);
             self.queue_for_persistence(request);
         }
@@ -62,8 +67,18 @@ impl Ordering {
         self.arrival.own_log = OwnLog::new(self.rng.next_u64(), committed_tip);
         self.pool.remove_matching(|key| self.chain.sequencer.is_settled(key));
         let log_clock = self.now + self.arrival.clock_offset;
-        for (index, key) in (0..).zip(self.pool.list_keys_by_arrival()) {
+        let mut keys = self.pool.list_keys_by_arrival();
+        self.arrival.expiry_limit.filter_pooled_keys(&mut keys, self.now);
+        for (index, key) in (0..).zip(keys) {
             self.arrival.own_log.append_entry(key, log_clock + Duration::from_nanos(index));
+        }
+    }
+
+    pub(super) fn update_expiry_limit(&mut self, peer: OperatorId, clock: Timestamp) {
+        // Every log clock reaches the horizon once its replica has caught up.
+        let clock = clock.max(self.chain.sequencer.horizon());
+        if self.arrival.expiry_limit.record_clock(peer, clock, self.now) && self.is_voting() {
+            self.reopen_arrival_log();
         }
     }
 

@@ -17,6 +17,8 @@ const GAP_TOLERANCE: Duration = Duration::from_millis(2);
 const SOURCE_RESET_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINT_FETCH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPLY_BYTES: usize = 2 * 1024 * 1024;
+const MIN_BLOCK_BYTES: usize = 512;
+const MAX_REPLY_BLOCKS: usize = MAX_REPLY_BYTES / MIN_BLOCK_BYTES;
 const MAX_UNEXECUTED_EVENTS: u64 = 200_000;
 /// A replica this many views behind the known commits stops admitting and relaying.
 const MAX_VIEW_LAG: View = 128;
@@ -54,9 +56,10 @@ impl CatchUp {
 
 fn estimate_size(certified: &CertifiedBlock) -> usize {
     let entry_bytes = certified.block.segments().map(|segment| size_of_val(segment.entries()) + 32);
-    512 + entry_bytes
-        .chain(certified.requests.iter().map(|request| request.as_bytes().len()))
-        .sum::<usize>()
+    MIN_BLOCK_BYTES
+        + entry_bytes
+            .chain(certified.requests.iter().map(|request| request.as_bytes().len()))
+            .sum::<usize>()
 }
 
 impl Ordering {
@@ -191,6 +194,8 @@ impl Ordering {
         }) else {
             return Ok(());
         };
+        let (blocks, old_height) =
+            (self.select_new_blocks(first_height, blocks), self.chain.height);
         let mut parent = blocks.first().map(|certified| certified.block.parent);
         for certified in blocks {
             let id = certified.block.compute_id();
@@ -204,14 +209,33 @@ impl Ordering {
             self.process_qc(&certified.certificate)?;
         }
         if self.insert_chain(first_height, blocks) {
+            // Blocks that came without their requests do not count.
+            let delivered_count = (self.chain.height - old_height).max(1);
             self.catch_up.source_costs[sender.index()] =
-                (self.now - fetch.sent_at) / blocks.len() as u32;
+                (self.now - fetch.sent_at) / delivered_count as u32;
             self.catch_up.fetch = None;
         } else if fetch.source == sender {
             self.catch_up.source_costs[sender.index()] = Duration::MAX;
             (self.catch_up.fetch, self.catch_up.cursor) = (None, 0);
         }
         Ok(())
+    }
+
+    /// The part of a reply that is worth verifying: none if it is padded with older blocks or does
+    /// not connect to the chain.
+    fn select_new_blocks<'a>(
+        &self,
+        first_height: Height,
+        blocks: &'a [Arc<CertifiedBlock>],
+    ) -> &'a [Arc<CertifiedBlock>] {
+        let (root, blocks) = (self.tree.root(), &blocks[..blocks.len().min(MAX_REPLY_BLOCKS)]);
+        let old_count =
+            blocks.iter().take_while(|certified| certified.block.view < root.view).count();
+        let is_padded = old_count as Height > self.chain.root_height().saturating_sub(first_height);
+        let is_connected = blocks.get(old_count).is_some_and(|first| {
+            first.certificate.block() == root || self.tree.find_path(first.block.parent).is_some()
+        });
+        if is_connected && !is_padded { &blocks[old_count..] } else { &[] }
     }
 
     /// Adds consecutive blocks whose QCs are recorded. Returns whether they extended the chain.

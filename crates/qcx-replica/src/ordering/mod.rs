@@ -9,6 +9,7 @@ mod arrival;
 mod catch_up;
 mod commit;
 mod config;
+mod expiry_limit;
 mod interface;
 mod message;
 mod peers;

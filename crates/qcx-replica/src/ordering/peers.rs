@@ -138,6 +138,7 @@ impl Ordering {
     ) -> Result<(), PeerError> {
         self.process_certificates(&heartbeat.certificates)?;
         self.observe_peer_clock(sender, heartbeat.log_clock);
+        self.update_expiry_limit(sender, heartbeat.log_clock);
         self.record_recovery_answer(sender, heartbeat);
         self.fetch_lost_segments(sender, &heartbeat.log_tip);
         let peer = &mut self.peers[sender.index()];

@@ -30,3 +30,17 @@ fn read_completes_after_shard_time_steps_back() -> TestResult {
     simulation.start_read(0, ShardId(0), Query::Markets);
     simulation.finish().map(drop)
 }
+
+#[test]
+fn log_with_an_expiry_that_the_peers_no_longer_accept_is_reopened() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    simulation.run_for(SECOND)?;
+    (0..10).for_each(|_| advance_clocks(&mut simulation));
+    simulation.run_for(3 * SECOND)?;
+    simulation.inject_fault(Fault::LosePower(vec![1, 2, 3]), SECOND);
+    simulation.submit_order(0, OperatorSet::ALL);
+    simulation.run_for(2 * SECOND)?;
+    simulation.inject_fault(Fault::Kill(3), 100 * SECOND);
+    commit_orders(&mut simulation, 3)?;
+    simulation.finish().map(drop)
+}

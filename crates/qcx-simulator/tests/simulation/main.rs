@@ -1,5 +1,6 @@
 //! Tests of the whole system in the simulator.
 
+mod availability;
 mod clocks;
 mod messages;
 mod partitions;

@@ -1,0 +1,59 @@
+//! The latest `expires_at` that this replica logs, which bounds how long a tombstone lives.
+//!
+//! The limit follows the second highest peer clock, never the local one. Two honest log clocks are
+//! at least that high, so every honest peer's limit reaches this one.
+
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_sequencer::RequestKey;
+use std::time::Duration;
+
+/// Far enough above `MAX_REQUEST_LIFETIME` that a delayed heartbeat refuses no honest request.
+const MAX_LOGGED_LIFETIME: Duration = Duration::from_secs(120);
+/// A smaller decrease of the limit delays this replica's log by less than the liveness promise.
+const CLOCK_STEP_TOLERANCE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct ExpiryLimit {
+    /// Each peer's log clock minus the local clock, in nanoseconds.
+    peer_offsets: [Option<i128>; OPERATOR_COUNT],
+    second_highest_offset: i128,
+    /// The latest expiry in the current incarnation of the arrival log.
+    max_logged_expiry: Timestamp,
+    /// The earliest expiry of a pooled request that the current incarnation left out.
+    min_deferred_expiry: Option<Timestamp>,
+}
+
+impl ExpiryLimit {
+    /// Returns whether to reopen the arrival log: the peers' clocks have stepped back so far that
+    /// they may refuse a logged entry, or they now accept a deferred one.
+    pub fn record_clock(&mut self, peer: OperatorId, clock: Timestamp, now: Timestamp) -> bool {
+        self.peer_offsets[peer.index()] = Some(i128::from(clock.0) - i128::from(now.0));
+        let mut offsets = self.peer_offsets;
+        offsets.sort_unstable();
+        self.second_highest_offset = offsets[OPERATOR_COUNT - 2].unwrap_or(0);
+        let limit = self.get_limit(now);
+        self.max_logged_expiry > limit + CLOCK_STEP_TOLERANCE
+            || self.min_deferred_expiry.is_some_and(|expires_at| expires_at <= limit)
+    }
+
+    /// Starts a new incarnation, and removes the pooled `keys` that it must leave out.
+    pub fn filter_pooled_keys(&mut self, keys: &mut Vec<RequestKey>, now: Timestamp) {
+        self.max_logged_expiry = Timestamp::ZERO;
+        let deferred = keys.extract_if(.., |key| !self.admit_expiry(key.expires_at, now));
+        self.min_deferred_expiry = deferred.map(|key| key.expires_at).min();
+    }
+
+    /// Returns whether a request that expires at `expires_at` may be logged.
+    pub fn admit_expiry(&mut self, expires_at: Timestamp, now: Timestamp) -> bool {
+        let is_admitted = expires_at <= self.get_limit(now);
+        if is_admitted {
+            self.max_logged_expiry = self.max_logged_expiry.max(expires_at);
+        }
+        is_admitted
+    }
+
+    fn get_limit(&self, now: Timestamp) -> Timestamp {
+        let clock = (i128::from(now.0) + self.second_highest_offset).clamp(0, u64::MAX.into());
+        Timestamp(clock as u64) + MAX_LOGGED_LIFETIME
+    }
+}

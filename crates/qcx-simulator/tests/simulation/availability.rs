@@ -1,0 +1,169 @@
+//! A liar that tries to leave honest replicas without the requests or blocks that they need.
+
+use crate::*;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::request::Request;
+use qcx_protocol::testing::derive_test_key;
+use qcx_protocol::{PairId, SignedRequest, Timestamp};
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage;
+use qcx_sequencer::*;
+use std::cell::RefCell;
+use std::rc::Rc;
+
+const LIAR: NodeIndex = 3;
+
+/// Replaces the liar's ordering messages with scripted ones.
+struct Script {
+    simulation: Simulation,
+    /// Sender, recipient and message. Borrowed while a scripted message is being sent.
+    messages: Rc<RefCell<Vec<(NodeIndex, NodeIndex, OrderingMessage)>>>,
+    liar_tip: LogTip,
+}
+
+impl Script {
+    fn start() -> Result<Self, Violation> {
+        let adversary = Adversary::Wrapped(OperatorId::ALL[LIAR], Box::new(|_, stages| stages));
+        let config = SimulationConfig { checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+        let simulation = Simulation::start(config, Some(adversary))?;
+        let mut script = Self { simulation, messages: Rc::default(), liar_tip: LogTip::EMPTY };
+        script.set_filter(|_, _, _| true);
+        commit_orders(&mut script.simulation, 1)?;
+        script.simulation.run_for(SECOND / 10)?;
+        script.liar_tip = script.list_segments(LIAR).last().unwrap().compute_tip();
+        Ok(script)
+    }
+
+    fn set_filter(
+        &mut self,
+        is_delivered: impl Fn(NodeIndex, NodeIndex, &OrderingMessage) -> bool + 'static,
+    ) {
+        let messages = self.messages.clone();
+        self.simulation.set_message_filter(move |sender, recipient, message| {
+            let (PeerMessage::Ordering(message), Ok(mut messages)) =
+                (message, messages.try_borrow_mut())
+            else {
+                return true;
+            };
+            messages.push((sender, recipient, message.clone()));
+            is_delivered(sender, recipient, message)
+        });
+    }
+
+    fn list_segments(&self, author: NodeIndex) -> Vec<SignedSegment> {
+        let messages = self.messages.borrow();
+        let segments = messages.iter().filter_map(|(sender, _, message)| match message {
+            OrderingMessage::Segment(signed) if *sender == author => Some((**signed).clone()),
+            _ => None,
+        });
+        segments.collect()
+    }
+
+    fn create_segment(
+        &self,
+        parent: LogTip,
+        incarnation: u64,
+        keys: &[RequestKey],
+    ) -> SignedSegment {
+        let entries = keys.iter().map(|&key| Entry { key, timestamp: Timestamp::ZERO }).collect();
+        let segment = Segment::new(incarnation, entries, Timestamp::ZERO, None);
+        let statement = TipStatement { group: GROUP, tip: parent.append_segment(&segment) };
+        let signature = self.simulation.get_context(LIAR).sign(&statement);
+        SignedSegment { parent, segment: segment.into(), signature }
+    }
+
+    fn send_message(&mut self, recipient: NodeIndex, message: OrderingMessage) {
+        let _guard = self.messages.borrow_mut();
+        let message = PeerMessage::Ordering(message);
+        self.simulation.send_peer_message(LIAR, &[OperatorId::ALL[recipient]], &message);
+    }
+}
+
+/// Each honest leader gets its own segment, with the digest of a released request under a false
+/// expiry. If that key counted as settled for a while, no peer could vote for the leader afterwards.
+#[test]
+fn false_expiry_of_a_released_request_does_not_block_honest_leaders() -> TestResult {
+    let mut script = Script::start()?;
+    let segments = script.list_segments(0);
+    let released = segments.iter().find_map(|signed| signed.segment.entries().first()).unwrap().key;
+    script.set_filter(|sender, _, _| sender != LIAR);
+    let key = RequestKey { expires_at: Timestamp(released.expires_at.0 + (1 << 40)), ..released };
+    let links = [0, 1, 2].map(|node| {
+        let link = script.create_segment(script.liar_tip, node as u64, &[]);
+        let successor = script.create_segment(link.compute_tip(), node as u64, &[key]);
+        script.send_message(node, OrderingMessage::Segment(successor.into()));
+        link
+    });
+    script.simulation.run_for(5 * SECOND)?;
+    commit_orders(&mut script.simulation, 1)?;
+    for (node, link) in links.into_iter().enumerate() {
+        script.send_message(node, OrderingMessage::Segment(link.into()));
+    }
+    commit_orders(&mut script.simulation, 5).map(drop)
+}
+
+/// A tombstone is replicated state until its request expires.
+#[test]
+fn request_with_a_distant_expiry_is_not_relayed() -> TestResult {
+    for (extra_lifetime, is_relay_expected) in [(SECOND, true), (3600 * SECOND, false)] {
+        let mut script = Script::start()?;
+        script.set_filter(|sender, _, _| sender != LIAR);
+        let number = script.simulation.reserve_number(0);
+        let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
+        let original = script.simulation.sign_request(0, event, None);
+        let request =
+            Request { expires_at: original.expires_at + extra_lifetime, ..(*original).clone() };
+        let cluster_id = script.simulation.genesis().compute_cluster_id();
+        let request =
+            SignedRequest::sign(request, &cluster_id, &derive_test_key("account", 0)).unwrap();
+        let key = RequestKey::from(&request);
+        let segment = script.create_segment(script.liar_tip, 0, &[key]);
+        script.send_message(0, OrderingMessage::Segment(segment.into()));
+        for _ in 0..10 {
+            script.simulation.run_for(SECOND / 50)?;
+            script.send_message(0, OrderingMessage::Requests(vec![request.clone()]));
+        }
+        let segments = script.list_segments(0);
+        let mut entries = segments.iter().flat_map(|signed| signed.segment.entries());
+        assert_eq!(entries.any(|entry| entry.key == key), is_relay_expected);
+    }
+    Ok(())
+}
+
+/// The liar adds every old block to each new one, which would make it look like the fastest source.
+#[test]
+fn padded_chain_replies_are_ignored() -> TestResult {
+    let mut script = Script::start()?;
+    commit_orders(&mut script.simulation, 100)?;
+    script.set_filter(|sender, recipient, _| sender != 0 && recipient != 0);
+    commit_orders(&mut script.simulation, 20)?;
+    script.messages.take();
+    script.send_message(1, OrderingMessage::FetchChain { first_height: 1 });
+    script.simulation.run_for(SECOND / 5)?;
+    let chain = script.messages.take().into_iter().find_map(|(_, _, message)| match message {
+        OrderingMessage::Chain { first_height: 1, blocks } => Some(blocks),
+        _ => None,
+    });
+    let chain = chain.unwrap();
+    // Node 0 hears only the liar, whose own replies are replaced.
+    script.set_filter(|sender, recipient, message| {
+        recipient != 0 || (sender == LIAR && matches!(message, OrderingMessage::Heartbeat(_)))
+    });
+    let get_height = |script: &Script| get_status(&script.simulation, 0).ordering.committed_height;
+    let (old_height, mut reply_count) = (get_height(&script), 0);
+    for _ in 0..700 {
+        script.simulation.run_for(SECOND / 1000)?;
+        for message in script.messages.take() {
+            if let (0, LIAR, OrderingMessage::FetchChain { first_height }) = message {
+                let blocks = chain.iter().take(first_height as usize).cloned().collect();
+                script.send_message(0, OrderingMessage::Chain { first_height, blocks });
+                reply_count += 1;
+            }
+        }
+    }
+    assert!(reply_count > 0);
+    assert_eq!(get_height(&script), old_height);
+    script.simulation.heal_faults();
+    script.simulation.inject_fault(Fault::Kill(LIAR), 100 * SECOND);
+    script.simulation.check_liveness()
+}
