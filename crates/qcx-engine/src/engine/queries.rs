@@ -20,6 +20,13 @@ impl ShardEngine {
         index.is_some_and(|index| self.accounts[index].get_scopes(key).read)
     }
 
+    /// The index of the latest update in the account's feed, or in the market feed for `None`.
+    pub fn get_feed_index(&self, account: Option<AccountId>) -> u64 {
+        account.map_or(self.market_feed_index, |account| {
+            self.find_account(account).map_or(0, |index| self.accounts[index].feed_index)
+        })
+    }
+
     /// Whether `key` may read the status and outcome of the account's events under `authorizer`.
     /// Custodians and administrators may read the events of their own kind in any account.
     pub fn can_read_outcome(

@@ -184,6 +184,18 @@ impl GroupState {
         keys.map(|(account, key)| KeyChange { account, key, is_added: true }).collect()
     }
 
+    /// Whether `lookup` starts after the last update of its feed, as a client's routine poll does.
+    pub fn is_past_feed_end(&self, lookup: &Lookup) -> bool {
+        let (shard, account, first_index) = match *lookup {
+            Lookup::AccountFeed { shard, account, first_index, .. } => {
+                (shard, Some(account), first_index)
+            }
+            Lookup::MarketFeed { shard, first_index } => (shard, None, first_index),
+            Lookup::Outcome { .. } => return false,
+        };
+        self.find_engine(shard).is_some_and(|engine| first_index > engine.get_feed_index(account))
+    }
+
     /// Checks that the key that `lookup` names may currently read what it asks for.
     pub fn authorize_lookup(&self, lookup: &Lookup) -> Result<(), RefusalCause> {
         let find_engine = |shard| self.find_engine(shard).ok_or(RefusalCause::UnknownShard);

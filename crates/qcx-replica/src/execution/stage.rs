@@ -13,7 +13,7 @@ use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::header::{Header, SignedHeader};
-use qcx_protocol::message::{Lookup, RefusalCause};
+use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::{Height, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -287,6 +287,10 @@ impl Execution {
             return caller.refuse_call(cause, outbox);
         }
         let (Caller { connection, call }, executed_height) = (caller, self.state.height());
+        if self.state.is_past_feed_end(&lookup) {
+            let reply = NodeMessage::LookupReply { call, batches: Vec::new() };
+            return outbox.push(Effect::SendToClient(connection, reply));
+        }
         let input = HistoryInput::Lookup { connection, call, lookup, executed_height };
         self.deliver_input(ReplicaInput::History(input), outbox);
     }
