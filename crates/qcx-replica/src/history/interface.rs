@@ -38,6 +38,8 @@ pub enum HistoryInput {
     Installed {
         height: Height,
     },
+    /// From ordering: archived blocks to deallocate, which takes milliseconds under load.
+    Release(Vec<std::sync::Arc<crate::ordering::CertifiedBlock>>),
     Peer(OperatorId, HistoryMessage),
 }
 

@@ -108,6 +108,7 @@ impl HistoryStage {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         match input {
+            HistoryInput::Release(blocks) => drop(blocks),
             HistoryInput::Append(batch) => {
                 self.store.append_batch(&batch)?;
                 self.schedule_sync(batch.certificate.header.height, now);

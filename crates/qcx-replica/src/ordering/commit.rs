@@ -4,6 +4,7 @@ use super::pool::RequestPool;
 use super::{CertifiedBlock, CommittedBlock, Ordering, OrderingSnapshot};
 use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
+use crate::history::HistoryInput;
 use foldhash::HashMap;
 use qcx_consensus::{Block, QuorumCertificate, StoredBlock};
 use qcx_protocol::{Height, SignedRequest, Timestamp};
@@ -77,21 +78,13 @@ impl CommittedChain {
         }
     }
 
-    pub fn record_execution(&mut self, executed_height: Height, certified_height: Height) {
-        (self.executed_height, self.certified_height) = (executed_height, certified_height);
-        self.trim_recent_blocks();
-    }
-
-    pub fn record_archived(&mut self, height: Height) {
-        self.archived_height = height;
-        self.trim_recent_blocks();
-    }
-
-    fn trim_recent_blocks(&mut self) {
+    /// Removes the blocks that memory no longer needs to hold.
+    pub fn take_stale_blocks(&mut self) -> Vec<Arc<CertifiedBlock>> {
         let needed_count =
             self.height.saturating_sub(self.archived_height.min(self.certified_height));
         let retained_count = RETAINED_BLOCK_COUNT.max(needed_count as usize);
-        self.recent.drain(..self.recent.len().saturating_sub(retained_count));
+        let stale = self.recent.drain(..self.recent.len().saturating_sub(retained_count));
+        stale.map(|block| block.certified).collect()
     }
 
     fn list_recent_above(&self, height: Height) -> impl Iterator<Item = &RecentBlock> {
@@ -212,6 +205,13 @@ impl Ordering {
         let (block, cut) = (self.tree.root(), *self.tree.root_cut());
         let sequencer = chain.sequencer.clone();
         Some(Box::new(OrderingSnapshot { height: chain.height, block, cut, sequencer }))
+    }
+
+    pub(super) fn release_stale_blocks(&mut self) {
+        let blocks = self.chain.take_stale_blocks();
+        if !blocks.is_empty() {
+            self.deliver_input(ReplicaInput::History(HistoryInput::Release(blocks)));
+        }
     }
 
     pub(super) fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {

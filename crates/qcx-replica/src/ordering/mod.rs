@@ -165,11 +165,14 @@ impl Stage for Ordering {
             OrderingInput::PeerLink { peer, is_connected } => self.update_link(peer, is_connected),
             OrderingInput::Durable { sequence } => self.release_durable_messages(sequence),
             OrderingInput::Executed { height, certified_height, deadline } => {
-                self.chain.record_execution(height, certified_height);
+                (self.chain.executed_height, self.chain.certified_height) =
+                    (height, certified_height);
+                self.release_stale_blocks();
                 self.arrival.execution_deadline = deadline;
             }
             OrderingInput::Archived { height } => {
-                self.chain.record_archived(height);
+                self.chain.archived_height = height;
+                self.release_stale_blocks();
                 self.discard_log_records();
             }
             OrderingInput::LocalChain(blocks) => self.handle_local_chain(&blocks),
