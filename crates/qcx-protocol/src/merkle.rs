@@ -58,8 +58,13 @@ pub struct MerkleProof {
 impl MerkleProof {
     #[must_use]
     pub fn verify(&self, leaf_bytes: &[u8], root: &Digest) -> bool {
+        self.compute_root(leaf_bytes) == Some(*root)
+    }
+
+    /// Returns `None` if `leaf_index` is outside a tree of this depth.
+    pub fn compute_root(&self, leaf_bytes: &[u8]) -> Option<Digest> {
         if self.siblings.len() > 32 || u64::from(self.leaf_index) >> self.siblings.len() != 0 {
-            return false;
+            return None;
         }
         let mut node = hash_leaf(leaf_bytes);
         for (depth, sibling) in self.siblings.iter().enumerate() {
@@ -67,6 +72,6 @@ impl MerkleProof {
             let pair = if is_left { [node.0, sibling.0] } else { [sibling.0, node.0] };
             node = NODE_DOMAIN.hash_bytes(pair.as_flattened());
         }
-        node == *root
+        Some(node)
     }
 }

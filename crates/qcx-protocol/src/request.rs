@@ -3,6 +3,7 @@
 use crate::codec::{self, DecodeError};
 use crate::event::Event;
 use crate::hash::HashDomain;
+use crate::merkle::{MerkleProof, MerkleTree, hash_leaf};
 use crate::signature::{SignatureDomain, SignedBytes, Statement};
 use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -10,6 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub const MAX_EVENTS_PER_REQUEST: usize = 256;
+pub const MAX_REQUESTS_PER_SIGNATURE: usize = 16;
+/// The size of the longest path from a request to the root that a shared signature covers.
+pub const MAX_SIGNATURE_PATH_BYTES: usize = 1 + 32 * MAX_REQUESTS_PER_SIGNATURE.ilog2() as usize;
 pub const MAX_REQUEST_BYTES: usize = 32 * 1024;
 /// How far `expires_at` may be ahead of a replica's clock at intake.
 pub const MAX_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
@@ -60,13 +64,16 @@ pub enum RequestError {
     InvalidSize(usize),
     #[error("request has {0} events; the range is 1 to {MAX_EVENTS_PER_REQUEST}")]
     InvalidEventCount(usize),
+    #[error("the {0} bytes after the request are not a valid signature path")]
+    InvalidSignaturePath(usize),
     #[error(transparent)]
     Decode(#[from] DecodeError),
 }
 
 /// A well-formed request with a signature that is not necessarily valid. Cloning is cheap.
 ///
-/// Its bytes are `signature ‖ encoded request`, and its digest covers both.
+/// Its bytes are `signature ‖ encoded request ‖ path`, and its digest covers all three. The path is
+/// empty, or `leaf_index ‖ siblings` if the signature covers the Merkle root of several requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedRequest(Arc<ParsedRequest>);
 
@@ -75,6 +82,7 @@ struct ParsedRequest {
     digest: Digest,
     request: Request,
     bytes: Box<[u8]>,
+    shared_root: Option<Digest>,
 }
 
 impl SignedRequest {
@@ -85,21 +93,60 @@ impl SignedRequest {
     ) -> Result<Self, RequestError> {
         let message = codec::encode(&request);
         let signature = key.sign_bytes(SignatureDomain::Request, cluster_id, &message);
-        Self::new(request, [&signature.0[..], &message].concat().into())
+        Self::new(request, [&signature.0[..], &message].concat().into(), None)
+    }
+
+    /// Signs up to `MAX_REQUESTS_PER_SIGNATURE` requests of one key with one signature. Each result
+    /// verifies by itself, and adjacent ones cost a replica one verification.
+    pub fn sign_together(
+        requests: Vec<Request>,
+        cluster_id: &Digest,
+        key: &SecretKey,
+    ) -> Result<Vec<Self>, RequestError> {
+        if requests.len() <= 1 {
+            return requests
+                .into_iter()
+                .map(|request| Self::sign(request, cluster_id, key))
+                .collect();
+        }
+        let messages: Vec<_> = requests.iter().map(codec::encode).collect();
+        let tree = MerkleTree::new(messages.iter().map(|message| hash_leaf(message)));
+        let signature = key.sign_bytes(SignatureDomain::Request, cluster_id, &tree.root().0);
+        let signed =
+            requests.into_iter().zip(messages).zip(0..).map(|((request, message), index)| {
+                let mut path = vec![index as u8];
+                path.extend(tree.prove_leaf(index).siblings.iter().flat_map(|sibling| sibling.0));
+                if path.len() > MAX_SIGNATURE_PATH_BYTES {
+                    return Err(RequestError::InvalidSignaturePath(path.len()));
+                }
+                Self::new(
+                    request,
+                    [&signature.0[..], &message, &path].concat().into(),
+                    Some(tree.root()),
+                )
+            });
+        signed.collect()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RequestError> {
         check_size(bytes)?;
-        Self::new(codec::decode(&bytes[size_of::<Signature>()..])?, bytes.into())
+        let body = &bytes[size_of::<Signature>()..];
+        let (request, path) = postcard::take_from_bytes(body).map_err(DecodeError::from)?;
+        let shared_root = compute_shared_root(&body[..body.len() - path.len()], path)?;
+        Self::new(request, bytes.into(), shared_root)
     }
 
-    fn new(request: Request, bytes: Box<[u8]>) -> Result<Self, RequestError> {
+    fn new(
+        request: Request,
+        bytes: Box<[u8]>,
+        shared_root: Option<Digest>,
+    ) -> Result<Self, RequestError> {
         if !(1..=MAX_EVENTS_PER_REQUEST).contains(&request.events.len()) {
             return Err(RequestError::InvalidEventCount(request.events.len()));
         }
         check_size(&bytes)?;
         let digest = REQUEST_DOMAIN.hash_bytes(&bytes);
-        Ok(Self(Arc::new(ParsedRequest { digest, request, bytes })))
+        Ok(Self(Arc::new(ParsedRequest { digest, request, bytes, shared_root })))
     }
 
     pub fn digest(&self) -> Digest {
@@ -113,8 +160,22 @@ impl SignedRequest {
     /// The input of signature verification under `SignatureDomain::Request`.
     pub fn as_signed_bytes(&self) -> SignedBytes<'_> {
         let (signature, message) = self.0.bytes.split_first_chunk().expect("size was checked");
+        let message = self.0.shared_root.as_ref().map_or(message, |root| &root.0);
         SignedBytes { key: self.key, message, signature: Signature(*signature) }
     }
+}
+
+/// An encoded request is longer than a root, so a signature never verifies as both.
+fn compute_shared_root(message: &[u8], path: &[u8]) -> Result<Option<Digest>, RequestError> {
+    let Some((&leaf_index, siblings)) = path.split_first() else { return Ok(None) };
+    let root = match siblings.as_chunks() {
+        (siblings @ [_, ..], []) if path.len() <= MAX_SIGNATURE_PATH_BYTES => {
+            let siblings = siblings.iter().copied().map(Digest).collect();
+            MerkleProof { leaf_index: leaf_index.into(), siblings }.compute_root(message)
+        }
+        _ => None,
+    };
+    root.map(Some).ok_or(RequestError::InvalidSignaturePath(path.len()))
 }
 
 fn check_size(bytes: &[u8]) -> Result<(), RequestError> {

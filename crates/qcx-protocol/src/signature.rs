@@ -110,7 +110,7 @@ impl PublicKey {
 }
 
 /// One signature to verify.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignedBytes<'a> {
     pub key: PublicKey,
     pub message: &'a [u8],
@@ -140,11 +140,13 @@ pub fn verify_batch(
     items: &[SignedBytes<'_>],
     rng: &mut impl CryptoRng,
 ) -> bool {
+    // Requests that share a signature arrive together.
+    let items: Vec<_> = items.chunk_by(PartialEq::eq).map(|repeats| &repeats[0]).collect();
     if items.len() < MIN_BATCH_SIZE {
         return items.iter().all(|item| item.verify(domain, cluster_id));
     }
     let namespace = domain.to_namespace(cluster_id);
-    let items: Vec<_> = items.iter().map(SignedBytes::as_library_types).collect();
+    let items: Vec<_> = items.into_iter().map(SignedBytes::as_library_types).collect();
     ed25519::VerifyingKey::verify_batch(
         rng,
         &items,

@@ -13,6 +13,7 @@ mod outcomes;
 mod pipeline;
 mod reads;
 mod sessions;
+mod signing;
 mod submissions;
 mod types;
 

@@ -1,17 +1,18 @@
 //! The queued events and the requests in flight of one account, shard and authorizer.
 
 use super::context::Context;
+use super::signing::send_requests;
 use super::types::*;
 use qcx_protocol::event::Event;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
-use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, Request};
+use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, MAX_SIGNATURE_PATH_BYTES, Request};
 use qcx_protocol::*;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Upper bound on the signature and the fields of a request besides its events and approvals.
-pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160;
+pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160 + MAX_SIGNATURE_PATH_BYTES;
 
 pub(super) struct Submission {
     pub id: SubmissionId,
@@ -109,31 +110,31 @@ impl Pipeline {
         }
     }
 
-    pub fn send_queued(
+    /// Drafts the next request. The caller signs it and passes it to `add_sent_request`.
+    pub fn draft_request(
         &mut self,
         context: &mut Context,
         space: NumberSpace,
-        digests: &mut DigestIndex,
-    ) {
-        let Some(time) = context.sessions.estimate_time(context.now, space.shard) else { return };
-        while let Some(submissions) = self.take_next_batch(context) {
-            let after = self.find_predecessor(&submissions[0], self.requests.len());
-            let signed = send_request(context, space, time, &submissions, after);
-            digests.insert(signed.digest(), space);
-            let numbers = || signed.events.iter().map(|event| event.number);
-            let request = InFlightRequest {
-                submissions,
-                number_range: numbers().min().unwrap_or_default()
-                    ..=numbers().max().unwrap_or_default(),
-                max_expires_at: signed.expires_at,
-                signed,
-                refusers: OperatorSet::EMPTY,
-                last_refusal: None,
-                needs_retry: false,
-                was_retried: false,
-            };
-            self.requests.push_back(request);
-        }
+    ) -> Option<(Request, VecDeque<Submission>)> {
+        let time = context.sessions.estimate_time(context.now, space.shard)?;
+        let submissions = self.take_next_batch(context)?;
+        let after = self.find_predecessor(&submissions[0], self.requests.len());
+        Some((create_request(context, space, time, &submissions, after), submissions))
+    }
+
+    pub fn add_sent_request(&mut self, signed: SignedRequest, submissions: VecDeque<Submission>) {
+        let numbers = || signed.events.iter().map(|event| event.number);
+        let request = InFlightRequest {
+            submissions,
+            number_range: numbers().min().unwrap_or_default()..=numbers().max().unwrap_or_default(),
+            max_expires_at: signed.expires_at,
+            signed,
+            refusers: OperatorSet::EMPTY,
+            last_refusal: None,
+            needs_retry: false,
+            was_retried: false,
+        };
+        self.requests.push_back(request);
     }
 
     /// Until a retry succeeds, further chained requests would only add to the overload.
@@ -300,7 +301,8 @@ impl Pipeline {
             let after = self.find_predecessor(&self.requests[index].submissions[0], index);
             let request = &mut self.requests[index];
             digests.remove(&request.signed.digest());
-            request.signed = send_request(context, space, time, &request.submissions, after);
+            let draft = create_request(context, space, time, &request.submissions, after);
+            request.signed = send_requests(context, vec![draft], &request.submissions[0]).remove(0);
             digests.insert(request.signed.digest(), space);
             request.max_expires_at = request.max_expires_at.max(request.signed.expires_at);
             request.refusers = OperatorSet::EMPTY;
@@ -345,14 +347,14 @@ fn extract_overdue(submissions: &mut VecDeque<Submission>, now: Timestamp) -> Ve
     overdue
 }
 
-/// Signs and sends one version of a request. It expires no later than any submission's deadline.
-fn send_request(
+/// Creates one version of a request. It expires no later than any submission's deadline.
+fn create_request(
     context: &mut Context,
     space: NumberSpace,
     shard_time: Timestamp,
     submissions: &VecDeque<Submission>,
     after: Option<OrderNumber>,
-) -> SignedRequest {
+) -> Request {
     let first = &submissions[0];
     let lifetime = (submissions.iter().filter_map(|submission| submission.options.deadline))
         .fold(context.config.request_lifetime, |lifetime, deadline| {
@@ -369,13 +371,6 @@ fn send_request(
     };
     let key = context.sessions.get_key(first.key);
     let NumberSpace { shard, account, .. } = space;
-    let request =
-        Request { shard, account, key: key.public_key(), after, expires_at, events, approvals };
-    let signed = SignedRequest::sign(request, &context.sessions.cluster_id, key)
-        .expect("the event count and the size were checked at submission");
     context.statistics.signed_request_count += 1;
-    context.statistics.signed_event_count += signed.events.len() as u64;
-    let message = ClientMessage::Submit(signed.clone());
-    context.sessions.send_message(shard, first.options.recipients, &message);
-    signed
+    Request { shard, account, key: key.public_key(), after, expires_at, events, approvals }
 }

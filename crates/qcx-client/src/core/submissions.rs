@@ -2,6 +2,7 @@
 
 use super::context::Context;
 use super::pipeline::{DigestIndex, Pipeline, SentSubmission, Submission};
+use super::signing::{Draft, count_sharing_drafts, send_requests};
 use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::message::RefusalCause;
@@ -30,12 +31,39 @@ impl Submissions {
     }
 
     pub fn send_queued(&mut self, context: &mut Context) {
-        for space in self.flush_queue.drain(..) {
-            if let Some(pipeline) = self.pipelines.get_mut(&space) {
-                pipeline.is_flush_scheduled = false;
-                pipeline.send_queued(context, space, &mut self.digests);
+        // A request's `after` depends on its predecessor, so each round drafts one per pipeline.
+        while !self.flush_queue.is_empty() {
+            let mut drafts = self.draft_requests(context).into_iter();
+            let max_event_count = context.config.max_events_per_request;
+            while let count @ 1.. = count_sharing_drafts(drafts.as_slice(), max_event_count) {
+                let (requests, owners): (_, Vec<_>) = (drafts.by_ref().take(count))
+                    .map(|draft| (draft.request, (draft.space, draft.submissions)))
+                    .unzip();
+                let requests = send_requests(context, requests, &owners[0].1[0]);
+                for (signed, (space, submissions)) in requests.into_iter().zip(owners) {
+                    self.digests.insert(signed.digest(), space);
+                    self.update_pipeline(space, |pipeline, _| {
+                        pipeline.add_sent_request(signed, submissions)
+                    });
+                }
             }
         }
+    }
+
+    /// Returns the next request of each scheduled pipeline. Accounts keep their submission order.
+    fn draft_requests(&mut self, context: &mut Context) -> Vec<Draft> {
+        let mut account_ranks = HashMap::default();
+        self.flush_queue.sort_by_cached_key(|space| {
+            let next_rank = account_ranks.len();
+            *account_ranks.entry(space.account).or_insert(next_rank)
+        });
+        let drafts = self.flush_queue.drain(..).filter_map(|space| {
+            let pipeline = self.pipelines.get_mut(&space)?;
+            pipeline.is_flush_scheduled = false;
+            let (request, submissions) = pipeline.draft_request(context, space)?;
+            Some(Draft { space, request, submissions })
+        });
+        drafts.collect()
     }
 
     /// Applies `update`, then removes the pipeline if it is empty or schedules its queued events.

@@ -277,6 +277,8 @@ pub enum NodeFault {
 pub struct ClientStatistics {
     /// Requests signed, including those signed again.
     pub signed_request_count: u64,
+    /// Signatures on those requests.
+    pub signature_count: u64,
     /// Events in those requests.
     pub signed_event_count: u64,
     /// Requests signed again with a later `expires_at`.

@@ -52,7 +52,8 @@ impl From<ProfileName> for Profile {
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
             has_extreme_bursts: false,
         };
-        let capacity = Self { rate: 1_000_000, batch_probability: 0.72, ..peak };
+        let capacity =
+            Self { rate: 1_000_000, batch_probability: 0.72, max_events_per_request: 7, ..peak };
         match name {
             ProfileName::Peak => peak,
             ProfileName::SingleSignature => Self { max_events_per_request: 1, ..peak },

@@ -163,11 +163,11 @@ impl<'a> Worker<'a> {
         outcome
     }
 
-    /// Returns the numbers of signed requests and of their events.
+    /// Returns the numbers of signatures and of their events.
     fn count_signed(&self) -> (u64, u64) {
         (0..self.plan.client_count).fold((0, 0), |counts, client| {
             let statistics = self.driver.core(client).statistics();
-            (counts.0 + statistics.signed_request_count, counts.1 + statistics.signed_event_count)
+            (counts.0 + statistics.signature_count, counts.1 + statistics.signed_event_count)
         })
     }
 
