@@ -29,14 +29,15 @@ impl CopySummary {
     }
 }
 
-/// Copies the checkpoints, history and index of `disk` that `backup` lacks.
+/// Copies the checkpoints, history, index and committee files of `disk` that `backup` lacks.
 pub fn create_backup(disk: &dyn Disk, backup: &ObjectDirectory) -> io::Result<CopySummary> {
     // Each phase lists the disk again. So the history reaches at least the copied checkpoints, and
     // a segment that the node seals meanwhile is copied under one of its two names.
-    let phases: [fn(&FileName) -> bool; 3] = [
+    let phases: [fn(&FileName) -> bool; 4] = [
         |file| matches!(file, FileName::Checkpoint { .. }),
         |file| matches!(file, FileName::OpenSegment { .. }),
         |file| file.get_heights().is_some(),
+        |file| matches!(file, FileName::CommitteeChain { .. }),
     ];
     let (mut sizes, mut summary) = (backup.list_files()?, CopySummary::default());
     for is_in_phase in phases {
@@ -76,7 +77,7 @@ fn is_superseded(file: &FileName, files: &[FileName], sizes: &BTreeMap<String, u
         _ => false,
     });
     match file {
-        FileName::SealedSegment { .. } => false,
+        FileName::SealedSegment { .. } | FileName::CommitteeChain { .. } => false,
         FileName::Checkpoint { .. } => successors.count() >= RETAINED_CHECKPOINT_COUNT,
         FileName::OpenSegment { .. } | FileName::IndexRun { .. } => successors.count() > 0,
     }

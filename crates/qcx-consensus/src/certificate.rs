@@ -3,7 +3,7 @@
 use crate::{BlockId, View};
 use qcx_protocol::committee::{CertificateError, OperatorSignature, check_quorum};
 use qcx_protocol::signature::{SignatureDomain, Statement};
-use qcx_protocol::{Committee, GroupId, OperatorId, Signature};
+use qcx_protocol::{Committee, CommitteeChain, Epoch, GroupId, OperatorId, Signature};
 use serde::{Deserialize, Serialize};
 
 /// A statement with a signature that is not necessarily valid.
@@ -31,10 +31,14 @@ pub enum ConsensusError {
     WrongGroup(GroupId),
     #[error("timeout of view {0} does not carry the highest QC that it reports")]
     UnjustifiedTimeout(View),
+    #[error("QC of view {view} has epoch {epoch}, which ended before that view")]
+    EndedEpoch { view: View, epoch: Epoch },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VoteStatement {
+    /// The voter's latest epoch. Only the keys of that committee form the QC.
+    pub epoch: Epoch,
     pub group: GroupId,
     pub block: BlockId,
     pub parent: BlockId,
@@ -55,7 +59,7 @@ pub struct QuorumCertificate {
 impl QuorumCertificate {
     pub fn genesis(group: GroupId) -> Self {
         let (block, parent) = (BlockId::GENESIS, BlockId::GENESIS);
-        let statement = VoteStatement { group, block, parent, excluded: None };
+        let statement = VoteStatement { epoch: 0, group, block, parent, excluded: None };
         Self { statement, signatures: Vec::new() }
     }
 
@@ -63,23 +67,40 @@ impl QuorumCertificate {
         self.statement.block
     }
 
+    /// Checks that this QC can exist beside the verified QC `known`: epochs never decrease with
+    /// the view. So the keys of former committees certify nothing after a later committee's QC.
+    pub fn check_epoch_order(&self, known: &Self) -> Result<(), ConsensusError> {
+        let (view, epoch) = (self.view(), self.statement.epoch);
+        if view >= known.view() && epoch < known.statement.epoch {
+            return Err(ConsensusError::EndedEpoch { view, epoch });
+        }
+        Ok(())
+    }
+
     pub fn view(&self) -> View {
         self.statement.block.view
     }
 
-    pub fn verify(&self, committee: &Committee, group: GroupId) -> Result<(), ConsensusError> {
+    pub fn verify(
+        &self,
+        committees: &CommitteeChain,
+        group: GroupId,
+    ) -> Result<(), ConsensusError> {
         if self.statement.group != group {
             return Err(ConsensusError::WrongGroup(self.statement.group));
         }
         if *self == Self::genesis(group) {
             return Ok(());
         }
+        let committee = committees.get_committee(self.statement.epoch)?;
         Ok(committee.verify_quorum(&self.statement, &self.signatures)?)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimeoutStatement {
+    /// The sender's latest epoch. No key retired before it counts in the same TC.
+    pub epoch: Epoch,
     pub group: GroupId,
     pub view: View,
     pub high_qc_view: View,
@@ -92,6 +113,7 @@ impl Statement for TimeoutStatement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeoutShare {
     pub operator: OperatorId,
+    pub epoch: Epoch,
     pub high_qc_view: View,
     pub signature: Signature,
 }
@@ -108,12 +130,24 @@ impl TimeoutCertificate {
         self.shares.iter().map(|share| share.high_qc_view).max().unwrap_or(0)
     }
 
-    pub fn verify(&self, committee: &Committee, group: GroupId) -> Result<(), ConsensusError> {
+    /// Requires the keys of one committee that is no older than `min_epoch` or any share's epoch.
+    pub fn verify(
+        &self,
+        committees: &CommitteeChain,
+        group: GroupId,
+        min_epoch: Epoch,
+    ) -> Result<(), ConsensusError> {
         check_quorum(self.shares.iter().map(|share| share.operator))?;
-        for &TimeoutShare { operator, high_qc_view, signature } in &self.shares {
-            let statement = TimeoutStatement { group, view: self.view, high_qc_view };
-            committee.verify_signature(operator, &statement, &signature)?;
-        }
+        let min_epoch = self.shares.iter().map(|share| share.epoch).fold(min_epoch, Epoch::max);
+        committees.find_signers(min_epoch, |committee| {
+            self.shares.iter().try_for_each(
+                |&TimeoutShare { operator, epoch, high_qc_view, signature }| {
+                    let statement =
+                        TimeoutStatement { epoch, group, view: self.view, high_qc_view };
+                    committee.verify_signature(operator, &statement, &signature)
+                },
+            )
+        })?;
         Ok(())
     }
 }

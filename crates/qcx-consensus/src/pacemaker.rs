@@ -5,7 +5,7 @@
 
 use crate::*;
 use qcx_protocol::committee::OperatorSignature;
-use qcx_protocol::{Committee, GroupId, OPERATOR_COUNT, OperatorId, QUORUM};
+use qcx_protocol::{Committee, CommitteeChain, GroupId, OPERATOR_COUNT, OperatorId, QUORUM};
 use serde::{Deserialize, Serialize};
 
 /// Number of consecutive views for which each operator's vote is kept.
@@ -112,7 +112,7 @@ impl Pacemaker {
     /// Verifies and records a peer's TC, after the QC that came with it.
     pub fn process_tc(
         &mut self,
-        committee: &Committee,
+        committees: &CommitteeChain,
         tc: &TimeoutCertificate,
     ) -> Result<(), ConsensusError> {
         if tc.view < self.view() {
@@ -121,9 +121,25 @@ impl Pacemaker {
         if tc.max_high_qc_view() > self.high_qc().view() {
             return Err(ConsensusError::UnjustifiedTimeout(tc.view));
         }
-        tc.verify(committee, self.group)?;
+        self.verify_tc(committees, tc)?;
         self.certificates.high_tc = Some(tc.clone());
         Ok(())
+    }
+
+    pub fn verify_tc(
+        &self,
+        committees: &CommitteeChain,
+        tc: &TimeoutCertificate,
+    ) -> Result<(), ConsensusError> {
+        let high_qc = self.high_qc();
+        let min_epoch = if tc.view >= high_qc.view() { high_qc.statement.epoch } else { 0 };
+        tc.verify(committees, self.group, min_epoch)
+    }
+
+    /// Forgets the votes and the timeout of a seat's previous key.
+    pub fn remove_shares(&mut self, seat: OperatorId) {
+        self.votes.iter_mut().for_each(|shares| shares[seat.index()] = None);
+        self.timeouts[seat.index()] = None;
     }
 
     pub fn get_vote(&self, voter: OperatorId, view: View) -> Option<Signed<VoteStatement>> {
@@ -134,7 +150,7 @@ impl Pacemaker {
     /// Stores a vote, and returns the new QC that it completes.
     pub fn add_vote(
         &mut self,
-        committee: &Committee,
+        committees: &CommitteeChain,
         voter: OperatorId,
         vote: Signed<VoteStatement>,
     ) -> Option<QuorumCertificate> {
@@ -148,6 +164,7 @@ impl Pacemaker {
         if statement.block.view <= self.certificates.high_qc.view() {
             return None;
         }
+        let committee = committees.get_committee(statement.epoch).ok()?;
         let quorum = collect_quorum(shares, committee, self.operator, |other| *other == statement)?;
         let signatures = (quorum.into_iter())
             .map(|(operator, share)| OperatorSignature { operator, signature: share.signature });
@@ -157,11 +174,11 @@ impl Pacemaker {
     /// Stores a timeout of the current view, after its certificates, and forms a TC if possible.
     pub fn add_timeout(
         &mut self,
-        committee: &Committee,
+        committees: &CommitteeChain,
         sender: OperatorId,
         timeout: Signed<TimeoutStatement>,
     ) -> Result<(), ConsensusError> {
-        let TimeoutStatement { group, view, high_qc_view } = timeout.statement;
+        let TimeoutStatement { group, view, high_qc_view, .. } = timeout.statement;
         if group != self.group {
             return Err(ConsensusError::WrongGroup(group));
         }
@@ -172,11 +189,14 @@ impl Pacemaker {
             return Ok(());
         }
         self.timeouts[sender.index()] = Some(timeout);
-        let is_match = |other: &TimeoutStatement| other.view == view;
+        let committee = committees.latest();
+        let is_match =
+            |other: &TimeoutStatement| other.view == view && other.epoch <= committee.epoch;
         if let Some(quorum) = collect_quorum(&mut self.timeouts, committee, self.operator, is_match)
         {
             let shares = quorum.into_iter().map(|(operator, Signed { statement, signature })| {
-                TimeoutShare { operator, high_qc_view: statement.high_qc_view, signature }
+                let TimeoutStatement { epoch, high_qc_view, .. } = statement;
+                TimeoutShare { operator, epoch, high_qc_view, signature }
             });
             self.certificates.high_tc = Some(TimeoutCertificate { view, shares: shares.collect() });
         }

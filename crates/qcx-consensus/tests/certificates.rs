@@ -12,15 +12,21 @@ use serde::de::DeserializeOwned;
 const GROUP: GroupId = GroupId(0);
 const BLOCK: BlockId = BlockId { view: 1, digest: Digest([7; 32]) };
 const VOTE: VoteStatement = VoteStatement {
+    epoch: 0,
     group: GROUP,
     block: BLOCK,
     parent: BlockId::GENESIS,
     excluded: Some(OperatorId::ALL[2]),
 };
-const TIMEOUT: TimeoutStatement = TimeoutStatement { group: GROUP, view: 1, high_qc_view: 0 };
+const TIMEOUT: TimeoutStatement =
+    TimeoutStatement { epoch: 0, group: GROUP, view: 1, high_qc_view: 0 };
 
 fn create_committee() -> Committee {
     Committee::from_genesis(&create_test_genesis(2, 2))
+}
+
+fn create_chain() -> CommitteeChain {
+    CommitteeChain::from_genesis(&create_test_genesis(2, 2))
 }
 
 fn sign_statement<S: Statement>(signer: usize, statement: S) -> Signed<S> {
@@ -38,6 +44,7 @@ fn create_qc(signers: &[usize]) -> QuorumCertificate {
 
 fn create_tc(signers: &[usize]) -> TimeoutCertificate {
     let shares = signers.iter().map(|&signer| TimeoutShare {
+        epoch: 0,
         operator: OperatorId::ALL[signer],
         high_qc_view: 0,
         signature: sign_statement(signer, TIMEOUT).signature,
@@ -97,14 +104,14 @@ fn signatures_bind_every_field_the_kind_and_the_cluster() {
 
 #[test]
 fn certificates_bind_every_field_and_the_group() {
-    let (committee, qc, tc) = (create_committee(), create_qc(&[0, 1, 2]), create_tc(&[0, 1, 2]));
+    let (committee, qc, tc) = (create_chain(), create_qc(&[0, 1, 2]), create_tc(&[0, 1, 2]));
     check_every_byte_is_signed(&qc, |qc| qc.verify(&committee, GROUP).is_ok());
-    check_every_byte_is_signed(&tc, |tc| tc.verify(&committee, GROUP).is_ok());
+    check_every_byte_is_signed(&tc, |tc| tc.verify(&committee, GROUP, 0).is_ok());
     check_every_byte_is_signed(&QuorumCertificate::genesis(GROUP), |qc| {
         qc.verify(&committee, GROUP).is_ok()
     });
     assert_eq!(qc.verify(&committee, GroupId(1)), Err(ConsensusError::WrongGroup(GROUP)));
-    assert!(tc.verify(&committee, GroupId(1)).is_err());
+    assert!(tc.verify(&committee, GroupId(1), 0).is_err());
 }
 
 #[test]
@@ -115,17 +122,14 @@ fn certificates_need_three_distinct_signers() {
         (&[3, 3, 3], CertificateError::RepeatedSigner(OperatorId::ALL[3])),
     ];
     for (signers, expected) in cases {
-        assert_eq!(
-            create_qc(signers).verify(&create_committee(), GROUP),
-            Err(expected.clone().into())
-        );
-        assert_eq!(create_tc(signers).verify(&create_committee(), GROUP), Err(expected.into()));
+        assert_eq!(create_qc(signers).verify(&create_chain(), GROUP), Err(expected.clone().into()));
+        assert_eq!(create_tc(signers).verify(&create_chain(), GROUP, 0), Err(expected.into()));
     }
 }
 
 #[test]
 fn invalid_and_repeated_shares_neither_form_nor_block_a_certificate() {
-    let committee = create_committee();
+    let committee = create_chain();
     let mut pacemaker = Pacemaker::new(GROUP, OperatorId::ALL[0], Certificates::genesis(GROUP));
     // Operator 3 sends shares that carry the signature of operator 0.
     for (sender, signer) in [(3, 0), (0, 0), (1, 1), (1, 1), (3, 0), (2, 2)] {

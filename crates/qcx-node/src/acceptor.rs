@@ -44,6 +44,9 @@ pub(crate) trait HandshakePolicy {
     ) -> Result<Option<Self::Destination>, HandshakeError>;
 
     fn transfer_connection(&self, connection: Connection, destination: Self::Destination);
+
+    /// Called before each handshake, so that the accepted keys can change.
+    fn update_tls(&mut self, _tls: &mut TlsAcceptor) {}
 }
 
 pub(crate) struct AcceptorSettings {
@@ -148,6 +151,7 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
         {
             self.record_failure(oldest.address, &HandshakeError::Evicted);
         }
+        self.policy.update_tls(&mut self.settings.tls);
         let mut connection = Connection::accept(socket, &self.settings.tls, self.settings.limits)?;
         self.last_token.0 += 1;
         connection.register(poller.registry(), self.last_token)?;

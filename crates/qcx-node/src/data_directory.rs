@@ -57,7 +57,7 @@ pub(crate) fn lock_data_directory(
 ) -> Result<DirectoryDisk, NodeError> {
     let lock = DirectoryDisk::open(&config.data_directory)?;
     let path = config.data_directory.join(OWNER_FILE);
-    let (cluster_id, operator) = (identity.committee.cluster_id, identity.operator);
+    let (cluster_id, operator) = (identity.cluster_id, identity.operator);
     let expected = Owner { format_version: LAYOUT_VERSION, cluster_id, operator };
     if !path.try_exists()? {
         qcx_config::save_toml(&path, &expected)?;
@@ -80,7 +80,7 @@ pub(crate) fn open_objects(
     identity: &NodeIdentity,
     group: GroupId,
 ) -> std::io::Result<ObjectDirectory> {
-    let (cluster_id, operator) = (identity.committee.cluster_id, identity.operator);
+    let (cluster_id, operator) = (identity.cluster_id, identity.operator);
     ObjectDirectory::open(location, &format!("{cluster_id}/operator-{operator}/group-{group}"))
 }
 

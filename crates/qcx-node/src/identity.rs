@@ -3,16 +3,17 @@
 use crate::{NodeConfig, NodeError};
 use qcx_config::{ConfigError, KeyFile};
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{Committee, Genesis, GroupId, OperatorId, PublicKey, SecretKey};
-use qcx_replica::ReplicaContext;
+use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, PublicKey, SecretKey};
 use qcx_replica::frontend::FrontendContext;
+use qcx_replica::{ReplicaContext, SharedCommittees};
 use qcx_transport::TlsIdentity;
 use std::path::Path;
 use std::sync::Arc;
 
 pub(crate) struct NodeIdentity {
     pub genesis: Arc<Genesis>,
-    pub committee: Committee,
+    pub cluster_id: Digest,
+    pub committees: SharedCommittees,
     pub operator: OperatorId,
     /// The hosted groups, in ascending order.
     pub groups: Vec<GroupId>,
@@ -25,14 +26,20 @@ impl NodeIdentity {
         let genesis = Arc::new(qcx_config::load_genesis(&config.genesis_file)?);
         let signing_key = KeyFile::load(&config.signing_key_file)?.to_secret_key();
         let tls_key = KeyFile::load(&config.tls_key_file)?;
-        let (public_key, genesis_file) = (signing_key.public_key(), config.genesis_file.display());
-        let mut seats = OperatorId::ALL.into_iter().zip(&genesis.operators);
+        let committee_path = qcx_config::get_committee_path(&config.genesis_file);
+        let chain = qcx_config::load_committees(&committee_path, &genesis)?;
+        let source = match chain.epoch() {
+            0 => config.genesis_file.display().to_string(),
+            epoch => format!("epoch {epoch} of {}", committee_path.display()),
+        };
+        let public_key = signing_key.public_key();
+        let mut seats = OperatorId::ALL.into_iter().zip(&chain.latest().operators);
         let Some((operator, seat)) = seats.find(|(_, seat)| seat.signing_key == public_key) else {
-            let cause = format!("key {public_key} is no operator's signing_key in {genesis_file}");
+            let cause = format!("key {public_key} is no operator's signing_key in {source}");
             return Err(ConfigError::new_invalid(&config.signing_key_file, cause).into());
         };
         if seat.tls_key != tls_key.public_key() {
-            let cause = format!("the key is not the tls_key of {} in {genesis_file}", seat.name);
+            let cause = format!("the key is not the tls_key of {} in {source}", seat.name);
             return Err(ConfigError::new_invalid(&config.tls_key_file, cause).into());
         }
         let mut groups = genesis.list_groups();
@@ -40,9 +47,10 @@ impl NodeIdentity {
             return Err(NodeError::UnknownGroup(group));
         }
         groups.retain(|group| config.groups.is_empty() || config.groups.contains(group));
-        let committee = Committee::from_genesis(&genesis);
+        let cluster_id = chain.latest().cluster_id;
+        let committees = SharedCommittees::new(chain, operator);
         let tls = TlsIdentity::from_seed(tls_key.seed());
-        Ok(Self { genesis, committee, operator, groups, signing_key, tls })
+        Ok(Self { genesis, cluster_id, committees, operator, groups, signing_key, tls })
     }
 
     /// Requires an address for every peer of every hosted group.
@@ -59,13 +67,14 @@ impl NodeIdentity {
     }
 
     pub fn get_tls_key(&self, operator: OperatorId) -> PublicKey {
-        self.committee.operators[operator.index()].tls_key
+        self.committees.get_chain().latest().operators[operator.index()].tls_key
     }
 
     pub fn create_replica_context(&self, group: GroupId) -> ReplicaContext {
         ReplicaContext {
             genesis: self.genesis.clone(),
-            committee: self.committee.clone(),
+            cluster_id: self.cluster_id,
+            committees: self.committees.clone(),
             group,
             operator: self.operator,
             signing_key: self.signing_key.clone(),
@@ -75,10 +84,10 @@ impl NodeIdentity {
     pub fn create_frontend_context(&self) -> FrontendContext {
         FrontendContext {
             genesis: self.genesis.clone(),
-            cluster_id: self.committee.cluster_id,
+            cluster_id: self.cluster_id,
             operator: self.operator,
             groups: self.groups.clone(),
-            committee_changes: Vec::new(),
+            committees: self.committees.clone(),
         }
     }
 }

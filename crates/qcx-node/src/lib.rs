@@ -11,6 +11,7 @@
 
 mod acceptor;
 mod clients;
+mod committee_watcher;
 mod config;
 mod data_directory;
 mod error;

@@ -2,6 +2,7 @@
 
 use crate::acceptor::bind_listener;
 use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
+use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replica};
 use crate::identity::NodeIdentity;
 use crate::lifecycle::Priority::{self, Background, CommitPath};
@@ -97,6 +98,7 @@ impl Node {
         node.spawn_thread("accept-clients".into(), Background, move |shared| {
             run_client_acceptor(shared, client_listener, capacity)
         })?;
+        node.spawn_thread("committee".into(), Background, |shared| run_committee_watcher(shared))?;
         node.spawn_thread("status".into(), Background, |shared| {
             run_status_server(shared, status_listener.into())
         })?;

@@ -29,7 +29,7 @@ pub fn run_with_wrapper(
     let (identity, config) = (&node.shared.identity, &node.shared.config);
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
-        cluster_id = %identity.committee.cluster_id,
+        cluster_id = %identity.cluster_id,
         operator = identity.operator.index(),
         group_count = identity.groups.len(),
         frontend_count = node.shared.frontends.len(),

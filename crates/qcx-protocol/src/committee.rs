@@ -32,6 +32,8 @@ pub enum CertificateError {
     WrongEpoch { expected: Epoch, actual: Epoch },
     #[error("the new operator reuses a key of the current committee")]
     ReusedKey,
+    #[error("the committee of epoch {0} is unknown")]
+    UnknownEpoch(Epoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,5 +122,67 @@ impl Committee {
         let mut next = Self { epoch: *epoch, ..self.clone() };
         next.operators[seat.index()] = operator.clone();
         Ok(next)
+    }
+}
+
+/// The verified committees from genesis to the latest known epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitteeChain {
+    /// Indexed by epoch.
+    committees: Vec<Committee>,
+    changes: Vec<CertifiedCommitteeChange>,
+}
+
+impl CommitteeChain {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self { committees: vec![Committee::from_genesis(genesis)], changes: Vec::new() }
+    }
+
+    pub fn latest(&self) -> &Committee {
+        &self.committees[self.changes.len()]
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.latest().epoch
+    }
+
+    /// The change at index `i` begins epoch `i + 1`.
+    pub fn changes(&self) -> &[CertifiedCommitteeChange] {
+        &self.changes
+    }
+
+    pub fn get_committee(&self, epoch: Epoch) -> Result<&Committee, CertificateError> {
+        self.committees.get(epoch as usize).ok_or(CertificateError::UnknownEpoch(epoch))
+    }
+
+    /// Verifies and appends `changes` up to the first invalid one. Known epochs are skipped.
+    pub fn apply_changes(
+        &mut self,
+        changes: &[CertifiedCommitteeChange],
+    ) -> Result<(), CertificateError> {
+        for certified in changes {
+            if certified.change.epoch > self.epoch() {
+                self.committees.push(self.latest().apply_change(certified)?);
+                self.changes.push(certified.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first committee from `min_epoch` on that `verify` accepts, or else the error
+    /// for the latest committee. A certificate never combines the keys of two committees.
+    pub fn find_signers(
+        &self,
+        min_epoch: Epoch,
+        verify: impl Fn(&Committee) -> Result<(), CertificateError>,
+    ) -> Result<&Committee, CertificateError> {
+        let mut latest_error = CertificateError::UnknownEpoch(min_epoch);
+        for committee in self.committees.iter().skip(min_epoch as usize) {
+            match verify(committee) {
+                Ok(()) => return Ok(committee),
+                Err(error) => latest_error = error,
+            }
+        }
+        Err(latest_error)
     }
 }

@@ -55,8 +55,10 @@ pub struct SignedHeader {
 }
 
 impl SignedHeader {
+    /// `committee` may be later than the header: a committee certifies the headers that its
+    /// predecessor left without a quorum.
     pub fn verify_quorum(&self, committee: &Committee) -> Result<(), CertificateError> {
-        if self.header.epoch != committee.epoch {
+        if self.header.epoch > committee.epoch {
             let (expected, actual) = (committee.epoch, self.header.epoch);
             return Err(CertificateError::WrongEpoch { expected, actual });
         }

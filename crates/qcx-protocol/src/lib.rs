@@ -24,7 +24,7 @@ pub mod topology;
 pub mod transfer;
 
 pub use amount::Amount;
-pub use committee::Committee;
+pub use committee::{Committee, CommitteeChain};
 pub use genesis::Genesis;
 pub use hash::Digest;
 pub use ids::*;

@@ -3,7 +3,7 @@
 //! `cargo run --release -p qcx-replica --example measure_history -- DATA_DIRECTORY/group-0`
 
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
-use qcx_protocol::{Committee, GroupId, OperatorId, codec};
+use qcx_protocol::{GroupId, OperatorId, codec};
 use qcx_replica::history::{HistoryConfig, HistoryInput, HistoryStage, decode_batch};
 use qcx_replica::{Effect, ReplicaContext, Stage};
 use qcx_storage::{DirectoryDisk, Disk, HistoryStore};
@@ -14,13 +14,12 @@ use std::time::{Duration, Instant};
 /// Appending verifies nothing, so any genesis will do.
 fn open_stage(disk: Arc<dyn Disk>) -> std::io::Result<HistoryStage> {
     let genesis = Arc::new(create_test_genesis(1, 1));
-    let context = ReplicaContext {
-        committee: Committee::from_genesis(&genesis),
+    let context = ReplicaContext::new(
         genesis,
-        group: GroupId(0),
-        operator: OperatorId::ALL[0],
-        signing_key: derive_test_key("operator", 0),
-    };
+        GroupId(0),
+        OperatorId::ALL[0],
+        derive_test_key("operator", 0),
+    );
     HistoryStage::open(context, HistoryConfig::default(), disk, 0)
 }
 

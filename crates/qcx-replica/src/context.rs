@@ -1,20 +1,35 @@
 //! The identity that all stages of a replica share.
 
+use crate::SharedCommittees;
 use qcx_protocol::signature::Statement;
-use qcx_protocol::{Committee, Genesis, GroupId, OperatorId, SecretKey, Signature};
+use qcx_protocol::{CommitteeChain, Digest, Genesis, GroupId, OperatorId, SecretKey, Signature};
 use std::sync::Arc;
 
 #[derive(Clone, Debug)]
 pub struct ReplicaContext {
     pub genesis: Arc<Genesis>,
-    pub committee: Committee,
+    pub cluster_id: Digest,
+    pub committees: SharedCommittees,
     pub group: GroupId,
     pub operator: OperatorId,
     pub signing_key: SecretKey,
 }
 
 impl ReplicaContext {
+    /// The context of a member of the genesis committee.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        group: GroupId,
+        operator: OperatorId,
+        signing_key: SecretKey,
+    ) -> Self {
+        let chain = CommitteeChain::from_genesis(&genesis);
+        let cluster_id = chain.latest().cluster_id;
+        let committees = SharedCommittees::new(chain, operator);
+        Self { genesis, cluster_id, committees, group, operator, signing_key }
+    }
+
     pub fn sign<S: Statement>(&self, statement: &S) -> Signature {
-        self.signing_key.sign(&self.committee.cluster_id, statement)
+        self.signing_key.sign(&self.cluster_id, statement)
     }
 }

@@ -11,6 +11,7 @@
 
 pub mod audit;
 pub mod checkpoints;
+mod committees;
 pub mod context;
 pub mod execution;
 pub mod frontend;
@@ -22,6 +23,7 @@ pub mod stage;
 mod status_reporter;
 mod transfer;
 
+pub use committees::SharedCommittees;
 pub use context::ReplicaContext;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
 pub use stage::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};

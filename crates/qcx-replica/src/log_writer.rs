@@ -1,10 +1,11 @@
 //! Makes the ordering stage's records durable, with one fsync for all that are queued.
 
 use crate::ordering::OrderingInput;
-use crate::{Effect, Outbox, ReplicaInput, Stage};
+use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, SharedCommittees, Stage};
 use qcx_consensus::{Block, Certificates, Evidence, QuorumCertificate, SafetyState, View};
-use qcx_protocol::{GroupId, SignedRequest, Timestamp, codec};
-use qcx_storage::{LogError, WriteAheadLog};
+use qcx_protocol::{Epoch, GroupId, SignedRequest, Timestamp, codec};
+use qcx_storage::committee::write_committee_file;
+use qcx_storage::{Disk, LogError, WriteAheadLog};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -45,17 +46,41 @@ pub enum LogInput {
 pub struct LogWriter {
     group: GroupId,
     log: WriteAheadLog,
+    disk: Arc<dyn Disk>,
+    committees: SharedCommittees,
+    stored_epoch: Epoch,
     buffer: Vec<u8>,
     /// The sequence number and the byte range in `buffer` of each queued record.
     queued: Vec<(u64, std::ops::Range<usize>)>,
 }
 
 impl LogWriter {
-    pub fn new(group: GroupId, log: WriteAheadLog) -> Self {
-        Self { group, log, buffer: Vec::new(), queued: Vec::new() }
+    pub fn new(
+        context: &ReplicaContext,
+        log: WriteAheadLog,
+        disk: Arc<dyn Disk>,
+        stored_epoch: Epoch,
+    ) -> Self {
+        let (group, committees) = (context.group, context.committees.clone());
+        Self { group, log, disk, committees, stored_epoch, buffer: Vec::new(), queued: Vec::new() }
+    }
+
+    /// An epoch is durable before any statement that names it, so a restart never lowers it.
+    fn store_committee_changes(&mut self) -> std::io::Result<()> {
+        if self.committees.get_epoch() > self.stored_epoch {
+            let chain = self.committees.get_chain();
+            write_committee_file(
+                &*self.disk,
+                chain.epoch().into(),
+                &codec::encode(&chain.changes()),
+            )?;
+            self.stored_epoch = chain.epoch();
+        }
+        Ok(())
     }
 
     fn write_queued(&mut self) -> Result<(), LogError> {
+        self.store_committee_changes()?;
         let queued = self.queued.drain(..);
         let records: Vec<_> =
             queued.map(|(sequence, range)| (sequence, &self.buffer[range])).collect();

@@ -1,6 +1,7 @@
 //! Creates a replica's disk, and opens its stages from that disk.
 
 use crate::checkpoints::{CheckpointConfig, CheckpointInput, CheckpointStage};
+use crate::committees::read_stored_changes;
 use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInput};
 use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
 use crate::log_writer::{LogInput, LogRecord, LogWriter, VotingState};
@@ -27,6 +28,8 @@ pub enum ReplicaError {
     AlreadyInitialized(String),
     #[error("write-ahead log record {sequence}: {source}")]
     UnreadableRecord { sequence: u64, source: DecodeError },
+    #[error("the stored committee changes are invalid: {0}")]
+    Committee(#[from] qcx_protocol::committee::CertificateError),
     #[error(transparent)]
     Log(#[from] LogError),
     #[error(transparent)]
@@ -77,6 +80,11 @@ impl Replica {
             });
         let records = records.collect::<Result<_, _>>()?;
 
+        let changes = read_stored_changes(&*disk)?;
+        context.committees.apply_changes(&changes)?;
+        let stored_epoch = changes.last().map_or(0, |certified| certified.change.epoch);
+        let log = LogWriter::new(&context, log, disk.clone(), stored_epoch);
+
         let (checkpoints, snapshot) =
             CheckpointStage::open(context.clone(), config.checkpoints, disk.clone())?;
         let (ordering_state, execution_state) =
@@ -93,7 +101,7 @@ impl Replica {
                 records,
                 seed,
             )),
-            log: Box::new(LogWriter::new(group, log)),
+            log: Box::new(log),
             execution: Box::new(execution),
             history: Box::new(history),
             checkpoints: Box::new(checkpoints),

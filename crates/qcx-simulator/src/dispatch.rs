@@ -7,7 +7,7 @@ use qcx_protocol::{OperatorId, Timestamp, codec};
 use qcx_replica::frontend::{Frontend, FrontendConfig, FrontendContext, FrontendInput};
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::stage::StageReport;
-use qcx_replica::{Effect, Outbox, PeerMessage, Replica, ReplicaInput};
+use qcx_replica::{Effect, Outbox, PeerMessage, Replica, ReplicaInput, SharedCommittees};
 use rand::RngExt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
@@ -26,6 +26,8 @@ impl Simulation {
         tracing::info!("starting node {index}");
         node.expire_disk_limit(now);
         node.clock_origin = START_TIME + self.config.max_clock_skew.mul_f64(self.rng.random());
+        node.context.committees =
+            SharedCommittees::new(node.configured_committees.clone(), node.context.operator);
         let (context, disk) = (node.context.clone(), Arc::new(node.disk.clone()));
         let replica =
             match Replica::open(context, self.config.replica.clone(), disk, self.rng.random()) {
@@ -34,10 +36,10 @@ impl Simulation {
             };
         let frontend_context = FrontendContext {
             genesis: node.context.genesis.clone(),
-            cluster_id: node.context.committee.cluster_id,
+            cluster_id: node.context.cluster_id,
             operator: node.context.operator,
             groups: vec![GROUP],
-            committee_changes: Vec::new(),
+            committees: node.context.committees.clone(),
         };
         let frontend =
             Frontend::new(frontend_context, FrontendConfig::default(), self.rng.random());

@@ -1,7 +1,7 @@
 //! A simulated machine: its disk and clock, and the process that runs its stages.
 
 use crate::scheduler::TaskId;
-use qcx_protocol::Timestamp;
+use qcx_protocol::{CommitteeChain, Timestamp};
 use qcx_replica::checkpoints::CheckpointStatus;
 use qcx_replica::execution::ExecutionStatus;
 use qcx_replica::frontend::FrontendInput;
@@ -146,6 +146,8 @@ impl Process {
 
 pub(crate) struct Node {
     pub context: ReplicaContext,
+    /// The content of `committee.toml`.
+    pub configured_committees: CommitteeChain,
     pub disk: MemoryDisk,
     /// What `DiskDamage::Rollback` restores.
     pub backup: MemoryDisk,
@@ -164,6 +166,7 @@ impl Node {
         Replica::initialize(std::sync::Arc::new(disk.clone()), &context)
             .expect("the disk is empty");
         Self {
+            configured_committees: CommitteeChain::from_genesis(&context.genesis),
             context,
             backup: disk.copy_contents(),
             disk,

@@ -71,9 +71,8 @@ impl Simulation {
             operators.push(operator);
         }
         let create_node = |operator: OperatorId| {
-            let (genesis, committee) = (genesis.clone(), committee.clone());
             let signing_key = derive_test_key("operator", operator.index() as u64);
-            Node::new(ReplicaContext { genesis, committee, group: GROUP, operator, signing_key })
+            Node::new(ReplicaContext::new(genesis.clone(), GROUP, operator, signing_key))
         };
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(config.seed),

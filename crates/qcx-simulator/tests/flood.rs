@@ -24,7 +24,8 @@ const PHASE_DURATION: Duration = Duration::from_secs(3);
 /// A vote, a segment and a header, each for the future position `index`.
 fn create_messages(context: &ReplicaContext, header: Header, index: u64) -> [PeerMessage; 3] {
     let block = BlockId { view: index, digest: Digest::ZERO };
-    let statement = VoteStatement { group: GROUP, block, parent: BlockId::GENESIS, excluded: None };
+    let statement =
+        VoteStatement { epoch: 0, group: GROUP, block, parent: BlockId::GENESIS, excluded: None };
     let key = RequestKey { digest: Digest::ZERO, expires_at: Timestamp(u64::MAX - index) };
     let segment =
         Segment::new(0, vec![Entry { key, timestamp: Timestamp::ZERO }], Timestamp::ZERO, None);

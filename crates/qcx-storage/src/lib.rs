@@ -3,6 +3,7 @@
 //! The stores hold opaque bytes and have no clock or thread. `docs/storage.md` has the formats.
 
 pub mod checkpoint;
+pub mod committee;
 pub mod disk;
 mod frame;
 pub mod history;

@@ -13,6 +13,7 @@ pub enum FileName {
     SealedSegment { heights: Range<u64> },
     IndexRun { heights: Range<u64>, page_count: u64 },
     Checkpoint { height: u64, record_count: u64 },
+    CommitteeChain { epoch: u64 },
 }
 
 impl FileName {
@@ -29,6 +30,7 @@ impl FileName {
                 Self::IndexRun { heights: start..end, page_count }
             }
             ("checkpoint", &[height, record_count]) => Self::Checkpoint { height, record_count },
+            ("committee", &[epoch]) => Self::CommitteeChain { epoch },
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -52,7 +54,9 @@ impl FileName {
     pub fn get_heights(&self) -> Option<&Range<u64>> {
         match self {
             Self::SealedSegment { heights } | Self::IndexRun { heights, .. } => Some(heights),
-            Self::OpenSegment { .. } | Self::Checkpoint { .. } => None,
+            Self::OpenSegment { .. } | Self::Checkpoint { .. } | Self::CommitteeChain { .. } => {
+                None
+            }
         }
     }
 
@@ -61,7 +65,9 @@ impl FileName {
         match self {
             Self::SealedSegment { .. } => true,
             Self::IndexRun { page_count, .. } => *page_count >= FINAL_RUN_PAGE_COUNT,
-            Self::OpenSegment { .. } | Self::Checkpoint { .. } => false,
+            Self::OpenSegment { .. } | Self::Checkpoint { .. } | Self::CommitteeChain { .. } => {
+                false
+            }
         }
     }
 }
@@ -76,6 +82,7 @@ impl fmt::Display for FileName {
             Self::IndexRun { heights: Range { start, end }, page_count } => {
                 write!(formatter, "{start:014}-{end:014}-{page_count}.index")
             }
+            Self::CommitteeChain { epoch } => write!(formatter, "{epoch:014}.committee"),
             Self::Checkpoint { height, record_count } => {
                 write!(formatter, "{height:014}-{record_count}.checkpoint")
             }

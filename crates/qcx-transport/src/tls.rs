@@ -50,11 +50,21 @@ pub struct TlsConnector(pub(crate) Arc<ClientConfig>);
 impl TlsConnector {
     /// Accepts only a server that holds `server_key`. Peers pass their `identity`; clients do not.
     pub fn new(server_key: PublicKey, identity: Option<&TlsIdentity>) -> Self {
+        Self::from_keys(AcceptedKeys::Pinned(vec![server_key]), identity)
+    }
+
+    /// Accepts a server that holds any Ed25519 key. The caller must check
+    /// `Connection::get_remote_key` before it sends or trusts a message.
+    pub fn with_deferred_key_check() -> Self {
+        Self::from_keys(AcceptedKeys::Any, None)
+    }
+
+    fn from_keys(keys: AcceptedKeys, identity: Option<&TlsIdentity>) -> Self {
         let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider supports TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(PinnedKeys(vec![server_key])));
+            .with_custom_certificate_verifier(Arc::new(keys));
         let mut config = match identity {
             Some(identity) => builder.with_client_cert_resolver(identity.0.clone()),
             None => builder.with_no_client_auth(),
@@ -76,7 +86,7 @@ impl TlsAcceptor {
 
     /// Requires the remote side to hold one of `peer_keys`.
     pub fn for_peers(identity: &TlsIdentity, peer_keys: Vec<PublicKey>) -> Self {
-        Self::new(identity, Arc::new(PinnedKeys(peer_keys)))
+        Self::new(identity, Arc::new(AcceptedKeys::Pinned(peer_keys)))
     }
 
     fn new(identity: &TlsIdentity, verifier: Arc<dyn ClientCertVerifier>) -> Self {
@@ -97,12 +107,18 @@ pub(crate) fn extract_key(certificate: &CertificateDer) -> Option<PublicKey> {
 }
 
 #[derive(Debug)]
-struct PinnedKeys(Vec<PublicKey>);
+enum AcceptedKeys {
+    Pinned(Vec<PublicKey>),
+    Any,
+}
 
-impl PinnedKeys {
+impl AcceptedKeys {
     fn check_certificate(&self, certificate: &CertificateDer) -> Result<(), Error> {
-        let is_pinned = extract_key(certificate).is_some_and(|key| self.0.contains(&key));
-        is_pinned.then_some(()).ok_or(KEY_MISMATCH)
+        let is_accepted = extract_key(certificate).is_some_and(|key| match self {
+            Self::Pinned(keys) => keys.contains(&key),
+            Self::Any => true,
+        });
+        is_accepted.then_some(()).ok_or(KEY_MISMATCH)
     }
 }
 
@@ -134,7 +150,7 @@ macro_rules! implement_signature_checks {
     };
 }
 
-impl ServerCertVerifier for PinnedKeys {
+impl ServerCertVerifier for AcceptedKeys {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer,
@@ -149,7 +165,7 @@ impl ServerCertVerifier for PinnedKeys {
     implement_signature_checks!();
 }
 
-impl ClientCertVerifier for PinnedKeys {
+impl ClientCertVerifier for AcceptedKeys {
     fn root_hint_subjects(&self) -> &[rustls::DistinguishedName] {
         &[]
     }

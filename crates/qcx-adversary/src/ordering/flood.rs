@@ -52,7 +52,12 @@ impl Attack for MessageFlood {
         }
         if let Some((view, certificates)) = self.certificates.take() {
             let (group, high_qc_view) = (context.replica.group, certificates.high_qc.view());
-            let timeout = context.sign_statement(TimeoutStatement { group, view, high_qc_view });
+            let timeout = context.sign_statement(TimeoutStatement {
+                epoch: context.replica.committees.get_epoch(),
+                group,
+                view,
+                high_qc_view,
+            });
             messages.push(OrderingMessage::Timeout(timeout, Box::new(certificates)));
         }
         for message in messages {

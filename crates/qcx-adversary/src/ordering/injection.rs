@@ -22,7 +22,7 @@ pub enum Injection {
 
 fn sign_request(request: Request, context: &AttackContext) -> Option<AdmittedRequest> {
     let replica = &context.replica;
-    let request = SignedRequest::sign(request, &replica.committee.cluster_id, &replica.signing_key);
+    let request = SignedRequest::sign(request, &replica.cluster_id, &replica.signing_key);
     Some(AdmittedRequest { request: request.ok()?, received_at: context.now })
 }
 

@@ -30,8 +30,14 @@ impl Attack for TailFork {
         };
         let (group, operator) = (context.replica.group, context.replica.operator);
         let high_qc_view = fork_point.view();
-        let sign_timeout =
-            |view| context.sign_statement(TimeoutStatement { group, view, high_qc_view });
+        let sign_timeout = |view| {
+            context.sign_statement(TimeoutStatement {
+                epoch: context.replica.committees.get_epoch(),
+                group,
+                view,
+                high_qc_view,
+            })
+        };
         match &mut message {
             OrderingMessage::Vote(Signed { statement, .. })
                 if select_leader(statement.block.view + 1, statement) == operator =>
@@ -45,7 +51,15 @@ impl Attack for TailFork {
             OrderingMessage::Proposal(proposal) => {
                 let view = proposal.block.view - 1;
                 let signature = sign_timeout(view).signature;
-                let shares = vec![TimeoutShare { operator, high_qc_view, signature }; QUORUM];
+                let shares = vec![
+                    TimeoutShare {
+                        operator,
+                        epoch: context.replica.committees.get_epoch(),
+                        high_qc_view,
+                        signature
+                    };
+                    QUORUM
+                ];
                 proposal.tc.get_or_insert(TimeoutCertificate { view, shares });
                 context.edit_block(proposal, |block| {
                     (block.parent, block.extensions) = (fork_point.block(), Default::default());

@@ -139,10 +139,33 @@ impl Client {
         receiver.await.unwrap_or(Err(ClientError::Stopped))
     }
 
+    /// Follows moved groups and changed addresses. Pending calls and subscriptions continue.
+    pub async fn set_topology(&self, topology: Topology) -> Result<(), ClientError> {
+        self.call_worker(move |Worker { driver, core_index, .. }, reply| {
+            send_reply(reply, driver.set_topology(*core_index, &topology));
+        })
+        .await
+    }
+
+    /// The topology that `new` or `set_topology` last applied, in any order.
+    pub async fn get_topology(&self) -> Result<Topology, ClientError> {
+        self.call_worker(|Worker { driver, core_index, .. }, reply| {
+            let mut topology = driver.core(*core_index).topology().clone();
+            topology.nodes.retain(|node| !node.groups.is_empty());
+            send_reply(reply, Ok::<_, ClientError>(topology));
+        })
+        .await
+    }
+
     pub async fn get_status(&self) -> Result<ClientStatus, ClientError> {
         self.call_worker(|Worker { driver, core_index, .. }, reply| {
             let core = driver.core(*core_index);
-            let nodes = core.topology().nodes.iter().enumerate();
+            let nodes = core
+                .topology()
+                .nodes
+                .iter()
+                .enumerate()
+                .filter(|(_, address)| !address.groups.is_empty());
             let disconnected =
                 nodes.filter(|(node, _)| !core.is_connected(*node)).map(|(node, address)| {
                     let error = driver.get_connection_error(*core_index, node);

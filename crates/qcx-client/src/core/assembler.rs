@@ -81,6 +81,11 @@ impl Assembler {
         Self { quotas: vec![Quota::default(); node_count], ..Self::default() }
     }
 
+    /// `node_count` never decreases.
+    pub fn set_node_count(&mut self, node_count: usize) {
+        self.quotas.resize_with(node_count, Quota::default);
+    }
+
     pub fn is_idle(&self) -> bool {
         self.candidates.is_empty()
     }
@@ -199,7 +204,7 @@ impl Assembler {
             self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= context.now)
         {
             let Some(candidate) = self.candidates.get(&header) else { continue };
-            let Some(committee) = context.verifier.get_committee(header.epoch) else { continue };
+            let committee = context.verifier.committees.latest();
             let valid_shares = candidate.iter_shares().filter(|share| {
                 committee.verify_signature(share.operator, &header, &share.signature).is_ok()
             });

@@ -7,6 +7,7 @@ use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::outcome::AccountUpdate;
 use qcx_protocol::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
 use qcx_protocol::*;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 const CACHE_SLOT_COUNT: u64 = 4096;
@@ -70,48 +71,47 @@ impl Default for VerificationCache {
 
 /// The chain of committees from genesis, against which all operator signatures are verified.
 pub(super) struct Verifier {
-    /// Indexed by epoch.
-    committees: Vec<Committee>,
-    changes: Vec<CertifiedCommitteeChange>,
+    pub committees: CommitteeChain,
+    /// The lowest verified height of each group in each epoch after the first.
+    epoch_heights: BTreeMap<(GroupId, Epoch), Height>,
     pub cache: Option<VerificationCache>,
 }
 
 impl Verifier {
     pub fn new(genesis: &Genesis) -> Self {
-        Self {
-            committees: vec![Committee::from_genesis(genesis)],
-            changes: Vec::new(),
-            cache: None,
-        }
+        let committees = CommitteeChain::from_genesis(genesis);
+        Self { committees, epoch_heights: BTreeMap::new(), cache: None }
     }
 
-    pub fn get_latest_committee(&self) -> &Committee {
-        &self.committees[self.changes.len()]
-    }
-
-    pub fn get_committee(&self, epoch: Epoch) -> Option<&Committee> {
-        self.committees.get(epoch as usize)
-    }
-
-    /// `changes` is a chain from genesis. Its known prefix is not verified again.
-    pub fn apply_changes(
-        &mut self,
-        changes: Vec<CertifiedCommitteeChange>,
-    ) -> Result<(), CertificateError> {
-        for change in changes.into_iter().skip(self.changes.len()) {
-            self.committees.push(self.get_latest_committee().apply_change(&change)?);
-            self.changes.push(change);
-        }
-        Ok(())
-    }
-
+    /// A group's epoch never decreases, so a former committee certifies no height from the first
+    /// one that the client has seen in a later epoch.
     pub fn certify_header(
+        &mut self,
+        signed_header: SignedHeader,
+        statistics: &mut ClientStatistics,
+    ) -> Result<Arc<Certificate>, CertificateError> {
+        let Header { group, epoch, height, .. } = signed_header.header;
+        for (&(_, known_epoch), &known_height) in
+            self.epoch_heights.range((group, epoch)..=(group, Epoch::MAX))
+        {
+            if known_epoch > epoch && known_height <= height {
+                return Err(CertificateError::WrongEpoch { expected: known_epoch, actual: epoch });
+            }
+        }
+        let certificate = self.verify_signatures(signed_header, statistics)?;
+        if epoch > 0 {
+            let lowest_height = self.epoch_heights.entry((group, epoch)).or_insert(height);
+            *lowest_height = height.min(*lowest_height);
+        }
+        Ok(certificate)
+    }
+
+    fn verify_signatures(
         &self,
         signed_header: SignedHeader,
         statistics: &mut ClientStatistics,
     ) -> Result<Arc<Certificate>, CertificateError> {
-        let header = signed_header.header;
-        let committee = self.get_committee(header.epoch).unwrap_or(self.get_latest_committee());
+        let (header, cluster_id) = (signed_header.header, self.committees.latest().cluster_id);
         // The slot stays locked during verification, so that no other thread repeats it.
         let mut slot = self.cache.as_ref().map(|cache| {
             let hash = header.height.wrapping_add(u64::from(header.group.0) * 2531);
@@ -119,18 +119,16 @@ impl Verifier {
             slot.lock().unwrap_or_else(PoisonError::into_inner)
         });
         if let Some(Some(cached)) = slot.as_deref()
-            && (cached.cluster_id, cached.header()) == (committee.cluster_id, &header)
+            && (cached.cluster_id, cached.header()) == (cluster_id, &header)
         {
             statistics.cached_header_count += 1;
             return Ok(cached.clone());
         }
-        signed_header.verify_quorum(committee)?;
+        let signers = (self.committees)
+            .find_signers(header.epoch, |committee| signed_header.verify_quorum(committee))?;
         statistics.verified_header_count += 1;
-        let certificate = Arc::new(Certificate {
-            cluster_id: committee.cluster_id,
-            signed_header,
-            committee_changes: self.changes[..header.epoch as usize].to_vec(),
-        });
+        let committee_changes = self.committees.changes()[..signers.epoch as usize].to_vec();
+        let certificate = Arc::new(Certificate { cluster_id, signed_header, committee_changes });
         if let Some(slot) = &mut slot {
             **slot = Some(certificate.clone());
         }

@@ -1,5 +1,6 @@
 //! Limits and timeouts of a client.
 
+use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_LIFETIME};
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ pub struct ClientConfig {
     pub subscription_queue_capacity: u32,
     /// Seeds the backoff jitter and the choice of replicas. Give each client its own.
     pub seed: u64,
+    /// Changes that the client knows from the start, so that it never connects to a retired key.
+    /// It learns the later ones from the nodes.
+    pub committee_changes: Vec<CertifiedCommitteeChange>,
 }
 
 impl Default for ClientConfig {
@@ -42,6 +46,7 @@ impl Default for ClientConfig {
             ping_interval: Duration::from_secs(2),
             subscription_queue_capacity: 8192,
             seed: 0,
+            committee_changes: Vec::new(),
         }
     }
 }

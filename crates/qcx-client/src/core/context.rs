@@ -39,7 +39,7 @@ impl Context {
 
     /// Returns whether `epoch` is known. Otherwise it reconnects, to get the node's `Welcome`.
     pub fn check_epoch(&mut self, node: NodeIndex, epoch: Epoch) -> bool {
-        let is_known = self.verifier.get_committee(epoch).is_some();
+        let is_known = epoch <= self.verifier.committees.epoch();
         if !is_known {
             self.sessions.reconnect_node(node);
         }

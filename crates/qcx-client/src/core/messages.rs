@@ -6,7 +6,7 @@ use super::lookups::{LookupMiss, LookupTarget};
 use super::reads::ReadPurpose;
 use super::types::*;
 use qcx_protocol::codec::DecodeError;
-use qcx_protocol::committee::CertifiedCommitteeChange;
+use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::message::{CallId, NodeMessage, PROTOCOL_VERSION, RefusalCause};
 use qcx_protocol::outcome::Leaf;
@@ -124,13 +124,22 @@ impl ClientCore {
         if cluster_id != self.context.sessions.cluster_id {
             return Err(NodeFault::WrongCluster(cluster_id));
         }
+        self.apply_committee_changes(&committee_changes)
+            .map_err(|_| NodeFault::InvalidCommitteeChange)
+    }
+
+    /// Verifies and follows the changes after the latest known epoch. They may come from anyone.
+    pub fn apply_committee_changes(
+        &mut self,
+        changes: &[CertifiedCommitteeChange],
+    ) -> Result<(), CertificateError> {
         let previous_epoch = self.committee().epoch;
-        let result = self.context.verifier.apply_changes(committee_changes);
+        let result = self.context.verifier.committees.apply_changes(changes);
         let epoch = self.committee().epoch;
         if epoch != previous_epoch {
             self.context.events.push_back(ClientEvent::CommitteeChanged(epoch));
         }
-        result.map_err(|_| NodeFault::InvalidCommitteeChange)
+        result
     }
 
     fn open_session(&mut self, node: NodeIndex, challenge: Digest, node_time: Timestamp) {

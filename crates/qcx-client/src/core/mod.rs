@@ -15,6 +15,7 @@ mod reads;
 mod sessions;
 mod signing;
 mod submissions;
+mod topology;
 mod types;
 
 pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
@@ -75,8 +76,11 @@ impl ClientCore {
         config: ClientConfig,
     ) -> Result<Self, InputError> {
         config.validate().map_err(InputError::InvalidConfig)?;
-        let verifier = Verifier::new(genesis);
-        let cluster_id = verifier.get_latest_committee().cluster_id;
+        let mut verifier = Verifier::new(genesis);
+        (verifier.committees.apply_changes(&config.committee_changes)).map_err(|_| {
+            InputError::InvalidConfig("committee_changes must verify from the genesis")
+        })?;
+        let cluster_id = verifier.committees.latest().cluster_id;
         let context = Context {
             config,
             now: Timestamp::ZERO,
@@ -335,9 +339,10 @@ impl ClientCore {
 
     /// The committee of the latest known epoch.
     pub fn committee(&self) -> &Committee {
-        self.context.verifier.get_latest_committee()
+        self.context.verifier.committees.latest()
     }
 
+    /// After `set_topology`, a removed node remains as an entry without groups.
     pub fn topology(&self) -> &Topology {
         &self.topology
     }

@@ -124,10 +124,8 @@ impl Reads {
             return;
         }
         let operator = context.sessions.get_operator(node);
-        let is_signed = (context.verifier.get_committee(answer.epoch)).is_some_and(|committee| {
-            committee.verify_signature(operator, &*answer, signature).is_ok()
-        });
-        if !is_signed {
+        let committee = context.verifier.committees.latest();
+        if committee.verify_signature(operator, &*answer, signature).is_err() {
             context.report_fault(node, NodeFault::InvalidSignature);
         } else if answer.height < answer.read.min_height || answer.time < answer.read.min_time {
             context.report_fault(node, NodeFault::InvalidAnswer);

@@ -60,45 +60,52 @@ impl Sessions {
         cluster_id: Digest,
         topology: &Topology,
     ) -> Result<Self, InputError> {
-        let mut groups = vec![Group::default(); genesis.list_groups().len()];
-        let mut nodes = Vec::new();
-        for (index, address) in topology.nodes.iter().enumerate() {
-            let mut hosted_groups = Vec::new();
-            for &group in &address.groups {
-                if let Some(entry) = groups.get_mut(usize::from(group.0))
-                    && let slot @ None = &mut entry.nodes[address.operator.index()]
-                {
-                    *slot = Some(index);
-                    hosted_groups.push(group);
-                }
-            }
-            nodes.push(Node {
-                operator: address.operator,
-                groups: hosted_groups,
-                session: None,
-                has_reported_fault: false,
-                clock_offset: None,
-                round_trip: Duration::ZERO,
-            });
-        }
-        for group in genesis.list_groups() {
-            let entry = groups.get(usize::from(group.0));
-            let node_count = entry.map_or(0, |entry| entry.nodes.iter().flatten().count());
-            if node_count < QUORUM {
-                return Err(InputError::TooFewNodes { group, node_count });
-            }
-        }
-        Ok(Self {
+        let mut sessions = Self {
             cluster_id,
             outputs: VecDeque::new(),
             shard_groups: genesis.shard_groups.clone(),
-            groups,
-            nodes,
+            groups: vec![Group::default(); genesis.list_groups().len()],
+            nodes: Vec::new(),
             keys: Vec::new(),
             key_ids: HashMap::default(),
             next_call: 0,
             next_resample_at: Timestamp::ZERO,
-        })
+        };
+        sessions.set_routes(topology).map(|()| sessions)
+    }
+
+    /// Each known node keeps its index and operator in `topology`.
+    pub fn set_routes(&mut self, topology: &Topology) -> Result<(), InputError> {
+        let mut routes = vec![[None; OPERATOR_COUNT]; self.groups.len()];
+        let mut hosted_groups = vec![Vec::new(); topology.nodes.len()];
+        for (index, address) in topology.nodes.iter().enumerate() {
+            for &group in &address.groups {
+                if let Some(nodes) = routes.get_mut(usize::from(group.0))
+                    && let slot @ None = &mut nodes[address.operator.index()]
+                {
+                    *slot = Some(index);
+                    hosted_groups[index].push(group);
+                }
+            }
+        }
+        for &group in &self.shard_groups {
+            let node_count =
+                routes.get(usize::from(group.0)).into_iter().flatten().flatten().count();
+            if node_count < QUORUM {
+                return Err(InputError::TooFewNodes { group, node_count });
+            }
+        }
+        self.nodes.extend(topology.nodes[self.nodes.len()..].iter().map(|address| Node {
+            operator: address.operator,
+            groups: Vec::new(),
+            session: None,
+            has_reported_fault: false,
+            clock_offset: None,
+            round_trip: Duration::ZERO,
+        }));
+        self.nodes.iter_mut().zip(hosted_groups).for_each(|(node, groups)| node.groups = groups);
+        self.groups.iter_mut().zip(routes).for_each(|(group, nodes)| group.nodes = nodes);
+        Ok(())
     }
 
     pub fn add_key(&mut self, key: SecretKey) -> KeyId {

@@ -3,8 +3,8 @@
 use crate::{ClientCore, NodeIndex};
 use mio::event::Event;
 use mio::{Registry, Token};
-use qcx_protocol::codec::DecodeError;
-use qcx_protocol::message::{ClientMessage, MAX_NODE_FRAME_BYTES};
+use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::message::{ClientMessage, MAX_NODE_FRAME_BYTES, NodeMessage};
 use qcx_protocol::{PublicKey, Timestamp};
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
 use std::time::Duration;
@@ -33,8 +33,11 @@ pub enum ConnectionError {
 
 pub(super) struct Link {
     node: NodeIndex,
-    token: Token,
-    tls_key: PublicKey,
+    pub token: Token,
+    /// False for a node without groups, which is never connected.
+    is_enabled: bool,
+    /// Whether the remote key of `connection` has been checked.
+    is_authenticated: bool,
     dialer: Dialer,
     connection: Option<Connection>,
     opened_at: Timestamp,
@@ -46,15 +49,32 @@ fn get_tls_key(core: &ClientCore, node: NodeIndex) -> PublicKey {
     core.committee().operators[core.topology().nodes[node].operator.index()].tls_key
 }
 
+/// A key that the client does not know yet is accepted if the node's `Welcome` proves the change
+/// that introduced it. So a client with only the genesis connects after every key was replaced.
+fn authenticate_node(
+    core: &mut ClientCore,
+    node: NodeIndex,
+    remote_key: Option<PublicKey>,
+    first_frame: &[u8],
+) -> Result<(), TransportError> {
+    if remote_key != Some(get_tls_key(core, node))
+        && let Ok(NodeMessage::Welcome { committee_changes, .. }) = codec::decode(first_frame)
+    {
+        core.apply_committee_changes(&committee_changes)
+            .map_err(|_| TransportError::UnexpectedKey)?;
+    }
+    (remote_key == Some(get_tls_key(core, node))).then_some(()).ok_or(TransportError::UnexpectedKey)
+}
+
 impl Link {
     pub fn new(core: &ClientCore, node: NodeIndex, token: Token) -> Self {
-        let tls_key = get_tls_key(core, node);
         let address = core.topology().nodes[node].client_address.clone();
         Self {
             node,
             token,
-            tls_key,
-            dialer: Dialer::new(address, TlsConnector::new(tls_key, None), LIMITS),
+            is_enabled: !core.topology().nodes[node].groups.is_empty(),
+            is_authenticated: false,
+            dialer: Dialer::new(address, TlsConnector::with_deferred_key_check(), LIMITS),
             connection: None,
             opened_at: Timestamp::ZERO,
             handshake_deadline: Timestamp::MAX,
@@ -62,11 +82,11 @@ impl Link {
         }
     }
 
-    /// Replaces the link if a committee change has replaced its operator's TLS key.
-    pub fn update_tls_key(&mut self, core: &mut ClientCore) {
-        if self.tls_key != get_tls_key(core, self.node) {
-            core.on_disconnected(self.node);
-            *self = Self::new(core, self.node, self.token);
+    /// Closes the connection if a committee change has retired its key.
+    pub fn check_tls_key(&mut self, core: &mut ClientCore) {
+        let remote_key = self.connection.as_ref().and_then(Connection::get_remote_key);
+        if core.is_connected(self.node) && remote_key != Some(get_tls_key(core, self.node)) {
+            self.close(self.opened_at, core, TransportError::UnexpectedKey.into());
         }
     }
 
@@ -74,7 +94,8 @@ impl Link {
         match &self.connection {
             Some(connection) if connection.is_readable() => Timestamp::ZERO,
             Some(_) => self.handshake_deadline,
-            None => self.dialer.next_attempt_at(),
+            None if self.is_enabled => self.dialer.next_attempt_at(),
+            None => Timestamp::MAX,
         }
     }
 
@@ -99,7 +120,13 @@ impl Link {
     ) -> Result<(), ConnectionError> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         if connection.is_readable() && connection.receive(MAX_READ_BYTES)? > 0 {
+            let remote_key =
+                (!self.is_authenticated).then(|| connection.get_remote_key()).flatten();
             while let Some(frame) = connection.next_frame()? {
+                if !self.is_authenticated {
+                    authenticate_node(core, self.node, remote_key, frame)?;
+                    self.is_authenticated = true;
+                }
                 core.on_frame(now, self.node, frame)?;
             }
             self.handshake_deadline = self.opened_at + WELCOME_TIMEOUT;
@@ -120,9 +147,12 @@ impl Link {
     pub fn flush(&mut self, now: Timestamp, registry: &Registry) -> Result<(), TransportError> {
         if let Some(connection) = &mut self.connection {
             connection.flush()?;
-        } else if let Some(mut connection) = self.dialer.poll_connect(now)? {
+        } else if self.is_enabled
+            && let Some(mut connection) = self.dialer.poll_connect(now)?
+        {
             connection.register(registry, self.token)?;
             self.connection = Some(connection);
+            self.is_authenticated = false;
             self.opened_at = now;
             self.handshake_deadline = now + CONNECT_TIMEOUT;
         }

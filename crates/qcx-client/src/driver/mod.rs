@@ -4,10 +4,11 @@ mod link;
 
 pub use link::ConnectionError;
 
-use crate::{ClientCore, ClientEvent, ClientOutput, NodeIndex};
+use crate::{ClientCore, ClientEvent, ClientOutput, InputError, NodeIndex};
 use link::Link;
 use mio::{Registry, Token, Waker};
 use qcx_protocol::Timestamp;
+use qcx_protocol::topology::Topology;
 use qcx_transport::{Clock, Poller};
 use std::collections::BTreeSet;
 use std::io;
@@ -67,6 +68,24 @@ impl Driver {
         self.cores.push(DrivenCore { links: links.collect(), core, is_active: true, timer: None });
         self.active_cores.push(index);
         index
+    }
+
+    /// Applies `ClientCore::set_topology`, and connects to the added and changed nodes.
+    pub fn set_topology(
+        &mut self,
+        index: CoreIndex,
+        topology: &Topology,
+    ) -> Result<(), InputError> {
+        for node in self.core_mut(index).set_topology(topology)? {
+            let DrivenCore { core, links, .. } = &mut self.cores[index];
+            if let Some(link) = links.get_mut(node) {
+                *link = Link::new(core, node, link.token);
+            } else {
+                links.push(Link::new(core, node, Token(self.tokens.len())));
+                self.tokens.push((index, node));
+            }
+        }
+        Ok(())
     }
 
     pub fn core(&self, index: CoreIndex) -> &ClientCore {
@@ -164,7 +183,7 @@ impl DrivenCore {
     fn deliver_events(&mut self, mut handle_event: impl FnMut(ClientEvent)) {
         while let Some(event) = self.core.pop_event() {
             if let ClientEvent::CommitteeChanged(_) = event {
-                self.links.iter_mut().for_each(|link| link.update_tls_key(&mut self.core));
+                self.links.iter_mut().for_each(|link| link.check_tls_key(&mut self.core));
             }
             handle_event(event);
         }

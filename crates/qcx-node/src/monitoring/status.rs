@@ -120,9 +120,12 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
     let identity = &shared.identity;
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
-        cluster_id: identity.committee.cluster_id,
+        cluster_id: identity.cluster_id,
         operator: identity.operator,
-        operator_name: identity.committee.operators[identity.operator.index()].name.clone(),
+        operator_name: identity.committees.get_chain().latest().operators
+            [identity.operator.index()]
+        .name
+        .clone(),
         process_id: std::process::id(),
         is_ready: is_node_ready(shared),
         uptime_seconds: shared.clock.elapsed().as_secs_f64(),

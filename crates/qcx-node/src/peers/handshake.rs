@@ -3,10 +3,11 @@
 use super::{Lane, LinkCommand};
 use crate::NodeError;
 use crate::acceptor::{AcceptorSettings, HandshakeError, HandshakePolicy, run_acceptor};
+use crate::identity::NodeIdentity;
 use crate::mailbox::WakeList;
 use crate::shared::{GroupHandle, Shared};
 use mio::net::TcpListener;
-use qcx_protocol::{Digest, GroupId, OperatorId, codec};
+use qcx_protocol::{Digest, Epoch, GroupId, OperatorId, codec};
 use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -25,7 +26,7 @@ pub(super) struct Hello {
 
 impl Hello {
     pub fn new(shared: &Shared, group: GroupId, lane: Lane) -> Self {
-        let cluster_id = shared.identity.committee.cluster_id;
+        let cluster_id = shared.identity.cluster_id;
         Self { protocol_version: PEER_PROTOCOL_VERSION, cluster_id, group, lane }
     }
 }
@@ -35,20 +36,28 @@ pub(crate) fn get_max_peer_handshake_count(group_count: usize) -> usize {
     128 + 6 * group_count
 }
 
-pub(crate) fn run_peer_acceptor(shared: &Shared, listener: TcpListener) -> Result<(), NodeError> {
-    let identity = &shared.identity;
+fn create_tls_acceptor(identity: &NodeIdentity) -> TlsAcceptor {
     let peer_keys = identity.operator.peers().map(|peer| identity.get_tls_key(peer));
+    TlsAcceptor::for_peers(&identity.tls, peer_keys.into())
+}
+
+pub(crate) fn run_peer_acceptor(shared: &Shared, listener: TcpListener) -> Result<(), NodeError> {
+    let policy = PeerPolicy { shared, tls_epoch: shared.identity.committees.get_epoch() };
     let settings = AcceptorSettings {
         listener_name: "peer",
-        tls: TlsAcceptor::for_peers(&identity.tls, peer_keys.into()),
+        tls: create_tls_acceptor(&shared.identity),
         limits: ConnectionLimits { max_frame_bytes: MAX_HELLO_BYTES, max_unsent_bytes: 0 },
         handshake_timeout: Duration::from_millis(shared.config.network.peer_timeout_ms),
         max_handshake_count: get_max_peer_handshake_count(shared.groups.len()),
     };
-    run_acceptor(shared, listener, settings, PeerPolicy(shared))
+    run_acceptor(shared, listener, settings, policy)
 }
 
-struct PeerPolicy<'a>(&'a Shared);
+struct PeerPolicy<'a> {
+    shared: &'a Shared,
+    /// The epoch whose keys the TLS configuration accepts.
+    tls_epoch: Epoch,
+}
 
 impl<'a> HandshakePolicy for PeerPolicy<'a> {
     type Destination = (&'a GroupHandle, Lane, OperatorId);
@@ -57,7 +66,7 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
         &self,
         connection: &mut Connection,
     ) -> Result<Option<Self::Destination>, HandshakeError> {
-        let (identity, key) = (&self.0.identity, connection.get_remote_key());
+        let (identity, key) = (&self.shared.identity, connection.get_remote_key());
         let mut peers = identity.operator.peers().into_iter();
         let peer = peers
             .find(|&peer| peer < identity.operator && Some(identity.get_tls_key(peer)) == key)
@@ -66,13 +75,20 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
         let Some(frame) = connection.next_frame()? else { return Ok(None) };
         let hello: Hello =
             codec::decode(frame).map_err(|error| refuse(format!("an invalid Hello: {error}")))?;
-        let expected = Hello::new(self.0, hello.group, hello.lane);
+        let expected = Hello::new(self.shared, hello.group, hello.lane);
         if hello != expected {
             return Err(refuse(format!("{hello:?}; expected {expected:?}")));
         }
-        match self.0.find_group(hello.group) {
+        match self.shared.find_group(hello.group) {
             Some(handle) => Ok(Some((handle, hello.lane, peer))),
             None => Err(refuse(format!("{hello:?}, but this node does not host that group"))),
+        }
+    }
+
+    fn update_tls(&mut self, tls: &mut TlsAcceptor) {
+        let epoch = self.shared.identity.committees.get_epoch();
+        if std::mem::replace(&mut self.tls_epoch, epoch) != epoch {
+            *tls = create_tls_acceptor(&self.shared.identity);
         }
     }
 

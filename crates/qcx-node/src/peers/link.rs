@@ -8,7 +8,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{OperatorId, Timestamp};
+use qcx_protocol::{OperatorId, PublicKey, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
 use std::time::Duration;
@@ -32,11 +32,14 @@ enum LinkError {
     Replaced,
     #[error("the peer's address changed")]
     AddressChanged,
+    #[error("a committee change retired the peer's key")]
+    KeyRetired,
 }
 
 pub(super) struct Link<'a> {
     pub peer: OperatorId,
     shared: &'a Shared,
+    tls_key: PublicKey,
     hello: Hello,
     limits: ConnectionLimits,
     timeout: Duration,
@@ -73,6 +76,7 @@ impl<'a> Link<'a> {
         Self {
             peer,
             shared,
+            tls_key: shared.identity.get_tls_key(peer),
             limits: ConnectionLimits {
                 max_frame_bytes: hello.lane.max_frame_bytes(),
                 max_unsent_bytes: network.max_peer_unsent_bytes,
@@ -94,16 +98,37 @@ impl<'a> Link<'a> {
             && let Some(node) = topology.find_node(self.hello.group, self.peer)
             && self.dialer.as_ref().is_none_or(|dialer| dialer.address() != node.peer_address)
         {
-            let connector = TlsConnector::new(identity.get_tls_key(self.peer), Some(&identity.tls));
-            self.dialer = Some(Dialer::new(node.peer_address.clone(), connector, self.limits));
+            self.dialer = Some(self.create_dialer(&node.peer_address));
             if self.session.is_some() {
                 self.close_session(LinkError::AddressChanged);
             }
         }
     }
 
+    fn create_dialer(&self, address: &str) -> Dialer {
+        let connector = TlsConnector::new(self.tls_key, Some(&self.shared.identity.tls));
+        Dialer::new(address.to_owned(), connector, self.limits)
+    }
+
+    /// Disconnects the peer if its seat has a new key.
+    pub fn update_tls_key(&mut self) {
+        let tls_key = self.shared.identity.get_tls_key(self.peer);
+        if std::mem::replace(&mut self.tls_key, tls_key) != tls_key {
+            self.dialer = self.dialer.as_ref().map(|dialer| self.create_dialer(dialer.address()));
+            self.close_session(LinkError::KeyRetired);
+        }
+    }
+
+    /// Ignores a connection whose key was retired after its handshake.
+    pub fn adopt_connection(&mut self, connection: Connection, registry: &Registry) {
+        self.update_tls_key();
+        if connection.get_remote_key() == Some(self.tls_key) {
+            self.open_session(connection, registry);
+        }
+    }
+
     /// Replaces the current session, which the peer has evidently given up.
-    pub fn open_session(&mut self, mut connection: Connection, registry: &Registry) {
+    fn open_session(&mut self, mut connection: Connection, registry: &Registry) {
         if self.session.is_some() {
             self.close_session(LinkError::Replaced);
         }

@@ -6,7 +6,8 @@ use super::link::{Link, MessageHandler};
 use crate::shared::Shared;
 use mio::Registry;
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_replica::SharedCommittees;
 use qcx_transport::{Clock, Connection, Poller};
 use std::sync::Arc;
 
@@ -28,6 +29,9 @@ pub(crate) struct PeerLinks<'a> {
     links: [Link<'a>; OPERATOR_COUNT - 1],
     registry: Registry,
     clock: Clock,
+    committees: &'a SharedCommittees,
+    /// The links use the keys of this epoch or a later one.
+    epoch: Epoch,
 }
 
 impl<'a> PeerLinks<'a> {
@@ -42,7 +46,13 @@ impl<'a> PeerLinks<'a> {
             let metrics = &handle.lane_metrics[lane as usize][index];
             Link::new(shared, Hello::new(shared, handle.group, lane), peers[index], metrics)
         });
-        Ok(Self { links, registry: poller.registry().try_clone()?, clock: shared.clock })
+        Ok(Self {
+            links,
+            registry: poller.registry().try_clone()?,
+            clock: shared.clock,
+            committees: &shared.identity.committees,
+            epoch: 0,
+        })
     }
 
     pub fn handle_command(&mut self, command: LinkCommand) {
@@ -50,7 +60,7 @@ impl<'a> PeerLinks<'a> {
             LinkCommand::Send(recipients, payload) => self.queue_frame(recipients, &payload),
             LinkCommand::Adopt(peer, connection) => {
                 if let Some(link) = self.links.iter_mut().find(|link| link.peer == peer) {
-                    link.open_session(connection, &self.registry);
+                    link.adopt_connection(connection, &self.registry);
                 }
             }
             LinkCommand::SetTopology(topology) => {
@@ -62,7 +72,10 @@ impl<'a> PeerLinks<'a> {
     /// Applies the events of the last wait and runs the timers. Call it before `handle_command`,
     /// so that no event of a replaced connection reaches its successor.
     pub fn handle_events(&mut self, poller: &Poller) {
-        let now = self.clock.now();
+        let (now, epoch) = (self.clock.now(), self.committees.get_epoch());
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.links.iter_mut().for_each(Link::update_tls_key);
+        }
         for link in &mut self.links {
             poller.events().for_each(|event| link.handle_event(event));
             link.run_timers(now, &self.registry);

@@ -245,6 +245,7 @@ def create_receipt_vectors():
         "operator-0", "Header", receipt["certificate"]["header"]
     )
     valid_receipts = {
+        "certified_by_a_later_committee": create_receipt((4, 1, 2), 0, [create_change()]),
         "three_signers": receipt,
         "four_signers": create_receipt(signers=(3, 1, 0, 2)),
         "single_leaf": create_receipt(leaf_index=0, depth=0),

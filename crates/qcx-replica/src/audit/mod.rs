@@ -5,12 +5,13 @@
 mod conservation;
 mod replay;
 
+use crate::committees::read_stored_changes;
 use crate::execution::CertifiedBatch;
 use crate::history::{BatchError, decode_batch, verify_batch};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
 use qcx_protocol::signature::{SignatureDomain, verify_each};
-use qcx_protocol::{Amount, AssetId, Committee, Digest, Genesis, GroupId, Height, ShardId};
+use qcx_protocol::{Amount, AssetId, CommitteeChain, Digest, Genesis, GroupId, Height, ShardId};
 use qcx_storage::names::FileName;
 use qcx_storage::{Disk, HistoryStore};
 use rayon::prelude::*;
@@ -50,6 +51,8 @@ pub enum AuditError {
     MissingBatch(Height),
     #[error("violation at height {height}: {violation}")]
     Violation { height: Height, violation: Violation },
+    #[error("the stored committee changes are invalid: {0}")]
+    Committee(#[from] qcx_protocol::committee::CertificateError),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -88,18 +91,19 @@ pub fn audit_group(
     mut report_progress: impl FnMut(Height, Height),
 ) -> Result<AuditReport, AuditError> {
     let checkpoint_height = FileName::list_checkpoint_heights(&*disk)?.pop().unwrap_or(0);
-    let mut store = HistoryStore::open_read_only(disk)?;
+    let mut store = HistoryStore::open_read_only(disk.clone())?;
     let last_height = store.get_last_height().max(checkpoint_height);
-    let committee = Committee::from_genesis(genesis);
+    let mut committees = CommitteeChain::from_genesis(genesis);
+    committees.apply_changes(&read_stored_changes(&*disk)?)?;
     let mut replay = Replay::new(genesis, group)?;
     let (mut unread_heights, mut batches) = (1..last_height + 1, Vec::new());
     while !unread_heights.is_empty() || !batches.is_empty() {
         let first_height = unread_heights.start;
         let (replay_result, next_batches) = rayon::join(
-            || replay.replay_batches(batches),
+            || replay.replay_batches(batches, &committees),
             || {
                 let records = read_window(&mut store, &mut unread_heights)?;
-                verify_window(&committee, group, first_height, records)
+                verify_window(&committees, group, first_height, records)
             },
         );
         batches = replay_result.and(next_batches)?;
@@ -124,7 +128,7 @@ fn read_window(
 }
 
 fn verify_window(
-    committee: &Committee,
+    committees: &CommitteeChain,
     group: GroupId,
     first_height: Height,
     records: Vec<Bytes>,
@@ -132,7 +136,7 @@ fn verify_window(
     let verify_record = |(index, record): (usize, Bytes)| {
         let height = first_height + index as Height;
         decode_batch(&record)
-            .and_then(|batch| verify_batch(&batch, committee, group, height).map(|()| batch))
+            .and_then(|batch| verify_batch(&batch, committees, group, height).map(|()| batch))
             .map_err(|error| Violation::from(error).into_error(height))
     };
     // Collected in two steps, so that the reported error is the one at the lowest height.
@@ -145,8 +149,12 @@ fn verify_window(
         .collect();
     let forgery = requests.par_chunks(SIGNATURE_BATCH_SIZE).find_map_first(|chunk| {
         let items: Vec<_> = chunk.iter().map(|(_, request)| request.as_signed_bytes()).collect();
-        let verdicts =
-            verify_each(SignatureDomain::Request, &committee.cluster_id, &items, &mut rand::rng());
+        let verdicts = verify_each(
+            SignatureDomain::Request,
+            &committees.latest().cluster_id,
+            &items,
+            &mut rand::rng(),
+        );
         verdicts.iter().position(|is_valid| !is_valid).map(|index| chunk[index])
     });
     match forgery {

@@ -8,7 +8,7 @@ use qcx_consensus::BlockId;
 use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
-use qcx_protocol::{Genesis, GroupId, codec};
+use qcx_protocol::{CommitteeChain, Genesis, GroupId, codec};
 use qcx_sequencer::{RequestKey, Sequencer};
 use std::io;
 use std::sync::Arc;
@@ -42,14 +42,22 @@ impl Replay {
         })
     }
 
-    pub fn replay_batches(&mut self, batches: Vec<CertifiedBatch>) -> Result<(), AuditError> {
+    pub fn replay_batches(
+        &mut self,
+        batches: Vec<CertifiedBatch>,
+        committees: &CommitteeChain,
+    ) -> Result<(), AuditError> {
         batches.into_iter().try_for_each(|batch| {
             let height = batch.certificate.header.height;
-            self.replay_batch(&batch).map_err(|violation| violation.into_error(height))
+            self.replay_batch(&batch, committees).map_err(|violation| violation.into_error(height))
         })
     }
 
-    fn replay_batch(&mut self, batch: &CertifiedBatch) -> Result<(), Violation> {
+    fn replay_batch(
+        &mut self,
+        batch: &CertifiedBatch,
+        committees: &CommitteeChain,
+    ) -> Result<(), Violation> {
         let (certified, block) = (batch.certificate.header, &batch.block);
         if block.block.parent != std::mem::replace(&mut self.last_block, block.certificate.block())
         {
@@ -59,7 +67,9 @@ impl Replay {
         if !block.requests.iter().map(RequestKey::from).eq(fair_order) {
             return Err(Violation::UnfairOrder);
         }
-        let executed = self.state.execute_block(block, certified.epoch, self.sequencer.horizon());
+        let committee =
+            committees.get_committee(certified.epoch).map_err(BatchError::HeaderCertificate)?;
+        let executed = self.state.execute_block(block, committee, self.sequencer.horizon());
         if executed.header != certified {
             let (certified, replayed) = (Box::new(certified), Box::new(executed.header));
             return Err(Violation::WrongHeader { certified, replayed });

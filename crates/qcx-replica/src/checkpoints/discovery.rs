@@ -48,6 +48,7 @@ impl Discovery {
             return true;
         }
         self.offers[peer.index()].clear();
+        let committees = context.committees.get_chain();
         offers.into_iter().take(RETAINED_CHECKPOINT_COUNT).all(|offer| {
             let SignedManifest { manifest, signature } = offer;
             if manifest.chunk_digests.len().max(manifest.part_sizes.len()) > MAX_CHUNK_COUNT {
@@ -55,7 +56,7 @@ impl Discovery {
             }
             let statement = manifest.compute_statement();
             let is_valid = statement.group == context.group
-                && context.committee.verify_signature(peer, &statement, &signature).is_ok();
+                && committees.latest().verify_signature(peer, &statement, &signature).is_ok();
             self.offers[peer.index()].extend(is_valid.then_some((statement, manifest)));
             is_valid
         })

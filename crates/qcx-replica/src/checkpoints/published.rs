@@ -33,10 +33,10 @@ fn sign_manifest(context: &ReplicaContext, manifest: Manifest) -> SignedManifest
 fn read_manifest(context: &ReplicaContext, file: &CheckpointReader) -> io::Result<Manifest> {
     let record = file.read_record(file.numbers().end.saturating_sub(1))?;
     let manifest: Manifest = codec::decode(&record).map_err(io::Error::other)?;
-    if (manifest.cluster_id, manifest.group) != (context.committee.cluster_id, context.group) {
+    if (manifest.cluster_id, manifest.group) != (context.cluster_id, context.group) {
         return Err(io::Error::other(format!(
             "it belongs to group {} of cluster {}; expected group {} of cluster {}",
-            manifest.group, manifest.cluster_id, context.group, context.committee.cluster_id
+            manifest.group, manifest.cluster_id, context.group, context.cluster_id
         )));
     }
     Ok(manifest)

@@ -20,7 +20,7 @@ impl SnapshotWriter {
     pub fn new(context: &ReplicaContext, snapshot: Snapshot, file: CheckpointWriter) -> Self {
         let parts = snapshot.encode_parts();
         let manifest = Manifest {
-            cluster_id: context.committee.cluster_id,
+            cluster_id: context.cluster_id,
             group: context.group,
             height: snapshot.ordering.height,
             part_sizes: parts.iter().map(|part| part.len() as u64).collect(),

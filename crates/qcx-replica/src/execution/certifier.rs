@@ -2,6 +2,7 @@
 //!
 //! Clients get signatures directly from the replicas and do not wait for this, so signatures are
 //! verified lazily and in batches. Each peer has its own slots, so a liar displaces no honest share.
+//! Shares are always those of the latest committee, also for a header of an earlier epoch.
 
 use super::MAX_HEADERS_PER_MESSAGE;
 use crate::ReplicaContext;
@@ -9,10 +10,13 @@ use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::signature::{SignatureDomain, SignedBytes, verify_each};
-use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, QUORUM, Timestamp, WEAK_QUORUM, codec};
+use qcx_protocol::{
+    CommitteeChain, Height, OPERATOR_COUNT, OperatorId, QUORUM, Timestamp, WEAK_QUORUM, codec,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Signatures for heights further above the executed height are dropped, and requested later.
@@ -50,6 +54,7 @@ struct PendingHeader {
 
 pub struct Certifier {
     context: ReplicaContext,
+    committees: Arc<CommitteeChain>,
     certified_height: Height,
     /// The executed headers above `certified_height`.
     pending: VecDeque<PendingHeader>,
@@ -64,6 +69,7 @@ pub struct Certifier {
 impl Certifier {
     pub fn new(context: ReplicaContext, certified_height: Height) -> Self {
         Self {
+            committees: context.committees.get_chain(),
             context,
             certified_height,
             pending: VecDeque::new(),
@@ -112,12 +118,37 @@ impl Certifier {
         self.early_headers = self.early_headers.split_off(&(height + 1, OperatorId::ALL[0]));
     }
 
+    /// Drops the signatures of retired keys from the headers that have no quorum yet.
+    fn update_committees(&mut self) {
+        if self.context.committees.get_epoch() == self.committees.epoch() {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.committees, self.context.committees.get_chain());
+        let changes = &self.committees.changes()[previous.changes().len()..];
+        for PendingHeader { signed, .. } in &mut self.pending {
+            if signed.signatures.len() < QUORUM {
+                signed.signatures.retain(|share| {
+                    changes.iter().all(|certified| certified.change.seat != share.operator)
+                });
+            }
+        }
+    }
+
+    /// Whether a key that the seat has held since the header's epoch made `share`.
+    fn is_former_signature(&self, header: &Header, share: OperatorSignature) -> bool {
+        let signers = self.committees.find_signers(header.epoch, |committee| {
+            committee.verify_signature(share.operator, header, &share.signature)
+        });
+        signers.is_ok()
+    }
+
     /// Adds the header of the next height, with this operator's signature.
     pub fn add_own_header(
         &mut self,
         signed: SignedHeader,
         now: Timestamp,
     ) -> Result<(), Box<Divergence>> {
+        self.update_committees();
         let height = signed.header.height;
         assert_eq!(height, self.executed_height() + 1, "headers must be added in height order");
         let (shares, conflicts) = Default::default();
@@ -137,6 +168,7 @@ impl Certifier {
         headers: Vec<SignedHeader>,
         now: Timestamp,
     ) -> Result<(), Box<Divergence>> {
+        self.update_committees();
         let mut headers = headers.into_iter().take(MAX_HEADERS_PER_MESSAGE);
         headers.try_for_each(|signed| self.add_peer_header(sender, signed, now))
     }
@@ -148,8 +180,9 @@ impl Certifier {
         now: Timestamp,
     ) -> Result<(), Box<Divergence>> {
         let Header { epoch, group, height, .. } = signed.header;
-        // A valid certificate of another group or epoch must not be taken for a divergence.
-        let is_relevant = (group, epoch) == (self.context.group, self.context.committee.epoch)
+        // A valid certificate of another group must not be taken for a divergence.
+        let is_relevant = group == self.context.group
+            && epoch <= self.committees.epoch()
             && height > self.certified_height
             && height <= self.executed_height() + MAX_EARLY_HEIGHTS;
         let is_quarantined = now < self.quarantine_end_times[sender.index()];
@@ -163,6 +196,16 @@ impl Certifier {
         };
         if signed.header != pending.signed.header {
             return self.check_conflict(index, sender, signed, now);
+        }
+        if pending.signed.signatures.len() >= QUORUM {
+            return Ok(());
+        }
+        if epoch < self.committees.epoch() && signed.signatures.len() == QUORUM {
+            match self.committees.find_signers(epoch, |committee| signed.verify_quorum(committee)) {
+                Ok(_) => pending.signed = signed,
+                Err(_) => self.quarantine_peer(sender, now),
+            }
+            return Ok(());
         }
         for signature in signed.signatures {
             let slot = (sender, signature.operator);
@@ -196,7 +239,7 @@ impl Certifier {
             return Ok(());
         }
         shares.retain(|&Share { sender, signature: OperatorSignature { operator, signature } }| {
-            let result = self.context.committee.verify_signature(operator, &expected, &signature);
+            let result = self.committees.latest().verify_signature(operator, &expected, &signature);
             result.inspect_err(|_| self.quarantine_peer(sender, now)).is_ok()
         });
         if count_signers(&shares) < WEAK_QUORUM {
@@ -242,6 +285,7 @@ impl Certifier {
 
     /// Verifies shares of the lowest heights, and returns the new certificates in height order.
     pub fn certify_headers(&mut self, now: Timestamp) -> Vec<SignedHeader> {
+        self.update_committees();
         let selections: Vec<_> = (self.pending.iter().take(MAX_HEIGHTS_PER_VERIFICATION))
             .map_while(|pending| {
                 Some((codec::encode(&pending.signed.header), self.select_shares(pending)?))
@@ -249,11 +293,14 @@ impl Certifier {
             .collect();
         let mut verdicts = self.verify_shares(&selections).into_iter();
         for (index, (_, shares)) in selections.into_iter().enumerate() {
+            let header = self.pending[index].signed.header;
             self.pending[index].shares.retain(|share| !shares.contains(share));
             for (share, is_valid) in shares.into_iter().zip(verdicts.by_ref()) {
                 if is_valid {
                     self.pending[index].signed.signatures.push(share.signature);
-                } else {
+                } else if header.epoch == self.committees.epoch()
+                    || !self.is_former_signature(&header, share.signature)
+                {
                     self.quarantine_peer(share.sender, now);
                 }
             }
@@ -270,7 +317,7 @@ impl Certifier {
 
     /// Returns one verdict for each share of each encoded header in `selections`.
     fn verify_shares(&self, selections: &[(Vec<u8>, Vec<Share>)]) -> Vec<bool> {
-        let committee = &self.context.committee;
+        let committee = self.committees.latest();
         let mut items = Vec::new();
         let mut transcript = Vec::new();
         for (message, shares) in selections {

@@ -8,7 +8,9 @@ use qcx_engine::{ShardEngine, Venue};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::MerkleTree;
 use qcx_protocol::message::{Lookup, RefusalCause};
-use qcx_protocol::{Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp};
+use qcx_protocol::{
+    Committee, Digest, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp,
+};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use std::sync::Arc;
@@ -72,11 +74,12 @@ impl GroupState {
         Ok(())
     }
 
-    /// Executes the block at the next height. `time` is the sequencer's horizon after the block.
+    /// Executes the block at the next height. `committee` formed the block's QC, and `time` is the
+    /// sequencer's horizon after the block.
     pub fn execute_block(
         &mut self,
         block: &CertifiedBlock,
-        epoch: Epoch,
+        committee: &Committee,
         time: Timestamp,
     ) -> ExecutedBatch {
         let event_count = self.distribute_requests(&block.requests);
@@ -88,7 +91,7 @@ impl GroupState {
             execute_partitions(partitions, self.workers.as_ref(), &block.requests, time);
         let tree = MerkleTree::new(leaf_hashes);
         let header = Header {
-            epoch,
+            epoch: committee.epoch,
             group: self.group,
             height: self.height() + 1,
             parent: self.header.as_ref().map_or(Digest::ZERO, Header::compute_digest),

@@ -132,7 +132,7 @@ impl ReadQueue {
         let answer_count = self.unsigned.len().min(MAX_SIGNATURES_PER_POLL);
         for UnsignedAnswer { caller, answer, encoding } in self.unsigned.drain(..answer_count) {
             self.unsigned_byte_count -= encoding.len();
-            let cluster_id = &context.committee.cluster_id;
+            let cluster_id = &context.cluster_id;
             let signature =
                 context.signing_key.sign_bytes(ReadAnswer::DOMAIN, cluster_id, &encoding);
             let reply = NodeMessage::ReadReply { call: caller.call, answer, signature };

@@ -11,7 +11,7 @@ use crate::ordering::{CertifiedBlock, CommittedBlock, OrderingInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
-use qcx_protocol::committee::OperatorSignature;
+use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::{Height, Timestamp};
@@ -36,6 +36,8 @@ pub enum ExecutionError {
     Diverged(Box<Divergence>),
     #[error("received the block at height {actual}; expected height {expected}")]
     MissingBlock { expected: Height, actual: Height },
+    #[error("cannot execute the block: {0}")]
+    Committee(#[from] CertificateError),
     #[error("cannot restore the checkpoint: {0}")]
     Snapshot(#[from] SnapshotError),
     #[error("cannot start the execution worker threads: {0}")]
@@ -205,8 +207,9 @@ impl Execution {
         if block.height > expected {
             return Err(ExecutionError::MissingBlock { expected, actual: block.height });
         }
-        let epoch = self.context.committee.epoch;
-        let batch = self.state.execute_block(&block.certified, epoch, block.time);
+        let committees = self.context.committees.get_chain();
+        let committee = committees.get_committee(block.certified.certificate.statement.epoch)?;
+        let batch = self.state.execute_block(&block.certified, committee, block.time);
         self.status.executed_event_count += batch.event_count;
         if !batch.key_changes.is_empty() {
             let changes = batch.key_changes.as_slice().into();
@@ -276,7 +279,7 @@ impl Execution {
 
     fn compute_read_answers(&mut self, outbox: &mut Outbox) {
         if self.is_serving() {
-            self.reads.compute_answers(&self.state, self.context.committee.epoch, outbox);
+            self.reads.compute_answers(&self.state, self.context.committees.get_epoch(), outbox);
         } else {
             self.reads.expire_reads(Timestamp::MAX, outbox);
         }

@@ -1,8 +1,8 @@
 //! What a frontend receives.
 
-use crate::ConnectionId;
 use crate::execution::ExecutedBatch;
-use qcx_protocol::committee::{CertifiedCommitteeChange, OperatorSignature};
+use crate::{ConnectionId, SharedCommittees};
+use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::{AccountId, Digest, Genesis, GroupId, OperatorId, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub struct FrontendContext {
     pub operator: OperatorId,
     /// The groups of which the node hosts a replica.
     pub groups: Vec<GroupId>,
-    pub committee_changes: Vec<CertifiedCommitteeChange>,
+    pub committees: SharedCommittees,
 }
 
 #[derive(Debug)]

@@ -87,7 +87,7 @@ impl Frontend {
             cluster_id: self.context.cluster_id,
             challenge,
             time: self.admission.get_log_time(now),
-            committee_changes: self.context.committee_changes.clone(),
+            committee_changes: self.context.committees.get_chain().changes().to_vec(),
         };
         outbox.push(Effect::SendToClient(connection, welcome));
     }

@@ -9,7 +9,7 @@ use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::committee::CertificateError;
 use qcx_protocol::header::{SignedHeader, compute_requests_digest};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
-use qcx_protocol::{Committee, GroupId, Height};
+use qcx_protocol::{CommitteeChain, GroupId, Height};
 
 const MAX_BATCH_BYTES: usize = 1 << 30;
 /// The LZ4 format cannot exceed this ratio.
@@ -73,7 +73,7 @@ pub(super) fn build_outcome_tree(leaves: &[Bytes]) -> MerkleTree {
 /// Checks that quorums certified every part of `batch` as the batch of `group` at `height`.
 pub fn verify_batch(
     batch: &CertifiedBatch,
-    committee: &Committee,
+    committees: &CommitteeChain,
     group: GroupId,
     height: Height,
 ) -> Result<(), BatchError> {
@@ -82,7 +82,9 @@ pub fn verify_batch(
     let (header, block) = (&batch.certificate.header, &batch.block);
     require_match("group", header.group == group)?;
     require_match("height", header.height == height)?;
-    batch.certificate.verify_quorum(committee).map_err(BatchError::HeaderCertificate)?;
+    committees
+        .find_signers(header.epoch, |committee| batch.certificate.verify_quorum(committee))
+        .map_err(BatchError::HeaderCertificate)?;
     let (block_id, vote) = (block.block.compute_id(), &block.certificate.statement);
     require_match("block digest", block_id.digest == header.block)?;
     require_match("quorum certificate", vote.block == block_id && vote.group == group)?;
@@ -90,6 +92,10 @@ pub fn verify_batch(
     require_match("requests_digest", requests_digest == header.requests_digest)?;
     let outcomes_root = build_outcome_tree(&batch.leaves).root();
     require_match("outcomes_root", outcomes_root == header.outcomes_root)?;
+    require_match("epoch", vote.epoch == header.epoch)?;
     let signatures = &block.certificate.signatures;
-    committee.verify_quorum(vote, signatures).map_err(BatchError::QuorumCertificate)
+    committees
+        .get_committee(vote.epoch)
+        .and_then(|committee| committee.verify_quorum(vote, signatures))
+        .map_err(BatchError::QuorumCertificate)
 }

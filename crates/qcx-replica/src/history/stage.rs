@@ -165,9 +165,9 @@ impl HistoryStage {
                 is_useful = false;
                 break;
             }
-            let ReplicaContext { committee, group, .. } = &self.context;
+            let (committees, group) = (self.context.committees.get_chain(), self.context.group);
             let verified = decode_batch(record)
-                .and_then(|batch| verify_batch(&batch, committee, *group, height).map(|()| batch));
+                .and_then(|batch| verify_batch(&batch, &committees, group, height).map(|()| batch));
             match verified {
                 Ok(batch) => self.store.append_batch(&batch)?,
                 Err(error) => {

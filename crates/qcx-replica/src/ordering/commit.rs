@@ -165,11 +165,14 @@ impl Ordering {
         self.chain.incomplete = Some(incomplete);
     }
 
-    /// Hands the applied block to execution. Returns false if it still lacks a request.
+    /// Hands the applied block to execution. Returns false if it lacks a request or its committee.
     fn deliver_block(&mut self) -> bool {
         let chain = &mut self.chain;
-        let Some(complete) = chain.incomplete.take_if(|block| block.missing_indexes.is_empty())
-        else {
+        let is_complete = |block: &mut IncompleteBlock| {
+            block.missing_indexes.is_empty()
+                && block.certificate.statement.epoch <= self.committees.epoch()
+        };
+        let Some(complete) = chain.incomplete.take_if(is_complete) else {
             return chain.incomplete.is_none();
         };
         let IncompleteBlock { block, certificate, requests, min_log_sequence, .. } = complete;

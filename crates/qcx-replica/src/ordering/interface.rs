@@ -2,7 +2,7 @@
 
 use super::OrderingMessage;
 use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
-use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{Cut, LogTip, Sequencer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -90,6 +90,8 @@ pub struct OrderingStatus {
     /// Whether the replica has caught up and votes.
     pub is_voting: bool,
     pub view: View,
+    /// The epoch of the last committed block.
+    pub epoch: Epoch,
     pub committed_height: Height,
     pub view_timeout_count: u64,
     pub pending_request_count: u64,

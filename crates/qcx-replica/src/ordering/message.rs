@@ -2,8 +2,8 @@
 
 use super::CertifiedBlock;
 use qcx_consensus::*;
-use qcx_protocol::committee::CertificateError;
-use qcx_protocol::{Height, OPERATOR_COUNT, Signature, SignedRequest, Timestamp};
+use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
+use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, Signature, SignedRequest, Timestamp};
 use qcx_sequencer::{LogTip, RequestKey, SignedSegment};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -45,6 +45,10 @@ pub struct Proposal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub certificates: Certificates,
+    /// The sender's latest epoch.
+    pub epoch: Epoch,
+    /// The changes after the epoch that the recipient last reported.
+    pub committee_changes: Vec<CertifiedCommitteeChange>,
     pub is_voting: bool,
     pub height: Height,
     pub log_clock: Timestamp,
@@ -75,4 +79,14 @@ pub(super) enum PeerError {
     Signature(#[from] CertificateError),
     #[error("{0}")]
     Malformed(&'static str),
+}
+
+impl PeerError {
+    /// An honest message can overtake the heartbeat that announces its epoch.
+    pub fn is_unknown_epoch(&self) -> bool {
+        matches!(
+            self,
+            Self::Consensus(ConsensusError::Certificate(CertificateError::UnknownEpoch(_)))
+        )
+    }
 }

@@ -9,6 +9,7 @@ mod arrival;
 mod catch_up;
 mod commit;
 mod config;
+mod epochs;
 mod expiry_limit;
 mod interface;
 mod message;
@@ -30,13 +31,15 @@ use crate::log_writer::LogRecord;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use message::PeerError;
 use qcx_consensus::{BlockTree, Certificates, Evidence, Pacemaker, Reputation, SafetyState, View};
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{CommitteeChain, OPERATOR_COUNT, OperatorId, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use std::sync::Arc;
 
 pub struct Ordering {
     context: ReplicaContext,
     config: OrderingConfig,
+    committees: Arc<CommitteeChain>,
     rng: ChaCha20Rng,
     now: Timestamp,
     /// The earliest time at which a step of the current `poll` has more to do.
@@ -76,6 +79,7 @@ impl Ordering {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let ReplicaContext { group, operator, .. } = context;
         let mut ordering = Self {
+            committees: context.committees.get_chain(),
             now: Timestamp::ZERO,
             wake_time: Timestamp::MAX,
             effects: Outbox::new(),
@@ -183,6 +187,7 @@ impl Stage for Ordering {
 
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         (self.now, self.wake_time) = (now, Timestamp::MAX);
+        self.update_committees();
         // A proposal or vote is on every request's path, so it leaves before the other steps run.
         if self.is_voting() && (self.try_propose() || self.try_vote()) {
             outbox.append(&mut self.effects);

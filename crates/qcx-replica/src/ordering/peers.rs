@@ -4,7 +4,7 @@ use super::message::PeerError;
 use super::recovery::Phase;
 use super::{Heartbeat, LatestStatements, Ordering, OrderingMessage};
 use qcx_consensus::{ProposalStatement, Signed, View};
-use qcx_protocol::{Height, OperatorId, Timestamp};
+use qcx_protocol::{Epoch, Height, OperatorId, Timestamp};
 use std::time::Duration;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,6 +25,7 @@ pub(super) struct Peer {
     pub rejoin_view: Option<View>,
     pub latest_proposal: Option<Signed<ProposalStatement>>,
     pub latest_statements: LatestStatements,
+    epoch: Epoch,
     nonce: Option<u64>,
     /// `None` after a disconnect.
     heard_at: Option<Timestamp>,
@@ -66,7 +67,9 @@ impl Ordering {
             return;
         }
         peer.heard_at = Some(self.now);
-        if let Err(error) = self.handle_peer_message(sender, message) {
+        if let Err(error) = self.handle_peer_message(sender, message)
+            && !error.is_unknown_epoch()
+        {
             self.penalize_peer(sender, &error);
         }
     }
@@ -110,12 +113,16 @@ impl Ordering {
         let horizon = self.chain.sequencer.horizon();
         self.pool.remove_matching(|key| key.expires_at < horizon);
         self.expire_fetches();
+        self.halt_if_retired();
     }
 
-    fn send_heartbeat(&mut self, recipient: OperatorId) {
+    pub(super) fn send_heartbeat(&mut self, recipient: OperatorId) {
         let peer = &self.peers[recipient.index()];
+        let committee_changes = self.committees.changes().iter().skip(peer.epoch as usize);
         let heartbeat = Heartbeat {
             certificates: self.pacemaker.certificates().clone(),
+            epoch: self.committees.epoch(),
+            committee_changes: committee_changes.cloned().collect(),
             is_voting: self.is_voting(),
             height: self.chain.height,
             log_clock: self.now + self.arrival.clock_offset,
@@ -136,6 +143,9 @@ impl Ordering {
         sender: OperatorId,
         heartbeat: &Heartbeat,
     ) -> Result<(), PeerError> {
+        self.context.committees.apply_changes(&heartbeat.committee_changes)?;
+        self.update_committees();
+        self.peers[sender.index()].epoch = heartbeat.epoch;
         self.process_certificates(&heartbeat.certificates)?;
         self.observe_peer_clock(sender, heartbeat.log_clock);
         self.update_expiry_limit(sender, heartbeat.log_clock);

@@ -50,7 +50,7 @@ impl Ordering {
             let statement = TipStatement { group: self.context.group, tip };
             if author != self.context.operator
                 && let Err(error) =
-                    self.context.committee.verify_signature(author, &statement, &signature)
+                    self.committees.latest().verify_signature(author, &statement, &signature)
             {
                 self.penalize_peer(author, &error.into());
                 continue;

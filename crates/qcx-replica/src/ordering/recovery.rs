@@ -43,6 +43,10 @@ impl Recovery {
         }
     }
 
+    pub fn remove_answer(&mut self, peer: OperatorId) {
+        self.has_answered[peer.index()] = false;
+    }
+
     pub fn is_rejoining(&self) -> bool {
         matches!(self.phase, Phase::Rejoining { .. })
     }
@@ -63,7 +67,7 @@ impl Ordering {
             return;
         }
         let (committee, operator, group) =
-            (&self.context.committee, self.context.operator, self.context.group);
+            (self.committees.latest(), self.context.operator, self.context.group);
         let is_forgotten =
             |signed_group, view| signed_group == group && view > self.safety.last_voted_view();
         let statements = &heartbeat.recipient_statements;
@@ -96,6 +100,8 @@ impl Ordering {
                 let certified_view = self.pacemaker.view() - 1;
                 answer_count == OPERATOR_COUNT - 1
                     && high_block.view >= *rejoin_view.get_or_insert(certified_view + 3)
+                    // From this QC on, the votes of a predecessor in this seat no longer count.
+                    && self.pacemaker.high_qc().statement.epoch == self.committees.epoch()
             }
         };
         let is_caught_up = self.catch_up.has_replayed_history

@@ -146,7 +146,7 @@ impl Ordering {
         self.relay
             .charge_quota(sender, unverified.iter().map(|request| request.events.len() - 1).sum());
         let items: Vec<_> = unverified.iter().map(SignedRequest::as_signed_bytes).collect();
-        let cluster_id = &self.context.committee.cluster_id;
+        let cluster_id = &self.context.cluster_id;
         if !verify_batch(SignatureDomain::Request, cluster_id, &items, &mut self.rng) {
             return Err(PeerError::Malformed("logged request has an invalid signature"));
         }

@@ -79,6 +79,7 @@ impl Ordering {
         OrderingStatus {
             is_voting: self.is_voting() && !self.is_lagging(),
             view: self.pacemaker.view(),
+            epoch: self.get_committed_epoch(),
             committed_height: self.chain.height,
             view_timeout_count: self.reporting.view_timeout_count,
             pending_request_count: self.pool.request_count() as u64,

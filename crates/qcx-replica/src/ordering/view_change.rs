@@ -77,11 +77,12 @@ impl Ordering {
         false
     }
 
-    /// Whether a peer that has timed out or is rejoining needs this view to end.
+    /// Whether a peer that has timed out or is rejoining, or a new epoch, needs this view to end.
     pub(super) fn is_view_requested(&self) -> bool {
         let qc_view = Some(self.pacemaker.high_qc().view());
         self.pacemaker.list_timed_out().next().is_some()
             || self.peers.iter().any(|peer| peer.rejoin_view > qc_view)
+            || self.get_committed_epoch() < self.committees.epoch()
     }
 
     fn is_block_expected(&mut self) -> bool {
@@ -137,6 +138,7 @@ impl Ordering {
         self.check_deadline(self.now + TIMEOUT_RETRANSMIT_INTERVAL);
         let high_block = self.pacemaker.high_qc().block();
         let statement = TimeoutStatement {
+            epoch: self.committees.epoch(),
             group: self.context.group,
             view: self.pacemaker.view(),
             high_qc_view: high_block.view,
@@ -166,7 +168,7 @@ impl Ordering {
         if latest.is_none_or(|latest| latest.statement.view <= timeout.statement.view) {
             *latest = Some(timeout);
         }
-        self.pacemaker.add_timeout(&self.context.committee, sender, timeout)?;
+        self.pacemaker.add_timeout(&self.committees, sender, timeout)?;
         self.enter_current_view();
         Ok(())
     }
@@ -183,7 +185,7 @@ impl Ordering {
             self.process_qc(&received.commit_qc)?;
         }
         if let Some(tc) = &received.high_tc {
-            self.pacemaker.process_tc(&self.context.committee, tc)?;
+            self.pacemaker.process_tc(&self.committees, tc)?;
             self.enter_current_view();
         }
         Ok(())

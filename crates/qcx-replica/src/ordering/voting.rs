@@ -53,14 +53,14 @@ impl Ordering {
             return Ok(());
         }
         if author != self.context.operator {
-            signed.verify(&self.context.committee, author)?;
+            signed.verify(self.committees.latest(), author)?;
         }
         self.process_qc(parent_qc)?;
         if let Some(tc) = tc {
-            self.pacemaker.process_tc(&self.context.committee, tc)?;
+            self.pacemaker.process_tc(&self.committees, tc)?;
             self.enter_current_view();
             if self.pacemaker.high_tc() != Some(tc) {
-                tc.verify(&self.context.committee, group)?;
+                self.pacemaker.verify_tc(&self.committees, tc)?;
             }
         }
         self.peers[author.index()].latest_proposal = Some(signed);
@@ -85,7 +85,7 @@ impl Ordering {
             let known = known.clone();
             self.record_qc(known);
         } else {
-            qc.verify(&self.context.committee, self.context.group)?;
+            self.verify_qc(qc)?;
             self.record_qc(qc.clone());
         }
         Ok(())
@@ -104,6 +104,9 @@ impl Ordering {
                 Ok(Some(cut)) if self.vote_for_candidate(&candidate, &cut) => return true,
                 Ok(Some(_)) => {}
                 Ok(None) => self.view_state.candidates.push(candidate),
+                // The leader may have extended a log before it knew that its key was retired.
+                Err(PeerError::Signature(_))
+                    if candidate.proposal.parent_qc.statement.epoch < self.committees.epoch() => {}
                 Err(error) => self.penalize_peer(candidate.author, &error),
             }
         }
@@ -151,7 +154,7 @@ impl Ordering {
                 let signature = tip_signatures[author.index()]
                     .ok_or(PeerError::Malformed("proposal extends a log without its signature"))?;
                 let statement = TipStatement { group: self.context.group, tip: *tip };
-                self.context.committee.verify_signature(author, &statement, &signature)?;
+                self.committees.latest().verify_signature(author, &statement, &signature)?;
             }
         }
         Ok(cut)
@@ -159,6 +162,7 @@ impl Ordering {
 
     fn vote_for_candidate(&mut self, candidate: &Candidate, cut: &Cut) -> bool {
         let statement = VoteStatement {
+            epoch: self.committees.epoch(),
             group: self.context.group,
             block: candidate.id,
             parent: candidate.proposal.block.parent,
@@ -190,7 +194,7 @@ impl Ordering {
         if latest.is_none_or(|latest| latest.statement.block.view < view) {
             *latest = Some(vote);
         }
-        if let Some(qc) = self.pacemaker.add_vote(&self.context.committee, voter, vote) {
+        if let Some(qc) = self.pacemaker.add_vote(&self.committees, voter, vote) {
             self.record_qc(qc);
         }
         Ok(())
@@ -200,13 +204,17 @@ impl Ordering {
     pub(super) fn record_conflict(&mut self, operator: OperatorId, conflict: Conflict) {
         let kind = std::mem::discriminant(&conflict);
         let evidence = Evidence { operator, conflict };
-        match evidence.verify(&self.context.committee) {
+        match evidence.verify(self.committees.latest()) {
             Err(EvidenceError::NoConflict) => {}
             Err(EvidenceError::Signature(error)) => self.penalize_peer(operator, &error.into()),
             Ok(()) => {
                 self.penalize_peer(operator, &PeerError::Malformed("equivocation"));
                 let mut known = self.evidence.iter().filter(|known| known.operator == operator);
-                if known.all(|known| std::mem::discriminant(&known.conflict) != kind) {
+                // Evidence against a former key of the seat does not verify, and so does not count.
+                if known.all(|known| {
+                    std::mem::discriminant(&known.conflict) != kind
+                        || known.verify(self.committees.latest()).is_err()
+                }) {
                     self.evidence.push(evidence);
                 }
             }

@@ -42,8 +42,12 @@ fn generate_blocks(venue: &TestVenue) -> Vec<CommittedBlock> {
     blocks
 }
 
-fn execute_block(state: &mut GroupState, block: &CommittedBlock) -> ExecutedBatch {
-    state.execute_block(&block.certified, 0, block.time)
+fn execute_block(
+    venue: &TestVenue,
+    state: &mut GroupState,
+    block: &CommittedBlock,
+) -> ExecutedBatch {
+    state.execute_block(&block.certified, &venue.committee, block.time)
 }
 
 fn encode_state(state: &GroupState) -> Vec<Vec<u8>> {
@@ -62,8 +66,10 @@ fn parallel_execution_equals_serial_execution() {
         let [mut serial, mut parallel] = [0, 1].map(|_| GroupState::new(&venue.genesis, GROUP));
         parallel.start_workers(thread_count, min_events_per_thread).unwrap();
         for block in &blocks {
-            let (expected, actual) =
-                (execute_block(&mut serial, block), execute_block(&mut parallel, block));
+            let (expected, actual) = (
+                execute_block(&venue, &mut serial, block),
+                execute_block(&venue, &mut parallel, block),
+            );
             assert_eq!((actual.header, actual.leaves), (expected.header, expected.leaves));
             assert_eq!(actual.recipients, expected.recipients);
             assert_eq!(actual.market_leaves, expected.market_leaves);
@@ -79,7 +85,7 @@ fn state_restored_from_an_encoded_snapshot_continues_identically() {
     let blocks = generate_blocks(&venue);
     let (earlier, later) = blocks.split_at(30);
     let list_headers = |state: &mut GroupState, blocks: &[CommittedBlock]| -> Vec<_> {
-        blocks.iter().map(|block| execute_block(state, block).header).collect()
+        blocks.iter().map(|block| execute_block(&venue, state, block).header).collect()
     };
     let mut original = GroupState::new(&venue.genesis, GROUP);
     list_headers(&mut original, earlier);
@@ -97,7 +103,11 @@ fn snapshot_with_missing_reordered_or_stale_parts_is_refused() {
     let venue = TestVenue::new(2, 1);
     let mut state = GroupState::new(&venue.genesis, GROUP);
     let [stale, parts] = [1, 2].map(|height| {
-        execute_block(&mut state, &create_block(height, vec![venue.sign_registration(0, height)]));
+        execute_block(
+            &venue,
+            &mut state,
+            &create_block(height, vec![venue.sign_registration(0, height)]),
+        );
         encode_state(&state)
     });
     let decode_parts = |parts: &[&Vec<u8>]| ExecutionSnapshot::decode(&venue.genesis, GROUP, parts);
@@ -116,7 +126,11 @@ fn request_for_a_foreign_shard_has_no_effect() {
     let venue = TestVenue::new(2, 2);
     let block =
         create_block(1, vec![venue.sign_registration(1, 1), venue.sign_registration(999, 1)]);
-    assert!(execute_block(&mut GroupState::new(&venue.genesis, GROUP), &block).leaves.is_empty());
+    assert!(
+        execute_block(&venue, &mut GroupState::new(&venue.genesis, GROUP), &block)
+            .leaves
+            .is_empty()
+    );
 }
 
 #[test]

@@ -27,13 +27,13 @@ impl TestVenue {
     }
 
     pub fn create_replica_context(&self, operator_index: usize) -> ReplicaContext {
-        ReplicaContext {
-            genesis: self.genesis.clone(),
-            committee: self.committee.clone(),
-            group: GROUP,
-            operator: OperatorId::ALL[operator_index],
-            signing_key: derive_test_key("operator", operator_index as u64),
-        }
+        let signing_key = derive_test_key("operator", operator_index as u64);
+        ReplicaContext::new(
+            self.genesis.clone(),
+            GROUP,
+            OperatorId::ALL[operator_index],
+            signing_key,
+        )
     }
 
     /// The context of operator 0's node, which hosts every group.
@@ -43,7 +43,7 @@ impl TestVenue {
             cluster_id: self.committee.cluster_id,
             operator: OperatorId::ALL[0],
             groups: self.genesis.list_groups(),
-            committee_changes: Vec::new(),
+            committees: self.create_replica_context(0).committees,
         }
     }
 

@@ -22,12 +22,9 @@ pub const DEPOSIT: Amount = Amount(Amount::ONE.0 << 50);
 
 pub static CONTEXTS: LazyLock<[ReplicaContext; OPERATOR_COUNT]> = LazyLock::new(|| {
     let genesis = Arc::new(create_test_genesis(1, 1));
-    OperatorId::ALL.map(|operator| ReplicaContext {
-        genesis: genesis.clone(),
-        committee: Committee::from_genesis(&genesis),
-        group: GROUP,
-        operator,
-        signing_key: derive_test_key("operator", operator.index() as u64),
+    OperatorId::ALL.map(|operator| {
+        let signing_key = derive_test_key("operator", operator.index() as u64);
+        ReplicaContext::new(genesis.clone(), GROUP, operator, signing_key)
     })
 });
 
@@ -89,7 +86,7 @@ impl Chain {
 
     pub fn sign_request(&self, account: u64, events: Vec<Event>) -> SignedRequest {
         let (key, account) = (derive_test_key("account", account), AccountId(account));
-        let cluster_id = &CONTEXTS[0].committee.cluster_id;
+        let cluster_id = &CONTEXTS[0].cluster_id;
         let statement = ApprovalStatement { shard: SHARD, account, events: &events };
         let approval_count = if matches!(events[0].action, Action::Place(_)) { 0 } else { 2 };
         let approvals = (0..approval_count)
@@ -131,11 +128,17 @@ impl Chain {
             extensions,
         });
         self.last_block = block.compute_id();
-        let statement =
-            VoteStatement { group: GROUP, block: self.last_block, parent, excluded: None };
+        let statement = VoteStatement {
+            epoch: 0,
+            group: GROUP,
+            block: self.last_block,
+            parent,
+            excluded: None,
+        };
         let certificate = QuorumCertificate { statement, signatures: sign_by_quorum(&statement) };
         let block = Arc::new(CertifiedBlock { block, certificate, requests });
-        let executed = self.state.execute_block(&block, 0, time);
+        let executed =
+            self.state.execute_block(&block, CONTEXTS[0].committees.get_chain().latest(), time);
         let certificate =
             SignedHeader { header: executed.header, signatures: sign_by_quorum(&executed.header) };
         self.batches.push(CertifiedBatch { certificate, block, leaves: executed.leaves });

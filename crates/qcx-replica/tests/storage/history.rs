@@ -190,7 +190,7 @@ fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_lying_peer() {
         run_backfill(&mut history, |mut batches| {
             let height = batches[0].certificate.header.height;
             alteration?(&mut batches);
-            let committee = &CONTEXTS[0].committee;
+            let committee = &CONTEXTS[0].committees.get_chain();
             assert!(
                 batches
                     .first()
@@ -297,7 +297,7 @@ fn no_altered_record_verifies_as_a_different_batch() {
         let mut altered = record.clone();
         altered[offset] ^= mask;
         if let Ok(batch) = decode_batch(&altered)
-            && verify_batch(&batch, &CONTEXTS[0].committee, GROUP, 2).is_ok()
+            && verify_batch(&batch, &CONTEXTS[0].committees.get_chain(), GROUP, 2).is_ok()
         {
             assert_eq!(encode_batch(&batch), record, "offset {offset}");
         }

@@ -32,7 +32,7 @@ struct ViewOutcome {
 }
 
 fn create_vote((block, parent): (BlockId, BlockId)) -> VoteStatement {
-    VoteStatement { group: GROUP, block, parent, excluded: None }
+    VoteStatement { epoch: 0, group: GROUP, block, parent, excluded: None }
 }
 
 impl State {
@@ -43,6 +43,7 @@ impl State {
     fn list_timeout_certificates(&self) -> impl Iterator<Item = Option<TimeoutCertificate>> {
         let certificates = self.timeouts.iter().map(|(&view, &high_qc_view)| {
             let create_share = |index: usize| TimeoutShare {
+                epoch: 0,
                 operator: OperatorId::ALL[index],
                 high_qc_view: if index == 1 { high_qc_view } else { 0 },
                 signature: Signature([0; 64]),
@@ -66,7 +67,8 @@ impl State {
                         successors.push(ViewOutcome { safety, votes, ..*outcome });
                     }
                 }
-                let timeout = TimeoutStatement { group: GROUP, view, high_qc_view: parent.view };
+                let timeout =
+                    TimeoutStatement { epoch: 0, group: GROUP, view, high_qc_view: parent.view };
                 let mut safety = outcome.safety;
                 if safety.record_timeout(&timeout, tc.as_ref()).is_ok() {
                     let min_high_qc_view =

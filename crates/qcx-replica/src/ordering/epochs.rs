@@ -1,0 +1,59 @@
+//! Follows committee changes. Consensus is not reset: views, locks and arrival logs continue.
+//!
+//! A replica signs for the latest epoch that it knows, and three votes of one epoch form a QC. Two
+//! quorums share an honest seat, so each block has one epoch and epochs never decrease with the
+//! view. A successor with an empty disk rejoins like any replica that may have forgotten a vote.
+
+use super::Ordering;
+use crate::Effect;
+use qcx_consensus::{ConsensusError, QuorumCertificate};
+use qcx_protocol::Epoch;
+use qcx_protocol::committee::CommitteeChange;
+
+impl Ordering {
+    /// Adopts the changes that the node has learned from a peer, its operator or another group.
+    pub(super) fn update_committees(&mut self) {
+        let (group, previous_epoch) = (self.context.group, self.committees.epoch());
+        if self.context.committees.get_epoch() == previous_epoch {
+            return;
+        }
+        let chain = self.context.committees.get_chain();
+        for certified in &chain.changes()[previous_epoch as usize..] {
+            let CommitteeChange { epoch, seat, ref operator } = certified.change;
+            tracing::info!(%group, epoch, %seat, name = operator.name, "the committee changed");
+            self.peers[seat.index()] = Default::default();
+            self.arrival.peer_logs[seat.index()] = Default::default();
+            self.pacemaker.remove_shares(seat);
+            self.recovery.remove_answer(seat);
+        }
+        self.committees = chain;
+        self.append_log_record(self.tree.root());
+        // The peers need the change before the first message of its epoch.
+        for peer in self.context.operator.peers() {
+            self.send_heartbeat(peer);
+        }
+    }
+
+    pub(super) fn halt_if_retired(&mut self) {
+        if self.context.committees.is_retired() {
+            let (epoch, seat) = (self.context.committees.get_epoch() + 1, self.context.operator);
+            self.effects.push(Effect::Halt(format!(
+                "epoch {epoch} retired this node's keys; only the new keys of seat {seat} can run it"
+            )));
+        }
+    }
+
+    /// The epoch of the last committed block, or 0 until a block follows the checkpoint.
+    pub(super) fn get_committed_epoch(&self) -> Epoch {
+        self.tree.get_certificate(self.tree.root()).map_or(0, |qc| qc.statement.epoch)
+    }
+
+    pub(super) fn verify_qc(&self, qc: &QuorumCertificate) -> Result<(), ConsensusError> {
+        let known = self.pacemaker.certificates();
+        let root_qc = self.tree.get_certificate(self.tree.root());
+        for known in [&known.high_qc, &known.commit_qc].into_iter().chain(root_qc) {
+            qc.check_epoch_order(known)?;
+        }
+        qc.verify(&self.committees, self.context.group)
+    }
+}

@@ -1,0 +1,32 @@
+//! One small file per known epoch, which holds the committee changes from genesis to that epoch.
+
+use crate::disk::{Disk, PageBuffer};
+use crate::frame::{append_frame, is_data_loss, parse_frame};
+use crate::names::FileName;
+use std::io;
+
+const TEMPORARY_NAME: &str = "committee.tmp";
+
+/// The file is durable on return.
+pub fn write_committee_file(disk: &dyn Disk, epoch: u64, payload: &[u8]) -> io::Result<()> {
+    let mut buffer = PageBuffer::default();
+    append_frame(&mut buffer, epoch, payload);
+    buffer.pad_to_page();
+    let mut file = disk.open_writer(TEMPORARY_NAME)?;
+    file.write_pages(0, &buffer)?;
+    file.sync_data()?;
+    disk.rename_file(TEMPORARY_NAME, &FileName::CommitteeChain { epoch }.to_string())
+}
+
+/// Returns the payload of the intact file with the highest epoch.
+pub fn read_committee_file(disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
+    for name in FileName::list_files(disk)?.into_iter().rev() {
+        let FileName::CommitteeChain { epoch } = name else { continue };
+        let bytes = disk.read_file(&name.to_string());
+        match bytes.and_then(|bytes| Ok(parse_frame(&bytes, epoch)?.to_vec())) {
+            Err(error) if is_data_loss(&error) => {}
+            result => return result.map(Some),
+        }
+    }
+    Ok(None)
+}
