@@ -140,3 +140,18 @@ fn invalid_and_repeated_shares_neither_form_nor_block_a_certificate() {
         assert_eq!(pacemaker.high_tc().cloned(), (sender == 2).then(|| create_tc(&[0, 1, 2])));
     }
 }
+
+#[test]
+fn a_retired_key_does_not_count_beside_a_timeout_of_a_later_epoch() {
+    let mut chain = create_chain();
+    testing::append_test_change(&mut chain, OperatorId::ALL[0]);
+    let mut tc = create_tc(&[0, 1, 2]);
+    assert_eq!(tc.verify(&chain, GROUP, 0), Ok(()));
+    let expected = Err(CertificateError::InvalidSignature(OperatorId::ALL[0]).into());
+    assert_eq!(tc.verify(&chain, GROUP, 1), expected);
+    let signature = sign_statement(1, TimeoutStatement { epoch: 1, ..TIMEOUT }).signature;
+    tc.shares[1] = TimeoutShare { epoch: 1, signature, ..tc.shares[1] };
+    assert_eq!(tc.verify(&chain, GROUP, 0), expected);
+    tc.shares[0] = create_tc(&[3]).shares[0];
+    assert_eq!(tc.verify(&chain, GROUP, 0), Ok(()));
+}

@@ -1,8 +1,9 @@
 //! A deterministic venue with publicly known keys, for tests and simulations.
 
-use crate::committee::Operator;
+use crate::committee::{CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature};
 use crate::genesis::{Authority, GENESIS_FORMAT_VERSION, Market};
 use crate::hash::HashDomain;
+use crate::signature::Statement;
 use crate::*;
 
 pub fn derive_test_seed(role: &str, index: u64) -> [u8; 32] {
@@ -46,4 +47,33 @@ pub fn create_test_genesis(shard_count: u16, group_count: u16) -> Genesis {
         administrators: create_authority("administrator"),
         markets: (0..shard_count).map(create_market).collect(),
     }
+}
+
+/// Signs with the keys that `seats` hold in the latest epoch of a chain from `append_test_change`.
+pub fn sign_as_test_committee(
+    chain: &CommitteeChain,
+    seats: &[OperatorId],
+    statement: &impl Statement,
+) -> Vec<OperatorSignature> {
+    let sign_share = |&operator: &OperatorId| {
+        let key = match chain.changes().iter().rfind(|certified| certified.change.seat == operator)
+        {
+            Some(certified) => derive_test_key("successor", certified.change.epoch.into()),
+            None => derive_test_key("operator", operator.index() as u64),
+        };
+        OperatorSignature { operator, signature: key.sign(&chain.latest().cluster_id, statement) }
+    };
+    seats.iter().map(sign_share).collect()
+}
+
+/// Gives `seat` the keys of the roles `successor` and `successor-tls`, indexed by the new epoch.
+pub fn append_test_change(chain: &mut CommitteeChain, seat: OperatorId) {
+    let epoch = chain.epoch() + 1;
+    let [signing_key, tls_key] =
+        ["successor", "successor-tls"].map(|role| derive_test_key(role, epoch.into()).public_key());
+    let operator = Operator { name: format!("successor-{epoch}"), signing_key, tls_key };
+    let change = CommitteeChange { epoch, seat, operator };
+    let signatures = sign_as_test_committee(chain, &seat.peers(), &change);
+    let certified = CertifiedCommitteeChange { change, signatures };
+    chain.apply_changes(&[certified]).expect("the chain starts from create_test_genesis");
 }

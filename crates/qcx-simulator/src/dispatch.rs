@@ -28,12 +28,13 @@ impl Simulation {
         node.clock_origin = START_TIME + self.config.max_clock_skew.mul_f64(self.rng.random());
         node.context.committees =
             SharedCommittees::new(node.configured_committees.clone(), node.context.operator);
+        let mut config = self.config.replica.clone();
+        config.ordering.lost_peer = node.lost_peer.take();
         let (context, disk) = (node.context.clone(), Arc::new(node.disk.clone()));
-        let replica =
-            match Replica::open(context, self.config.replica.clone(), disk, self.rng.random()) {
-                Ok(replica) => replica,
-                Err(error) => return self.halt_node(index, &error.to_string()),
-            };
+        let replica = match Replica::open(context, config, disk, self.rng.random()) {
+            Ok(replica) => replica,
+            Err(error) => return self.halt_node(index, &error.to_string()),
+        };
         let frontend_context = FrontendContext {
             genesis: node.context.genesis.clone(),
             cluster_id: node.context.cluster_id,
@@ -259,6 +260,9 @@ impl Simulation {
         recipient: NodeIndex,
         frame: &[u8],
     ) {
+        if !self.can_authenticate(sender, recipient) {
+            return;
+        }
         let operator = self.nodes[sender].context.operator;
         match codec::decode::<PeerMessage>(frame) {
             Ok(message) => {

@@ -12,6 +12,7 @@ mod dispatch;
 mod fault;
 mod network;
 mod node;
+mod operations;
 mod phases;
 mod scenario;
 mod scheduler;

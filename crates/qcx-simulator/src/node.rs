@@ -1,7 +1,7 @@
 //! A simulated machine: its disk and clock, and the process that runs its stages.
 
 use crate::scheduler::TaskId;
-use qcx_protocol::{CommitteeChain, Timestamp};
+use qcx_protocol::{CommitteeChain, OperatorId, Timestamp};
 use qcx_replica::checkpoints::CheckpointStatus;
 use qcx_replica::execution::ExecutionStatus;
 use qcx_replica::frontend::FrontendInput;
@@ -148,6 +148,8 @@ pub(crate) struct Node {
     pub context: ReplicaContext,
     /// The content of `committee.toml`.
     pub configured_committees: CommitteeChain,
+    /// Applies to the next start only.
+    pub lost_peer: Option<OperatorId>,
     pub disk: MemoryDisk,
     /// What `DiskDamage::Rollback` restores.
     pub backup: MemoryDisk,
@@ -167,6 +169,7 @@ impl Node {
             .expect("the disk is empty");
         Self {
             configured_committees: CommitteeChain::from_genesis(&context.genesis),
+            lost_peer: None,
             context,
             backup: disk.copy_contents(),
             disk,

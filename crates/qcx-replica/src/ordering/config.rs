@@ -1,5 +1,6 @@
 //! Settings of the ordering stage. They affect speed, never safety, and may differ by operator.
 
+use qcx_protocol::OperatorId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,10 @@ pub struct OrderingConfig {
     /// Whether to complain about slow, dead and equivocating leaders. Disable it only to measure
     /// its effect; see journal/leader-reputation.md.
     pub leader_reputation: bool,
+    /// A peer that has lost its disk too, so that a rejoin relies on the other two being honest.
+    /// It is not a setting: `qcx recover` provides it for one start.
+    #[serde(skip)]
+    pub lost_peer: Option<OperatorId>,
 }
 
 impl Default for OrderingConfig {
@@ -28,6 +33,7 @@ impl Default for OrderingConfig {
             relay_delay_us: 1000,
             min_view_timeout_ms: 40,
             leader_reputation: true,
+            lost_peer: None,
         }
     }
 }

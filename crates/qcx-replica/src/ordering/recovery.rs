@@ -5,6 +5,10 @@
 //! rejoins: it takes the highest certified view C of all three peers and waits for a QC above
 //! C + 2. A vote in view v needs a certificate of v - 1, whose honest signer holds one of v - 2, so
 //! no forgotten statement is above C + 2.
+//!
+//! With two lost disks, no such QC can form. Every quorum includes one of the two survivors, so if
+//! the operator declares them honest, C is their highest view. The replica then times out, without
+//! voting or proposing, up to view C + 2.
 
 use super::{Heartbeat, Ordering};
 use crate::ReplicaInput;
@@ -28,6 +32,8 @@ pub(super) enum Phase {
 pub(super) struct Recovery {
     pub phase: Phase,
     pub nonce: u64,
+    /// After two lost disks, the last view in which the replica may have voted before.
+    pub last_skipped_view: View,
     has_answered: [bool; OPERATOR_COUNT],
     /// Set while the replica votes but does not answer: the highest view that may have committed.
     ready_view: Option<View>,
@@ -38,6 +44,7 @@ impl Recovery {
         Self {
             phase: Phase::Rejoining { rejoin_view: None },
             nonce,
+            last_skipped_view: 0,
             has_answered: Default::default(),
             ready_view: None,
         }
@@ -89,13 +96,23 @@ impl Ordering {
         }
     }
 
+    /// Whether exactly the peers other than `lost_peer` have answered.
+    fn trusts_survivors(&self) -> bool {
+        self.config.lost_peer.is_some_and(|lost_peer| {
+            let mut peers = self.context.operator.peers().into_iter();
+            peers.all(|peer| self.recovery.has_answered[peer.index()] == (peer != lost_peer))
+        })
+    }
+
     pub(super) fn poll_recovery(&mut self) {
         let answer_count =
             self.recovery.has_answered.iter().filter(|&&has_answered| has_answered).count();
         let high_block = self.pacemaker.high_qc().block();
+        let trusts_survivors = self.trusts_survivors();
         let is_safe = match &mut self.recovery.phase {
             Phase::Voting => return,
             Phase::Restarting => answer_count >= WEAK_QUORUM,
+            Phase::Rejoining { .. } if trusts_survivors => true,
             Phase::Rejoining { rejoin_view } => {
                 let certified_view = self.pacemaker.view() - 1;
                 answer_count == OPERATOR_COUNT - 1
@@ -111,10 +128,14 @@ impl Ordering {
             return;
         }
         let was_rejoining = self.recovery.is_rejoining();
-        self.recovery.phase = Phase::Voting;
+        (self.recovery.phase, self.config.lost_peer) = (Phase::Voting, None);
         if was_rejoining {
             self.safety = SafetyState::after_rejoin(high_block.view);
-            self.last_proposed_view = high_block.view;
+            if trusts_survivors {
+                tracing::warn!(group = %self.context.group, "rejoining from only two peers");
+                self.recovery.last_skipped_view = self.pacemaker.view() + 1;
+            }
+            self.last_proposed_view = high_block.view.max(self.recovery.last_skipped_view);
             self.append_log_record(high_block);
         }
         tracing::info!(group = %self.context.group, height = self.chain.height, "voting");

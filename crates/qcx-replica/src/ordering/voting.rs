@@ -161,6 +161,9 @@ impl Ordering {
     }
 
     fn vote_for_candidate(&mut self, candidate: &Candidate, cut: &Cut) -> bool {
+        if candidate.id.view <= self.recovery.last_skipped_view {
+            return false;
+        }
         let statement = VoteStatement {
             epoch: self.committees.epoch(),
             group: self.context.group,

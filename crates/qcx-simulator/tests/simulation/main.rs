@@ -3,6 +3,7 @@
 mod availability;
 mod clocks;
 mod messages;
+mod operations;
 mod partitions;
 mod reputation;
 mod restarts;

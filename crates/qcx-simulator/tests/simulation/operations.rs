@@ -1,0 +1,200 @@
+//! Committee changes, and the recovery from two lost disks.
+
+use crate::*;
+use qcx_consensus::{BlockId, QuorumCertificate, VoteStatement};
+use qcx_protocol::testing::{append_test_change, sign_as_test_committee};
+use qcx_protocol::{Committee, CommitteeChain, Digest, ShardId};
+use qcx_replica::PeerMessage;
+use qcx_replica::audit::audit_group;
+use qcx_replica::ordering::OrderingMessage;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+const SEED_COUNT: u64 = 24;
+
+fn run_traffic(simulation: &mut Simulation, rng: &mut ChaCha8Rng) -> TestResult {
+    for _ in 0..rng.random_range(1..60) {
+        simulation.start_random_operation();
+        simulation.run_for(Duration::from_micros(rng.random_range(0..4000)))?;
+    }
+    Ok(())
+}
+
+fn wait_for_epoch(
+    simulation: &mut Simulation,
+    nodes: &[NodeIndex],
+    chain: &CommitteeChain,
+) -> TestResult {
+    let has_switched = |simulation: &Simulation| {
+        nodes.iter().all(|&node| {
+            simulation.get_status(node).is_some_and(|status| {
+                status.ordering.is_voting && status.ordering.epoch == chain.epoch()
+            })
+        })
+    };
+    assert!(
+        simulation.run_until(10 * SECOND, has_switched)?,
+        "epoch {} did not begin",
+        chain.epoch()
+    );
+    Ok(())
+}
+
+fn rotate_key(
+    simulation: &mut Simulation,
+    chain: &mut CommitteeChain,
+    seat: NodeIndex,
+) -> TestResult {
+    append_test_change(chain, OperatorId::ALL[seat]);
+    simulation.submit_committee_changes((seat + 1) % 4, chain);
+    simulation.restart_with_new_key(chain, Duration::ZERO);
+    wait_for_epoch(simulation, &[0, 1, 2, 3], chain)
+}
+
+fn audit_all_nodes(simulation: &mut Simulation) -> TestResult {
+    simulation.wait_for_clients()?;
+    simulation.wait_for_convergence()?;
+    simulation.run_for(2 * SECOND)?;
+    for node in 0..4 {
+        let disk = Arc::new(simulation.get_disk(node).copy_contents());
+        audit_group(simulation.genesis(), GROUP, disk, |_, _| {}).expect("history is complete");
+    }
+    Ok(())
+}
+
+#[test]
+fn every_seat_changes_under_traffic_and_faults() -> TestResult {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let (mut simulation, mut rng) = (start_simulation(seed)?, ChaCha8Rng::seed_from_u64(seed));
+        let mut chain = CommitteeChain::from_genesis(simulation.genesis());
+        let submission = commit_orders(&mut simulation, 1)?[0];
+        for seat in (0..4).map(|offset| (seed as usize + offset) % 4) {
+            run_traffic(&mut simulation, &mut rng)?;
+            let [recipient, faulty_node] = [(); 2].map(|()| (seat + rng.random_range(1..4)) % 4);
+            let fault = match rng.random_range(0..4) {
+                0 => Fault::LosePower(vec![faulty_node]),
+                1 => Fault::LosePower(vec![0, 1, 2, 3]),
+                2 => Fault::DropMessageKinds { probability: 0.2 },
+                _ => Fault::Pause { node: faulty_node, is_clock_frozen: false },
+            };
+            append_test_change(&mut chain, OperatorId::ALL[seat]);
+            simulation.submit_committee_changes(recipient, &chain);
+            simulation.run_for(Duration::from_millis(rng.random_range(0..4)))?;
+            simulation.inject_fault(fault, Duration::from_millis(rng.random_range(0..300)));
+            run_traffic(&mut simulation, &mut rng)?;
+            simulation.restart_with_new_key(&chain, Duration::ZERO);
+            if rng.random() {
+                simulation.inject_fault(Fault::DamageDisk(seat, DiskDamage::Wipe), Duration::ZERO);
+            }
+            run_traffic(&mut simulation, &mut rng)?;
+            wait_for_epoch(&mut simulation, &[0, 1, 2, 3], &chain)?;
+        }
+        simulation.heal_faults();
+        simulation.check_liveness()?;
+        let original = simulation.wait_for_receipt(submission, Duration::ZERO)?;
+        let options = simulation.get_record(submission).options;
+        let resubmission =
+            simulation.submit_event(0, ShardId(0), original.event().clone(), options);
+        let receipt = simulation.wait_for_receipt(resubmission, 10 * SECOND)?.to_receipt();
+        assert_eq!(receipt.update, original.to_receipt().update);
+        assert_eq!(receipt.verify(&Committee::from_genesis(simulation.genesis())), Ok(()));
+        audit_all_nodes(&mut simulation)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn new_key_completes_the_old_headers_and_a_stopped_replica_learns_the_change() -> TestResult {
+    let mut simulation = start_simulation(1)?;
+    simulation.inject_fault(Fault::Kill(3), 100 * SECOND);
+    simulation.set_message_filter(|_, _, message| !matches!(message, PeerMessage::Execution(_)));
+    commit_orders(&mut simulation, 5)?;
+    simulation.run_for(SECOND)?;
+    let stalled = get_status(&simulation, 1).execution.clone();
+    assert!(stalled.certified_height < stalled.executed_height);
+
+    let mut chain = CommitteeChain::from_genesis(simulation.genesis());
+    append_test_change(&mut chain, OperatorId::ALL[0]);
+    simulation.submit_committee_changes(1, &chain);
+    simulation.restart_with_new_key(&chain, Duration::ZERO);
+    simulation.set_message_filter(|_, _, _| true);
+    wait_for_epoch(&mut simulation, &[0, 1, 2], &chain)?;
+    simulation.run_for(SECOND)?;
+    for node in 0..3 {
+        let execution = &get_status(&simulation, node).execution;
+        assert!(execution.certified_height > stalled.executed_height);
+        assert_eq!(execution.invalid_signature_counts, [0; 4]);
+    }
+    simulation.heal_faults();
+    wait_for_epoch(&mut simulation, &[3], &chain)?;
+    audit_all_nodes(&mut simulation)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn three_retired_keys_certify_no_later_view() -> TestResult {
+    let mut simulation = start_simulation(2)?;
+    let genesis_chain = CommitteeChain::from_genesis(simulation.genesis());
+    let mut chain = genesis_chain.clone();
+    (0..3).try_for_each(|seat| rotate_key(&mut simulation, &mut chain, seat))?;
+    let captured = Rc::new(RefCell::new(None));
+    let sink = captured.clone();
+    simulation.set_message_filter(move |sender, recipient, message| {
+        if let (3, 0, PeerMessage::Ordering(OrderingMessage::Heartbeat(heartbeat))) =
+            (sender, recipient, message)
+        {
+            sink.replace(Some(heartbeat.clone()));
+        }
+        true
+    });
+    simulation.run_for(SECOND)?;
+    let block = BlockId { view: 1_000_000, digest: Digest::ZERO };
+    // The last case is the control: the same message with the current keys is accepted.
+    for (signers, epoch, is_accepted) in
+        [(&genesis_chain, 0, false), (&genesis_chain, 3, false), (&chain, 3, true)]
+    {
+        let mut heartbeat = captured.borrow().clone().expect("node 3 sends heartbeats");
+        let statement = VoteStatement { epoch, block, ..heartbeat.certificates.high_qc.statement };
+        let signatures = sign_as_test_committee(signers, &OperatorId::ALL[..3], &statement);
+        heartbeat.certificates.high_qc = QuorumCertificate { statement, signatures };
+        let message = PeerMessage::Ordering(OrderingMessage::Heartbeat(heartbeat));
+        simulation.send_peer_message(3, &[OperatorId::ALL[0]], &message);
+        let has_advanced =
+            |simulation: &Simulation| get_status(simulation, 0).ordering.view > block.view;
+        assert_eq!(simulation.run_until(2 * SECOND, has_advanced)?, is_accepted, "epoch {epoch}");
+    }
+    Ok(())
+}
+
+#[test]
+fn two_lost_disks_stall_until_one_operator_recovers_and_no_receipt_is_lost() -> TestResult {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let (mut simulation, mut rng) = (start_simulation(seed)?, ChaCha8Rng::seed_from_u64(seed));
+        run_traffic(&mut simulation, &mut rng)?;
+        let first = rng.random_range(0..4);
+        let second = (first + rng.random_range(1..4)) % 4;
+        if rng.random() {
+            simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), Duration::ZERO);
+        }
+        for node in [first, second] {
+            simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
+        }
+        simulation.run_for(2 * SECOND)?;
+        assert!(
+            [first, second].iter().all(|&node| !get_status(&simulation, node).ordering.is_voting)
+        );
+        simulation.restart_without_peer(first, OperatorId::ALL[second]);
+        let chain = CommitteeChain::from_genesis(simulation.genesis());
+        wait_for_epoch(&mut simulation, &[0, 1, 2, 3], &chain)?;
+        simulation.check_liveness()?;
+        audit_all_nodes(&mut simulation)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
