@@ -90,6 +90,8 @@ pub enum Action {
     CollectFees {
         asset: AssetId,
     },
+    /// A `TransferIn` that the custodians approve, because its signers have been retired.
+    ApprovedTransferIn(Box<TransferProof>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,7 +148,9 @@ impl Action {
             | Self::ListPair { .. }
             | Self::SetRules { .. }
             | Self::CollectFees { .. } => Authorizer::Administrators,
-            Self::Register { .. } | Self::Deposit { .. } => Authorizer::Custodians,
+            Self::Register { .. } | Self::Deposit { .. } | Self::ApprovedTransferIn(_) => {
+                Authorizer::Custodians
+            }
         }
     }
 

@@ -114,6 +114,8 @@ pub enum NodeMessage {
     Error {
         description: String,
     },
+    /// The node has learned of a change since `Welcome`. Lists all changes from genesis.
+    CommitteeChanged(Vec<CertifiedCommitteeChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

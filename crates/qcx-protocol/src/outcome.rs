@@ -75,6 +75,8 @@ pub enum Outcome {
     /// A `TransferOut`. `transfer_index` counts the transfers between the two shards from 1.
     TransferredOut {
         transfer_index: u64,
+        /// Identifies the asset, because shards can list different assets under one ID.
+        asset_name: String,
     },
     FeesCollected {
         amount: Amount,
@@ -169,4 +171,6 @@ pub enum RejectReason {
     InvalidListing,
     #[error("a fee exceeds 100,000 ppm, or price_band is empty")]
     InvalidRules,
+    #[error("fewer than 2 signers of the proof are current; custodians must approve the credit")]
+    RetiredTransferSigners,
 }

@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 pub struct TransferProof {
     pub source: ShardId,
     pub transfer_index: u64,
+    /// The ID in the source shard.
     pub asset: AssetId,
+    pub asset_name: String,
     pub amount: Amount,
     pub number: OrderNumber,
     pub sequence: Sequence,
@@ -34,11 +36,14 @@ impl TransferProof {
             return None;
         };
         let Action::TransferOut { destination, asset, amount } = event.action else { return None };
-        let Outcome::TransferredOut { transfer_index } = *outcome else { return None };
+        let Outcome::TransferredOut { transfer_index, ref asset_name } = *outcome else {
+            return None;
+        };
         let proof = Self {
             source: receipt.update.shard,
             transfer_index,
             asset,
+            asset_name: asset_name.clone(),
             amount,
             number: event.number,
             sequence: *sequence,
@@ -50,13 +55,32 @@ impl TransferProof {
         Some((destination, proof))
     }
 
+    /// Whether an honest operator must have signed this verified proof, even if every key that
+    /// was retired before `current` has leaked.
+    pub fn has_current_signers(&self, genesis: &Committee, current: &Committee) -> bool {
+        let mut operators = genesis.operators.each_ref();
+        for certified in self.committee_changes.iter().take(current.epoch as usize) {
+            operators[certified.change.seat.index()] = &certified.change.operator;
+        }
+        // Retired keys can certify a forged chain of any length. So a proof from a later epoch
+        // counts only if its chain passes through the current committee.
+        if self.committee_changes.len() > current.epoch as usize {
+            return operators == current.operators.each_ref();
+        }
+        let seats = self.certificate.signatures.iter().map(|share| share.operator.index());
+        seats.filter(|&seat| *operators[seat] == current.operators[seat]).count() >= WEAK_QUORUM
+    }
+
     /// Rebuilds the source's receipt. It verifies only for the true `account` and `destination`.
     pub fn to_receipt(&self, account: AccountId, destination: ShardId) -> Receipt {
         let action = Action::TransferOut { destination, asset: self.asset, amount: self.amount };
         let record = Record::Executed {
             sequence: self.sequence,
             event: Event { number: self.number, action },
-            outcome: Outcome::TransferredOut { transfer_index: self.transfer_index },
+            outcome: Outcome::TransferredOut {
+                transfer_index: self.transfer_index,
+                asset_name: self.asset_name.clone(),
+            },
         };
         let feed_index = Some(self.feed_index);
         Receipt {

@@ -120,7 +120,15 @@ impl Simulation {
         let Some(&Connection { client, node, .. }) = self.connections.get(&id) else { return };
         let message = codec::decode(frame).expect("an encoded NodeMessage decodes");
         let (now, operator) = (START_TIME + self.now(), self.nodes[node].context.operator);
-        self.clients[client].core.on_message(now, operator.index(), message);
+        let (core, context) = (&mut self.clients[client].core, &self.nodes[node].context);
+        // The SDK's driver closes a connection whose TLS key is retired.
+        if core.committee().epoch > context.committees.get_epoch()
+            && core.committee().operators[operator.index()].signing_key
+                != context.signing_key.public_key()
+        {
+            return self.close_connection(id, Duration::ZERO);
+        }
+        core.on_message(now, operator.index(), message);
         self.flush_client(client);
     }
 }

@@ -94,9 +94,9 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             describe_funds("transfer", asset, amount)
                 .merge(" ", describe!("to shard {destination}", destination))
         }
-        Action::TransferIn(ref proof) => {
-            let source = proof.source;
-            describe_funds("credit", proof.asset, proof.amount)
+        Action::TransferIn(ref proof) | Action::ApprovedTransferIn(ref proof) => {
+            let (source, amount, asset) = (proof.source, proof.amount, &proof.asset_name);
+            describe!("credit {amount} {asset}", amount, asset)
                 .merge(" ", describe!("from shard {source}", source))
         }
         Action::SetKey(ApiKey { key, scopes }) => {
@@ -236,7 +236,7 @@ pub fn describe_execution(
             ("cancelled", describe!("orders cancelled: {order_count}", order_count))
         }
         Outcome::Applied => ("applied", Report::new("applied", json!({}))),
-        Outcome::TransferredOut { transfer_index } => {
+        Outcome::TransferredOut { transfer_index, .. } => {
             ("applied", describe!("debited as transfer {transfer_index}", transfer_index))
         }
         Outcome::FeesCollected { amount } => ("applied", describe!("collected {amount}", amount)),

@@ -69,6 +69,12 @@ impl ClientCore {
                 };
                 self.on_lookup_response(node, call, miss);
             }
+            NodeMessage::CommitteeChanged(changes) => {
+                if self.apply_committee_changes(&changes).is_err() {
+                    self.context.report_fault(node, NodeFault::InvalidCommitteeChange);
+                    self.context.sessions.reconnect_node(node);
+                }
+            }
             NodeMessage::Error { description } => {
                 let description = description.chars().take(MAX_DESCRIPTION_CHARACTERS).collect();
                 context.report_fault(node, NodeFault::Closed(description));

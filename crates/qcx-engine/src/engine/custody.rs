@@ -10,6 +10,12 @@ use qcx_protocol::{AccountId, Amount, AssetId, ShardId};
 use triomphe::Arc;
 
 impl ShardEngine {
+    /// Finds a listed asset by name, ignoring ASCII case.
+    pub fn find_asset(&self, name: &str) -> Option<AssetId> {
+        let mut assets = self.markets.catalog().list_assets(&self.venue);
+        assets.find(|(_, listed)| listed.eq_ignore_ascii_case(name)).map(|(asset, _)| asset)
+    }
+
     fn check_recipient(
         &self,
         index: AccountIndex,
@@ -85,10 +91,12 @@ impl ShardEngine {
         let account = self.check_debit(index, asset, amount)?;
         let is_unknown = self.venue.genesis.get_group(destination).is_none();
         reject_if(is_unknown || destination == self.shard, RejectReason::InvalidDestination)?;
+        let listed = self.markets.catalog().list_assets(&self.venue).find(|&(id, _)| id == asset);
+        let asset_name = listed.ok_or(RejectReason::UnknownAsset)?.1.clone();
         self.ledger.withdraw(account, asset, amount.0);
         let channel = self.get_channel_mut(destination);
         channel.sent_count += 1;
-        Ok(Outcome::TransferredOut { transfer_index: channel.sent_count })
+        Ok(Outcome::TransferredOut { transfer_index: channel.sent_count, asset_name })
     }
 
     /// A rejection leaves the transfer uncredited, so its proof works under a new event number.
@@ -96,8 +104,10 @@ impl ShardEngine {
         &mut self,
         index: AccountIndex,
         proof: &TransferProof,
+        is_approved: bool,
     ) -> ActionResult {
-        let account = self.check_credit(index, proof.asset, proof.amount)?;
+        let asset = self.find_asset(&proof.asset_name).ok_or(RejectReason::UnknownAsset)?;
+        let account = self.check_credit(index, asset, proof.amount)?;
         let source_group = self.venue.genesis.get_group(proof.source);
         let is_wrong_group = source_group != Some(proof.certificate.header.group);
         reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
@@ -109,7 +119,9 @@ impl ShardEngine {
         let is_credited =
             channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index));
         reject_if(is_credited, RejectReason::TransferAlreadyCredited)?;
-        self.ledger.deposit(account, proof.asset, proof.amount.0);
+        let is_current = proof.has_current_signers(&self.venue.genesis_committee, &self.committee);
+        reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
+        self.ledger.deposit(account, asset, proof.amount.0);
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
         Ok(Outcome::Applied)
     }

@@ -21,7 +21,7 @@ use crate::snapshot::{ShardState, TransferChannel};
 use crate::waiting::WaitingRequests;
 use crate::{LeafBuffer, ShardSnapshot, StateHasher, Venue};
 use qcx_protocol::outcome::{Outcome, RejectReason};
-use qcx_protocol::{AccountId, Digest, Sequence, ShardId, Timestamp};
+use qcx_protocol::{AccountId, Committee, Digest, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -35,6 +35,8 @@ fn reject_if(condition: bool, reason: RejectReason) -> Result<(), RejectReason> 
 /// The replicated state of one shard, with the indexes that are derived from it.
 pub struct ShardEngine {
     venue: Arc<Venue>,
+    /// The committee of the current block. It is not part of a snapshot.
+    committee: Box<Committee>,
     shard: ShardId,
     sequence: Sequence,
     /// Consensus time. It never decreases.
@@ -71,6 +73,7 @@ impl ShardEngine {
         let (market_count, account_count) = (state.catalog.listings.len(), state.accounts.len());
         let mut engine = Self {
             venue: venue.clone(),
+            committee: Box::new(venue.genesis_committee.clone()),
             shard: state.shard,
             sequence: state.sequence,
             time: state.time,
@@ -109,6 +112,12 @@ impl ShardEngine {
             transfers: self.transfers.clone(),
             waiting: self.waiting.slots().clone(),
         })
+    }
+
+    /// Sets the committee that orders the following blocks. A new or restored engine has the
+    /// genesis committee.
+    pub fn set_committee(&mut self, committee: &Committee) {
+        *self.committee = committee.clone();
     }
 
     /// Handles the deadlines up to `time`, the header's time, and appends the batch's leaves.

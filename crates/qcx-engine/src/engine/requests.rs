@@ -179,7 +179,8 @@ impl ShardEngine {
             Action::TransferOut { destination, asset, amount } => {
                 self.send_transfer(account, destination, asset, amount)
             }
-            Action::TransferIn(ref proof) => self.credit_transfer(account, proof),
+            Action::TransferIn(ref proof) => self.credit_transfer(account, proof, false),
+            Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {
                 self.markets.add_asset(&self.venue, asset, name).map(|()| Outcome::Applied)

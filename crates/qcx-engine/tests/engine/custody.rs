@@ -2,39 +2,42 @@
 
 use crate::harness::*;
 use RejectReason::*;
-use qcx_protocol::committee::{
-    CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature,
-};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
-use qcx_protocol::signature::Statement;
+use qcx_protocol::testing::{append_test_change, sign_as_test_committee};
 use qcx_protocol::transfer::TransferProof;
 
 fn create_deposit(amount: u128) -> Action {
     Action::Deposit { asset: QUOTE, amount: Amount(amount) }
 }
 
-/// Seat 0 has the operator key 0 in epoch 0, and the key 10 in epoch 1.
-fn sign_as_quorum(statement: &impl Statement, epoch: Epoch) -> Vec<OperatorSignature> {
-    let signers = OperatorId::ALL.into_iter().zip([10 * u64::from(epoch), 1, 2]);
-    let sign =
-        |index| derive_test_key("operator", index).sign(&GENESIS.compute_cluster_id(), statement);
-    signers
-        .map(|(operator, index)| OperatorSignature { operator, signature: sign(index) })
-        .collect()
+fn create_chain(changed_seats: &[usize]) -> CommitteeChain {
+    let mut chain = CommitteeChain::from_genesis(&GENESIS);
+    changed_seats.iter().for_each(|&seat| append_test_change(&mut chain, OperatorId::ALL[seat]));
+    chain
+}
+
+/// Each epoch gives seat 0 new keys.
+fn send_transfer(source: &mut TestShard, amount: u128, epoch: usize) -> TransferProof {
+    send_asset(source, QUOTE, amount, &create_chain(&vec![0; epoch]))
 }
 
 /// Sends `amount` from A to shard 1, between two other events of A, and certifies the block.
-fn send_transfer(source: &mut TestShard, amount: u128, epoch: Epoch) -> TransferProof {
-    let action =
-        Action::TransferOut { destination: ShardId(1), asset: QUOTE, amount: Amount(amount) };
+/// Seats 0 to 2 sign.
+fn send_asset(
+    source: &mut TestShard,
+    asset: AssetId,
+    amount: u128,
+    chain: &CommitteeChain,
+) -> TransferProof {
+    let action = Action::TransferOut { destination: ShardId(1), asset, amount: Amount(amount) };
     let other = Action::CancelAll { pair: PAIR };
     let request = source.create_request(A, [other.clone(), action, other]);
     source.execute_block(&[request]);
     let tree = MerkleTree::new(source.leaves.iter().map(|leaf| hash_leaf(leaf.bytes)));
     let header = Header {
-        epoch,
+        epoch: chain.epoch(),
         group: GroupId(0),
         height: 1,
         parent: Digest::ZERO,
@@ -44,17 +47,13 @@ fn send_transfer(source: &mut TestShard, amount: u128, epoch: Epoch) -> Transfer
         outcomes_root: tree.root(),
         state_root: source.engine.state_root(),
     };
-    let [signing_key, tls_key] =
-        ["operator", "tls"].map(|role| derive_test_key(role, 10).public_key());
-    let operator = Operator { name: "replacement".into(), signing_key, tls_key };
-    let change = CommitteeChange { epoch: 1, seat: OperatorId::ALL[0], operator };
-    let change = CertifiedCommitteeChange { signatures: sign_as_quorum(&change, 0), change };
+    let signatures = sign_as_test_committee(chain, &OperatorId::ALL[..3], &header);
     let receipt = Receipt {
         format_version: RECEIPT_FORMAT_VERSION,
         update: source.updates[1].clone(),
         proof: tree.prove_leaf(1),
-        certificate: SignedHeader { header, signatures: sign_as_quorum(&header, epoch) },
-        committee_changes: vec![change; epoch as usize],
+        certificate: SignedHeader { header, signatures },
+        committee_changes: chain.changes().to_vec(),
     };
     TransferProof::from_receipt(&receipt).unwrap().1
 }
@@ -168,9 +167,10 @@ fn transfers_are_credited_once_in_any_order_at_any_age_and_epoch() {
 fn transfer_proof_is_bound_to_its_fields_and_survives_a_rejection() {
     let [mut source, mut destination, mut other] = [0, 1, 2].map(create_shard);
     let proof = send_transfer(&mut source, 10, 1);
-    let mutations: [fn(&mut TransferProof); 6] = [
+    let mutations: [fn(&mut TransferProof); 7] = [
         |proof| proof.amount.0 += 1,
         |proof| proof.asset = BASE,
+        |proof| proof.asset_name = "A0".into(),
         |proof| proof.transfer_index += 1,
         |proof| proof.source = ShardId(2),
         |proof| proof.certificate.signatures.truncate(2),
@@ -203,4 +203,48 @@ fn transfer_requires_another_existing_shard() {
             InvalidDestination,
         );
     }
+}
+
+#[test]
+fn transfer_credits_the_asset_of_the_same_name_not_of_the_same_id() {
+    let [mut source, mut destination] = [0, 1].map(create_shard);
+    let (shared_id, other_id) = (AssetId(100), AssetId(101));
+    source.assert_applied(A, Action::ListAsset { asset: shared_id, name: "COPPER".into() });
+    source.assert_applied(A, Action::Deposit { asset: shared_id, amount: Amount(10) });
+    destination.assert_applied(A, Action::ListAsset { asset: shared_id, name: "GOLD".into() });
+    let proof = send_asset(&mut source, shared_id, 10, &create_chain(&[]));
+    destination.assert_rejected(A, create_claim(&proof), UnknownAsset);
+    destination.assert_applied(A, Action::ListAsset { asset: other_id, name: "Copper".into() });
+    destination.assert_applied(A, create_claim(&proof));
+    assert_eq!([shared_id, other_id].map(|asset| destination.get_balance(A, asset).0), [0, 10]);
+}
+
+#[test]
+fn transfer_needs_two_current_signers_or_the_custodians() {
+    let [mut source, mut destination] = [0, 1].map(create_shard);
+    destination.committee = create_chain(&[0, 1]).latest().clone();
+    let cases: [(&[usize], bool); 6] = [
+        (&[], false),
+        (&[0], true),
+        (&[0, 1], true),
+        (&[0, 1, 2, 0, 1], true),
+        // Forks of the chain, as retired keys could certify them.
+        (&[1, 0], false),
+        (&[1, 0, 2], false),
+    ];
+    for (changed_seats, is_accepted) in cases {
+        let proof = send_asset(&mut source, QUOTE, 10, &create_chain(changed_seats));
+        let approved_claim = Action::ApprovedTransferIn(Box::new(proof.clone()));
+        if is_accepted {
+            destination.assert_applied(A, create_claim(&proof));
+        } else {
+            destination.assert_rejected(A, create_claim(&proof), RetiredTransferSigners);
+            let mut request = destination.create_request(A, [approved_claim.clone()]);
+            request.approvals.clear();
+            assert_eq!(destination.execute_block(&[request]), [Err(SkipCause::Unauthorized)]);
+            destination.assert_applied(A, approved_claim.clone());
+        }
+        destination.assert_rejected(A, approved_claim, TransferAlreadyCredited);
+    }
+    assert_eq!(destination.get_balance(A, QUOTE).0, 1_060);
 }

@@ -83,6 +83,7 @@ pub struct TestShard {
     /// The output of the latest block.
     pub leaves: LeafBuffer,
     pub updates: Vec<AccountUpdate>,
+    pub committee: Committee,
     supplies: BTreeMap<AssetId, u128>,
     feed_indexes: BTreeMap<AccountId, u64>,
     market_feed_index: u64,
@@ -100,6 +101,7 @@ impl TestShard {
             last_number: OrderNumber(0),
             leaves: LeafBuffer::default(),
             updates: Vec::new(),
+            committee: Committee::from_genesis(genesis),
             supplies: BTreeMap::new(),
             feed_indexes: BTreeMap::new(),
             market_feed_index: 0,
@@ -209,6 +211,8 @@ impl TestShard {
     pub fn execute_block(&mut self, requests: &[Request]) -> Vec<Result<Outcome, SkipCause>> {
         let requests: Vec<_> = requests.iter().map(encode_request).collect();
         let (mut restored, mut restored_leaves) = (self.restore_engine(), LeafBuffer::default());
+        restored.set_committee(&self.committee);
+        self.engine.set_committee(&self.committee);
         requests.iter().for_each(|request| restored.execute_request(request, self.time));
         restored.finish_batch(self.time, &mut restored_leaves);
 
@@ -287,7 +291,9 @@ impl TestShard {
             let (asset, change) = match event.action {
                 _ if matches!(outcome, Outcome::Rejected(_)) => continue,
                 Action::Deposit { asset, amount } => (asset, amount.0),
-                Action::TransferIn(ref proof) => (proof.asset, proof.amount.0),
+                Action::TransferIn(ref proof) | Action::ApprovedTransferIn(ref proof) => {
+                    (self.engine.find_asset(&proof.asset_name).unwrap(), proof.amount.0)
+                }
                 Action::Withdraw { asset, amount, .. }
                 | Action::TransferOut { asset, amount, .. } => (asset, amount.0.wrapping_neg()),
                 _ => continue,

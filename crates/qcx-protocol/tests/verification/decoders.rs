@@ -39,6 +39,7 @@ fn sign_varied_request() -> SignedRequest {
     let Receipt { proof, certificate, committee_changes, .. } = create_receipt(1, &[4, 1, 2]);
     let (asset, amount, number) = (AssetId(0), Amount::ONE, OrderNumber(1));
     let transfer = TransferProof {
+        asset_name: "USD".into(),
         source: ShardId(0),
         transfer_index: 1,
         asset,

@@ -113,7 +113,8 @@ impl ReferenceShard {
             Action::CancelAll { pair } => return self.cancel_orders(account, pair),
             Action::TransferOut { destination, asset, amount } => {
                 let transfer_index = self.send_transfer(account, asset, amount, destination)?;
-                return Ok(Outcome::TransferredOut { transfer_index });
+                let asset_name = self.assets[&asset].clone();
+                return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
             Action::CollectFees { asset } => {
                 return Ok(Outcome::FeesCollected { amount: self.collect_fees(account, asset)? });
@@ -123,7 +124,9 @@ impl ReferenceShard {
             Action::Withdraw { asset, amount, ref address } => {
                 self.withdraw_funds(account, asset, amount, address)?;
             }
-            Action::TransferIn(ref proof) => self.receive_transfer(account, proof)?,
+            Action::TransferIn(ref proof) | Action::ApprovedTransferIn(ref proof) => {
+                self.receive_transfer(account, proof)?
+            }
             Action::SetKey(api_key) => self.set_key(account, api_key)?,
             Action::RevokeKey { key } => self.revoke_key(account, key)?,
             Action::SetDeadManSwitch { timeout_ms } => {

@@ -106,19 +106,23 @@ impl ReferenceShard {
         Ok(*transfer_count)
     }
 
+    /// The reference has no committee, so it never rejects with `RetiredTransferSigners`.
     pub(super) fn receive_transfer(
         &mut self,
         account: AccountId,
         proof: &TransferProof,
     ) -> Result<(), RejectReason> {
-        self.check_credit(account, proof.asset, proof.amount)?;
+        let listed =
+            self.assets.iter().find(|(_, name)| name.eq_ignore_ascii_case(&proof.asset_name));
+        let asset = *listed.ok_or(UnknownAsset)?.0;
+        self.check_credit(account, asset, proof.amount)?;
         let source_group = self.shard_groups.get(usize::from(proof.source.0));
         let is_valid = source_group == Some(&proof.certificate.header.group)
             && proof.to_receipt(account, self.shard).verify(&self.genesis_committee).is_ok();
         require_that(is_valid, InvalidTransferProof)?;
         let is_new = self.received_transfers.insert((proof.source, proof.transfer_index));
         require_that(is_new, TransferAlreadyCredited)?;
-        self.ledger.credit(account, proof.asset, proof.amount.0);
+        self.ledger.credit(account, asset, proof.amount.0);
         Ok(())
     }
 

@@ -11,14 +11,21 @@ use std::collections::BTreeMap;
 pub struct Supplies(BTreeMap<(ShardId, AssetId), u128>);
 
 impl Supplies {
-    /// `action` must have succeeded.
-    pub fn record_action(&mut self, shard: ShardId, action: &Action) -> Result<(), Violation> {
+    /// `action` must have succeeded in `engine`.
+    pub fn record_action(
+        &mut self,
+        engine: &ShardEngine,
+        action: &Action,
+    ) -> Result<(), Violation> {
+        let shard = engine.shard();
         match *action {
             Action::Deposit { asset, amount } => {
                 self.update_supply(shard, asset, amount, u128::checked_add)
             }
-            Action::TransferIn(ref proof) => {
-                self.update_supply(shard, proof.asset, proof.amount, u128::checked_add)
+            Action::TransferIn(ref proof) | Action::ApprovedTransferIn(ref proof) => {
+                let asset = (engine.find_asset(&proof.asset_name))
+                    .ok_or(Violation::NotConserved { shard, asset: proof.asset })?;
+                self.update_supply(shard, asset, proof.amount, u128::checked_add)
             }
             Action::Withdraw { asset, amount, .. } | Action::TransferOut { asset, amount, .. } => {
                 self.update_supply(shard, asset, amount, u128::checked_sub)
@@ -72,10 +79,10 @@ mod tests {
         let engines = [ShardEngine::new(&Venue::new(&create_test_genesis(1, 1)), shard)];
         let withdrawal = Action::Withdraw { asset, amount, address: "address".into() };
         let mut supplies = Supplies::default();
-        supplies.record_action(shard, &Action::Deposit { asset, amount }).unwrap();
+        supplies.record_action(&engines[0], &Action::Deposit { asset, amount }).unwrap();
         assert!(matches!(supplies.check_balances(&engines), Err(Violation::NotConserved { .. })));
-        supplies.record_action(shard, &withdrawal).unwrap();
+        supplies.record_action(&engines[0], &withdrawal).unwrap();
         supplies.check_balances(&engines).unwrap();
-        assert!(supplies.record_action(shard, &withdrawal).is_err());
+        assert!(supplies.record_action(&engines[0], &withdrawal).is_err());
     }
 }

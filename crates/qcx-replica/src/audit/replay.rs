@@ -89,12 +89,13 @@ impl Replay {
         let Leaf::Account(update) = codec::decode(leaf).map_err(BatchError::from)? else {
             return Ok(());
         };
+        let engine = self.state.find_engine(update.shard).expect("an engine produced the leaf");
         for record in &update.records {
             let Record::Executed { event, outcome, .. } = record else { continue };
             match outcome {
                 Outcome::Placed { fills, .. } => self.report.fill_count += fills.len() as u64,
                 Outcome::Rejected(_) => {}
-                _ => self.supplies.record_action(update.shard, &event.action)?,
+                _ => self.supplies.record_action(engine, &event.action)?,
             }
         }
         Ok(())

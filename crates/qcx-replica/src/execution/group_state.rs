@@ -9,7 +9,7 @@ use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::MerkleTree;
 use qcx_protocol::message::{Lookup, RefusalCause};
 use qcx_protocol::{
-    Committee, Digest, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp,
+    Committee, Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp,
 };
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
@@ -21,6 +21,8 @@ pub struct GroupState {
     group: GroupId,
     /// `None` at genesis.
     header: Option<Header>,
+    /// The epoch of the committee that `engines` have.
+    engine_epoch: Epoch,
     /// In shard order.
     engines: Vec<ShardEngine>,
     /// For each shard of the venue, its index in `engines`.
@@ -41,6 +43,7 @@ impl GroupState {
         Self {
             group,
             header: None,
+            engine_epoch: 0,
             engines: shards.iter().map(|&shard| ShardEngine::new(&venue, shard)).collect(),
             engine_indices: venue_shards.map(|shard| shards.binary_search(&shard).ok()).collect(),
             work: vec![ShardWork::default(); shards.len()],
@@ -82,6 +85,9 @@ impl GroupState {
         committee: &Committee,
         time: Timestamp,
     ) -> ExecutedBatch {
+        if std::mem::replace(&mut self.engine_epoch, committee.epoch) != committee.epoch {
+            self.engines.iter_mut().for_each(|engine| engine.set_committee(committee));
+        }
         let event_count = self.distribute_requests(&block.requests);
         let thread_count =
             (event_count / self.min_events_per_thread).clamp(1, self.scratches.len());
@@ -146,7 +152,7 @@ impl GroupState {
         if actual != expected {
             return Err(SnapshotError::WrongStateRoot { expected, actual });
         }
-        (self.header, self.engines) = (Some(header), engines);
+        (self.header, self.engines, self.engine_epoch) = (Some(header), engines, 0);
         Ok(())
     }
 

@@ -33,6 +33,8 @@ pub enum FrontendInput {
 pub enum FrontendNotice {
     /// From ordering, every few milliseconds while it changes.
     Load(OrderingLoad),
+    /// From ordering, before the first block of a new epoch.
+    CommitteeChanged,
     /// From history.
     DiskFull(bool),
     /// From execution: a batch to deliver, with this operator's signature on its header.

@@ -49,6 +49,12 @@ pub struct Sessions {
 }
 
 impl Sessions {
+    pub fn list_connections(&self) -> Vec<ConnectionId> {
+        let mut connections: Vec<_> = self.sessions.keys().copied().collect();
+        connections.sort_unstable();
+        connections
+    }
+
     pub fn open(&mut self, connection: ConnectionId, challenge: Digest) {
         let session = Session {
             challenge,

@@ -18,7 +18,7 @@ use qcx_protocol::query::{Query, Read};
 use qcx_protocol::request::ApprovalStatement;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes};
 use qcx_protocol::{
-    Digest, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp, codec,
+    Digest, Epoch, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp, codec,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -31,6 +31,8 @@ pub struct Frontend {
     admission: Admission,
     verifier: Verifier,
     challenge_rng: ChaCha20Rng,
+    /// The epoch that every open connection has been sent.
+    announced_epoch: Epoch,
     queued_logins: Vec<(ConnectionId, PublicKey, Signature)>,
     queued_messages: Vec<(ConnectionId, ClientMessage, Timestamp)>,
     /// Their sessions stay open until their queued messages are processed.
@@ -54,6 +56,7 @@ impl Frontend {
         let mut rng = ChaCha20Rng::from_seed(seed);
         Self {
             sessions: Sessions::default(),
+            announced_epoch: context.committees.get_epoch(),
             admission: Admission::new(&context, config.clone()),
             challenge_rng: ChaCha20Rng::from_rng(&mut rng),
             verifier: Verifier {
@@ -92,6 +95,15 @@ impl Frontend {
         outbox.push(Effect::SendToClient(connection, welcome));
     }
 
+    fn announce_committee(&mut self, outbox: &mut Outbox) {
+        let chain = self.context.committees.get_chain();
+        if std::mem::replace(&mut self.announced_epoch, chain.epoch()) < chain.epoch() {
+            let message = NodeMessage::CommitteeChanged(chain.changes().to_vec());
+            let connections = self.sessions.list_connections().into_iter();
+            outbox.extend(connections.map(|id| Effect::SendToClient(id, message.clone())));
+        }
+    }
+
     fn evict_connection(
         &mut self,
         connection: ConnectionId,
@@ -114,6 +126,7 @@ impl Frontend {
     ) {
         match notice {
             FrontendNotice::Load(load) => self.admission.set_load(group, load),
+            FrontendNotice::CommitteeChanged => self.announce_committee(outbox),
             FrontendNotice::DiskFull(is_full) => self.admission.set_disk_full(group, is_full),
             FrontendNotice::Keys { changes, is_complete } => {
                 self.admission.apply_key_changes(group, &changes, is_complete);

@@ -6,6 +6,7 @@
 
 use super::Ordering;
 use crate::Effect;
+use crate::frontend::FrontendNotice;
 use qcx_consensus::{ConsensusError, QuorumCertificate};
 use qcx_protocol::Epoch;
 use qcx_protocol::committee::CommitteeChange;
@@ -28,7 +29,8 @@ impl Ordering {
         }
         self.committees = chain;
         self.append_log_record(self.tree.root());
-        // The peers need the change before the first message of its epoch.
+        // Clients and peers need the change before the first message of its epoch.
+        self.effects.push(Effect::NotifyFrontends(group, FrontendNotice::CommitteeChanged));
         for peer in self.context.operator.peers() {
             self.send_heartbeat(peer);
         }

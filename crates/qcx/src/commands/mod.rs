@@ -10,6 +10,7 @@ mod book;
 mod cancel;
 mod cancel_all;
 mod cluster;
+mod credit_transfer;
 mod dead_man_switch;
 mod demo;
 mod deposit;
@@ -84,6 +85,7 @@ define_commands! {
     Deposit => deposit,
     Withdraw => withdraw,
     Transfer => transfer,
+    CreditTransfer => credit_transfer,
     Admin => admin,
     Approve => approve,
     Submit => submit,
