@@ -58,11 +58,11 @@ class MockNode:
     def send_record(self, record, **options):
         self.send_message(wire.NodeMessageBatch(self.build_batch(record, **options)))
 
-    def build_batch(self, record, *, forged_record=None, group=0):
+    def build_batch(self, record, *, forged_record=None, group=0, epoch=0):
         """Signs a header that commits to `record`, and pairs it with `forged_record` if given."""
         root = compute_hash(b"qcx/1/merkle-leaf", _encode_leaf(record))
         zero = bytes(32)
-        header = wire.Header(len(self.cluster.changes), group, 1, zero, zero, zero, 0, root, zero)
+        header = wire.Header(epoch, group, 1, zero, zero, zero, 0, root, zero)
         signed_header = wire.SignedHeader(header, (self.sign_statement(Domain.HEADER, header),))
         leaf = wire.ProvenLeaf(_encode_leaf(forged_record or record), wire.MerkleProof(0, ()))
         return wire.ProvenLeaves(signed_header, (leaf,))

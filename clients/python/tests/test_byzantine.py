@@ -214,15 +214,36 @@ async def test_node_with_another_tls_key_receives_nothing(cluster):
     assert impostor.frame_count == 0
 
 
-async def test_committee_change_is_followed_with_an_event_in_flight(cluster, client, submission):
+@pytest.mark.parametrize("is_announced", [True, False])
+async def test_committee_change_with_an_event_in_flight(cluster, client, submission, is_announced):
     retired = cluster.nodes[3]
+    retired.send_record(RECORD)
     await cluster.replace_operator(3)
     client.set_topology(cluster.get_topology())
-    cluster.nodes[0].send_record(RECORD)  # Its unknown epoch makes the client reconnect.
+    if is_announced:
+        cluster.nodes[0].send_message(wire.NodeMessageCommitteeChanged(cluster.changes))
+    else:
+        cluster.nodes[0].send_record(RECORD, epoch=1)
     await retired.is_disconnected.wait()
     await cluster.nodes[3].is_logged_in.wait()
     certify_record(cluster, RECORD)
     receipt = (await submission).receipt
     assert receipt.committee_changes == cluster.changes
     assert [entry.operator for entry in receipt.certificate.signatures] == [1, 2, 3]
+    assert qcx.verify_receipt(cluster.venue, receipt).records == (RECORD,)
+
+
+@pytest.mark.parametrize("signing_epoch", [0, 1])
+async def test_lookup_of_an_old_header_after_a_change(cluster, client, submission, signing_epoch):
+    committees = [list(cluster.nodes), cluster.nodes]
+    await cluster.replace_operator(0)
+    cluster.nodes[1].send_message(wire.NodeMessageCommitteeChanged(cluster.changes))
+    await committees[0][0].is_disconnected.wait()
+    batches = [node.build_batch(RECORD) for node in committees[signing_epoch][:3]]
+    signatures = tuple(batch.header.signatures[0] for batch in batches)
+    certificate = replace(batches[0].header, signatures=signatures)
+    cluster.nodes[1].lookup_batches = (replace(batches[0], header=certificate),)
+    certify_record(cluster, wire.RecordSkipped(bytes(32), EVENT, wire.SkipCause.DUPLICATE))
+    receipt = (await submission).receipt
+    assert len(receipt.committee_changes) == signing_epoch
     assert qcx.verify_receipt(cluster.venue, receipt).records == (RECORD,)

@@ -22,13 +22,24 @@ class _Vote:
     byte_count: int = 0
 
 
+@dataclass
+class _CertifiedHeader:
+    certificate: wire.SignedHeader
+    signing_epoch: int
+    seen_leaf_indexes: set[int] = field(default_factory=set)
+
+
 class Certifier:
     def __init__(self, committees: CommitteeHistory) -> None:
         self._committees = committees
         self._votes = [OrderedDict[wire.Header, _Vote]() for _ in range(OPERATOR_COUNT)]
         self._pending_byte_counts = [0] * OPERATOR_COUNT
-        # Each recent certificate, with the indexes of the leaves already returned.
-        self._certified = OrderedDict[wire.Header, tuple[wire.SignedHeader, set[int]]]()
+        self._certified = OrderedDict[wire.Header, _CertifiedHeader]()
+
+    def discard_votes(self, operator: int) -> None:
+        """Drops the votes of a replaced operator, which cannot join its successors' quorum."""
+        self._votes[operator].clear()
+        self._pending_byte_counts[operator] = 0
 
     def add_batch(
         self, operator: int, batch: wire.ProvenLeaves, byte_count: int
@@ -36,23 +47,23 @@ class Certifier:
         """Records `operator`'s batch and returns the receipts that became final."""
         header = batch.header.header
         if certified := self._certified.get(header):
-            return self._build_receipts(*certified, batch.leaves)
+            return self._build_receipts(certified, batch.leaves)
         self._add_vote(operator, batch, byte_count)
         signers = [index for index, votes in enumerate(self._votes) if header in votes]
         if len(signers) < QUORUM:
             return []
         quorum = [self._remove_vote(signer, header) for signer in signers]
         certificate = wire.SignedHeader(header, tuple(vote.signature for vote in quorum))
-        self._certified[header] = (certificate, set())
+        self._certified[header] = _CertifiedHeader(certificate, self._committees.epoch)
         if len(self._certified) > _MAX_HEADER_COUNT:
             self._certified.popitem(last=False)
         leaves = (leaf for vote in quorum for leaf in vote.leaves)
-        return self._build_receipts(*self._certified[header], leaves)
+        return self._build_receipts(self._certified[header], leaves)
 
     def verify_batch(self, batch: wire.ProvenLeaves) -> list[wire.Receipt]:
         """Returns the receipts in a batch of a lookup reply, which carries its own quorum."""
-        self._committees.verify_certificate(batch.header)
-        return self._build_receipts(batch.header, set(), batch.leaves)
+        epoch = self._committees.find_signing_epoch(batch.header)
+        return self._build_receipts(_CertifiedHeader(batch.header, epoch), batch.leaves)
 
     def _add_vote(self, operator: int, batch: wire.ProvenLeaves, byte_count: int) -> None:
         header, votes = batch.header.header, self._votes[operator]
@@ -77,12 +88,10 @@ class Certifier:
         return vote
 
     def _build_receipts(
-        self,
-        certificate: wire.SignedHeader,
-        seen_indexes: set[int],
-        leaves: Iterable[wire.ProvenLeaf],
+        self, certified: _CertifiedHeader, leaves: Iterable[wire.ProvenLeaf]
     ) -> list[wire.Receipt]:
-        changes = self._committees.changes[: certificate.header.epoch]
+        certificate, seen_indexes = certified.certificate, certified.seen_leaf_indexes
+        changes = self._committees.changes[: certified.signing_epoch]
         receipts = []
         for proven in leaves:
             proof = proven.proof

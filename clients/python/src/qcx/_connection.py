@@ -1,4 +1,4 @@
-"""One TLS connection to one node: key pinning, framing, logins, calls and the node's clock."""
+"""One TLS connection to one node: framing, logins, calls and the node's clock."""
 
 import asyncio
 import itertools
@@ -21,7 +21,9 @@ _MAX_UNSENT_BYTES = 16 << 20
 _PING_INTERVAL_SECONDS = 1.0
 _MAX_SILENT_PING_COUNT = 5
 
-Notification: TypeAlias = wire.NodeMessageBatch | wire.NodeMessageRefused
+Notification: TypeAlias = (
+    wire.NodeMessageBatch | wire.NodeMessageRefused | wire.NodeMessageCommitteeChanged
+)
 Reply: TypeAlias = (
     wire.NodeMessageReadReply | wire.NodeMessageLookupReply | wire.NodeMessageCallRefused
 )
@@ -58,8 +60,10 @@ class Connection:
         self,
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
+        tls_key: bytes,
         welcome: wire.NodeMessageWelcome,
     ) -> None:
+        self.tls_key = tls_key
         self.welcome = welcome
         self.clock_offset_ns = welcome.time - time.monotonic_ns()
         self._reader = reader
@@ -67,11 +71,11 @@ class Connection:
         self._call_ids = itertools.count()
         self._calls: dict[int, asyncio.Future[Reply | None]] = {}
         self._silent_ping_count = 0
-        self._send_ping()
+        self._ping_timer = asyncio.get_running_loop().call_soon(self._send_ping)
 
     @classmethod
-    async def open(cls, address: tuple[str, int], tls_key: bytes, cluster_id: bytes) -> Self:
-        """Connects, and checks the node's key against `tls_key` before any frame is exchanged."""
+    async def open(cls, address: tuple[str, int], cluster_id: bytes) -> Self:
+        """Connects and sends nothing. The caller must check `tls_key` before its next await."""
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         # The pin replaces chain validation. OpenSSL still verifies the handshake's signature,
@@ -82,10 +86,10 @@ class Connection:
         try:
             certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
             key = x509.load_der_x509_certificate(certificate).public_key()
-            if not isinstance(key, Ed25519PublicKey) or key.public_bytes_raw() != tls_key:
-                raise VerificationError(f"the certificate does not have tls_key {tls_key.hex()}")
+            if not isinstance(key, Ed25519PublicKey):
+                raise VerificationError("the certificate's key is not an Ed25519 key")
             message = decode(await _read_frame(reader), wire.NodeMessage)
-            return cls(reader, writer, _check_welcome(message, cluster_id))
+            return cls(reader, writer, key.public_bytes_raw(), _check_welcome(message, cluster_id))
         except BaseException:
             writer.transport.abort()
             raise
@@ -139,7 +143,11 @@ class Connection:
                     # far as that interval requires keeps a stalled event loop from skewing it.
                     upper_bounded = min(self.clock_offset_ns, node_time - send_time)
                     self.clock_offset_ns = max(upper_bounded, node_time - time.monotonic_ns())
-                case wire.NodeMessageBatch() | wire.NodeMessageRefused():
+                case (
+                    wire.NodeMessageBatch()
+                    | wire.NodeMessageRefused()
+                    | wire.NodeMessageCommitteeChanged()
+                ):
                     on_notification(message, len(frame))
                 case wire.NodeMessageWelcome():
                     raise VerificationError("received a second Welcome")
@@ -149,7 +157,7 @@ class Connection:
 
     def _send_ping(self) -> None:
         loop = asyncio.get_running_loop()
-        self._ping_timer: asyncio.Handle = loop.call_later(_PING_INTERVAL_SECONDS, self._send_ping)
+        self._ping_timer = loop.call_later(_PING_INTERVAL_SECONDS, self._send_ping)
         self._silent_ping_count += 1
         if self._silent_ping_count > _MAX_SILENT_PING_COUNT:
             self.close()

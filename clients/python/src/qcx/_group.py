@@ -90,16 +90,15 @@ class Group:
         address = self._get_topology().addresses.get((self._group_id, operator))
         if address is None:
             raise ConnectionError(f"the topology has no node for group {self._group_id}")
-        tls_key = self._committees.operators[operator].tls_key
         async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-            connection = await Connection.open(address, tls_key, self.cluster_id)
-        self._connections[operator] = connection
+            connection = await Connection.open(address, self.cluster_id)
         try:
-            for change in connection.welcome.committee_changes[self._committees.epoch :]:
-                self._committees.apply_change(change)
-                self._close_connection(change.change.seat)
-            if tls_key != self._committees.operators[operator].tls_key:
-                raise ConnectionError("the operator was replaced by a committee change")
+            # Changes carry their own quorum, so a new operator can introduce its own key.
+            self._apply_changes(connection.welcome.committee_changes)
+            tls_key = self._committees.operators[operator].tls_key
+            if connection.tls_key != tls_key:
+                raise VerificationError(f"the certificate does not have tls_key {tls_key.hex()}")
+            self._connections[operator] = connection
             for key in self._keys.values():
                 connection.send_login(operator, key)
             del self._connection_errors[operator]
@@ -107,7 +106,15 @@ class Group:
                 self._has_quorum.set()
             await connection.receive_messages(partial(self._on_notification, operator))
         finally:
-            self._close_connection(operator)
+            self._connections.pop(operator, None)
+            connection.close()
+
+    def _apply_changes(self, changes: tuple[wire.CertifiedCommitteeChange, ...]) -> None:
+        for certified in changes:
+            if certified.change.epoch > self._committees.epoch:
+                self._committees.apply_change(certified)
+                self._certifier.discard_votes(certified.change.seat)
+                self._close_connection(certified.change.seat)
 
     def _close_connection(self, operator: int) -> None:
         if connection := self._connections.pop(operator, None):
@@ -116,6 +123,8 @@ class Group:
     def _on_notification(self, operator: int, message: Notification, byte_count: int) -> None:
         if isinstance(message, wire.NodeMessageBatch):
             self._publish_receipts(self._certifier.add_batch(operator, message.value, byte_count))
+        elif isinstance(message, wire.NodeMessageCommitteeChanged):
+            self._apply_changes(message.value)
         elif handler := self.refusal_handlers.get(message.request):
             handler(operator, message.cause)
 

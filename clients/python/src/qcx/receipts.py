@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Sequence
+from contextlib import suppress
 from os import PathLike
 from pathlib import Path
 
@@ -52,15 +53,26 @@ class CommitteeHistory:
         self._committees.append(operators)
         self.changes += (certified,)
 
-    def verify_certificate(self, certificate: wire.SignedHeader) -> None:
-        header = certificate.header
+    def verify_certificate(self, certificate: wire.SignedHeader, epoch: int) -> None:
+        """Requires a quorum of the operators of `epoch`."""
         _check_quorum_size(certificate.signatures)
-        self._verify_signatures(header.epoch, Domain.HEADER, header, certificate.signatures)
+        self._verify_signatures(epoch, Domain.HEADER, certificate.header, certificate.signatures)
+
+    def find_signing_epoch(self, certificate: wire.SignedHeader) -> int:
+        """Returns the first epoch, from the header's on, under which `certificate` verifies."""
+        self.check_epoch(certificate.header.epoch)
+        for epoch in range(certificate.header.epoch, self.epoch):
+            with suppress(VerificationError):
+                self.verify_certificate(certificate, epoch)
+                return epoch
+        self.verify_certificate(certificate, self.epoch)
+        return self.epoch
 
     def verify_header_signature(
         self, header: wire.Header, signature: wire.OperatorSignature
     ) -> None:
-        self._verify_signatures(header.epoch, Domain.HEADER, header, [signature])
+        self.check_epoch(header.epoch)
+        self._verify_signatures(self.epoch, Domain.HEADER, header, [signature])
 
     def _verify_signatures(
         self,
@@ -69,7 +81,6 @@ class CommitteeHistory:
         statement: object,
         signatures: Sequence[wire.OperatorSignature],
     ) -> None:
-        self.check_epoch(epoch)
         message = encode_statement(domain, self.cluster_id, statement)
         for entry in signatures:
             key = self._committees[epoch][entry.operator].signing_key
@@ -118,11 +129,11 @@ def verify_receipt(venue: Venue, receipt: wire.Receipt) -> wire.AccountUpdate:
     committees = CommitteeHistory(venue)
     for change in receipt.committee_changes:
         committees.apply_change(change)
-    if header.epoch != committees.epoch:
+    if header.epoch > committees.epoch:
         raise VerificationError(
             f"header has epoch {header.epoch}, but committee_changes end at {committees.epoch}"
         )
-    committees.verify_certificate(receipt.certificate)
+    committees.verify_certificate(receipt.certificate, committees.epoch)
     return receipt.update
 
 

@@ -202,6 +202,12 @@ class NodeMessageError:
     description: str
 
 
+@dataclass(frozen=True, slots=True)
+class NodeMessageCommitteeChanged:
+    tag: ClassVar[str] = "CommitteeChanged"
+    value: tuple[CertifiedCommitteeChange, ...]
+
+
 NodeMessage: TypeAlias = (
     NodeMessageWelcome
     | NodeMessageBatch
@@ -211,6 +217,7 @@ NodeMessage: TypeAlias = (
     | NodeMessageLookupReply
     | NodeMessageCallRefused
     | NodeMessageError
+    | NodeMessageCommitteeChanged
 )
 
 
@@ -370,6 +377,12 @@ class ActionCollectFees:
     asset: AssetId
 
 
+@dataclass(frozen=True, slots=True)
+class ActionApprovedTransferIn:
+    tag: ClassVar[str] = "approved_transfer_in"
+    value: TransferProof
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -388,6 +401,7 @@ Action: TypeAlias = (
     | ActionListPair
     | ActionSetRules
     | ActionCollectFees
+    | ActionApprovedTransferIn
 )
 
 
@@ -490,6 +504,7 @@ class TransferProof:
     source: ShardId
     transfer_index: U64
     asset: AssetId
+    asset_name: str
     amount: Amount
     number: OrderNumber
     sequence: U64
@@ -664,6 +679,7 @@ class OutcomeRejected:
 class OutcomeTransferredOut:
     tag: ClassVar[str] = "transferred_out"
     transfer_index: U64
+    asset_name: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -731,6 +747,7 @@ class RejectReason(StrEnum):
     ALREADY_LISTED = "already_listed"
     INVALID_LISTING = "invalid_listing"
     INVALID_RULES = "invalid_rules"
+    RETIRED_TRANSFER_SIGNERS = "retired_transfer_signers"
 
 
 @dataclass(frozen=True, slots=True)
