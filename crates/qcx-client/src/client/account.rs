@@ -63,7 +63,12 @@ impl Account {
         client.shared.worker.send_command(|worker| {
             worker.core_mut().add_key(worker_key);
         });
-        Self { client, id, key: Arc::new(key), options: SubmitOptions::default() }
+        Self {
+            client,
+            id,
+            key: Arc::new(key),
+            options: SubmitOptions { can_overtake: true, ..SubmitOptions::default() },
+        }
     }
 
     pub fn id(&self) -> AccountId {

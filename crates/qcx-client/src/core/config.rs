@@ -21,7 +21,7 @@ pub struct ClientConfig {
     pub expiry_check_timeout: Duration,
     /// Timeout of the first attempt of a read or lookup, in addition to the round-trip time.
     pub call_timeout: Duration,
-    /// Interval of clock samples. A connection that is silent for three intervals is reopened.
+    /// Interval of clock samples. An idle client reopens a connection after three silent intervals.
     pub ping_interval: Duration,
     /// Updates that a subscription of a `Client` buffers before it falls back to history.
     pub subscription_queue_capacity: u32,

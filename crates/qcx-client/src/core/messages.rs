@@ -113,6 +113,11 @@ impl ClientCore {
         }
     }
 
+    /// Reports input from `node`, so that a frame that arrives slowly is not taken for silence.
+    pub fn on_bytes_received(&mut self, node: NodeIndex) {
+        self.context.sessions.record_activity(node);
+    }
+
     /// Must precede the `Welcome` of the next connection to `node`.
     pub fn on_disconnected(&mut self, node: NodeIndex) {
         self.context.sessions.close_session(node);

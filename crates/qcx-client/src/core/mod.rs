@@ -12,6 +12,7 @@ mod messages;
 mod outcomes;
 mod pipeline;
 mod reads;
+mod retry_budget;
 mod sessions;
 mod signing;
 mod submissions;
@@ -44,7 +45,7 @@ use submissions::Submissions;
 
 /// Resolution of deadlines, backoffs and timeouts. No timer is on the path of a healthy request.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
-/// Applies while submissions are pending, because a step of shard time expires them silently.
+/// Applies while submissions are pending, to detect a step of shard time or a dead connection.
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A client for any number of accounts and keys, with one connection per node.
@@ -297,6 +298,9 @@ impl ClientCore {
     }
 
     fn on_tick(&mut self) {
+        if self.context.pending_submission_count > 0 {
+            self.context.sessions.reconnect_silent_nodes(self.context.now);
+        }
         for leaf in self.assembler.collect_stalled_leaves(&self.context) {
             self.on_stalled_leaf(&leaf);
         }
@@ -367,7 +371,7 @@ impl ClientCore {
         sessions.check_shard(shard).map_or(OperatorSet::EMPTY, |_| sessions.list_connected(shard))
     }
 
-    /// The median of the replicas' clocks. `None` until three of them are known.
+    /// The median of the replicas' clocks. `None` until three are known, or two agree.
     pub fn estimate_shard_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
         self.context.sessions.check_shard(shard).ok()?;
         self.context.sessions.estimate_time(now, shard)

@@ -76,7 +76,9 @@ impl ClientCore {
                     || detached.event.is_some_and(|submitted| submitted != *event);
                 self.context.complete_submission(detached.id, create_execution(is_resubmission));
             }
-            if let Some(SentSubmission { submission, .. }) = self.submissions.take_used(id) {
+            if let Some(SentSubmission { submission, .. }) =
+                self.submissions.take_used(&self.context, id)
+            {
                 self.context.complete_submission(
                     submission.id,
                     create_execution(submission.event != *event),
@@ -136,21 +138,23 @@ impl ClientCore {
             SkipCause::PredecessorMissing | SkipCause::TooManyWaiting => {
                 self.submissions.schedule_retry(&self.context, *request);
             }
-            SkipCause::Unauthorized => match self.submissions.take_unauthorized(id, *request) {
-                Some(sent) if sent.was_retried => {
-                    self.start_expiry_check(id, sent, DetachCause::Unauthorized);
+            SkipCause::Unauthorized => {
+                match self.submissions.take_unauthorized(&self.context, id, *request) {
+                    Some(sent) if sent.was_retried => {
+                        self.start_expiry_check(id, sent, DetachCause::Unauthorized);
+                    }
+                    Some(sent) => {
+                        let result = Err(SubmissionFailure::Unauthorized);
+                        self.context.complete_submission(sent.submission.id, result);
+                    }
+                    None => {}
                 }
-                Some(sent) => {
-                    let result = Err(SubmissionFailure::Unauthorized);
-                    self.context.complete_submission(sent.submission.id, result);
-                }
-                None => {}
-            },
+            }
         }
     }
 
     fn on_number_used(&mut self, id: EventId, cause: DetachCause) {
-        let Some(sent) = self.submissions.take_used(id) else { return };
+        let Some(sent) = self.submissions.take_used(&self.context, id) else { return };
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let timeout_at = deadline + self.context.config.expiry_check_timeout;
         self.start_outcome_lookup(id, sent.submission.key);

@@ -13,6 +13,14 @@ const MIN_RESAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SILENT_PING_COUNT: u32 = 3;
 /// A clock sample is too low by up to its round-trip time, so a slower one never lowers the offset.
 const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// While submissions are pending, a connection is replaced after this silence plus a round trip.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most silence that one tick adds. In a longer interval, the client itself was not reading.
+const MAX_TICK_SILENCE: Duration = Duration::from_millis(40);
+const LOGIN_ALLOWANCE: Duration = Duration::from_millis(1);
+/// After this time, a new client accepts two clock samples that differ by at most the tolerance.
+const THIRD_SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
+const TWO_SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
 
 /// The state of a connection that has received its `Welcome`.
 struct Session {
@@ -22,6 +30,10 @@ struct Session {
     ping: Option<(CallId, Timestamp)>,
     /// Pings since the last message from the node.
     silent_ping_count: u32,
+    /// Time spent waiting for a pong since the last message from the node.
+    silence: Duration,
+    /// How much longer the node may be verifying logins, which it does not acknowledge.
+    login_allowance: Duration,
 }
 
 struct Node {
@@ -31,6 +43,7 @@ struct Node {
     has_reported_fault: bool,
     /// The node's clock minus the local clock, in nanoseconds. It outlives the session.
     clock_offset: Option<i128>,
+    first_welcome_at: Option<Timestamp>,
     round_trip: Duration,
 }
 
@@ -52,6 +65,7 @@ pub(super) struct Sessions {
     key_ids: HashMap<PublicKey, KeyId>,
     next_call: CallId,
     next_resample_at: Timestamp,
+    silence_checked_at: Timestamp,
 }
 
 impl Sessions {
@@ -70,6 +84,7 @@ impl Sessions {
             key_ids: HashMap::default(),
             next_call: 0,
             next_resample_at: Timestamp::ZERO,
+            silence_checked_at: Timestamp::ZERO,
         };
         sessions.set_routes(topology).map(|()| sessions)
     }
@@ -101,6 +116,7 @@ impl Sessions {
             session: None,
             has_reported_fault: false,
             clock_offset: None,
+            first_welcome_at: None,
             round_trip: Duration::ZERO,
         }));
         self.nodes.iter_mut().zip(hosted_groups).for_each(|(node, groups)| node.groups = groups);
@@ -188,6 +204,7 @@ impl Sessions {
     fn send_login(&mut self, node: NodeIndex, key: KeyId) {
         let Node { operator, session: Some(session), .. } = &mut self.nodes[node] else { return };
         if session.logged_in_keys.insert(key) {
+            session.login_allowance += LOGIN_ALLOWANCE;
             let key = &self.keys[key.0 as usize];
             let statement = LoginStatement { operator: *operator, challenge: session.challenge };
             let signature = key.sign(&self.cluster_id, &statement);
@@ -204,9 +221,16 @@ impl Sessions {
         node_time: Timestamp,
     ) {
         let entry = &mut self.nodes[node];
-        let logged_in_keys = HashSet::default();
-        entry.session =
-            Some(Session { challenge, logged_in_keys, ping: None, silent_ping_count: 0 });
+        let (logged_in_keys, silence, login_allowance) = Default::default();
+        entry.session = Some(Session {
+            challenge,
+            logged_in_keys,
+            ping: None,
+            silent_ping_count: 0,
+            silence,
+            login_allowance,
+        });
+        entry.first_welcome_at.get_or_insert(now);
         entry.has_reported_fault = false;
         entry.clock_offset = Some(i128::from(node_time.0) - i128::from(now.0));
         let groups = entry.groups.iter().map(|group| &self.groups[usize::from(group.0)]);
@@ -231,8 +255,25 @@ impl Sessions {
     /// Notes a message from `node`, and returns whether the node has a session.
     pub fn record_activity(&mut self, node: NodeIndex) -> bool {
         let Some(session) = &mut self.nodes[node].session else { return false };
-        session.silent_ping_count = 0;
+        (session.silent_ping_count, session.silence) = (0, Duration::ZERO);
         true
+    }
+
+    /// TCP's retransmission backoff grows with a partition, so a new connection recovers sooner.
+    pub fn reconnect_silent_nodes(&mut self, now: Timestamp) {
+        let elapsed = now - std::mem::replace(&mut self.silence_checked_at, now);
+        for node in 0..self.nodes.len() {
+            let Node { session: Some(session), round_trip, .. } = &mut self.nodes[node] else {
+                continue;
+            };
+            session.login_allowance = session.login_allowance.saturating_sub(elapsed);
+            if session.ping.is_some() && session.login_allowance.is_zero() {
+                session.silence += elapsed.min(MAX_TICK_SILENCE);
+            }
+            if session.silence >= SILENCE_TIMEOUT + MAX_SAMPLE_ROUND_TRIP.min(*round_trip) {
+                self.reconnect_node(node);
+            }
+        }
     }
 
     /// Returns whether this is the node's first fault since its last valid `Welcome`.
@@ -307,8 +348,18 @@ impl Sessions {
         // A disconnected node's sample is never corrected, so it counts only when it is needed.
         let connected = self.iter_nodes(shard).filter(|node| node.session.is_some());
         let offset = find_median(connected.filter_map(|node| node.clock_offset))
-            .or_else(|| find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset)))?;
+            .or_else(|| find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset)))
+            .or_else(|| self.find_agreed_offset(now, shard))?;
         Some(Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64))
+    }
+
+    /// The larger of the only two samples. One is honest, so a liar adds at most the tolerance.
+    fn find_agreed_offset(&self, now: Timestamp, shard: ShardId) -> Option<i128> {
+        let mut offsets = self.iter_nodes(shard).filter_map(|node| {
+            (now >= node.first_welcome_at? + THIRD_SAMPLE_TIMEOUT).then_some(node.clock_offset?)
+        });
+        let (first, second) = (offsets.next()?, offsets.next()?);
+        (first.abs_diff(second) <= TWO_SAMPLE_TOLERANCE.as_nanos()).then_some(first.max(second))
     }
 
     pub fn estimate_round_trip(&self, shard: ShardId) -> Duration {

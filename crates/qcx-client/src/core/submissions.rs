@@ -2,11 +2,13 @@
 
 use super::context::Context;
 use super::pipeline::{DigestIndex, Pipeline, SentSubmission, Submission};
+use super::retry_budget::RetryBudget;
 use super::signing::{Draft, count_sharing_drafts, send_requests};
 use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 #[derive(Default)]
@@ -15,6 +17,7 @@ pub(super) struct Submissions {
     pipelines: HashMap<NumberSpace, Pipeline>,
     digests: DigestIndex,
     flush_queue: Vec<NumberSpace>,
+    retry_budgets: BTreeMap<GroupId, RetryBudget>,
 }
 
 impl Submissions {
@@ -85,26 +88,43 @@ impl Submissions {
         Some(result)
     }
 
-    fn list_spaces(&self) -> Vec<NumberSpace> {
-        let mut spaces: Vec<_> = self.pipelines.keys().copied().collect();
+    fn list_spaces(&self, is_match: impl Fn(&Pipeline) -> bool) -> Vec<NumberSpace> {
+        let matches = self.pipelines.iter().filter(|(_, pipeline)| is_match(pipeline));
+        let mut spaces: Vec<_> = matches.map(|(&space, _)| space).collect();
         spaces.sort_unstable();
         spaces
     }
 
     /// Removes the oldest sent submission of a number that is used.
-    pub fn take_used(&mut self, event: EventId) -> Option<SentSubmission> {
-        self.update_pipeline(event.space, |pipeline, digests| {
-            pipeline.take_submission(event.number, None, digests)
-        })?
+    pub fn take_used(&mut self, context: &Context, event: EventId) -> Option<SentSubmission> {
+        self.take_submission(context, event, None)
     }
 
     /// Removes a submission that the latest version of its request, `digest`, may not execute.
-    pub fn take_unauthorized(&mut self, event: EventId, digest: Digest) -> Option<SentSubmission> {
-        self.update_pipeline(event.space, |pipeline, digests| {
-            let sent = pipeline.take_submission(event.number, Some(digest), digests)?;
-            pipeline.release_successors(event.number);
-            Some(sent)
-        })?
+    pub fn take_unauthorized(
+        &mut self,
+        context: &Context,
+        event: EventId,
+        digest: Digest,
+    ) -> Option<SentSubmission> {
+        let sent = self.take_submission(context, event, Some(digest))?;
+        self.update_pipeline(event.space, |pipeline, _| pipeline.release_successors(event.number));
+        Some(sent)
+    }
+
+    fn take_submission(
+        &mut self,
+        context: &Context,
+        event: EventId,
+        digest: Option<Digest>,
+    ) -> Option<SentSubmission> {
+        let sent = self.update_pipeline(event.space, |pipeline, digests| {
+            pipeline.take_submission(event.number, digest, digests)
+        })??;
+        if sent.was_throttled {
+            self.get_retry_budget(context, event.space).record_success();
+        }
+        Some(sent)
     }
 
     fn find_pipeline(&mut self, digest: Digest) -> Option<&mut Pipeline> {
@@ -130,7 +150,7 @@ impl Submissions {
     }
 
     pub fn on_session_opened(&mut self, context: &mut Context, node: NodeIndex) {
-        for space in self.list_spaces() {
+        for space in self.list_spaces(|_| true) {
             if !context.sessions.hosts_shard(node, space.shard) {
                 continue;
             }
@@ -149,16 +169,44 @@ impl Submissions {
     /// Retries requests, and returns the sent submissions whose deadline has passed.
     pub fn on_tick(&mut self, context: &mut Context) -> Vec<(NumberSpace, SentSubmission)> {
         let mut overdue = Vec::new();
-        for space in self.list_spaces() {
-            self.update_pipeline(space, |pipeline, digests| {
+        for space in self.list_spaces(|pipeline| pipeline.is_scan_due(context.now)) {
+            let needs_budget = self.update_pipeline(space, |pipeline, digests| {
                 let (unsent, sent) = pipeline.take_overdue(context.now, digests);
                 for submission in unsent {
                     context.complete_submission(submission.id, Err(SubmissionFailure::NotSent));
                 }
                 overdue.extend(sent.into_iter().map(|sent| (space, sent)));
-                pipeline.retry_requests(context, space, digests);
+                pipeline.retry_requests(context, space, digests)
+                    && !std::mem::replace(&mut pipeline.is_in_budget_queue, true)
             });
+            if needs_budget == Some(true) {
+                self.get_retry_budget(context, space).queue.push_back(space);
+            }
         }
+        self.resume_throttled_requests(context);
         overdue
+    }
+
+    fn get_retry_budget(&mut self, context: &Context, space: NumberSpace) -> &mut RetryBudget {
+        self.retry_budgets.entry(context.sessions.get_group(space.shard)).or_default()
+    }
+
+    fn resume_throttled_requests(&mut self, context: &mut Context) {
+        for budget in self.retry_budgets.values_mut() {
+            budget.spend_credits(|space| {
+                let Some(pipeline) = self.pipelines.get_mut(&space) else { return (false, false) };
+                let old_retry_count = context.statistics.retry_count;
+                pipeline.is_in_budget_queue =
+                    pipeline.resume_request(context, space, &mut self.digests);
+                (context.statistics.retry_count > old_retry_count, pipeline.is_in_budget_queue)
+            });
+            // A pipeline that was removed and created again leaves a second entry.
+            if budget.queue.len() > 2 * self.pipelines.len() {
+                let mut spaces = foldhash::HashSet::default();
+                budget
+                    .queue
+                    .retain(|space| self.pipelines.contains_key(space) && spaces.insert(*space));
+            }
+        }
     }
 }

@@ -87,16 +87,18 @@ pub struct SubmitOptions {
     /// Local time at which retries stop and the request expires. `None` retries without limit.
     pub deadline: Option<Timestamp>,
     /// Chained events of one account, shard and authorizer execute in submission order. Clear this
-    /// for a cancellation that must not wait for refused orders, and for a resubmission: its
-    /// number may be used already, so it cannot hold back a successor.
+    /// for a resubmission: its number may be used already, so it cannot hold back a successor.
     pub is_chained: bool,
+    /// Lets a chained `Action::Cancel` execute before earlier events while the nodes refuse them,
+    /// unless one of them creates or changes its target. Later events still follow it.
+    pub can_overtake: bool,
     /// The operators that receive the request. Results come from all four.
     pub recipients: OperatorSet,
 }
 
 impl Default for SubmitOptions {
     fn default() -> Self {
-        Self { deadline: None, is_chained: true, recipients: OperatorSet::ALL }
+        Self { deadline: None, is_chained: true, can_overtake: false, recipients: OperatorSet::ALL }
     }
 }
 

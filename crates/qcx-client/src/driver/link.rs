@@ -13,7 +13,7 @@ const LIMITS: ConnectionLimits =
     ConnectionLimits { max_frame_bytes: MAX_NODE_FRAME_BYTES, max_unsent_bytes: 32 * 1024 * 1024 };
 /// Per connection and poll, so that a flooding node does not starve the others.
 const MAX_READ_BYTES: usize = 512 * 1024;
-/// Until the first byte arrives. Short, because TCP's own backoff is slow after a partition.
+/// For each step of the handshake. Short, because TCP's own backoff is slow after a partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that lasts this long resets the reconnect backoff.
@@ -122,6 +122,7 @@ impl Link {
         if connection.is_readable() && connection.receive(MAX_READ_BYTES)? > 0 {
             let remote_key =
                 (!self.is_authenticated).then(|| connection.get_remote_key()).flatten();
+            core.on_bytes_received(self.node);
             while let Some(frame) = connection.next_frame()? {
                 if !self.is_authenticated {
                     authenticate_node(core, self.node, remote_key, frame)?;
@@ -129,7 +130,7 @@ impl Link {
                 }
                 core.on_frame(now, self.node, frame)?;
             }
-            self.handshake_deadline = self.opened_at + WELCOME_TIMEOUT;
+            self.handshake_deadline = (now + CONNECT_TIMEOUT).min(self.opened_at + WELCOME_TIMEOUT);
             if core.is_connected(self.node) {
                 self.handshake_deadline = Timestamp::MAX;
                 self.last_error = None;

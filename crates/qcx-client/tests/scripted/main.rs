@@ -1,8 +1,10 @@
 //! Tests `ClientCore` against scripted replicas, honest and lying, in simulated time.
 
+mod connections;
 mod feeds;
 mod liars;
 mod markets;
+mod overload;
 mod random;
 mod reads;
 mod submissions;

@@ -1,18 +1,26 @@
 //! The queued events and the requests in flight of one account, shard and authorizer.
 
+mod overtaking;
+mod queue;
+mod retries;
+
 use super::context::Context;
 use super::signing::send_requests;
 use super::types::*;
-use qcx_protocol::event::Event;
+use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, MAX_SIGNATURE_PATH_BYTES, Request};
 use qcx_protocol::*;
+use queue::{SubmissionQueue, extract_overdue};
+use retries::RequestState;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Upper bound on the signature and the fields of a request besides its events and approvals.
 pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160 + MAX_SIGNATURE_PATH_BYTES;
+/// The longest time between two searches of a pipeline for expired requests.
+const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Submission {
     pub id: SubmissionId,
@@ -38,8 +46,8 @@ impl Submission {
         get_properties(self) == get_properties(other)
     }
 
-    fn is_overdue(&self, now: Timestamp) -> bool {
-        self.options.deadline.is_some_and(|deadline| deadline <= now)
+    fn get_deadline(&self) -> Timestamp {
+        self.options.deadline.unwrap_or(Timestamp::MAX)
     }
 }
 
@@ -50,6 +58,8 @@ pub(super) struct SentSubmission {
     pub expires_at: Timestamp,
     pub last_refusal: Option<RefusalCause>,
     pub was_retried: bool,
+    /// Set for the first result of a request that waited for the retry budget.
+    pub was_throttled: bool,
 }
 
 struct InFlightRequest {
@@ -57,23 +67,51 @@ struct InFlightRequest {
     submissions: VecDeque<Submission>,
     /// The latest version.
     signed: SignedRequest,
+    /// That of `signed`, inline so that a search follows no pointer.
+    digest: Digest,
     /// Bounds on the event numbers, to skip the request in a search.
     number_range: std::ops::RangeInclusive<OrderNumber>,
     max_expires_at: Timestamp,
     refusers: OperatorSet,
     last_refusal: Option<RefusalCause>,
-    needs_retry: bool,
+    state: RequestState,
     was_retried: bool,
+    /// Whether the latest version was refused as overloaded.
+    was_shed: bool,
+    /// Whether the latest version cost a credit of the retry budget, and has no result yet.
+    was_throttled: bool,
 }
 
 impl InFlightRequest {
+    fn new(submissions: VecDeque<Submission>, signed: SignedRequest) -> Self {
+        let numbers = || signed.events.iter().map(|event| event.number);
+        Self {
+            submissions,
+            number_range: numbers().min().unwrap_or_default()..=numbers().max().unwrap_or_default(),
+            max_expires_at: signed.expires_at,
+            digest: signed.digest(),
+            signed,
+            refusers: OperatorSet::EMPTY,
+            last_refusal: None,
+            state: RequestState::Sent,
+            was_retried: false,
+            was_shed: false,
+            was_throttled: false,
+        }
+    }
+
+    fn count_event_bytes(&self) -> usize {
+        self.submissions.iter().map(|submission| submission.event_byte_count).sum()
+    }
+
     fn get_options(&self) -> SubmitOptions {
         self.submissions[0].options
     }
 
     fn to_sent(&self, submission: Submission) -> SentSubmission {
-        let Self { max_expires_at: expires_at, last_refusal, was_retried, .. } = *self;
-        SentSubmission { submission, expires_at, last_refusal, was_retried }
+        let Self { max_expires_at: expires_at, last_refusal, was_retried, was_throttled, .. } =
+            *self;
+        SentSubmission { submission, expires_at, last_refusal, was_retried, was_throttled }
     }
 }
 
@@ -82,15 +120,19 @@ pub(super) type DigestIndex = foldhash::HashMap<Digest, NumberSpace>;
 
 #[derive(Default)]
 pub(super) struct Pipeline {
-    chained_queue: VecDeque<Submission>,
-    unchained_queue: VecDeque<Submission>,
+    chained_queue: SubmissionQueue,
+    unchained_queue: SubmissionQueue,
     /// In the order of their first versions.
     requests: VecDeque<InFlightRequest>,
     /// Set during a backoff.
     retry_at: Option<Timestamp>,
     /// Retries since the last result.
     retry_count: u32,
+    /// No later than any submission's deadline.
+    next_scan_at: Timestamp,
+    overtaking: overtaking::Overtaking,
     pub is_flush_scheduled: bool,
+    pub is_in_budget_queue: bool,
 }
 
 impl Pipeline {
@@ -102,11 +144,19 @@ impl Pipeline {
         self.requests.is_empty() && !self.has_queued_events()
     }
 
-    pub fn push(&mut self, submission: Submission) {
+    /// Whether `take_overdue` or `retry_requests` may have work.
+    pub fn is_scan_due(&self, now: Timestamp) -> bool {
+        self.next_scan_at <= now || self.retry_at.is_some_and(|retry_at| retry_at <= now)
+    }
+
+    pub fn push(&mut self, mut submission: Submission) {
+        self.next_scan_at = self.next_scan_at.min(submission.get_deadline());
+        submission.options.can_overtake &= submission.options.is_chained;
+        self.unchain_if_independent(&mut submission);
         if submission.options.is_chained {
-            self.chained_queue.push_back(submission);
+            self.chained_queue.push(submission);
         } else {
-            self.unchained_queue.push_back(submission);
+            self.unchained_queue.push(submission);
         }
     }
 
@@ -123,32 +173,25 @@ impl Pipeline {
     }
 
     pub fn add_sent_request(&mut self, signed: SignedRequest, submissions: VecDeque<Submission>) {
-        let numbers = || signed.events.iter().map(|event| event.number);
-        let request = InFlightRequest {
-            submissions,
-            number_range: numbers().min().unwrap_or_default()..=numbers().max().unwrap_or_default(),
-            max_expires_at: signed.expires_at,
-            signed,
-            refusers: OperatorSet::EMPTY,
-            last_refusal: None,
-            needs_retry: false,
-            was_retried: false,
-        };
-        self.requests.push_back(request);
+        self.requests.push_back(InFlightRequest::new(submissions, signed));
     }
 
-    /// Until a retry succeeds, further chained requests would only add to the overload.
-    fn is_chain_blocked(&self) -> bool {
-        (self.retry_at.is_some() || self.retry_count > 0)
-            && self.requests.iter().any(|request| request.get_options().is_chained)
+    /// The first chained request, from a backoff until the next result.
+    fn find_retried_chain_head(&self) -> Option<&InFlightRequest> {
+        if self.retry_at.is_none() && self.retry_count == 0 && !self.is_in_budget_queue {
+            return None;
+        }
+        self.requests.iter().find(|request| request.get_options().is_chained)
     }
 
     fn take_next_batch(&mut self, context: &Context) -> Option<VecDeque<Submission>> {
         let limit = context.config.max_requests_in_flight;
+        // Until a retry succeeds, further chained requests would only add to the overload.
         // Unchained requests have a reserve, so that a blocked chain does not block cancellations.
         let queue = if !self.chained_queue.is_empty()
-            && !self.is_chain_blocked()
             && self.requests.len() < limit
+            && self.find_retried_chain_head().is_none()
+            && !self.has_overtaking_cancellation()
         {
             &mut self.chained_queue
         } else if self.requests.len() < limit.saturating_mul(2) {
@@ -156,20 +199,7 @@ impl Pipeline {
         } else {
             return None;
         };
-        let first = queue.front()?;
-        let max_count = (first.approved.as_ref())
-            .map_or(context.config.max_events_per_request, |approved| approved.events.len());
-        let mut byte_count = REQUEST_OVERHEAD_BYTES;
-        let batch = queue.iter().take(max_count).take_while(|submission| {
-            byte_count += submission.event_byte_count;
-            byte_count <= MAX_REQUEST_BYTES && submission.can_share_request(first)
-        });
-        let count = batch.count();
-        Some(if count == queue.len() {
-            std::mem::take(queue)
-        } else {
-            queue.drain(..count).collect()
-        })
+        queue.take_batch(context.config.max_events_per_request)
     }
 
     /// Returns `after` for the request at `index`: the largest pending number of the preceding
@@ -199,117 +229,16 @@ impl Pipeline {
             let position =
                 request.submissions.iter().position(|item| item.event.number == number)?;
             let submission = request.submissions.remove(position)?;
-            Some((index, request.to_sent(submission)))
+            let sent = request.to_sent(submission);
+            request.was_throttled = false;
+            Some((index, sent))
         })?;
         if self.requests[index].submissions.is_empty() {
-            digests.remove(&self.requests[index].signed.digest());
+            digests.remove(&self.requests[index].digest);
             self.requests.remove(index);
         }
         self.retry_count = 0;
         Some(sent)
-    }
-
-    /// Schedules a retry of the requests that wait for `number`, which will not execute.
-    pub fn release_successors(&mut self, number: OrderNumber) {
-        for request in &mut self.requests {
-            request.needs_retry |= request.signed.after == Some(number);
-        }
-    }
-
-    pub fn schedule_retry(&mut self, context: &Context, digest: Digest) {
-        if let Some(request) = self.find_request(digest) {
-            request.needs_retry = true;
-            self.start_backoff(context, digest);
-        }
-    }
-
-    fn find_request(&mut self, digest: Digest) -> Option<&mut InFlightRequest> {
-        self.requests.iter_mut().find(|request| request.signed.digest() == digest)
-    }
-
-    fn start_backoff(&mut self, context: &Context, digest: Digest) {
-        let backoff = context.config.compute_backoff(self.retry_count, digest.0[0].into());
-        self.retry_at.get_or_insert(context.now + backoff);
-    }
-
-    pub fn on_refusal(
-        &mut self,
-        context: &mut Context,
-        operator: OperatorId,
-        digest: Digest,
-        cause: RefusalCause,
-    ) {
-        let Some(request) = self.find_request(digest) else { return };
-        let recipients = request.get_options().recipients;
-        if request.refusers.contains(operator) || !recipients.contains(operator) {
-            return;
-        }
-        request.refusers.insert(operator);
-        request.last_refusal = Some(cause);
-        context.statistics.refusal_count += 1;
-        let submissions = request.submissions.iter().map(|submission| submission.id).collect();
-        context.events.push_back(ClientEvent::Refused { submissions, operator, cause });
-        // One honest replica relays a request to the others, so two that hold it suffice.
-        let connected = context.sessions.list_connected(request.signed.shard);
-        let holders = (recipients.iter())
-            .filter(|&holder| connected.contains(holder) && !request.refusers.contains(holder));
-        if holders.count() < WEAK_QUORUM {
-            self.schedule_retry(context, digest);
-        }
-    }
-
-    /// Sends the same bytes again to an operator that has opened a new session.
-    pub fn retransmit_requests(&mut self, context: &mut Context, operator: OperatorId) {
-        for request in self.requests.iter().filter(|request| !request.needs_retry) {
-            if request.get_options().recipients.contains(operator) {
-                let message = ClientMessage::Submit(request.signed.clone());
-                let operators = OperatorSet::from_iter([operator]);
-                context.sessions.send_message(request.signed.shard, operators, &message);
-            }
-        }
-    }
-
-    /// Schedules a retry of all requests, because their results may have been lost.
-    pub fn retry_all(&mut self, now: Timestamp) {
-        for request in &mut self.requests {
-            request.needs_retry = true;
-            self.retry_at = Some(now);
-        }
-    }
-
-    /// Signs the refused, skipped and expired requests again, once the backoff has passed.
-    pub fn retry_requests(
-        &mut self,
-        context: &mut Context,
-        space: NumberSpace,
-        digests: &mut DigestIndex,
-    ) {
-        let Some(time) = context.sessions.estimate_time(context.now, space.shard) else { return };
-        let is_due =
-            |request: &InFlightRequest| request.needs_retry || request.signed.expires_at < time;
-        if let Some(request) = self.requests.iter().find(|request| is_due(request)) {
-            self.start_backoff(context, request.signed.digest());
-        }
-        if self.retry_at.take_if(|retry_at| *retry_at <= context.now).is_none() {
-            return;
-        }
-        self.retry_count += 1;
-        for index in 0..self.requests.len() {
-            if !is_due(&self.requests[index]) {
-                continue;
-            }
-            let after = self.find_predecessor(&self.requests[index].submissions[0], index);
-            let request = &mut self.requests[index];
-            digests.remove(&request.signed.digest());
-            let draft = create_request(context, space, time, &request.submissions, after);
-            request.signed = send_requests(context, vec![draft], &request.submissions[0]).remove(0);
-            digests.insert(request.signed.digest(), space);
-            request.max_expires_at = request.max_expires_at.max(request.signed.expires_at);
-            request.refusers = OperatorSet::EMPTY;
-            request.needs_retry = false;
-            request.was_retried = true;
-            context.statistics.retry_count += 1;
-        }
     }
 
     /// Removes the submissions whose deadline has passed. Returns the unsent and the sent ones.
@@ -318,33 +247,31 @@ impl Pipeline {
         now: Timestamp,
         digests: &mut DigestIndex,
     ) -> (VecDeque<Submission>, Vec<SentSubmission>) {
-        let mut unsent = extract_overdue(&mut self.chained_queue, now);
-        unsent.append(&mut extract_overdue(&mut self.unchained_queue, now));
+        let mut unsent = self.chained_queue.take_overdue(now);
+        unsent.append(&mut self.unchained_queue.take_overdue(now));
         let mut sent = Vec::new();
         let mut numbers = foldhash::HashSet::default();
         self.requests.retain_mut(|request| {
-            request.needs_retry |=
-                request.signed.after.is_some_and(|after| numbers.contains(&after));
+            if request.signed.after.is_some_and(|after| numbers.contains(&after)) {
+                request.mark_for_retry();
+            }
             for submission in extract_overdue(&mut request.submissions, now) {
                 numbers.insert(submission.event.number);
                 sent.push(request.to_sent(submission));
             }
             if request.submissions.is_empty() {
-                digests.remove(&request.signed.digest());
+                digests.remove(&request.digest);
             }
             !request.submissions.is_empty()
         });
+        let in_flight = self.requests.iter().flat_map(|request| &request.submissions);
+        self.next_scan_at = (in_flight.map(Submission::get_deadline))
+            .chain(self.chained_queue.find_next_deadline())
+            .chain(self.unchained_queue.find_next_deadline())
+            .fold(now + SCAN_INTERVAL, Ord::min);
+        self.trim_referenced_numbers();
         (unsent, sent)
     }
-}
-
-fn extract_overdue(submissions: &mut VecDeque<Submission>, now: Timestamp) -> VecDeque<Submission> {
-    if !submissions.iter().any(|submission| submission.is_overdue(now)) {
-        return VecDeque::new();
-    }
-    let (overdue, remaining) = submissions.drain(..).partition(|item| item.is_overdue(now));
-    *submissions = remaining;
-    overdue
 }
 
 /// Creates one version of a request. It expires no later than any submission's deadline.

@@ -1,0 +1,74 @@
+//! Submissions that have not been sent.
+
+use super::{REQUEST_OVERHEAD_BYTES, Submission};
+use qcx_protocol::Timestamp;
+use qcx_protocol::request::MAX_REQUEST_BYTES;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub(super) struct SubmissionQueue {
+    submissions: VecDeque<Submission>,
+    /// Otherwise, as with one timeout for all calls, the overdue submissions are a prefix.
+    has_unsorted_deadlines: bool,
+}
+
+impl SubmissionQueue {
+    pub fn is_empty(&self) -> bool {
+        self.submissions.is_empty()
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Submission> {
+        self.submissions.iter()
+    }
+
+    pub fn push(&mut self, submission: Submission) {
+        self.has_unsorted_deadlines = self.submissions.back().is_some_and(|last| {
+            self.has_unsorted_deadlines || last.get_deadline() > submission.get_deadline()
+        });
+        self.submissions.push_back(submission);
+    }
+
+    /// Removes the longest prefix that fits in one request.
+    pub fn take_batch(&mut self, max_event_count: usize) -> Option<VecDeque<Submission>> {
+        let first = self.submissions.front()?;
+        let max_count =
+            first.approved.as_ref().map_or(max_event_count, |approved| approved.events.len());
+        let mut byte_count = REQUEST_OVERHEAD_BYTES;
+        let batch = self.iter().take(max_count).take_while(|submission| {
+            byte_count += submission.event_byte_count;
+            byte_count <= MAX_REQUEST_BYTES && submission.can_share_request(first)
+        });
+        let count = batch.count();
+        Some(if count == self.submissions.len() {
+            std::mem::take(&mut self.submissions)
+        } else {
+            self.submissions.drain(..count).collect()
+        })
+    }
+
+    pub fn take_overdue(&mut self, now: Timestamp) -> VecDeque<Submission> {
+        if self.has_unsorted_deadlines {
+            return extract_overdue(&mut self.submissions, now);
+        }
+        let count = self.iter().take_while(|submission| submission.get_deadline() <= now).count();
+        self.submissions.drain(..count).collect()
+    }
+
+    pub fn find_next_deadline(&self) -> Option<Timestamp> {
+        let count = if self.has_unsorted_deadlines { usize::MAX } else { 1 };
+        self.iter().take(count).map(Submission::get_deadline).min()
+    }
+}
+
+pub(super) fn extract_overdue(
+    submissions: &mut VecDeque<Submission>,
+    now: Timestamp,
+) -> VecDeque<Submission> {
+    let is_overdue = |submission: &Submission| submission.get_deadline() <= now;
+    if !submissions.iter().any(is_overdue) {
+        return VecDeque::new();
+    }
+    let (overdue, remaining) = submissions.drain(..).partition(is_overdue);
+    *submissions = remaining;
+    overdue
+}

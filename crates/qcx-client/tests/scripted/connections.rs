@@ -1,0 +1,62 @@
+//! Silent and missing connections.
+
+use crate::venue::*;
+
+fn list_connection_counts(venue: &Venue) -> [usize; OPERATOR_COUNT] {
+    venue.replicas.each_ref().map(|replica| replica.connection_count)
+}
+
+#[test]
+fn order_completes_within_two_seconds_after_connections_fail_silently() {
+    for idle_ms in (0..8000).step_by(700) {
+        let mut venue = Venue::new();
+        venue.update_replicas(|replica| (replica.is_delayed, replica.is_censoring) = (true, true));
+        let run_until_reconnected = |venue: &mut Venue, duration_ms| {
+            for _ in 0..duration_ms / 5 {
+                venue.run_milliseconds(5);
+                venue.update_replicas(|replica| {
+                    replica.is_delayed = replica.connection_count == 1;
+                    replica.is_censoring = replica.is_delayed;
+                });
+            }
+        };
+        run_until_reconnected(&mut venue, idle_ms);
+        let id = venue.submit_event(create_buy(1));
+        run_until_reconnected(&mut venue, 1600);
+        assert!(matches!(venue.find_result(id), Some(Ok(_))), "after {idle_ms} ms");
+    }
+}
+
+#[test]
+fn stalled_venue_and_paused_caller_keep_their_connections() {
+    let mut venue = Venue::new();
+    venue.is_stalled = true;
+    venue.submit_event(create_buy(1));
+    venue.flush_client();
+    venue.time = venue.time + Duration::from_secs(30);
+    venue.run_milliseconds(10_000);
+    assert_eq!(list_connection_counts(&venue), [1; OPERATOR_COUNT]);
+}
+
+#[test]
+fn new_client_trades_through_two_nodes_only_if_their_clocks_agree() {
+    for (clock_error, is_expected) in [(Duration::ZERO, true), (Duration::from_secs(5), false)] {
+        let mut venue = Venue::new();
+        (0..OPERATOR_COUNT).for_each(|node| venue.disconnect_node(node));
+        venue.replicas[2..].iter_mut().for_each(|replica| replica.is_unreachable = true);
+        venue.replicas[1].set_filter(move |mut message| {
+            if let NodeMessage::Welcome { time, .. } | NodeMessage::Pong { time, .. } = &mut message
+            {
+                *time = *time + clock_error;
+            }
+            Some(message)
+        });
+        let genesis = create_test_genesis(1, 1);
+        venue.core = ClientCore::new(&genesis, &create_topology(), Default::default()).unwrap();
+        venue.origin.key = venue.core.add_key(derive_account_key(TRADER));
+        let id = venue.submit_event(create_buy(1));
+        venue.run_milliseconds(1500);
+        assert_eq!(matches!(venue.find_result(id), Some(Ok(_))), is_expected);
+        assert_eq!(venue.core.statistics().signed_request_count, u64::from(is_expected));
+    }
+}

@@ -1,0 +1,98 @@
+//! Retries while the venue sheds load.
+
+use crate::venue::*;
+
+fn set_refusal(venue: &mut Venue, refusal: Option<RefusalCause>) {
+    venue.update_replicas(|replica| replica.refusal = refusal);
+}
+
+fn submit_cancellation(venue: &mut Venue, number: u64, target: u64) -> SubmissionId {
+    let action = Action::Cancel { pair: PAIR, target: OrderNumber(target) };
+    let options = SubmitOptions { can_overtake: true, ..Default::default() };
+    venue
+        .core
+        .submit_event(venue.origin, Event { number: OrderNumber(number), action }, options)
+        .unwrap()
+}
+
+#[test]
+fn retries_of_many_accounts_add_little_load_and_drain_quickly() {
+    let mut venue = Venue::new();
+    set_refusal(&mut venue, Some(RefusalCause::Overloaded));
+    for account in (100..2100).map(AccountId) {
+        let origin = Origin { account, ..venue.origin };
+        venue.core.submit_event(origin, create_buy(1), Default::default()).unwrap();
+    }
+    venue.run_milliseconds(5000);
+    let retry_count = venue.core.statistics().retry_count;
+    assert!(retry_count < 400, "{retry_count} retries");
+    set_refusal(&mut venue, None);
+    venue.run_milliseconds(1200);
+    assert_eq!(venue.history.len(), 2 + 2000);
+}
+
+#[test]
+fn refused_requests_of_one_account_are_retried_under_one_signature() {
+    let mut venue = Venue::new();
+    set_refusal(&mut venue, Some(RefusalCause::Overloaded));
+    let mut ids = Vec::new();
+    for number in 1..=200 {
+        ids.push(venue.submit_event(create_buy(number)));
+        venue.flush_client();
+    }
+    venue.run_milliseconds(2000);
+    set_refusal(&mut venue, None);
+    venue.run_milliseconds(1100);
+    assert!(ids.iter().map(|&id| venue.get_execution(id).sequence()).is_sorted());
+    let retry_count = venue.core.statistics().retry_count;
+    assert!(retry_count < 10, "{retry_count} retries");
+}
+
+#[test]
+fn queued_events_fail_at_their_own_deadlines_in_any_order() {
+    let mut venue = Venue::new();
+    set_refusal(&mut venue, Some(RefusalCause::Overloaded));
+    venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    let timeouts_ms = [100, 300, 200, 400];
+    let ids = timeouts_ms.map(|timeout| venue.submit_with_timeout(create_buy(timeout), timeout));
+    venue.run_milliseconds(25);
+    for elapsed_ms in [100, 200, 300, 400] {
+        venue.run_milliseconds(100);
+        let has_failed = ids.map(|id| venue.find_result(id).is_some());
+        assert_eq!(has_failed, timeouts_ms.map(|timeout| timeout <= elapsed_ms));
+    }
+}
+
+#[test]
+fn cancellation_overtakes_only_the_refused_orders_that_it_does_not_depend_on() {
+    let mut venue = Venue::new();
+    venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    set_refusal(&mut venue, Some(RefusalCause::Overloaded));
+    let refused = venue.submit_event(create_buy(2));
+    venue.run_milliseconds(5);
+    set_refusal(&mut venue, None);
+    let [independent, dependent] =
+        [(3, 1), (4, 2)].map(|(number, target)| submit_cancellation(&mut venue, number, target));
+    let later = venue.submit_event(create_buy(5));
+    venue.run_milliseconds(200);
+    let ids = [independent, refused, dependent, later];
+    assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
+}
+
+#[test]
+fn later_order_waits_for_an_overtaking_cancellation_that_is_lost() {
+    let mut venue = Venue::new();
+    set_refusal(&mut venue, Some(RefusalCause::Overloaded));
+    let refused = venue.submit_event(create_buy(2));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| (replica.refusal, replica.is_censoring) = (None, true));
+    let cancellation = submit_cancellation(&mut venue, 3, 1);
+    let later = venue.submit_event(create_buy(4));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    venue.run_milliseconds(3500);
+    let ids = [refused, cancellation, later];
+    assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
+}
