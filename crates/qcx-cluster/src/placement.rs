@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// The number of consensus groups of a new venue, unless it has fewer shards.
-pub const DEFAULT_GROUP_COUNT: u16 = 2;
+pub const DEFAULT_GROUP_COUNT: u16 = 1;
 
 /// Returns `Genesis::shard_groups`: each shard, busiest first, joins the least loaded group.
 /// `group_count` is limited to the range from 1 to the shard count, so no group is empty.

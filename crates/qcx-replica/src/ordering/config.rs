@@ -28,8 +28,8 @@ pub struct OrderingConfig {
 impl Default for OrderingConfig {
     fn default() -> Self {
         Self {
-            segment_interval_us: 250,
-            block_interval_us: 0,
+            segment_interval_us: 500,
+            block_interval_us: 1500,
             relay_delay_us: 1000,
             min_view_timeout_ms: 40,
             leader_reputation: true,

@@ -47,7 +47,7 @@ impl Default for LoadOptions {
             client_count: const { NonZeroUsize::new(64).unwrap() },
             thread_count: NonZeroUsize::new(core_count.get() / 4).unwrap_or(NonZeroUsize::MIN),
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
-            send_interval: Duration::from_micros(250),
+            send_interval: Duration::from_millis(1),
             stall_timeout: Duration::from_secs(30),
             is_recording: false,
             probes_per_second: 0,
