@@ -120,12 +120,33 @@ pub struct SignedBytes<'a> {
 impl SignedBytes<'_> {
     #[must_use]
     pub fn verify(&self, domain: SignatureDomain, cluster_id: &Digest) -> bool {
-        let (key, signature, message) = self.as_library_types();
-        key.verify(&domain.to_namespace(cluster_id), message, &signature)
+        let namespace = domain.to_namespace(cluster_id);
+        if is_avx2_fastest() {
+            self.verify_with::<Avx2Key>(&namespace)
+        } else {
+            self.verify_with::<ed25519::VerifyingKey>(&namespace)
+        }
     }
 
-    fn as_library_types(&self) -> (ed25519::VerifyingKey, ed25519::Signature, &[u8]) {
-        (convert_bytes(&self.key.0), convert_bytes(&self.signature.0), self.message)
+    fn verify_with<K: BatchVerifier>(&self, namespace: &[u8]) -> bool {
+        self.parse_for::<K>()
+            .is_some_and(|(key, signature)| key.verify(namespace, self.message, &signature))
+    }
+
+    fn parse_for<K: BatchVerifier>(&self) -> Option<(K, K::Signature)> {
+        K::decode(Copying(&self.key.0))
+            .ok()
+            .zip(K::Signature::decode(Copying(&self.signature.0)).ok())
+    }
+}
+
+/// A second ZIP-215 verifier. The first has AVX-512 IFMA, NEON and portable code, but no AVX2.
+type Avx2Key = commonware_cryptography::ed25519::PublicKey;
+
+fn is_avx2_fastest() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma"),
+        _ => false,
     }
 }
 
@@ -146,18 +167,32 @@ pub fn verify_batch(
         return items.iter().all(|item| item.verify(domain, cluster_id));
     }
     let namespace = domain.to_namespace(cluster_id);
-    let items: Vec<_> = items.into_iter().map(SignedBytes::as_library_types).collect();
-    ed25519::VerifyingKey::verify_batch(
-        rng,
-        &items,
-        |_, (public_key, signature, message)| BatchEntry {
-            namespace: &namespace,
-            message,
-            public_key,
-            signature,
-        },
-        &commonware_parallel::Sequential,
-    )
+    if is_avx2_fastest() {
+        verify_batch_with::<Avx2Key>(&namespace, &items, rng)
+    } else {
+        verify_batch_with::<ed25519::VerifyingKey>(&namespace, &items, rng)
+    }
+}
+
+fn verify_batch_with<K: BatchVerifier>(
+    namespace: &[u8],
+    items: &[&SignedBytes<'_>],
+    rng: &mut impl CryptoRng,
+) -> bool {
+    let parsed: Option<Vec<_>> = items.iter().map(|item| item.parse_for::<K>()).collect();
+    parsed.is_some_and(|parsed| {
+        K::verify_batch(
+            rng,
+            &parsed,
+            |index, (public_key, signature)| BatchEntry {
+                namespace,
+                message: items[index].message,
+                public_key,
+                signature,
+            },
+            &commonware_parallel::Sequential,
+        )
+    })
 }
 
 /// Returns one verdict per item: one batch verification, then single ones if the batch fails.
