@@ -3,9 +3,8 @@
 use crate::account::{AccountIndex, Accounts};
 use qcx_protocol::event::Event;
 use qcx_protocol::market_data::BookChange;
-use qcx_protocol::outcome::{Record, SkipCause};
-
-use qcx_protocol::{AccountId, PublicKey, ShardId, SignedRequest};
+use qcx_protocol::outcome::{Outcome, Record, SkipCause};
+use qcx_protocol::{AccountId, PublicKey, Sequence, ShardId, SignedRequest};
 use serde::Serialize;
 use std::ops::Range;
 
@@ -15,6 +14,10 @@ const MAX_CHANGES_PER_LEAF: usize = 4096;
 /// Positions of the variants of `Leaf`.
 const ACCOUNT_LEAF_TAG: u8 = 0;
 const MARKET_LEAF_TAG: u8 = 1;
+/// Position of `Record::Executed`.
+const EXECUTED_RECORD_TAG: u8 = 0;
+/// For a 64-bit value.
+const MAX_VARINT_BYTES: usize = 10;
 
 /// Equivalent to `codec::encode_into`, without its `io::Write` call for each field.
 pub(crate) fn append_encoding(value: &impl Serialize, buffer: &mut Vec<u8>) {
@@ -29,9 +32,14 @@ pub(crate) fn append_encoding(value: &impl Serialize, buffer: &mut Vec<u8>) {
             Ok(())
         }
 
-        #[inline]
+        #[inline(always)]
         fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-            self.0.extend_from_slice(bytes);
+            // Most fields are short varints, for which a call to `memcpy` is the main cost.
+            if bytes.len() <= MAX_VARINT_BYTES {
+                bytes.iter().for_each(|&byte| self.0.push(byte));
+            } else {
+                self.0.extend_from_slice(bytes);
+            }
             Ok(())
         }
 
@@ -165,7 +173,7 @@ impl BatchOutput {
         self.record_bytes.is_empty()
     }
 
-    fn encode_record(&mut self, record: &Record) -> Range<usize> {
+    fn encode_record(&mut self, record: &impl Serialize) -> Range<usize> {
         let start = self.record_bytes.len();
         append_encoding(record, &mut self.record_bytes);
         start..self.record_bytes.len()
@@ -173,6 +181,18 @@ impl BatchOutput {
 
     pub fn push_record(&mut self, routing: Routing, record: &Record) {
         let bytes = self.encode_record(record);
+        self.feed_records.push(PendingRecord { routing, bytes });
+    }
+
+    /// Equivalent to `push_record` with `Record::Executed`, without cloning `event`.
+    pub fn push_executed(
+        &mut self,
+        routing: Routing,
+        sequence: Sequence,
+        event: &Event,
+        outcome: &Outcome,
+    ) {
+        let bytes = self.encode_record(&(EXECUTED_RECORD_TAG, sequence, event, outcome));
         self.feed_records.push(PendingRecord { routing, bytes });
     }
 

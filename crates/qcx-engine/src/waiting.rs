@@ -137,7 +137,9 @@ impl WaitingRequests {
         ready: &mut VecDeque<SignedRequest>,
     ) {
         let successors = (predecessor, 0)..=(predecessor, u64::MAX);
-        while let Some((_, &slot)) = self.by_predecessor.range(successors.clone()).next() {
+        while !self.by_predecessor.is_empty()
+            && let Some((_, &slot)) = self.by_predecessor.range(successors.clone()).next()
+        {
             ready.push_back(self.remove(slot));
         }
     }

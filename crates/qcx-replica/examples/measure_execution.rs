@@ -37,8 +37,9 @@ fn measure_batch(state: &mut GroupState, batch: &CertifiedBatch) -> Duration {
 fn main() -> Result<(), Box<dyn Error>> {
     let get_path =
         |index| std::env::args().nth(index).ok_or("expected a genesis file and a group directory");
-    let parse_count =
-        |index, default: usize| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
+    let parse_count = |index, default: usize| {
+        std::env::args().nth(index).map_or(Ok(default), |text| text.parse())
+    };
     let genesis: Genesis = toml::from_str(&std::fs::read_to_string(get_path(1)?)?)?;
     let disk = Arc::new(DirectoryDisk::open_unlocked(get_path(2)?)?);
     let mut source = HistoryStore::open_read_only(disk)?;
@@ -59,7 +60,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let setup: Duration = untimed.iter().map(|batch| measure_batch(&mut state, batch)).sum();
     println!("earlier events: {setup:.1?}");
     let initial_cpu_time = read_cpu_time()?;
-    let mut durations: Vec<_> = timed.iter().map(|batch| measure_batch(&mut state, batch)).collect();
+    let mut durations: Vec<_> =
+        timed.iter().map(|batch| measure_batch(&mut state, batch)).collect();
     let [cpu, wall] = [read_cpu_time()? - initial_cpu_time, durations.iter().sum()]
         .map(|total| total.as_nanos() / event_count as u128);
     durations.sort_unstable();

@@ -5,7 +5,7 @@ use crate::account::{Account, AccountIndex};
 use crate::output::Routing;
 use crate::waiting::{NumberSpace, get_predecessor};
 use qcx_protocol::event::{Action, Authorizer, Event};
-use qcx_protocol::outcome::{Outcome, Record, SkipCause};
+use qcx_protocol::outcome::{Outcome, SkipCause};
 use qcx_protocol::request::Request;
 use qcx_protocol::{AccountId, OrderNumber, SignedRequest, Timestamp};
 use std::collections::VecDeque;
@@ -151,8 +151,7 @@ impl ShardEngine {
                 Action::Withdraw { .. } | Action::TransferOut { .. }
             ),
         };
-        let record = Record::Executed { sequence: self.sequence, event: event.clone(), outcome };
-        self.output.push_record(routing, &record);
+        self.output.push_executed(routing, self.sequence, event, &outcome);
     }
 
     fn apply_action(&mut self, account: AccountIndex, event: &Event) -> ActionResult {
