@@ -7,7 +7,7 @@ pub(crate) use levels::LevelKey;
 pub(crate) use order::{NO_SLOT, OrderSlot, RestingOrder, Slot};
 
 use crate::account::AccountIndex;
-use crate::collections::{PagedVec, SortedMap};
+use crate::collections::{Descent, PagedVec, SortedMap};
 use crate::market::MarketIndex;
 use crate::state_root::{MerkleVec, RecordVec};
 use levels::Levels;
@@ -20,17 +20,24 @@ use std::collections::BTreeMap;
 /// Identifies an order within its account. Packed, so that a key and a slot take 16 bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(Rust, packed(4))]
-struct OrderKey {
+pub(crate) struct OrderKey {
     market: MarketIndex,
     number: OrderNumber,
 }
 
-impl Ord for OrderKey {
-    /// Compares `(market, number)` as one integer, which needs no branch.
+pub(crate) type OrderDescent<'a> = Descent<'a, OrderKey, OrderSlot>;
+
+impl OrderKey {
+    /// `(market, number)` as one integer, whose comparison needs no branch.
     #[inline]
+    fn to_integer(self) -> u128 {
+        u128::from(self.market) << 64 | u128::from(self.number.0)
+    }
+}
+
+impl Ord for OrderKey {
     fn cmp(&self, other: &Self) -> Ordering {
-        let to_integer = |key: &Self| u128::from(key.market) << 64 | u128::from(key.number.0);
-        to_integer(self).cmp(&to_integer(other))
+        self.to_integer().cmp(&other.to_integer())
     }
 }
 
@@ -38,13 +45,18 @@ impl PartialOrd for OrderKey {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
+
+    #[inline]
+    fn lt(&self, other: &Self) -> bool {
+        self.to_integer() < other.to_integer()
+    }
 }
 
 pub(crate) struct Books {
     pub slots: MerkleVec<Slot>,
     first_vacant: OrderSlot,
     pub levels: Levels,
-    by_account: PagedVec<SortedMap<OrderKey, OrderSlot>, 73>,
+    by_account: PagedVec<SortedMap<OrderKey, OrderSlot>, 170>,
     by_expiry: BTreeMap<(Timestamp, Sequence), OrderSlot>,
 }
 
@@ -214,13 +226,14 @@ impl Books {
         self.by_account.prefetch(account);
     }
 
-    pub fn prefetch_account_order(
+    #[inline]
+    pub fn start_descent(
         &self,
         account: AccountIndex,
         market: MarketIndex,
         number: OrderNumber,
-    ) {
-        self.by_account[account].prefetch(OrderKey { market, number });
+    ) -> Option<OrderDescent<'_>> {
+        self.by_account[account].start_descent(OrderKey { market, number })
     }
 
     /// Prefetches the orders next to the one in `slot`, and the index bucket of their level.
@@ -242,9 +255,12 @@ impl Books {
         let levels =
             orders.clone().filter_map(|order| self.levels.index.find_candidate(order.level_key()));
         levels.clone().for_each(|slot| self.levels.slots.prefetch(slot));
-        orders.for_each(|order| {
-            self.prefetch_account_order(order.account, order.market, order.number)
-        });
+        let mut descents: Vec<_> = orders
+            .filter_map(|order| self.start_descent(order.account, order.market, order.number))
+            .collect();
+        while !descents.is_empty() {
+            descents.retain_mut(Descent::prefetch_child);
+        }
         levels.for_each(|slot| self.slots.prefetch(self.levels.slots[slot].last));
     }
 }

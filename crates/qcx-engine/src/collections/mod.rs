@@ -11,7 +11,7 @@ mod tests;
 pub(crate) use number_set::NumberSet;
 pub(crate) use paged_vec::PagedVec;
 pub(crate) use slot_index::SlotIndex;
-pub(crate) use sorted_map::SortedMap;
+pub(crate) use sorted_map::{Descent, SortedMap};
 
 /// Asks the processor to load every cache line of `value`, without waiting for it.
 #[inline]

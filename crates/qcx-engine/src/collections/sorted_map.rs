@@ -1,29 +1,170 @@
-//! An ordered map that stores its entries in sorted arrays, so that a small map is one allocation
-//! and a lookup's memory is known before it is read.
+//! A B+ tree whose nodes can be prefetched one level at a time.
 
 use super::prefetch;
-use std::collections::BTreeMap;
+use arrayvec::ArrayVec;
 
-const MAX_CHUNK_LEN: usize = 32;
+/// Makes a leaf of 16-byte entries fit 256 bytes.
+const MAX_NODE_LEN: usize = 15;
+/// A node with at most this many entries merges with a sibling that has room for them.
+const MERGE_LEN: usize = 3;
+
+type Leaf<K, V> = ArrayVec<(K, V), MAX_NODE_LEN>;
+
+#[derive(Clone)]
+struct Branch<K, V> {
+    /// `bounds[i]` is at least every key of `children[i]`, and below those of `children[i + 1]`.
+    bounds: ArrayVec<K, { MAX_NODE_LEN - 1 }>,
+    children: ArrayVec<Node<K, V>, MAX_NODE_LEN>,
+}
+
+/// Between operations no node is full, and only a leaf that is the root can be empty.
+#[derive(Clone)]
+enum Node<K, V> {
+    Leaf(Box<Leaf<K, V>>),
+    Branch(Box<Branch<K, V>>),
+}
+
+/// Returns the index of `key` in `leaf`, or the index at which to insert it.
+#[inline]
+fn search_leaf<K: Ord, V>(leaf: &[(K, V)], key: K) -> Result<usize, usize> {
+    let index = leaf.partition_point(|entry| entry.0 < key);
+    if leaf.get(index).is_some_and(|entry| entry.0 == key) { Ok(index) } else { Err(index) }
+}
+
+impl<K: Copy + Ord, V: Copy> Branch<K, V> {
+    #[inline]
+    fn find_child(&self, key: K) -> usize {
+        self.bounds.partition_point(|&bound| bound < key)
+    }
+
+    /// Removes the child at `index` if it is empty, or merges it with a sibling if both fit a node.
+    fn merge_child(&mut self, index: usize) {
+        if self.children[index].len() == 0 {
+            self.children.remove(index);
+            self.bounds.pop_at(index.saturating_sub(1));
+            return;
+        }
+        let index = index.saturating_sub(1);
+        let [left, right, ..] = &self.children[index..] else { return };
+        if left.len() + right.len() > MAX_NODE_LEN - MERGE_LEN {
+            return;
+        }
+        let bound = self.bounds.remove(index);
+        match (self.children.remove(index + 1), &mut self.children[index]) {
+            (Node::Leaf(right), Node::Leaf(left)) => left.extend(*right),
+            (Node::Branch(right), Node::Branch(left)) => {
+                left.bounds.push(bound);
+                left.bounds.extend(right.bounds);
+                left.children.extend(right.children);
+            }
+            _ => unreachable!("siblings have the same height"),
+        }
+    }
+}
+
+impl<K: Copy + Ord, V: Copy> Node<K, V> {
+    fn len(&self) -> usize {
+        match self {
+            Self::Leaf(leaf) => leaf.len(),
+            Self::Branch(branch) => branch.children.len(),
+        }
+    }
+
+    /// If the node splits, returns its new upper bound and its new right sibling.
+    fn insert(&mut self, key: K, value: V) -> Option<(K, Self)> {
+        // Splitting at the insertion index leaves nearly full nodes behind increasing keys.
+        let select_split =
+            |index: usize| index.clamp(MAX_NODE_LEN / 2, MAX_NODE_LEN - MERGE_LEN - 1);
+        match self {
+            Self::Leaf(leaf) => {
+                let index = search_leaf(leaf, key).expect_err("the key is already present");
+                leaf.insert(index, (key, value));
+                leaf.is_full().then(|| {
+                    let right = Box::new(leaf.drain(select_split(index)..).collect());
+                    (leaf[leaf.len() - 1].0, Self::Leaf(right))
+                })
+            }
+            Self::Branch(branch) => {
+                let index = branch.find_child(key);
+                let (bound, sibling) = branch.children[index].insert(key, value)?;
+                branch.bounds.insert(index, bound);
+                branch.children.insert(index + 1, sibling);
+                branch.children.is_full().then(|| {
+                    let split = select_split(index);
+                    let bounds = branch.bounds.drain(split..).collect();
+                    let children = branch.children.drain(split..).collect();
+                    let right = Self::Branch(Box::new(Branch { bounds, children }));
+                    (branch.bounds.remove(split - 1), right)
+                })
+            }
+        }
+    }
+
+    fn remove(&mut self, key: K) {
+        match self {
+            Self::Leaf(leaf) => {
+                let index = search_leaf(leaf, key).expect("the removed key is present");
+                leaf.copy_within(index + 1.., index);
+                leaf.pop();
+            }
+            Self::Branch(branch) => {
+                let index = branch.find_child(key);
+                branch.children[index].remove(key);
+                if branch.children[index].len() <= MERGE_LEN {
+                    branch.merge_child(index);
+                }
+            }
+        }
+    }
+}
+
+/// A search whose next node has been prefetched but not read.
+#[derive(Clone, Copy)]
+pub(crate) struct Descent<'a, K, V> {
+    node: &'a Node<K, V>,
+    key: K,
+}
+
+impl<K: Copy + Ord, V: Copy> Descent<'_, K, V> {
+    #[inline]
+    fn prefetch_node(&self) {
+        match self.node {
+            Node::Leaf(leaf) => prefetch(&**leaf),
+            Node::Branch(branch) => prefetch(&**branch),
+        }
+    }
+
+    /// Descends one level. Returns `false` if the search was already at its leaf.
+    #[inline]
+    pub fn prefetch_child(&mut self) -> bool {
+        let Node::Branch(branch) = self.node else { return false };
+        self.node = &branch.children[branch.find_child(self.key)];
+        self.prefetch_node();
+        true
+    }
+
+    #[inline]
+    pub fn find_value(mut self) -> Option<V> {
+        loop {
+            match self.node {
+                Node::Leaf(leaf) => return Some(leaf[search_leaf(leaf, self.key).ok()?].1),
+                Node::Branch(branch) => self.node = &branch.children[branch.find_child(self.key)],
+            }
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct SortedMap<K, V> {
-    /// Non-empty chunks, by an inclusive upper bound of their keys.
-    lower_chunks: BTreeMap<K, Vec<(K, V)>>,
-    /// The entries above every bound.
-    last_chunk: Vec<(K, V)>,
+    /// `None` until the first insertion. A branch here has at least two children.
+    root: Option<Node<K, V>>,
     len: usize,
 }
 
 impl<K, V> Default for SortedMap<K, V> {
     fn default() -> Self {
-        Self { lower_chunks: BTreeMap::new(), last_chunk: Vec::new(), len: 0 }
+        Self { root: None, len: 0 }
     }
-}
-
-/// Returns the index of `key` in `chunk`, or the index at which to insert it.
-fn search_chunk<K: Ord, V>(chunk: &[(K, V)], key: K) -> Result<usize, usize> {
-    chunk.binary_search_by(|entry| entry.0.cmp(&key))
 }
 
 impl<K: Copy + Ord, V: Copy> SortedMap<K, V> {
@@ -31,57 +172,51 @@ impl<K: Copy + Ord, V: Copy> SortedMap<K, V> {
         self.len
     }
 
-    fn get_chunk(&self, key: K) -> &[(K, V)] {
-        self.lower_chunks.range(key..).next().map_or(&self.last_chunk, |(_, chunk)| chunk)
-    }
-
-    /// Returns the chunk for `key`, and its bound unless it is the last chunk.
-    fn get_chunk_mut(&mut self, key: K) -> (Option<K>, &mut Vec<(K, V)>) {
-        match self.lower_chunks.range_mut(key..).next() {
-            Some((&bound, chunk)) => (Some(bound), chunk),
-            None => (None, &mut self.last_chunk),
-        }
-    }
-
-    pub fn prefetch(&self, key: K) {
-        prefetch(self.get_chunk(key));
+    #[inline]
+    pub fn start_descent(&self, key: K) -> Option<Descent<'_, K, V>> {
+        Some(Descent { node: self.root.as_ref()?, key }).inspect(Descent::prefetch_node)
     }
 
     pub fn get(&self, key: K) -> Option<V> {
-        let chunk = self.get_chunk(key);
-        search_chunk(chunk, key).ok().map(|index| chunk[index].1)
+        Descent { node: self.root.as_ref()?, key }.find_value()
     }
 
     /// The map must not contain `key`.
     pub fn insert(&mut self, key: K, value: V) {
-        let (_, chunk) = self.get_chunk_mut(key);
-        if chunk.len() == MAX_CHUNK_LEN {
-            let lower_half: Vec<_> = chunk.drain(..MAX_CHUNK_LEN / 2).collect();
-            self.lower_chunks.insert(lower_half[MAX_CHUNK_LEN / 2 - 1].0, lower_half);
-            return self.insert(key, value);
+        let mut root = self.root.take().unwrap_or_else(|| Node::Leaf(Box::default()));
+        if let Some((bound, sibling)) = root.insert(key, value) {
+            let (bounds, children) =
+                (ArrayVec::from_iter([bound]), ArrayVec::from_iter([root, sibling]));
+            root = Node::Branch(Box::new(Branch { bounds, children }));
         }
-        chunk.insert(
-            search_chunk(chunk, key).expect_err("the key is already present"),
-            (key, value),
-        );
+        self.root = Some(root);
         self.len += 1;
     }
 
     /// The map must contain `key`.
     pub fn remove(&mut self, key: K) {
-        let (bound, chunk) = self.get_chunk_mut(key);
-        chunk.remove(search_chunk(chunk, key).expect("the removed key is present"));
-        match bound {
-            Some(bound) if chunk.is_empty() => drop(self.lower_chunks.remove(&bound)),
-            Some(_) if chunk.len() <= chunk.capacity() / 4 => chunk.shrink_to_fit(),
-            _ => {}
+        self.root.as_mut().expect("the removed key is present").remove(key);
+        while let Some(Node::Branch(branch)) = &mut self.root
+            && branch.children.len() == 1
+        {
+            self.root = branch.children.pop();
         }
         self.len -= 1;
     }
 
     /// Iterates in key order over the entries with a key of at least `first`.
     pub fn iter_from(&self, first: K) -> impl Iterator<Item = (K, V)> {
-        let lower_entries = self.lower_chunks.range(first..).flat_map(|(_, chunk)| chunk);
-        lower_entries.chain(&self.last_chunk).copied().skip_while(move |&(key, _)| key < first)
+        let mut stack = Vec::from_iter(&self.root);
+        let leaves = std::iter::from_fn(move || {
+            loop {
+                match stack.pop()? {
+                    Node::Leaf(leaf) => return Some(leaf.as_slice()),
+                    Node::Branch(branch) => {
+                        stack.extend(branch.children[branch.find_child(first)..].iter().rev());
+                    }
+                }
+            }
+        });
+        leaves.flatten().copied().skip_while(move |&(key, _)| key < first)
     }
 }

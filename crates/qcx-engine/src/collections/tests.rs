@@ -79,3 +79,29 @@ fn number_set_merges_ranges_when_gaps_close() {
     }
     assert!(codec::encode(&set).len() < 16);
 }
+
+#[test]
+fn sorted_map_grows_and_shrinks_by_several_levels() {
+    const KEY_COUNT: u64 = 10_000;
+    let strides = [1, 7_919, KEY_COUNT - 1];
+    for (insertion_stride, removal_stride) in itertools::iproduct!(strides, strides) {
+        let (mut sorted, mut expected) = (SortedMap::default(), BTreeMap::new());
+        for (stride, index) in
+            itertools::iproduct!([insertion_stride, removal_stride], 0..KEY_COUNT)
+        {
+            let key = index * stride % KEY_COUNT;
+            assert_eq!(sorted.get(key), expected.get(&key).copied());
+            if expected.remove(&key).is_some() {
+                sorted.remove(key);
+            } else {
+                sorted.insert(key, index);
+                expected.insert(key, index);
+            }
+            if index % 500 == 0 {
+                let entries = expected.range(key / 2..).map(|(&key, &value)| (key, value));
+                assert!(sorted.iter_from(key / 2).eq(entries));
+            }
+        }
+        assert_eq!((sorted.len(), sorted.iter_from(0).next()), (0, None));
+    }
+}

@@ -6,7 +6,7 @@
 
 use super::ShardEngine;
 use crate::account::AccountIndex;
-use crate::book::{LevelKey, OrderSlot};
+use crate::book::{LevelKey, OrderDescent, OrderSlot};
 use crate::collections::prefetch;
 use crate::ledger::BalanceSlot;
 use crate::market::MarketIndex;
@@ -60,6 +60,10 @@ fn prefetch_window(engines: &[ShardEngine], requests: &[(usize, &SignedRequest)]
     }
     lookups.retain_mut(EventLookup::prefetch_account);
     lookups.iter_mut().for_each(EventLookup::prefetch_account_contents);
+    let mut has_descended = true;
+    while std::mem::take(&mut has_descended) {
+        lookups.iter_mut().for_each(|lookup| has_descended |= lookup.prefetch_order_index());
+    }
     lookups.iter_mut().for_each(EventLookup::prefetch_target);
     lookups.iter().for_each(EventLookup::prefetch_records);
     let targets = lookups.iter().filter_map(|lookup| Some((lookup.engine, lookup.target_slot?)));
@@ -99,6 +103,8 @@ struct EventLookup<'a> {
     funding_slot: Option<BalanceSlot>,
     level_slot: Option<u32>,
     target_slot: Option<OrderSlot>,
+    target_descent: Option<OrderDescent<'a>>,
+    placement_descent: Option<OrderDescent<'a>>,
 }
 
 impl<'a> EventLookup<'a> {
@@ -131,6 +137,8 @@ impl<'a> EventLookup<'a> {
             funding_slot: None,
             level_slot: None,
             target_slot: None,
+            target_descent: None,
+            placement_descent: None,
         })
     }
 
@@ -155,10 +163,10 @@ impl<'a> EventLookup<'a> {
         let ShardEngine { accounts, books, ledger, .. } = self.engine;
         accounts[self.account].order_numbers().prefetch_ranges();
         if let Some(target) = self.target {
-            books.prefetch_account_order(self.account, self.market, target);
+            self.target_descent = books.start_descent(self.account, self.market, target);
         }
         if let Some((number, ..)) = self.placement {
-            books.prefetch_account_order(self.account, self.market, number);
+            self.placement_descent = books.start_descent(self.account, self.market, number);
             self.funding_slot =
                 ledger.index.find_candidate((Some(self.account_id), self.funding_asset));
             self.funding_slot.inspect(|&slot| ledger.entries.prefetch_directory_entry(slot));
@@ -168,11 +176,16 @@ impl<'a> EventLookup<'a> {
         }
     }
 
+    /// Returns whether a search of the account's orders has descended one more level.
+    fn prefetch_order_index(&mut self) -> bool {
+        self.target_descent.as_mut().is_some_and(OrderDescent::prefetch_child)
+            | self.placement_descent.as_mut().is_some_and(OrderDescent::prefetch_child)
+    }
+
     fn prefetch_target(&mut self) {
         let ShardEngine { accounts, books, .. } = self.engine;
         accounts[self.account].order_numbers().prefetch_last_chunk();
-        self.target_slot =
-            self.target.and_then(|target| books.find_order(self.account, self.market, target));
+        self.target_slot = self.target_descent.and_then(OrderDescent::find_value);
         self.target_slot.inspect(|&slot| books.slots.prefetch_directory_entry(slot));
     }
 
