@@ -9,6 +9,7 @@
 //! Between blocks it may answer queries and call [`ShardEngine::create_snapshot`].
 
 mod account;
+mod approvals;
 mod book;
 mod collections;
 mod engine;

@@ -6,6 +6,7 @@
 
 use super::ShardEngine;
 use crate::account::AccountIndex;
+use crate::approvals::verify_approval_batch;
 use crate::book::{LevelKey, OrderDescent, OrderSlot};
 use crate::collections::prefetch;
 use crate::ledger::BalanceSlot;
@@ -19,7 +20,8 @@ const REQUESTS_PER_WINDOW: usize = 32;
 const EVENTS_PER_WINDOW: usize = 64;
 
 /// Equivalent to `engines[index].execute_request(request, time)` for each `(index, request)` in
-/// order, and faster when the state is larger than the processor's caches.
+/// order, and faster when the state is larger than the processor's caches. The engines must
+/// belong to one venue.
 pub fn execute_requests<'a>(
     engines: &mut [ShardEngine],
     requests: impl IntoIterator<Item = (usize, &'a SignedRequest)>,
@@ -28,13 +30,15 @@ pub fn execute_requests<'a>(
     let requests: Vec<_> = requests.into_iter().collect();
     for mut requests in requests.chunks(REQUESTS_PER_WINDOW) {
         requests.iter().for_each(|(_, request)| prefetch::<Request>(request));
+        let signed_requests = requests.iter().map(|&(_, request)| request);
+        let mut approvers = verify_approval_batch(&engines[0].venue, signed_requests).into_iter();
         while !requests.is_empty() {
             let request_count = prefetch_window(engines, requests);
             let window;
             (window, requests) = requests.split_at(request_count);
-            window
-                .iter()
-                .for_each(|&(index, request)| engines[index].execute_request(request, time));
+            for (&(index, request), approver) in window.iter().zip(&mut approvers) {
+                engines[index].execute_approved_request(request, approver, time);
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::{ActionResult, ShardEngine};
 use crate::account::{Account, AccountIndex};
+use crate::approvals::is_approved;
 use crate::output::Routing;
 use crate::waiting::{NumberSpace, get_predecessor};
 use qcx_protocol::event::{Action, Authorizer, Event};
@@ -24,8 +25,23 @@ impl ShardEngine {
     /// The caller has verified the request's own signature. Approvals are verified here. Delivering
     /// a request again executes none of its events twice.
     pub fn execute_request(&mut self, request: &SignedRequest, time: Timestamp) {
+        self.execute_approved_request(request, None, time);
+    }
+
+    /// The caller has verified that `approver` approved `request`.
+    pub(super) fn execute_approved_request(
+        &mut self,
+        request: &SignedRequest,
+        approver: Option<Authorizer>,
+        time: Timestamp,
+    ) {
         self.advance_time(time);
         let mut context = self.create_context(request);
+        match approver {
+            Some(Authorizer::Custodians) => context.has_custodian_approval = Some(true),
+            Some(Authorizer::Administrators) => context.has_administrator_approval = Some(true),
+            _ => {}
+        }
         if let Some((space, number)) = get_predecessor(request)
             && !self.is_used(&context, space.1, number)
             && self.has_executable_event(&mut context)
@@ -73,9 +89,9 @@ impl ShardEngine {
                 _ => account.is_owner(&request.key),
             }),
             Authorizer::Custodians => *(context.has_custodian_approval)
-                .get_or_insert_with(|| venue.is_approved(&venue.genesis.custodians, request)),
+                .get_or_insert_with(|| is_approved(venue, Authorizer::Custodians, request)),
             Authorizer::Administrators => *(context.has_administrator_approval)
-                .get_or_insert_with(|| venue.is_approved(&venue.genesis.administrators, request)),
+                .get_or_insert_with(|| is_approved(venue, Authorizer::Administrators, request)),
         };
         is_permitted && request.shard == self.shard
     }

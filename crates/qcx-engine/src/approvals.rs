@@ -1,0 +1,90 @@
+//! Verification of the approvals of custodians and administrators.
+
+use crate::Venue;
+use qcx_protocol::event::Authorizer;
+use qcx_protocol::hash::HashDomain;
+use qcx_protocol::request::{Approval, ApprovalStatement, Request};
+use qcx_protocol::signature::{SignatureDomain, SignedBytes, verify_batch};
+use qcx_protocol::{SignedRequest, codec};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+
+const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/approval-coefficients");
+
+/// The unverified approvals of the first `threshold` distinct keys of an authority. Ignoring the
+/// others bounds the verifications that a request from any key can cause.
+struct SelectedApprovals {
+    message: Vec<u8>,
+    approvals: Vec<Approval>,
+}
+
+impl SelectedApprovals {
+    fn new(venue: &Venue, authorizer: Authorizer, request: &Request) -> Option<Self> {
+        let authority = match authorizer {
+            Authorizer::Custodians => &venue.genesis.custodians,
+            Authorizer::Administrators => &venue.genesis.administrators,
+            Authorizer::Account | Authorizer::AccountManagement => return None,
+        };
+        let Request { shard, account, ref events, .. } = *request;
+        let mut approvals: Vec<Approval> = Vec::new();
+        for &approval in &request.approvals {
+            let is_repeated = approvals.iter().any(|other| other.key == approval.key);
+            if is_repeated || !authority.keys.contains(&approval.key) {
+                continue;
+            }
+            approvals.push(approval);
+            if approvals.len() == usize::from(authority.threshold) {
+                let message = codec::encode(&ApprovalStatement { shard, account, events });
+                return Some(Self { message, approvals });
+            }
+        }
+        None
+    }
+
+    fn list_signatures(&self) -> impl Iterator<Item = SignedBytes<'_>> {
+        let message = &self.message;
+        self.approvals.iter().map(|&Approval { key, signature }| SignedBytes {
+            key,
+            message,
+            signature,
+        })
+    }
+}
+
+pub(crate) fn is_approved(venue: &Venue, authorizer: Authorizer, request: &Request) -> bool {
+    let cluster_id = &venue.genesis_committee.cluster_id;
+    SelectedApprovals::new(venue, authorizer, request).is_some_and(|selected| {
+        selected.list_signatures().all(|item| item.verify(SignatureDomain::Approval, cluster_id))
+    })
+}
+
+/// Verifies the approvals for the first event of each request in one batch. For each request,
+/// returns an authorizer for which `is_approved` holds, or `None` if none is known.
+pub(crate) fn verify_approval_batch<'a>(
+    venue: &Venue,
+    requests: impl ExactSizeIterator<Item = &'a SignedRequest>,
+) -> Vec<Option<Authorizer>> {
+    let mut authorizers = vec![None; requests.len()];
+    let (mut selections, mut digests) = (Vec::new(), Vec::new());
+    for (index, request) in
+        requests.enumerate().filter(|(_, request)| !request.approvals.is_empty())
+    {
+        let authorizer = request.events[0].action.authorizer();
+        if let Some(selected) = SelectedApprovals::new(venue, authorizer, request) {
+            authorizers[index] = Some(authorizer);
+            selections.push(selected);
+            digests.push(request.digest());
+        }
+    }
+    if !selections.is_empty() {
+        let items: Vec<_> =
+            selections.iter().flat_map(SelectedApprovals::list_signatures).collect();
+        // Fiat-Shamir: the digests cover every item, so no signer can predict the coefficients.
+        let mut rng = ChaCha20Rng::from_seed(COEFFICIENT_DOMAIN.hash_value(&digests).0);
+        let cluster_id = &venue.genesis_committee.cluster_id;
+        if !verify_batch(SignatureDomain::Approval, cluster_id, &items, &mut rng) {
+            authorizers.fill(None);
+        }
+    }
+    authorizers
+}
