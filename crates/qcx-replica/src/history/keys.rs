@@ -31,7 +31,30 @@ enum LeafPrefix {
     Market { shard: ShardId, feed_index: u64 },
 }
 
+/// Decodes like `Leaf`, but stops before any record.
+#[derive(Deserialize, PartialEq)]
+enum LeafOwner {
+    Account(ShardId, AccountId),
+    Market(ShardId),
+}
+
 impl IndexKey {
+    /// Decodes the records of a certified `leaf` only if it belongs to this key's feed.
+    pub fn is_in_leaf(self, leaf: &[u8]) -> bool {
+        let owner = match self {
+            Self::Outcome { shard, account, .. }
+            | Self::Feed { shard, account: Some(account), .. } => {
+                LeafOwner::Account(shard, account)
+            }
+            Self::Feed { shard, account: None, .. } => LeafOwner::Market(shard),
+        };
+        let mut is_match = false;
+        if postcard::from_bytes(leaf) == Ok(owner) {
+            visit_leaf_keys(leaf, |key| is_match |= key == self);
+        }
+        is_match
+    }
+
     /// Returns the key of the first leaf that `lookup` asks for.
     pub fn from_lookup(lookup: &Lookup) -> Self {
         match *lookup {

@@ -1,7 +1,6 @@
 //! One search of history, in steps of bounded work.
 
-use super::batch::build_outcome_tree;
-use super::keys::{IndexKey, visit_leaf_keys};
+use super::keys::IndexKey;
 use super::store::BatchStore;
 use qcx_protocol::message::{Lookup, ProvenLeaf, ProvenLeaves};
 use qcx_protocol::{Digest, Height};
@@ -113,21 +112,19 @@ impl Search {
         height: Height,
         cost: &mut usize,
     ) -> io::Result<()> {
-        let results = store.read_results(height)?;
+        let cached = store.read_results(height)?;
         self.candidates.pop();
-        let Some(results) = results else {
+        let Some(cached) = cached else {
             self.has_skipped_gap = true;
             return Ok(());
         };
+        let results = &cached.results;
         *cost += results.leaves.len();
-        let tree = build_outcome_tree(&results.leaves);
         let mut leaves = Vec::new();
         for (leaf_index, bytes) in (0..).zip(&results.leaves) {
             let Some(key) = self.key else { break };
-            let mut is_match = false;
-            visit_leaf_keys(bytes, |leaf_key| is_match |= leaf_key == key);
-            if is_match {
-                let proof = tree.prove_leaf(leaf_index);
+            if key.is_in_leaf(bytes) {
+                let proof = cached.prove_leaf(leaf_index);
                 self.reply_bytes += bytes.len() + proof.siblings.len() * size_of::<Digest>();
                 // A copy, because a slice would keep the whole batch in memory.
                 leaves.push(ProvenLeaf { bytes: bytes.to_vec().into(), proof });
@@ -135,7 +132,7 @@ impl Search {
             }
         }
         if !leaves.is_empty() {
-            self.batches.push(ProvenLeaves { header: results.certificate, leaves });
+            self.batches.push(ProvenLeaves { header: results.certificate.clone(), leaves });
             self.key = self.key.filter(|_| self.batches.len() < MAX_REPLY_BATCH_COUNT);
             self.candidates.clear();
             self.cursor = height;

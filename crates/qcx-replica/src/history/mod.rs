@@ -6,6 +6,7 @@ mod interface;
 mod keys;
 mod lookup;
 mod lookup_queue;
+mod results_cache;
 mod stage;
 mod store;
 

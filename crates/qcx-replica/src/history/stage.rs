@@ -6,7 +6,7 @@ use super::lookup_queue::LookupQueue;
 use super::store::BatchStore;
 use super::*;
 use crate::checkpoints::CheckpointInput;
-use crate::execution::{ExecutionInput, ExecutionMessage};
+use crate::execution::{CertifiedBatch, ExecutionInput, ExecutionMessage};
 use crate::frontend::FrontendNotice;
 use crate::ordering::{OrderingInput, OrderingMessage};
 use crate::stage::StageReport;
@@ -112,6 +112,8 @@ impl HistoryStage {
             HistoryInput::Append(batch) => {
                 self.store.append_batch(&batch)?;
                 self.schedule_sync(batch.certificate.header.height, now);
+                let CertifiedBatch { certificate, leaves, .. } = *batch;
+                self.store.cache.insert_results(batch::BatchResults { certificate, leaves }, 0);
             }
             HistoryInput::Installed { height } => {
                 self.checkpoint_height = self.checkpoint_height.max(height);
@@ -206,10 +208,10 @@ impl HistoryStage {
 
     /// Execution certifies and appends only the batches above the reported header.
     fn report_replay_end(&mut self, outbox: &mut Outbox) {
-        if let Some(results) =
+        if let Some(cached) =
             ignore_read_error(self.store.read_results(self.status.archived_height))
         {
-            let input = ExecutionInput::Archived(results.certificate.header);
+            let input = ExecutionInput::Archived(cached.results.certificate.header);
             outbox.push(Effect::Deliver(self.context.group, ReplicaInput::Execution(input)));
         }
     }

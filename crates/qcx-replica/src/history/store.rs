@@ -1,8 +1,9 @@
 //! Certified batches on disk, with their index.
 
 use super::HistoryConfig;
-use super::batch::{self, BatchError, BatchResults};
+use super::batch::{self, BatchError};
 use super::keys::visit_leaf_keys;
+use super::results_cache::{CachedResults, ResultsCache};
 use crate::execution::{CertifiedBatch, MAX_HEADERS_PER_MESSAGE};
 use crate::ordering::CertifiedBlock;
 use bytes::Bytes;
@@ -20,6 +21,7 @@ const MAX_READ_RECORD_COUNT: usize = MAX_HEADERS_PER_MESSAGE;
 pub struct BatchStore {
     pub records: HistoryStore,
     pub index: HistoryIndex,
+    pub cache: ResultsCache,
     pub appended_bytes: u64,
     key_hashes: Vec<u64>,
 }
@@ -33,7 +35,13 @@ impl BatchStore {
     pub fn open(disk: Arc<dyn Disk>, config: &HistoryConfig) -> io::Result<Self> {
         let records = HistoryStore::open(disk.clone(), config.segment_bytes)?;
         let index = HistoryIndex::open(disk, config.memtable_entry_count)?;
-        Ok(Self { records, index, appended_bytes: 0, key_hashes: Vec::new() })
+        Ok(Self {
+            records,
+            index,
+            cache: ResultsCache::default(),
+            appended_bytes: 0,
+            key_hashes: Vec::new(),
+        })
     }
 
     /// Stores and indexes `batch`, unless that is already done.
@@ -111,9 +119,15 @@ impl BatchStore {
         })
     }
 
-    pub fn read_results(&mut self, height: Height) -> io::Result<Option<BatchResults>> {
-        let Some(record) = self.records.read_record(height)? else { return Ok(None) };
-        Ok(Some(batch::decode_results(&record).map_err(convert_decode_error)?.0))
+    pub fn read_results(&mut self, height: Height) -> io::Result<Option<&CachedResults>> {
+        if self.cache.get_results(height).is_none()
+            && let Some(record) = self.records.read_record(height)?
+        {
+            let (results, block_bytes) =
+                batch::decode_results(&record).map_err(convert_decode_error)?;
+            self.cache.insert_results(results, block_bytes.len());
+        }
+        Ok(self.cache.get_results(height))
     }
 
     fn index_leaves(&mut self, height: Height, leaves: &[Bytes]) -> io::Result<()> {
