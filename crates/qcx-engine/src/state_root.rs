@@ -17,6 +17,8 @@ const ARITY: u32 = 4;
 const NODES_PER_PAGE: usize = 512;
 /// Digests that are computed before they are stored. More would evict their prefetched parents.
 const DIGESTS_PER_WINDOW: usize = 128;
+/// Leaves per tree. More would be evicted before they are used.
+const MAX_PREFETCH_COUNT: usize = 1024;
 const LANE_COUNT: usize = 16;
 
 pub(crate) type RecordVec<T> = PagedVec<T, 63>;
@@ -145,15 +147,21 @@ impl<T: MerkleRecord> MerkleVec<T> {
         let leaf = index / RECORDS_PER_LEAF;
         if self.tree.dirty_indexes.last() != Some(&leaf) {
             self.tree.dirty_indexes.push(leaf);
-            // The leaf's other record loads while execution continues.
-            self.records.prefetch(index ^ 1);
+        }
+    }
+
+    fn prepare_dirty_leaves(&mut self) {
+        prefetch(&self.tree.levels[..]);
+        self.tree.dirty_indexes.sort_unstable();
+        self.tree.dirty_indexes.dedup();
+        for leaf in self.tree.dirty_indexes.iter().take(MAX_PREFETCH_COUNT) {
+            self.records.prefetch(leaf * RECORDS_PER_LEAF);
+            self.records.prefetch(leaf * RECORDS_PER_LEAF + 1);
         }
     }
 
     fn collect_dirty_leaves(&mut self, inputs: &mut Vec<Node>) -> &mut Tree {
         let Self { records, tree } = self;
-        tree.dirty_indexes.sort_unstable();
-        tree.dirty_indexes.dedup();
         tree.add_levels(records.len().div_ceil(RECORDS_PER_LEAF));
         let start = inputs.len();
         inputs.resize(start + tree.dirty_indexes.len(), Node::default());
@@ -182,9 +190,9 @@ impl StateHasher {
     pub fn update_roots<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
         let mut engines: Vec<_> =
             engines.into_iter().filter(|engine| engine.root.is_none()).collect();
-        for engine in &engines {
-            prefetch(&engine.books.slots.tree.levels[..]);
-            prefetch(&engine.ledger.entries.tree.levels[..]);
+        for engine in &mut engines {
+            engine.books.slots.prepare_dirty_leaves();
+            engine.ledger.entries.prepare_dirty_leaves();
         }
         let mut trees = Vec::with_capacity(2 * engines.len());
         for engine in &mut engines {
