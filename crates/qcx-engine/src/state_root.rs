@@ -7,7 +7,6 @@ use crate::ShardEngine;
 use crate::collections::{PagedVec, prefetch};
 use qcx_protocol::Digest;
 use qcx_protocol::hash::HashDomain;
-use smallvec::SmallVec;
 
 const LEAF_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-leaf");
 const NODE_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-node");
@@ -15,9 +14,7 @@ const ROOT_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-root");
 const RECORDS_PER_LEAF: u32 = 2;
 const ARITY: u32 = 4;
 const NODES_PER_PAGE: usize = 512;
-/// Digests that are computed before they are stored. More would evict their prefetched parents.
-const DIGESTS_PER_WINDOW: usize = 128;
-/// Leaves per tree. More would be evicted before they are used.
+/// Per tree and height. More would be evicted before they are used.
 const MAX_PREFETCH_COUNT: usize = 1024;
 const LANE_COUNT: usize = 16;
 
@@ -43,8 +40,7 @@ impl Default for Node {
 /// The nodes of one height. Snapshots do not hold them, so the pages are not shared.
 #[derive(Default)]
 struct TreeLevel {
-    /// Most levels have one page, whose address then costs no cache miss.
-    pages: SmallVec<[Vec<Node>; 1]>,
+    pages: Vec<Vec<Node>>,
 }
 
 impl TreeLevel {
@@ -62,9 +58,10 @@ impl TreeLevel {
         &mut page[offset]
     }
 
-    #[inline]
-    fn get(&self, index: u32) -> Option<&Node> {
-        self.pages.get(index as usize / NODES_PER_PAGE)?.get(index as usize % NODES_PER_PAGE)
+    fn prefetch(&self, index: u32) {
+        let page = self.pages.get(index as usize / NODES_PER_PAGE);
+        page.and_then(|page| page.get(index as usize % NODES_PER_PAGE))
+            .inspect(|&node| prefetch(node));
     }
 }
 
@@ -72,36 +69,44 @@ impl TreeLevel {
 struct Tree {
     /// The digests at each height below the root, leaves first, grouped by parent.
     levels: Vec<TreeLevel>,
-    /// Indexes of the leaves to recompute.
+    /// Indexes of the digests to recompute. Between updates, these are leaves.
     dirty_indexes: Vec<u32>,
+    /// During an update, the number of digests at the current height.
+    width: u32,
     root: [u8; 32],
 }
 
 impl Tree {
-    fn add_levels(&mut self, leaf_count: u32) {
-        while u64::from(ARITY).pow(self.levels.len() as u32) < u64::from(leaf_count) {
-            // The previous root becomes the first child of a new node. On any further new level,
-            // the first child has a new descendant, so it is recomputed.
-            let mut level = TreeLevel::default();
-            level.get_mut(0).0[..32].copy_from_slice(&self.root);
-            self.levels.push(level);
+    /// Stores the `digests` of `dirty_indexes` at `height` and appends their parents to `inputs`.
+    fn store_digests(&mut self, height: usize, digests: &[[u8; 32]], inputs: &mut Vec<Node>) {
+        if self.width == 1 {
+            self.root = digests[0];
+            self.dirty_indexes.clear();
+            return;
         }
+        if height == self.levels.len() {
+            // The tree grows: its previous root becomes the first child of a new node.
+            self.levels.push(TreeLevel::default());
+            self.levels[height].get_mut(0).0[..32].copy_from_slice(&self.root);
+        }
+        let parents = &mut self.levels[height];
+        self.width = self.width.div_ceil(ARITY);
+        for (index, digest) in self.dirty_indexes.iter_mut().zip(digests) {
+            parents.get_mut(*index / ARITY).0.as_chunks_mut().0[(*index % ARITY) as usize] =
+                *digest;
+            *index /= ARITY;
+        }
+        self.dirty_indexes.dedup();
+        inputs.extend(self.dirty_indexes.iter().map(|&index| *parents.get_mut(index)));
     }
 
-    #[inline]
-    fn get_node(&self, height: usize, index: u32) -> Option<&Node> {
-        self.levels.get(height)?.get(index)
-    }
-
-    /// Returns the index of the parent, unless `digest` is the root.
-    #[inline]
-    fn store_digest(&mut self, height: usize, index: u32, digest: &[u8; 32]) -> Option<u32> {
-        let Some(parents) = self.levels.get_mut(height) else {
-            self.root = *digest;
-            return None;
-        };
-        parents.get_mut(index / ARITY).0.as_chunks_mut().0[(index % ARITY) as usize] = *digest;
-        Some(index / ARITY)
+    fn prefetch_parents(&self, height: usize) {
+        if let Some(parents) = self.levels.get(height) {
+            self.dirty_indexes
+                .iter()
+                .take(MAX_PREFETCH_COUNT)
+                .for_each(|index| parents.prefetch(index / ARITY));
+        }
     }
 }
 
@@ -136,6 +141,13 @@ impl<T: MerkleRecord> MerkleVec<T> {
         &mut self.records[index]
     }
 
+    /// Prefetches both records of the leaf that holds `index`.
+    #[inline]
+    fn prefetch_leaf(&self, index: u32) {
+        self.records.prefetch(index);
+        self.records.prefetch(index ^ 1);
+    }
+
     /// For changes to fields that `MerkleRecord::write_record` ignores.
     #[inline]
     pub fn get_unhashed_mut(&mut self, index: u32) -> &mut T {
@@ -151,18 +163,16 @@ impl<T: MerkleRecord> MerkleVec<T> {
     }
 
     fn prepare_dirty_leaves(&mut self) {
-        prefetch(&self.tree.levels[..]);
         self.tree.dirty_indexes.sort_unstable();
         self.tree.dirty_indexes.dedup();
         for leaf in self.tree.dirty_indexes.iter().take(MAX_PREFETCH_COUNT) {
-            self.records.prefetch(leaf * RECORDS_PER_LEAF);
-            self.records.prefetch(leaf * RECORDS_PER_LEAF + 1);
+            self.prefetch_leaf(leaf * RECORDS_PER_LEAF);
         }
     }
 
     fn collect_dirty_leaves(&mut self, inputs: &mut Vec<Node>) -> &mut Tree {
         let Self { records, tree } = self;
-        tree.add_levels(records.len().div_ceil(RECORDS_PER_LEAF));
+        tree.width = records.len().div_ceil(RECORDS_PER_LEAF);
         let start = inputs.len();
         inputs.resize(start + tree.dirty_indexes.len(), Node::default());
         for (leaf, input) in tree.dirty_indexes.iter().zip(&mut inputs[start..]) {
@@ -179,9 +189,7 @@ impl<T: MerkleRecord> MerkleVec<T> {
 #[derive(Default)]
 pub struct StateHasher {
     inputs: Vec<Node>,
-    /// The digests to recompute at the current height, as sorted `(tree, index)` pairs.
-    positions: Vec<(usize, u32)>,
-    parent_positions: Vec<(usize, u32)>,
+    digests: Vec<[u8; 32]>,
 }
 
 impl StateHasher {
@@ -202,72 +210,43 @@ impl StateHasher {
         self.update_trees(trees);
 
         self.inputs.extend(engines.iter_mut().map(|engine| encode_root_input(engine)));
-        let mut digests = [[0; _]; LANE_COUNT];
-        for (engines, inputs) in engines.chunks_mut(LANE_COUNT).zip(self.inputs.chunks(LANE_COUNT))
-        {
-            hash_nodes(&ROOT_DOMAIN, inputs.iter(), &mut digests);
-            for (engine, digest) in engines.iter_mut().zip(digests) {
-                engine.root = Some(Digest(digest));
-            }
+        self.hash_inputs(&ROOT_DOMAIN);
+        for (engine, &digest) in engines.into_iter().zip(&self.digests) {
+            engine.root = Some(Digest(digest));
         }
-        self.inputs.clear();
     }
 
-    /// Consumes `inputs`, which holds the dirty leaves of `trees`.
     fn update_trees(&mut self, mut trees: Vec<&mut Tree>) {
-        for (tree_index, tree) in trees.iter_mut().enumerate() {
-            self.positions.extend(tree.dirty_indexes.drain(..).map(|index| (tree_index, index)));
-        }
         let mut height = 0;
-        while !self.positions.is_empty() {
-            self.update_level(&mut trees, height);
-            std::mem::swap(&mut self.positions, &mut self.parent_positions);
-            self.parent_positions.clear();
+        while !self.inputs.is_empty() {
+            self.hash_inputs(if height == 0 { &LEAF_DOMAIN } else { &NODE_DOMAIN });
+            trees.retain(|tree| !tree.dirty_indexes.is_empty());
+            trees.iter().for_each(|tree| tree.prefetch_parents(height));
+            let mut remaining = &self.digests[..];
+            for tree in &mut trees {
+                let digests;
+                (digests, remaining) = remaining.split_at(tree.dirty_indexes.len());
+                tree.store_digests(height, digests, &mut self.inputs);
+            }
             height += 1;
         }
+    }
+
+    /// Replaces `digests` with the hashes of `inputs`, and clears `inputs`.
+    fn hash_inputs(&mut self, domain: &HashDomain) {
+        self.digests.resize(self.inputs.len().next_multiple_of(LANE_COUNT), [0; _]);
+        for (inputs, digests) in
+            self.inputs.chunks(LANE_COUNT).zip(self.digests.chunks_mut(LANE_COUNT))
+        {
+            // One padded call is faster than the calls for 8, 4, 2 and 1 lanes of a remainder.
+            let lanes: [_; LANE_COUNT] =
+                std::array::from_fn(|lane| &inputs[lane.min(inputs.len() - 1)].0);
+            let lane_count = inputs.len().next_power_of_two();
+            domain.hash_many(&lanes[..lane_count], &mut digests[..lane_count]);
+        }
+        self.digests.truncate(self.inputs.len());
         self.inputs.clear();
     }
-
-    /// Recomputes the digests at `positions` and fills `parent_positions`. Each parent loads while
-    /// its child is hashed.
-    fn update_level(&mut self, trees: &mut [&mut Tree], height: usize) {
-        let domain = if height == 0 { &LEAF_DOMAIN } else { &NODE_DOMAIN };
-        let mut leaves = self.inputs.iter();
-        let mut digests = [[[0; _]; LANE_COUNT]; DIGESTS_PER_WINDOW / LANE_COUNT];
-        for window in self.positions.chunks(DIGESTS_PER_WINDOW) {
-            for (positions, digests) in window.chunks(LANE_COUNT).zip(&mut digests) {
-                let nodes = positions.iter().map(|&(tree_index, index)| {
-                    let tree = &*trees[tree_index];
-                    tree.get_node(height, index / ARITY).inspect(|&parent| prefetch(parent));
-                    let node =
-                        if height == 0 { leaves.next() } else { tree.get_node(height - 1, index) };
-                    node.expect("each dirty position has an input")
-                });
-                hash_nodes(domain, nodes, digests);
-            }
-            for (&(tree_index, index), digest) in window.iter().zip(digests.as_flattened()) {
-                if let Some(parent) = trees[tree_index].store_digest(height, index, digest)
-                    && self.parent_positions.last() != Some(&(tree_index, parent))
-                {
-                    self.parent_positions.push((tree_index, parent));
-                }
-            }
-        }
-    }
-}
-
-/// Hashes up to `LANE_COUNT` nodes into the first elements of `digests`.
-#[inline]
-fn hash_nodes<'a>(
-    domain: &HashDomain,
-    nodes: impl ExactSizeIterator<Item = &'a Node>,
-    digests: &mut [[u8; 32]; LANE_COUNT],
-) {
-    // One padded call is faster than the calls for 8, 4, 2 and 1 lanes of a remainder.
-    let lane_count = nodes.len().next_power_of_two();
-    let mut lanes = [&[0; _]; LANE_COUNT];
-    lanes.iter_mut().zip(nodes).for_each(|(lane, node)| *lane = &node.0);
-    domain.hash_many(&lanes[..lane_count], &mut digests[..lane_count]);
 }
 
 fn encode_root_input(engine: &mut ShardEngine) -> Node {

@@ -4,48 +4,12 @@ use super::prefetch;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::{Index, IndexMut};
-use std::sync::atomic::{AtomicU64, Ordering};
 use triomphe::Arc;
 
-const PAGES_PER_DIRECTORY: usize = u64::BITS as usize;
+const PAGES_PER_DIRECTORY: usize = 64;
 
 type Page<T, const PAGE_LEN: usize> = Arc<[T; PAGE_LEN]>;
-
-struct Directory<T, const PAGE_LEN: usize> {
-    pages: Arc<[Page<T, PAGE_LEN>; PAGES_PER_DIRECTORY]>,
-    /// If bit `i` is set, `pages` and `pages[i]` have no other owner. Reading their reference counts
-    /// instead would add two cache misses to each write.
-    unique_pages: AtomicU64,
-}
-
-impl<T, const PAGE_LEN: usize> Clone for Directory<T, PAGE_LEN> {
-    fn clone(&self) -> Self {
-        self.unique_pages.store(0, Ordering::Relaxed);
-        Self { pages: self.pages.clone(), unique_pages: AtomicU64::new(0) }
-    }
-}
-
-impl<T: Clone, const PAGE_LEN: usize> Directory<T, PAGE_LEN> {
-    #[inline]
-    #[allow(unsafe_code)]
-    fn get_page_mut(&mut self, index: usize) -> &mut [T; PAGE_LEN] {
-        if *self.unique_pages.get_mut() & (1 << index) == 0 {
-            self.make_page_unique(index);
-        }
-        // SAFETY: `make_page_unique` sets the bit after `Arc::make_mut` of both pointers. Only `clone`
-        // can share them again, and it clears the bit. So the page is reachable only through `self`,
-        // which is borrowed mutably. `Arc::as_ptr` keeps the provenance of the allocation.
-        unsafe { &mut *Arc::as_ptr(&self.pages[index]).cast_mut() }
-    }
-
-    /// Not inlined, to keep the page-sized stack frame of the copy out of the caller.
-    #[cold]
-    #[inline(never)]
-    fn make_page_unique(&mut self, index: usize) {
-        Arc::make_mut(&mut Arc::make_mut(&mut self.pages)[index]);
-        *self.unique_pages.get_mut() |= 1 << index;
-    }
-}
+type Directory<T, const PAGE_LEN: usize> = Arc<[Page<T, PAGE_LEN>; PAGES_PER_DIRECTORY]>;
 
 /// A clone shares all pages. The first write to a shared page copies that page and its directory.
 /// Choose `PAGE_LEN` so that a page with its reference count just fits a power of two of bytes.
@@ -66,8 +30,7 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
         self.len = index.checked_add(1).expect("a PagedVec has fewer than 2^32 elements");
         if self.split_index(index).0 == self.directories.len() {
             let empty_page = Arc::new(std::array::from_fn(|_| T::default()));
-            let pages = Arc::new(std::array::from_fn(|_| empty_page.clone()));
-            self.directories.push(Directory { pages, unique_pages: AtomicU64::new(0) });
+            self.directories.push(Arc::new(std::array::from_fn(|_| empty_page.clone())));
         }
         self[index] = value;
         index
@@ -82,16 +45,19 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
     pub fn prefetch_directory_entry(&self, index: u32) {
         if index < self.len {
             let (directory, page, _) = self.split_index(index);
-            prefetch(&self.directories[directory].pages[page]);
+            prefetch(&self.directories[directory][page]);
+            super::prefetch_line(self.directories[directory].heap_ptr().cast());
         }
     }
 
-    /// Does nothing if `index` is out of bounds.
+    /// Prefetches what a write to `index` reads. Does nothing if `index` is out of bounds.
     #[inline]
     pub fn prefetch(&self, index: u32) {
         if index < self.len {
             let (directory, page, element) = self.split_index(index);
-            prefetch(&self.directories[directory].pages[page][element]);
+            let page = &self.directories[directory][page];
+            super::prefetch_line(page.heap_ptr().cast());
+            prefetch(&page[element]);
         }
     }
 
@@ -110,7 +76,7 @@ impl<T: Clone + Default, const PAGE_LEN: usize> Index<u32> for PagedVec<T, PAGE_
     #[inline]
     fn index(&self, index: u32) -> &T {
         let (directory, page, element) = self.split_index(index);
-        &self.directories[directory].pages[page][element]
+        &self.directories[directory][page][element]
     }
 }
 
@@ -118,7 +84,23 @@ impl<T: Clone + Default, const PAGE_LEN: usize> IndexMut<u32> for PagedVec<T, PA
     #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
         let (directory, page, element) = self.split_index(index);
-        &mut self.directories[directory].get_page_mut(page)[element]
+        let directory = make_unique(&mut self.directories[directory]);
+        &mut make_unique(&mut directory[page])[element]
+    }
+}
+
+/// `Arc::make_mut` with the copy, and its page-sized stack frame, kept out of the caller.
+#[inline]
+fn make_unique<T: Clone>(pointer: &mut Arc<T>) -> &mut T {
+    #[cold]
+    #[inline(never)]
+    fn copy_shared<T: Clone>(pointer: &mut Arc<T>) -> &mut T {
+        Arc::make_mut(pointer)
+    }
+    if pointer.is_unique() {
+        Arc::get_mut(pointer).expect("the pointer is unique")
+    } else {
+        copy_shared(pointer)
     }
 }
 
