@@ -3,7 +3,7 @@
 //! `cargo run --release -p qcx-replica --example measure_execution -- GENESIS_FILE
 //! DATA_DIRECTORY/group-0 [TIMED_EVENTS [WORKER_THREADS [MIN_EVENTS_PER_THREAD]]]`
 
-use qcx_protocol::{Genesis, GroupId};
+use qcx_protocol::{Committee, Genesis, GroupId};
 use qcx_replica::execution::{CertifiedBatch, ExecutionConfig, GroupState};
 use qcx_replica::history::decode_batch;
 use qcx_storage::{DirectoryDisk, HistoryStore};
@@ -28,9 +28,13 @@ fn read_cpu_time() -> Result<Duration, Box<dyn Error>> {
     Ok(total)
 }
 
-fn measure_batch(state: &mut GroupState, batch: &CertifiedBatch) -> Duration {
+fn measure_batch(
+    state: &mut GroupState,
+    committee: &Committee,
+    batch: &CertifiedBatch,
+) -> Duration {
     let (expected, start) = (batch.certificate.header, Instant::now());
-    assert_eq!(state.execute_block(&batch.block, expected.epoch, expected.time).header, expected);
+    assert_eq!(state.execute_block(&batch.block, committee, expected.time).header, expected);
     start.elapsed()
 }
 
@@ -54,14 +58,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     let (untimed, timed) = batches.split_at(first_timed_index.unwrap_or(0));
 
+    let committee = Committee::from_genesis(&genesis);
     let mut state = GroupState::new(&genesis, GroupId(0));
     let min_events_per_thread = parse_count(5, ExecutionConfig::default().min_events_per_thread)?;
     state.start_workers(parse_count(4, 0)?, min_events_per_thread)?;
-    let setup: Duration = untimed.iter().map(|batch| measure_batch(&mut state, batch)).sum();
+    let setup: Duration =
+        untimed.iter().map(|batch| measure_batch(&mut state, &committee, batch)).sum();
     println!("earlier events: {setup:.1?}");
     let initial_cpu_time = read_cpu_time()?;
     let mut durations: Vec<_> =
-        timed.iter().map(|batch| measure_batch(&mut state, batch)).collect();
+        timed.iter().map(|batch| measure_batch(&mut state, &committee, batch)).collect();
     let [cpu, wall] = [read_cpu_time()? - initial_cpu_time, durations.iter().sum()]
         .map(|total| total.as_nanos() / event_count as u128);
     durations.sort_unstable();
