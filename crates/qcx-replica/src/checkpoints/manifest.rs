@@ -76,11 +76,9 @@ impl Manifest {
 }
 
 impl Snapshot {
-    pub(super) fn encode_parts(&self) -> Vec<Bytes> {
-        let execution_parts =
-            (0..self.execution.part_count()).map(|index| self.execution.encode_part(index));
+    pub(super) fn into_encoded_parts(self) -> Vec<Bytes> {
         std::iter::once(codec::encode(&self.ordering))
-            .chain(execution_parts)
+            .chain(self.execution.into_encoded_parts())
             .map(Bytes::from)
             .collect()
     }

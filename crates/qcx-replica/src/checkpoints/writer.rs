@@ -18,11 +18,12 @@ impl SnapshotWriter {
     /// Encodes and drops `snapshot` at once: while it exists, execution copies each page that it
     /// changes. Only the writes are paced.
     pub fn new(context: &ReplicaContext, snapshot: Snapshot, file: CheckpointWriter) -> Self {
-        let parts = snapshot.encode_parts();
+        let height = snapshot.ordering.height;
+        let parts = snapshot.into_encoded_parts();
         let manifest = Manifest {
             cluster_id: context.cluster_id,
             group: context.group,
-            height: snapshot.ordering.height,
+            height,
             part_sizes: parts.iter().map(|part| part.len() as u64).collect(),
             chunk_digests: Vec::new(),
         };

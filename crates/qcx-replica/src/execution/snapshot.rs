@@ -41,6 +41,13 @@ impl ExecutionSnapshot {
         }
     }
 
+    /// Returns the results of `encode_part`. Each shard is released once it is encoded, so that
+    /// execution stops copying its pages.
+    pub fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        std::iter::once(self.encode_part(0))
+            .chain(self.shards.into_iter().map(|shard| shard.encode()))
+    }
+
     /// Decodes and validates the results of `encode_part`, which the caller has authenticated.
     pub fn decode(
         genesis: &Genesis,
