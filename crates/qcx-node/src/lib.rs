@@ -15,6 +15,7 @@ mod committee_watcher;
 mod config;
 mod data_directory;
 mod error;
+mod heap;
 mod identity;
 mod intake;
 mod lifecycle;
