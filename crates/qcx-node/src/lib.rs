@@ -15,7 +15,6 @@ mod committee_watcher;
 mod config;
 mod data_directory;
 mod error;
-mod heap;
 mod identity;
 mod intake;
 mod lifecycle;

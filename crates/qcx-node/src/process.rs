@@ -1,6 +1,5 @@
 //! Runs a node as the main job of a process: logging, allocator options and signals.
 
-use crate::heap::start_heap_reserve;
 use crate::{LogFormat, Node, NodeConfig, NodeError, StageWrapper};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -24,9 +23,9 @@ pub fn run_with_wrapper(
     wrapper: &mut dyn StageWrapper,
 ) -> Result<(), NodeError> {
     let _log_guard = install_logger(config.log_format)?;
+    retain_freed_memory();
     let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let node = Node::start_with_wrapper(config, wrapper)?;
-    start_heap_reserve(&node.shared.lifecycle)?;
     let (identity, config) = (&node.shared.identity, &node.shared.config);
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -73,4 +72,12 @@ fn install_logger(format: LogFormat) -> Result<WorkerGuard, NodeError> {
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
     Ok(guard)
+}
+
+/// Keeps mimalloc from returning pages to the kernel, because faulting them in again stalls the
+/// commit path. `MIMALLOC_PURGE_DELAY` takes precedence.
+fn retain_freed_memory() {
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    }
 }
