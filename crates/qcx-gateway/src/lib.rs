@@ -17,5 +17,4 @@ mod values;
 
 pub use config::{ClientSection, FixSection, GatewayConfig, create_token_file, read_token_file};
 pub use error::GatewayError;
-pub use fix::framing::find_message_size as find_fix_message_size;
 pub use gateway::Gateway;

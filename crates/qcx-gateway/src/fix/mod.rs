@@ -2,7 +2,7 @@
 //! resend, gap fill and the message store.
 
 mod connection;
-pub mod framing;
+mod framing;
 mod reports;
 mod requests;
 mod session;

@@ -4,6 +4,7 @@ mod bench;
 mod chaos;
 mod check;
 mod fairness;
+mod gateway;
 mod load;
 mod markets;
 mod node;
@@ -23,6 +24,8 @@ pub enum Command {
     Load(load::Arguments),
     /// Merge and check the records of `load`, and report the latency
     Check(check::Arguments),
+    /// Measure the latency and throughput of REST, WebSocket and FIX beside the SDK
+    Gateway(gateway::Arguments),
     /// Run a Byzantine node in a test cluster
     Node(node::Arguments),
     /// Run seeded fault scenarios in the deterministic simulator
@@ -39,6 +42,7 @@ impl Command {
             Self::Markets(arguments) => markets::run(arguments),
             Self::Load(arguments) => load::run(arguments),
             Self::Check(arguments) => check::run(arguments),
+            Self::Gateway(arguments) => gateway::run(arguments),
             Self::Node(arguments) => node::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
             Self::Fairness(arguments) => fairness::run(arguments),
