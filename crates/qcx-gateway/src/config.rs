@@ -21,9 +21,6 @@ pub struct GatewayConfig {
     pub allow_remote_clients: bool,
     pub data_directory: PathBuf,
     pub request_timeout_ms: u32,
-    /// Whether a client order ID is fsynced before its order is sent. Without it, the ID survives
-    /// a killed process but not a power loss; see `journal/gateway-latency.md` for the cost.
-    pub fsync: bool,
     pub thread_count: u16,
     pub fix: Option<FixSection>,
     pub clients: Vec<ClientSection>,
@@ -35,6 +32,10 @@ pub struct FixSection {
     pub listen_address: SocketAddr,
     /// The `TargetCompID` that clients send.
     pub comp_id: String,
+    /// Keeps sequence numbers and sent messages in memory, which raises the throughput more than
+    /// tenfold. It is off because a restart then resets every session. Turn it on above about
+    /// 1,000 events/s; see `journal/gateway-latency.md`.
+    pub in_memory_sessions: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +57,6 @@ impl Default for GatewayConfig {
             allow_remote_clients: false,
             data_directory: "data".into(),
             request_timeout_ms: 10_000,
-            fsync: true,
             thread_count: 4,
             fix: None,
             clients: Vec::new(),
@@ -66,7 +66,11 @@ impl Default for GatewayConfig {
 
 impl Default for FixSection {
     fn default() -> Self {
-        Self { listen_address: (Ipv4Addr::LOCALHOST, 9878).into(), comp_id: "QCX".to_owned() }
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, 9878).into(),
+            comp_id: "QCX".to_owned(),
+            in_memory_sessions: false,
+        }
     }
 }
 

@@ -33,9 +33,9 @@ pub enum StoreError {
     #[error(transparent)]
     Database(#[from] fjall::Error),
     #[error(transparent)]
+    Log(#[from] qcx_storage::LogError),
+    #[error(transparent)]
     Decode(#[from] qcx_protocol::codec::DecodeError),
-    #[error("another gateway process has locked it")]
-    Locked,
     #[error("it has another format version, or belongs to a venue with another genesis file")]
     WrongIdentity,
     #[error("a referenced record is missing")]

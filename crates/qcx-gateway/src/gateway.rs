@@ -3,7 +3,7 @@
 use crate::clients::Clients;
 use crate::health::HealthMonitor;
 use crate::market_data::MarketData;
-use crate::orders::{OrderEntry, Receipts};
+use crate::orders::{OrderEntry, OrderEntryGuard, Receipts};
 use crate::{GatewayConfig, GatewayError, fix, http};
 use qcx_client::{Client, ClientConfig};
 use qcx_protocol::topology::Topology;
@@ -39,7 +39,7 @@ pub fn iter_shards(sdk: &Client) -> impl Iterator<Item = ShardId> + use<> {
 pub struct Gateway {
     pub http_address: SocketAddr,
     pub fix_address: Option<SocketAddr>,
-    orders: Arc<OrderEntry>,
+    _orders: OrderEntryGuard,
     tasks: Tasks,
     signals: [Signal; 2],
     runtime: Runtime,
@@ -64,9 +64,9 @@ impl Gateway {
         let sdk_config = ClientConfig { seed: rand::random(), ..ClientConfig::default() };
         let sdk = Client::new(genesis, topology, sdk_config)?.with_timeout(timeout);
         let mut tasks = Tasks::new();
-        let orders = Arc::new(OrderEntry::open(config, &sdk, &clients)?);
+        let orders = OrderEntry::start(config, &sdk, &clients, &mut tasks)?;
         let services = Arc::new(Services {
-            orders: orders.clone(),
+            orders: orders.0.clone(),
             receipts: Receipts::new(topology, timeout),
             market_data: MarketData::start(&sdk, timeout),
             health: HealthMonitor::start(&sdk, topology, &mut tasks),
@@ -83,8 +83,7 @@ impl Gateway {
         }
         let http_address = http_listener.local_addr()?;
         tasks.spawn(http::serve_requests(services, http_listener));
-        orders.spawn_tasks(&mut tasks);
-        Ok(Self { http_address, fix_address, orders, tasks, signals, runtime })
+        Ok(Self { http_address, fix_address, _orders: orders, tasks, signals, runtime })
     }
 
     /// Blocks until SIGINT, SIGTERM or a fatal error.
@@ -97,12 +96,6 @@ impl Gateway {
                 _ = terminate.recv() => Ok(()),
             }
         })
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        self.orders.stop_writer();
     }
 }
 

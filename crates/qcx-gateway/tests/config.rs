@@ -38,9 +38,9 @@ fn mistakes_are_refused_with_their_cause() {
     let (directory, text) = (tempfile::tempdir().unwrap(), get_documented_config());
     let client = &text[text.find("[[clients]]").unwrap()..];
     for (original, replacement, expected) in [
-        ("fsync", "Fsync", "line 5: unknown field `Fsync`"),
-        ("fsync = true", "fsync = \"yes\"", "expected a boolean"),
-        ("fsync = true", "fsync: true", "line 5"),
+        ("thread_count", "Thread_Count", "line 5: unknown field `Thread_Count`"),
+        ("read_only = false", "read_only = \"no\"", "expected a boolean"),
+        ("thread_count = 4", "thread_count: 4", "line 5"),
         ("\"data\"", "“data”", "line 3"),
         ("\"data\"", "\"\"", "data_directory is empty"),
         ("127.0.0.1:8080", "8080", "line 1: invalid socket address"),

@@ -46,10 +46,11 @@ function parseFields(text) {
 class Initiator extends ChildProcess {
   #execIds = new Set();
 
-  constructor(context, venue, account, previous) {
+  constructor(context, venue, account, previous, resetOnLogon = "N") {
     const settingsPath = path.join(venue.directory, `initiator-${account}.cfg`);
     const settings = `[SESSION] ConnectionType=initiator BeginString=FIX.4.4 TargetCompID=QCX
       SenderCompID=account-${account} Password=${venue.getToken(account)} HeartBtInt=30
+      ResetOnLogon=${resetOnLogon}
       StartTime=00:00:00 EndTime=00:00:00 FileStorePath=initiator SocketConnectHost=127.0.0.1
       SocketConnectPort=${venue.addresses.fix_address.split(":")[1]}`;
     fs.writeFileSync(
@@ -141,11 +142,14 @@ test("fills that the client or the gateway missed are resent", async (context) =
   let seller = await new Initiator(context, venue, SELLER).waitForLogon();
   const order = `35=D|11=a|${ASK}|44=100|38=10`;
   await seller.assertExchange(order, "150=0");
-  seller.child.stdin.end();
-  await seller.exit;
+  // QuickFIX counts a message after printing it, so a second exchange settles the first report.
+  seller.child.stdin.write("35=1|112=sync\n");
+  await waitUntil(() => seller.lines.some((line) => line.includes("112=sync")));
+  seller.child.kill("SIGSTOP");
   await venue.placeOrder("bid", "buy", "100", "1");
   const storePath = venue.getPath(`gateway/data/fix/FIX.4.4-QCX-account-${SELLER}.body`);
   await waitUntil(() => fs.readFileSync(storePath, "utf8").includes("150=F"));
+  await seller.sendSignal("SIGKILL");
   seller = new Initiator(context, venue, SELLER, seller);
   await seller.assertExchange(null, "150=F|43=Y|32=1|14=1");
 
@@ -159,6 +163,19 @@ test("fills that the client or the gateway missed are resent", async (context) =
   await seller.assertExchange(null, "150=F|11=a|32=2|14=3", "150=0|11=b");
   await seller.assertExchange(order, "150=I|14=3");
   assert.equal(venue.runCommand(`orders -a ${SELLER}`).open_orders.length, 2);
+});
+
+test("in-memory sessions deliver missed fills after a sequence reset", async (context) => {
+  const venue = await Venue.start(context, (config) =>
+    config.replace("in_memory_sessions = false", "in_memory_sessions = true"),
+  );
+  const first = await new Initiator(context, venue, SELLER).waitForLogon();
+  await first.assertExchange(`35=D|11=a|${ASK}|44=100|38=10`, "150=0");
+  await Promise.all([first, venue.gateway].map((child) => child.sendSignal("SIGKILL")));
+  venue.runCommand(`order buy 2 BTC-USD --market -a ${BUYER}`);
+  await venue.startGateway();
+  await new Initiator(context, venue, SELLER, first, "Y").assertExchange(null, "150=F|11=a|14=2");
+  assert(!fs.existsSync(venue.getPath("gateway/data/fix")));
 });
 
 test("killing the gateway during a burst of orders duplicates nothing", async (context) => {

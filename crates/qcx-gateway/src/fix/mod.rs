@@ -18,6 +18,7 @@ use fixer::message::Message;
 use fixer::session::session_id::SessionID;
 use fixer::session::settings::SessionSettings;
 use fixer::settings::Settings;
+use fixer::store::MemoryStoreFactory;
 use fixer::store::file_store::FileStoreFactory;
 use fixer::{BEGIN_STRING_FIX44, config};
 use session::Session;
@@ -73,7 +74,11 @@ pub async fn start_acceptor(
         sessions.insert(principal.name.to_string(), session);
     }
     let sessions = Arc::new(Sessions(sessions));
-    let store = FileStoreFactory::new(Arc::new(store_settings.into()));
+    let store = if section.in_memory_sessions {
+        MemoryStoreFactory::new()
+    } else {
+        FileStoreFactory::new(Arc::new(store_settings.into()))
+    };
     let acceptor = Acceptor::new(sessions.clone(), store, settings, NullLogFactory::new());
     let mut acceptor = acceptor.await.map_err(to_engine_error)?;
     acceptor.set_connection_validator(Some(sessions.clone()));
@@ -100,10 +105,12 @@ impl Application for Sessions {
 
     fn on_logon(&self, id: &Arc<SessionID>) {
         tracing::info!(client = id.target_comp_id, "FIX logon");
+        self.0[&id.target_comp_id].is_logged_on.send_replace(true);
     }
 
     fn on_logout(&self, id: &Arc<SessionID>) {
         tracing::info!(client = id.target_comp_id, "FIX logout");
+        self.0[&id.target_comp_id].is_logged_on.send_replace(false);
     }
 
     fn to_admin(&self, _: &mut Message, _: &Arc<SessionID>) {}

@@ -241,6 +241,8 @@ pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderSt
         (Cancel, Err((Unknown, _))) => describe_pending(PENDING_CANCEL),
         (Replace, Err((Unknown, _))) => describe_pending(PENDING_REPLACE),
         (Status, Err((Unknown, _))) => describe(ORDER_STATUS, PENDING_NEW),
+        // An earlier attempt may have executed, so this must not be an OrderCancelReject.
+        (Replace, Err((Unavailable, error))) => return describe_outage("G", echo, error),
         (MassCancel, Err((Unknown, error))) => return describe_outage("q", echo, error),
         (Status, Err((Unavailable | Forbidden, error))) => {
             return describe_outage("H", echo, error);

@@ -1,7 +1,8 @@
 //! Connects one client's FIX session to order entry.
 //!
-//! Outcomes are reported from the account's feed, whether or not the client is connected. The
-//! engine stores each message, and the feed position is saved afterwards.
+//! Outcomes are reported from the account's feed. Reports wait there until the client is logged
+//! on, because a Logon may reset the engine's message store. The feed position is saved after the
+//! engine has stored the messages.
 
 use super::reports::{self, Builder};
 use super::requests::{Echo, Instruction, RequestType};
@@ -16,13 +17,14 @@ use fixer::session::session_id::SessionID;
 use fixer::session::{AdminEnum, QueueForSend};
 use futures_util::FutureExt;
 use std::sync::Arc;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 /// A request whose answer does not come from the feed. The value is a count of cancelled orders.
 type Reply = (Echo, ApiResult<u64>);
 
 pub struct Session {
     pub id: Arc<SessionID>,
+    pub is_logged_on: watch::Sender<bool>,
     services: Arc<Services>,
     principal: Arc<Principal>,
     replies: mpsc::UnboundedSender<Reply>,
@@ -36,7 +38,8 @@ impl Session {
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Reply>) {
         let (replies, receiver) = mpsc::unbounded_channel();
         let (services, principal) = (services.clone(), principal.clone());
-        (Arc::new(Self { id, services, principal, replies }), receiver)
+        let is_logged_on = watch::Sender::new(false);
+        (Arc::new(Self { id, is_logged_on, services, principal, replies }), receiver)
     }
 
     fn queue_reply(&self, echo: Echo, result: ApiResult<u64>) {
@@ -121,6 +124,10 @@ impl Session {
             for Builder(message) in &mut messages {
                 message.header.set_bool(tags::POSS_RESEND, true);
             }
+        }
+        if !messages.is_empty() {
+            let mut is_logged_on = self.is_logged_on.subscribe();
+            is_logged_on.wait_for(|&value| value).await.map_err(to_engine_error)?;
         }
         self.send_messages(messages).await?;
         orders.save_fix_position(&self.principal, update.receipt_id);

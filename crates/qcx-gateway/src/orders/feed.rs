@@ -37,6 +37,10 @@ impl ShardFeed {
         let (start_index, activity, recent_receipts) = Default::default();
         Self { index: watch::Sender::new(index), start_index, activity, recent_receipts }
     }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.start_index.get().is_some_and(|&start_index| *self.index.borrow() >= start_index)
+    }
 }
 
 fn find_pair(record: &Record) -> Option<PairId> {
@@ -161,6 +165,7 @@ impl ReportStream {
 
     /// The future may be dropped without losing an update.
     pub async fn next_update(&mut self) -> Result<Arc<FeedUpdate>, StoreError> {
+        tokio::task::coop::consume_budget().await;
         loop {
             if self.is_behind
                 && let Some(update) = self.load_missed_update()?

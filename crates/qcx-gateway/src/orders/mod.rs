@@ -1,7 +1,7 @@
 //! Order entry for all protocols.
 //!
 //! 1. `state` binds a request's client order ID to an event number.
-//! 2. `writer` stores that binding and only then sends the event. The venue executes a number at
+//! 2. `writer` fsyncs that binding and only then sends the event. The venue executes a number at
 //!    most once, so a repeated request executes at most once, whenever the gateway is killed.
 //! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
 //!    Every answer comes from those reports, so none precedes its receipt.
@@ -30,6 +30,7 @@ use parking_lot::{Condvar, Mutex};
 use qcx_client::{Account, CertifiedUpdate, Client, ClientError};
 use qcx_protocol::query::{AccountSummary, QueryError};
 use qcx_protocol::{AccountId, ShardId};
+use qcx_storage::{DirectoryDisk, WriteAheadLog};
 use state::{Admission, PendingEvent, State, describe_unknown_order};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -53,18 +54,33 @@ pub struct OrderEntry {
     state: Mutex<State>,
     writer_signal: Condvar,
     timeout: Duration,
-    should_fsync: bool,
+}
+
+/// Stops the log writer when dropped. The runtime waits for that thread when it is dropped.
+pub struct OrderEntryGuard(pub Arc<OrderEntry>);
+
+impl Drop for OrderEntryGuard {
+    fn drop(&mut self) {
+        self.0.state.lock().is_stopped = true;
+        self.0.writer_signal.notify_one();
+    }
 }
 
 impl OrderEntry {
-    pub fn open(
+    pub fn start(
         config: &GatewayConfig,
         sdk: &Client,
         clients: &Clients,
-    ) -> Result<Self, GatewayError> {
-        let path = config.data_directory.join("orders");
-        let mut state = (Store::open(&path, sdk.cluster_id()).and_then(State::load))
-            .map_err(|cause| GatewayError::OpenStore { path, cause })?;
+        tasks: &mut Tasks,
+    ) -> Result<OrderEntryGuard, GatewayError> {
+        let path = config.data_directory.clone();
+        let disk = Arc::new(DirectoryDisk::open(&path)?);
+        let load_state = || {
+            let (log, records) = WriteAheadLog::open(disk)?;
+            Ok((log, State::load(Store::open(&path.join("orders"), sdk.cluster_id())?, &records)?))
+        };
+        let (log, mut state) =
+            load_state().map_err(|cause| GatewayError::OpenStore { path, cause })?;
         let mut accounts = BTreeMap::new();
         for (&id, key) in &clients.account_keys {
             let mut shards = Vec::new();
@@ -76,30 +92,27 @@ impl OrderEntry {
             let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
             accounts.insert(id, AccountFeeds { account, updates, shards });
         }
-        Ok(Self {
+        let entry = Arc::new(Self {
             sdk: sdk.clone(),
             accounts,
             state: Mutex::new(state),
             writer_signal: Condvar::new(),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
-            should_fsync: config.fsync,
-        })
+        });
+        entry.spawn_tasks(log, tasks);
+        Ok(OrderEntryGuard(entry))
     }
 
-    pub fn spawn_tasks(self: &Arc<Self>, tasks: &mut Tasks) {
+    fn spawn_tasks(self: &Arc<Self>, log: WriteAheadLog, tasks: &mut Tasks) {
         for &account in self.accounts.keys() {
             for shard in iter_shards(&self.sdk) {
                 tasks.spawn(self.clone().follow_feed(account, shard));
             }
         }
         tasks.spawn(self.clone().expire_requests());
+        tasks.spawn(self.clone().commit_store());
         let entry = self.clone();
-        tasks.spawn_blocking(|| entry.run_writer());
-    }
-
-    pub fn stop_writer(&self) {
-        self.state.lock().is_stopped = true;
-        self.writer_signal.notify_one();
+        tasks.spawn_blocking(|| entry.run_log_writer(log));
     }
 
     fn get_feed(&self, account: AccountId, shard: ShardId) -> &ShardFeed {
@@ -121,6 +134,13 @@ impl OrderEntry {
         if principal.is_read_only {
             let message = format!("client {:?} is read_only", principal.name);
             return reply(Err(ErrorCode::Forbidden.with_message(message)));
+        }
+        if let Command::Amend { terms, .. } = &request.command
+            && let Ok(pair) = self.sdk.get_directory().find_pair(&terms.pair)
+            && !self.get_feed(principal.account, pair.shard).has_caught_up()
+        {
+            let message = "the gateway has restarted and does not know the filled quantity yet";
+            return reply(Err(ErrorCode::Unavailable.with_message(message)));
         }
         let source = Source { client: principal.name.clone(), protocol };
         let mut state = self.state.lock();
@@ -229,10 +249,7 @@ impl OrderEntry {
         let mut stream = self.subscribe_reports(*account);
         let store = &mut self.state.lock().store;
         for (shard, last_index) in iter_shards(&self.sdk).zip(&mut stream.last_indexes) {
-            match store.get(Key::FixFeedIndex(*account, name, shard))? {
-                Some(index) => *last_index = index,
-                None => store.insert(Key::FixFeedIndex(*account, name, shard), last_index),
-            }
+            *last_index = store.get(Key::FixFeedIndex(*account, name, shard))?.unwrap_or(0);
         }
         Ok(stream)
     }

@@ -7,13 +7,14 @@ use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_client::Client;
 use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
+use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 const MAX_PENDING_COUNT: usize = 100_000;
+const MAX_UNCOMMITTED_CHANGES: usize = 2_000_000;
 
 /// Binds a client order ID to one event number, permanently.
 #[derive(Serialize, Deserialize)]
@@ -26,8 +27,9 @@ pub struct StoredRequest {
     pub feed_index: Option<u64>,
 }
 
-/// An event that is sent once the store's changes before it are committed.
 pub struct Submission {
+    /// The binding of a new client order ID, which must be durable before the event is sent.
+    pub log_record: Option<Vec<u8>>,
     pub account: AccountId,
     pub client_order_id: Option<Arc<str>>,
     pub shard: ShardId,
@@ -69,19 +71,48 @@ pub struct State {
     pub submissions: Vec<Submission>,
     /// Once set, nothing is committed any more.
     pub is_stopped: bool,
-    last_number: OrderNumber,
+    pub last_number: OrderNumber,
+    /// `last_number` as of the last committed batch. The log needs no record up to it.
+    pub committed_number: OrderNumber,
 }
 
 impl State {
-    pub fn load(mut store: Store) -> Result<Self, StoreError> {
+    /// `log_records` are the write-ahead log's, whose sequence numbers are event numbers.
+    pub fn load(mut store: Store, log_records: &[(u64, bytes::Bytes)]) -> Result<Self, StoreError> {
         let mut open_orders = BTreeMap::new();
         for (account, id) in store.list_open_orders()? {
             let order = store.get(Key::Order(account, id))?.ok_or(StoreError::MissingRecord)?;
             open_orders.insert((account, id), order);
         }
         let last_number = store.get(Key::LastNumber)?.unwrap_or_default();
-        let (pending, submissions, is_stopped) = Default::default();
-        Ok(Self { store, open_orders, pending, submissions, is_stopped, last_number })
+        let (pending, submissions, is_stopped, committed_number) = Default::default();
+        let mut state = Self {
+            store,
+            open_orders,
+            pending,
+            submissions,
+            is_stopped,
+            last_number,
+            committed_number,
+        };
+        for (_, record) in log_records.iter().filter(|(number, _)| *number > last_number.0) {
+            let (account, id, request): (_, &str, StoredRequest) = codec::decode(record)?;
+            state.set_last_number(request.event.number);
+            state.save_request(account, id, &request);
+        }
+        state.store.take_batch().commit()?;
+        Ok(state)
+    }
+
+    fn set_last_number(&mut self, number: OrderNumber) {
+        self.last_number = number;
+        self.store.insert(Key::LastNumber, &number);
+    }
+
+    fn save_request(&mut self, account: AccountId, id: &str, request: &StoredRequest) {
+        let event_id = OrderId { shard: request.shard, number: request.event.number };
+        self.store.insert(Key::Request(account, id), request);
+        self.store.insert(Key::ClientOrderId(account, event_id), &id);
     }
 
     pub fn save_order(&mut self, account: AccountId, order: &OrderState) {
@@ -89,7 +120,7 @@ impl State {
         self.store.insert(Key::Order(account, id), order);
         if order.is_open() {
             if self.open_orders.insert((account, id), order.clone()).is_none() {
-                self.store.insert(Key::OpenOrder(account, id), &());
+                self.store.insert(Key::OpenOrder(account, id), &(account, id));
             }
         } else if self.open_orders.remove(&(account, id)).is_some() {
             self.store.remove(Key::OpenOrder(account, id));
@@ -127,23 +158,25 @@ impl State {
                 return self.admit_duplicate(account, id, stored, &command);
             }
         }
-        if self.pending.len().max(self.submissions.len()) >= MAX_PENDING_COUNT {
-            let message = format!("{MAX_PENDING_COUNT} requests are pending; nothing was sent");
+        if self.pending.len().max(self.submissions.len()) >= MAX_PENDING_COUNT
+            || self.store.count_changes() >= MAX_UNCOMMITTED_CHANGES
+        {
+            let message =
+                "too many requests are waiting for the venue or the disk; nothing was sent";
             return Err(ErrorCode::Overloaded.with_message(message));
         }
         let (shard, action) = self.create_action(sdk, account, &command)?;
         // The clock may have stepped back since the previous run.
-        self.last_number = sdk.allocate_number().max(OrderNumber(self.last_number.0 + 1));
-        self.store.insert(Key::LastNumber, &self.last_number);
+        self.set_last_number(sdk.allocate_number().max(OrderNumber(self.last_number.0 + 1)));
         let event = Event { number: self.last_number, action };
-        if let Some(id) = &client_order_id {
-            let event_id = OrderId { shard, number: event.number };
-            let stored =
+        let log_record = client_order_id.as_deref().map(|id| {
+            let request =
                 StoredRequest { command, source, shard, event: event.clone(), feed_index: None };
-            self.store.insert(Key::Request(account, id), &stored);
-            self.store.insert(Key::ClientOrderId(account, event_id), id);
-        }
-        let submission = Submission { account, client_order_id, shard, event, is_duplicate: false };
+            self.save_request(account, id, &request);
+            codec::encode(&(account, id, request))
+        });
+        let submission =
+            Submission { log_record, account, client_order_id, shard, event, is_duplicate: false };
         Ok(Admission::Unsettled(submission))
     }
 
@@ -160,7 +193,14 @@ impl State {
         }
         let Some(feed_index) = feed_index else {
             let (client_order_id, is_duplicate) = (Some(id.clone()), true);
-            let submission = Submission { account, client_order_id, shard, event, is_duplicate };
+            let submission = Submission {
+                log_record: None,
+                account,
+                client_order_id,
+                shard,
+                event,
+                is_duplicate,
+            };
             return Ok(Admission::Unsettled(submission));
         };
         let update = self.load_update(account, ReceiptId { shard, feed_index })?;
@@ -265,9 +305,15 @@ impl State {
         account: AccountId,
         reference: &OrderReference,
     ) -> ApiResult<(OrderId, Option<Order>)> {
-        let id = match reference {
-            OrderReference::OrderId(id) => return Ok((*id, None)),
-            OrderReference::ClientOrderId(id) => id,
+        let id: &Arc<str> = &match reference {
+            // After a restart, an order that was answered may be known only by its request.
+            &OrderReference::OrderId(id) => {
+                match self.store.get(Key::ClientOrderId(account, id))? {
+                    Some(client_order_id) => client_order_id,
+                    None => return Ok((id, None)),
+                }
+            }
+            OrderReference::ClientOrderId(id) => id.clone(),
         };
         check_client_order_id(id)?;
         let create_error = || describe_unknown_order(format_args!("client:{id}"));

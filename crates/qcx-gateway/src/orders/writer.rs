@@ -1,39 +1,55 @@
-//! Commits the store in groups, and sends each event only after its client order ID is stored.
+//! Sends each event once its client order ID is in the write-ahead log, and commits the store in
+//! the background. Everything else in the store can be derived again from the feeds.
 
 use super::OrderEntry;
 use super::state::{StoredRequest, Submission};
 use super::store::Key;
-use crate::error::{ApiError, ErrorCode, GatewayError};
+use crate::error::{ApiError, ErrorCode, GatewayError, StoreError};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qcx_client::{ClientError, Execution, SubmissionFailure};
+use qcx_storage::WriteAheadLog;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// The longest delay of changes that no event waits for. They can be derived again after a crash.
-const COMMIT_INTERVAL: Duration = Duration::from_millis(20);
+const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl OrderEntry {
-    pub(super) fn run_writer(self: Arc<Self>) -> Result<(), GatewayError> {
+    pub(super) fn run_log_writer(
+        self: Arc<Self>,
+        mut log: WriteAheadLog,
+    ) -> Result<(), GatewayError> {
         loop {
             let mut state = self.state.lock();
-            while state.submissions.is_empty() && !state.is_stopped {
-                self.writer_signal.wait_for(&mut state, COMMIT_INTERVAL);
-                if state.store.has_changes() {
-                    break;
-                }
-            }
+            self.writer_signal
+                .wait_while(&mut state, |state| state.submissions.is_empty() && !state.is_stopped);
             if state.is_stopped {
                 return Ok(());
             }
-            let batch = state.store.take_batch();
             let submissions = std::mem::take(&mut state.submissions);
+            log.discard_before(state.committed_number.0);
             drop(state);
-            batch.commit(self.should_fsync && !submissions.is_empty())?;
-            if !submissions.is_empty() {
-                self.send_events(submissions);
-            }
+            let records = submissions.iter().filter_map(|submission| {
+                Some((submission.event.number.0, submission.log_record.as_deref()?))
+            });
+            log.write_group(&records.collect::<Vec<_>>()).map_err(StoreError::Log)?;
+            self.send_events(submissions);
+        }
+    }
+
+    pub(super) async fn commit_store(self: Arc<Self>) -> Result<(), GatewayError> {
+        loop {
+            tokio::time::sleep(COMMIT_INTERVAL).await;
+            let (batch, number) = {
+                let mut state = self.state.lock();
+                if state.is_stopped || state.store.count_changes() == 0 {
+                    continue;
+                }
+                (state.store.take_batch(), state.last_number)
+            };
+            tokio::task::spawn_blocking(|| batch.commit()).await??;
+            self.state.lock().committed_number = number;
         }
     }
 

@@ -80,7 +80,12 @@ impl Fixture {
         run_command(&cluster, &init).await?;
         let config_path = directory.path().join("gateway/gateway.toml");
         let mut config: toml::Table = qcx_config::load_toml(&config_path)?;
-        config.extend(overrides.iter().flat_map(Clone::clone));
+        for (key, value) in overrides.iter().flat_map(Clone::clone) {
+            match (config.get_mut(&key), value) {
+                (Some(toml::Value::Table(table)), toml::Value::Table(new)) => table.extend(new),
+                (_, value) => drop(config.insert(key, value)),
+            }
+        }
         qcx_config::save_toml(&config_path, &config)?;
 
         let mut gateway = create_command(&cluster, "gateway")?.stdout(Stdio::piped()).spawn()?;

@@ -31,7 +31,7 @@ pub struct Arguments {
     account_count: NonZeroU8,
     #[arg(long, value_delimiter = ',', default_value = "sdk,rest,websocket,fix")]
     interfaces: Vec<Interface>,
-    /// A top-level line of gateway.toml, such as fsync=false; may be repeated
+    /// A setting of gateway.toml, such as fix.in_memory_sessions=true; may be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<toml::Table>,
 }
