@@ -57,7 +57,7 @@ impl Default for GatewayConfig {
             allow_remote_clients: false,
             data_directory: "data".into(),
             request_timeout_ms: 10_000,
-            thread_count: 4,
+            thread_count: 2,
             fix: None,
             clients: Vec::new(),
         }
