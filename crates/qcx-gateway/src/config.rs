@@ -32,8 +32,8 @@ pub struct FixSection {
     pub listen_address: SocketAddr,
     /// The `TargetCompID` that clients send.
     pub comp_id: String,
-    /// Keeps sequence numbers and sent messages in memory, which raises the throughput more than
-    /// tenfold. It is off because a restart then resets every session. Turn it on above about
+    /// Keeps sequence numbers and sent messages in memory, which raises the throughput about
+    /// sixfold. It is off because a restart then resets every session. Turn it on above about
     /// 1,000 events/s; see `journal/gateway-latency.md`.
     pub in_memory_sessions: bool,
 }

@@ -1,0 +1,31 @@
+# String client order IDs that survive a kill
+
+## Problem
+
+REST and FIX clients name orders with strings. The venue deduplicates 64-bit numbers. A gateway that is
+killed between sending an order and answering must give the repeated request the same number.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Hash the string into the number | Not built. It needs no disk, but the venue keeps only a window of the highest numbers, so most hashes would fall below its floor. |
+| Carry the string in the event | Not built. Every replica would index strings on its critical path. |
+| Remember IDs for a fixed time | Not built. A repetition after that time executes twice. |
+| Fsync the binding before sending, and keep it | Implemented. It costs one group fsync and a directory that only grows. |
+
+Answers are derived from the account's certified feed, not from the SDK's result for the submission.
+One path then serves first answers, repetitions, maker fills, the WebSocket drop copy and FIX, and only
+the bindings need to be durable: everything else is recomputed, with the same ExecIDs.
+
+`tests/rest.test.js` kills the gateway eight times, and one node, under 32 concurrent senders. In three
+runs of about 1,050 orders, 28 to 54 were stored but unanswered; none was duplicated or lost. A power
+loss was not tested.
+
+## Mistakes found by rereading the first version
+
+- It handed FIX reports to the engine while the client was offline. A Logon with ResetSeqNumFlag then
+  deleted them. Reports now wait in the gateway's store.
+- A FIX replace subtracts the filled quantity, which is stale just after a restart. It is now refused
+  until the feed has caught up. A fill that races with the replace remains uncorrected, because the
+  venue's `Replace` has no condition on the target's open quantity.
