@@ -11,6 +11,8 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("malformed encoding: {0} trailing bytes")]
     TrailingBytes(usize),
+    #[error("the decoded value needs more than {0} bytes of memory")]
+    TooLarge(usize),
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

@@ -4,6 +4,7 @@
 pub mod amount;
 pub mod codec;
 pub mod committee;
+pub mod decode_limit;
 pub mod event;
 pub mod genesis;
 pub mod hash;

@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 pub const PROTOCOL_VERSION: u32 = 1;
 pub const MAX_CLIENT_FRAME_BYTES: usize = 64 * 1024;
 pub const MAX_NODE_FRAME_BYTES: usize = 64 * 1024 * 1024;
+/// A `LookupReply` ends with the batch that reaches either limit. Clients ignore any further ones.
+pub const MAX_LOOKUP_REPLY_BATCHES: usize = 256;
+pub const MAX_LOOKUP_REPLY_LEAF_BYTES: usize = 1 << 20;
 
 /// Chosen by the client and echoed in the reply.
 pub type CallId = u64;

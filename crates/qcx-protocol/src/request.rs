@@ -199,6 +199,14 @@ impl Serialize for SignedRequest {
 
 impl<'de> Deserialize<'de> for SignedRequest {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        use serde::de::Error;
+        let request =
+            Self::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(Error::custom)?;
+        let size = size_of::<ParsedRequest>() + size_of_val(request.events.as_slice());
+        if decode_limit::charge_memory(size) {
+            Ok(request)
+        } else {
+            Err(Error::custom("the decode limit is exceeded"))
+        }
     }
 }

@@ -10,7 +10,9 @@ use foldhash::{HashMap, HashSet};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::market_data::MarketUpdate;
-use qcx_protocol::message::{MAX_NODE_FRAME_BYTES, ProvenLeaves};
+use qcx_protocol::message::{
+    MAX_LOOKUP_REPLY_BATCHES, MAX_LOOKUP_REPLY_LEAF_BYTES, MAX_NODE_FRAME_BYTES, ProvenLeaves,
+};
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::*;
 use std::collections::VecDeque;
@@ -266,14 +268,18 @@ pub(super) fn verify_history(
     batches: Vec<ProvenLeaves>,
     output: &mut Vec<VerifiedLeaf>,
 ) {
-    for ProvenLeaves { header, leaves } in batches {
-        if !context.check_epoch(node, header.header.epoch) {
+    let mut byte_count = 0;
+    for ProvenLeaves { header, leaves } in batches.into_iter().take(MAX_LOOKUP_REPLY_BATCHES) {
+        if byte_count >= MAX_LOOKUP_REPLY_LEAF_BYTES
+            || !context.check_epoch(node, header.header.epoch)
+        {
             return;
         }
         let Ok(certificate) = context.verifier.certify_header(header, &mut context.statistics)
         else {
             return context.report_fault(node, NodeFault::InvalidSignature);
         };
+        byte_count += leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
         CertifiedHeader::new(certificate).verify_new_leaves(
             context,
             node,

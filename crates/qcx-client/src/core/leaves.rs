@@ -39,6 +39,7 @@ impl<'a> LeafView<'a> {
 }
 
 /// Verifies and decodes those leaves of an encoded `Vec<ProvenLeaf>` whose index `is_needed`.
+/// A repeated leaf is decoded once.
 /// Returns `None` if the list is malformed or the path of such a leaf does not lead to `root`.
 pub(super) fn verify_leaves(
     encoded: &[u8],
@@ -47,7 +48,8 @@ pub(super) fn verify_leaves(
 ) -> Option<Vec<(Leaf, MerkleProof)>> {
     let (leaf_count, mut input) = postcard::take_from_bytes::<usize>(encoded).ok()?;
     let (mut lanes, mut used_lane_count) = ([LeafView::default(); LANE_COUNT], 0);
-    let mut leaves = Vec::new();
+    let mut leaves: Vec<(Leaf, MerkleProof)> = Vec::new();
+    let mut unordered_indexes = foldhash::HashSet::default();
     for remaining_count in (0..leaf_count).rev() {
         lanes[used_lane_count] = LeafView::parse_next(&mut input)?;
         used_lane_count += usize::from(is_needed(lanes[used_lane_count].leaf_index));
@@ -58,6 +60,16 @@ pub(super) fn verify_leaves(
             }
             leaves.reserve(views.len());
             for view in views {
+                // Ascending indexes cannot repeat, so the usual list needs no set.
+                let is_ascending = unordered_indexes.is_empty()
+                    && leaves.last().is_none_or(|(_, last)| last.leaf_index < view.leaf_index);
+                if !is_ascending {
+                    let unlisted = &leaves[unordered_indexes.len()..];
+                    unordered_indexes.extend(unlisted.iter().map(|(_, proof)| proof.leaf_index));
+                    if !unordered_indexes.insert(view.leaf_index) {
+                        continue;
+                    }
+                }
                 leaves.push((codec::decode(view.bytes).ok()?, view.to_proof()));
             }
         }

@@ -15,6 +15,12 @@ use qcx_protocol::*;
 /// The first byte of an encoded `NodeMessage::Batch`.
 const BATCH_VARIANT_INDEX: u8 = 1;
 const MAX_DESCRIPTION_CHARACTERS: usize = 256;
+/// Over twice the size of the largest honest reply.
+const MAX_DECODED_BYTES: usize = 64 << 20;
+
+pub(crate) fn decode_frame(frame: &[u8]) -> Result<NodeMessage, DecodeError> {
+    decode_limit::decode_with_limit(frame, MAX_DECODED_BYTES).map(|(message, _)| message)
+}
 
 impl ClientCore {
     /// Handles a message from `node`, whose operator the transport has authenticated.
@@ -90,7 +96,7 @@ impl ClientCore {
         frame: &[u8],
     ) -> Result<(), DecodeError> {
         let [BATCH_VARIANT_INDEX, batch @ ..] = frame else {
-            return codec::decode(frame).map(|message| self.on_message(now, node, message));
+            return decode_frame(frame).map(|message| self.on_message(now, node, message));
         };
         let (header, leaves) = postcard::take_from_bytes(batch)?;
         self.context.now = now;

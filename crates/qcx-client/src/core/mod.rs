@@ -21,6 +21,7 @@ mod types;
 
 pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
 pub use config::ClientConfig;
+pub(crate) use messages::decode_frame;
 pub use types::*;
 
 use assembler::{Assembler, VerifiedLeaf};

@@ -1,9 +1,10 @@
 //! The connection from one core to one node, reopened whenever it fails.
 
+use crate::core::decode_frame;
 use crate::{ClientCore, NodeIndex};
 use mio::event::Event;
 use mio::{Registry, Token};
-use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::codec::DecodeError;
 use qcx_protocol::message::{ClientMessage, MAX_NODE_FRAME_BYTES, NodeMessage};
 use qcx_protocol::{PublicKey, Timestamp};
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
@@ -58,7 +59,7 @@ fn authenticate_node(
     first_frame: &[u8],
 ) -> Result<(), TransportError> {
     if remote_key != Some(get_tls_key(core, node))
-        && let Ok(NodeMessage::Welcome { committee_changes, .. }) = codec::decode(first_frame)
+        && let Ok(NodeMessage::Welcome { committee_changes, .. }) = decode_frame(first_frame)
     {
         core.apply_committee_changes(&committee_changes)
             .map_err(|_| TransportError::UnexpectedKey)?;

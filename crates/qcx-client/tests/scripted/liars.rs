@@ -217,3 +217,36 @@ fn shared_cache_verifies_each_header_once() {
     });
     assert_eq!(counts, [(1, 0), (0, 1), (1, 0)]);
 }
+
+#[test]
+fn frame_that_decodes_to_many_times_its_size_is_refused() {
+    let mut venue = Venue::new();
+    let batch = ProvenLeaves { leaves: Vec::new(), ..create_forged_batch(&venue, 0, Vec::new()) };
+    let mut frame = codec::encode(&NodeMessage::LookupReply { call: 0, batches: vec![batch] });
+    frame.pop();
+    codec::encode_into(&vec![[0u8; 3]; 2 << 20], &mut frame);
+    assert!(venue.core.on_frame(venue.get_client_time(), 0, &frame).is_err());
+}
+
+#[test]
+fn repeated_leaves_and_batches_are_not_all_decoded() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| {
+        replica.set_filter(|mut message| {
+            match &mut message {
+                NodeMessage::Batch(batch) => batch.leaves = vec![batch.leaves[0].clone(); 2000],
+                NodeMessage::LookupReply { batches, .. } => {
+                    *batches = vec![batches[0].clone(); 2000]
+                }
+                _ => {}
+            }
+            Some(message)
+        });
+    });
+    for max_leaf_count in [1, 2 + MAX_LOOKUP_REPLY_BATCHES as u64] {
+        let id = venue.submit_event(create_buy(1));
+        venue.run_milliseconds(50);
+        assert_placed(&venue, id);
+        assert!(venue.core.statistics().verified_leaf_count <= max_leaf_count);
+    }
+}

@@ -6,7 +6,8 @@ use crate::monitoring::metrics::LinkMetrics;
 use crate::shared::Shared;
 use mio::event::Event;
 use mio::{Registry, Token};
-use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::codec::DecodeError;
+use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{OperatorId, PublicKey, Timestamp};
 use qcx_replica::PeerMessage;
@@ -14,6 +15,8 @@ use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, Transpor
 use std::time::Duration;
 
 const READ_BYTES: usize = 256 * 1024;
+/// Room for a block of 500,000 single-event requests.
+const MAX_DECODED_BYTES: usize = 256 << 20;
 /// After this long on one peer's frames, the thread serves the other peers and its stage.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
@@ -239,8 +242,9 @@ impl<'a> Link<'a> {
                     self.metrics.is_connected.set(1);
                 }
                 if !frame.is_empty() {
-                    let charge = self.quota.create_charge(frame.len());
-                    handle_message(self.peer, codec::decode(frame)?, charge, now);
+                    let (message, size) = decode_with_limit(frame, MAX_DECODED_BYTES)?;
+                    let charge = self.quota.create_charge(frame.len().max(size));
+                    handle_message(self.peer, message, charge, now);
                 }
             } else {
                 let size = session.connection.receive(READ_BYTES)?;

@@ -6,6 +6,7 @@ use qcx_protocol::testing::derive_test_seed;
 use qcx_protocol::{Digest, OperatorId, codec};
 use qcx_replica::PeerMessage;
 use qcx_replica::execution::ExecutionMessage;
+use qcx_replica::history::HistoryMessage;
 use qcx_replica::ordering::OrderingMessage;
 use qcx_transport::TlsIdentity;
 
@@ -80,4 +81,19 @@ fn flooding_peer_does_not_starve_the_quorum() {
     assert!(
         cluster.get_node(1).get_status().groups[0].connected_peers.contains(&OperatorId::ALL[0])
     );
+}
+
+#[test]
+fn frame_that_decodes_to_many_times_its_size_ends_the_connection() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[1].network.peer_timeout_ms = 3_600_000;
+    cluster.start_node(1);
+    let mut peer = connect_peer(&cluster, 0, (1, cluster.genesis.compute_cluster_id(), 0, 1));
+    let message = HistoryMessage::Batches { first_height: 1, records: Vec::new() };
+    let mut frame = codec::encode(&PeerMessage::History(message));
+    frame.pop();
+    // Each zero is an empty record, which takes 32 bytes in memory.
+    codec::encode_into(&vec![0u8; 9 << 20], &mut frame);
+    peer.connection.queue_frame(&frame).unwrap();
+    peer.wait_until_closed();
 }

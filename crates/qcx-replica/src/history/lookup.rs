@@ -2,12 +2,12 @@
 
 use super::keys::IndexKey;
 use super::store::BatchStore;
-use qcx_protocol::message::{Lookup, ProvenLeaf, ProvenLeaves};
+use qcx_protocol::message::{
+    Lookup, MAX_LOOKUP_REPLY_BATCHES, MAX_LOOKUP_REPLY_LEAF_BYTES, ProvenLeaf, ProvenLeaves,
+};
 use qcx_protocol::{Digest, Height};
 use std::io;
 
-const MAX_REPLY_BYTES: usize = 1 << 20;
-const MAX_REPLY_BATCH_COUNT: usize = 256;
 /// Work is counted in leaves that are decoded and hashed. A disk read costs as much as this many.
 pub const READ_COST: usize = 100;
 
@@ -128,12 +128,13 @@ impl Search {
                 self.reply_bytes += bytes.len() + proof.siblings.len() * size_of::<Digest>();
                 // A copy, because a slice would keep the whole batch in memory.
                 leaves.push(ProvenLeaf { bytes: bytes.to_vec().into(), proof });
-                self.key = key.get_successor().filter(|_| self.reply_bytes < MAX_REPLY_BYTES);
+                self.key =
+                    key.get_successor().filter(|_| self.reply_bytes < MAX_LOOKUP_REPLY_LEAF_BYTES);
             }
         }
         if !leaves.is_empty() {
             self.batches.push(ProvenLeaves { header: results.certificate.clone(), leaves });
-            self.key = self.key.filter(|_| self.batches.len() < MAX_REPLY_BATCH_COUNT);
+            self.key = self.key.filter(|_| self.batches.len() < MAX_LOOKUP_REPLY_BATCHES);
             self.candidates.clear();
             self.cursor = height;
         }
