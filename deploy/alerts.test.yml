@@ -32,3 +32,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="QcxHistoryIncomplete", group="stalled"}', value: 1}
           - {labels: '{alertname="QcxCheckpointsSkipped", group="stalled"}', value: 1}
+  - name: only a lasting archive failure alerts
+    interval: 1m
+    input_series:
+      - {series: 'qcx_archive_failures_total{group="lasting"}', values: 0+1x30}
+      - {series: 'qcx_archive_failures_total{group="transient"}', values: 0 1+0x29}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="QcxArchiveFailing", group="lasting"}', value: 1}]

@@ -82,3 +82,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Group {{ $labels.group }} completes no checkpoint.
+      - alert: QcxArchiveFailing
+        expr: increase(qcx_archive_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Group {{ $labels.group }} cannot move history to its archive.

@@ -43,10 +43,12 @@ pub struct ArchivedDisk {
 impl ArchivedDisk {
     /// Starts to move old history to `archive`. No later call waits for the archive: a read of an
     /// archived range fails with `WouldBlock` until a background fetch has completed.
+    /// `report_failure` is called after each failed attempt to move files.
     pub fn start(
         local: Arc<dyn Disk>,
         archive: ObjectDirectory,
         config: ArchiveConfig,
+        report_failure: impl Fn() + Send + 'static,
     ) -> io::Result<Self> {
         let catalog = Arc::new(Catalog::read_markers(local.clone())?);
         if let Err(error) = catalog.import_files(&archive) {
@@ -59,6 +61,7 @@ impl ArchivedDisk {
             archive,
             catalog: catalog.clone(),
             config,
+            report_failure: Box::new(report_failure),
             stop_receiver,
         };
         let thread =

@@ -16,6 +16,7 @@ pub struct Mover {
     pub archive: ObjectDirectory,
     pub catalog: Arc<Catalog>,
     pub config: ArchiveConfig,
+    pub report_failure: Box<dyn Fn() + Send>,
     /// Disconnects when the thread must stop.
     pub stop_receiver: Receiver<()>,
 }
@@ -26,6 +27,7 @@ impl Mover {
             match self.move_files() {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                     tracing::warn!(%error, "cannot archive history; it stays on the local disk");
+                    (self.report_failure)();
                 }
                 _ => {}
             }

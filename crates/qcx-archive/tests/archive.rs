@@ -60,7 +60,7 @@ fn start_archive(
     let location = StorageLocation::Directory(directory.path().into());
     let config =
         ArchiveConfig { location, retained_local_bytes, upload_bytes_per_second: NonZeroU64::MAX };
-    let disk = ArchivedDisk::start(local.clone(), open_objects(directory), config).unwrap();
+    let disk = ArchivedDisk::start(local.clone(), open_objects(directory), config, || {}).unwrap();
     HistoryStore::open(Arc::new(disk), SEGMENT_BYTES).unwrap()
 }
 
@@ -146,4 +146,25 @@ fn locations_are_directories_or_buckets() {
     for text in ["", "s3://", "gs://venue"] {
         assert!(text.parse::<StorageLocation>().unwrap_err().contains("s3://bucket/prefix"));
     }
+}
+
+#[test]
+fn failed_upload_is_reported_and_keeps_the_local_file() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..41);
+    let segment_count = count_local_segments(&local);
+    std::fs::write(directory.path().join("group"), "not a directory").unwrap();
+    let location = StorageLocation::Directory(directory.path().into());
+    let config = ArchiveConfig {
+        location,
+        retained_local_bytes: 0,
+        upload_bytes_per_second: NonZeroU64::MAX,
+    };
+    let (sender, failures) = std::sync::mpsc::channel();
+    let report_failure = move || sender.send(()).unwrap();
+    let _disk =
+        ArchivedDisk::start(local.clone(), open_objects(&directory), config, report_failure)
+            .unwrap();
+    wait_until(|| failures.try_recv().is_ok());
+    assert_eq!(count_local_segments(&local), segment_count);
 }

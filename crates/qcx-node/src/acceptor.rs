@@ -39,8 +39,9 @@ pub(crate) trait HandshakePolicy {
 
     /// Called once TLS is established. Returns `None` to wait for more data.
     fn select_destination(
-        &self,
+        &mut self,
         connection: &mut Connection,
+        address: SocketAddr,
     ) -> Result<Option<Self::Destination>, HandshakeError>;
 
     fn transfer_connection(&self, connection: Connection, destination: Self::Destination);
@@ -171,7 +172,8 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
         handshake.remaining_bytes -= handshake.connection.receive(handshake.remaining_bytes)?;
         handshake.connection.flush()?;
         if handshake.connection.is_established()
-            && let Some(destination) = self.policy.select_destination(&mut handshake.connection)?
+            && let Some(destination) =
+                self.policy.select_destination(&mut handshake.connection, handshake.address)?
         {
             let connection = handshake.connection.deregister(poller.registry());
             self.policy.transfer_connection(connection.map_err(TransportError::Io)?, destination);

@@ -79,7 +79,11 @@ impl ThreadConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConfig {
     pub max_client_count: usize,
+    /// Applies to each IPv4 address and each IPv6 /64 prefix.
+    pub max_clients_per_address: usize,
     pub client_handshake_timeout_ms: u64,
+    /// A client that sends nothing for this long, not even a ping, is disconnected.
+    pub client_idle_timeout_ms: u64,
     /// A busy frontend reads its clients at most this often, so that signature batches fill and
     /// senders need not wake it. An idle one reads at once.
     pub client_read_interval_us: u64,
@@ -97,7 +101,9 @@ impl Default for NetworkConfig {
     fn default() -> Self {
         Self {
             max_client_count: 100_000,
+            max_clients_per_address: 10_000,
             client_handshake_timeout_ms: 10_000,
+            client_idle_timeout_ms: 60_000,
             client_read_interval_us: 500,
             max_client_unsent_bytes: 128 << 20,
             max_total_client_unsent_bytes: 1 << 30,
@@ -111,6 +117,8 @@ impl NetworkConfig {
     fn validate(&self) -> Result<(), String> {
         let minimums = [
             ("max_client_count", self.max_client_count as u64, 1),
+            ("max_clients_per_address", self.max_clients_per_address as u64, 1),
+            ("client_idle_timeout_ms", self.client_idle_timeout_ms, 1000),
             ("client_handshake_timeout_ms", self.client_handshake_timeout_ms, 100),
             ("max_client_unsent_bytes", self.max_client_unsent_bytes as u64, 1 << 16),
             ("max_total_client_unsent_bytes", self.max_total_client_unsent_bytes as u64, 1 << 16),

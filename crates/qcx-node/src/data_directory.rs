@@ -1,6 +1,7 @@
 //! The data directory: a lock, an owner file, and one subdirectory per group.
 
 use crate::identity::NodeIdentity;
+use crate::monitoring::metrics::Metrics;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, ObjectDirectory, StorageLocation};
 use qcx_config::ConfigError;
@@ -87,13 +88,16 @@ pub(crate) fn open_objects(
 pub(crate) fn open_replica(
     config: &NodeConfig,
     identity: &NodeIdentity,
+    metrics: &Metrics,
     group: GroupId,
 ) -> Result<Replica, NodeError> {
+    let failure_count = metrics.register_archive(group);
     let directory = config.get_group_directory(group);
     let mut disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
     if let Some(archive) = &config.archive {
         let objects = open_objects(&archive.location, identity, group)?;
-        disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone())?);
+        let report_failure = move || failure_count.inc();
+        disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone(), report_failure)?);
     }
     let mut replica_config = config.replica.clone();
     let worker_count = &mut replica_config.execution.worker_thread_count;

@@ -73,7 +73,7 @@ impl Node {
             (0..frontend_count).map(|_| shared.add_frontend()).collect::<io::Result<_>>()?;
         let mut replicas = Vec::new();
         for group in groups {
-            let replica = open_replica(&shared.config, &shared.identity, group)?;
+            let replica = open_replica(&shared.config, &shared.identity, &shared.metrics, group)?;
             let context = shared.identity.create_replica_context(group);
             replicas.push((wrapper.wrap_replica(&context, replica), shared.add_group(group)?));
         }

@@ -1,5 +1,6 @@
 //! The event loop of one frontend stage and its client sockets.
 
+use super::addresses::AddressPermit;
 use super::table::ClientTable;
 use crate::mailbox::Inbox;
 use crate::peers::Lane;
@@ -18,7 +19,7 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) enum FrontendCommand {
     /// A connection that has completed its handshake.
-    Adopt(Connection),
+    Adopt(Connection, AddressPermit),
     Notice(GroupId, FrontendNotice),
     /// An encoded `NodeMessage`.
     Send(ConnectionId, Vec<u8>),
@@ -77,8 +78,8 @@ pub(crate) fn run_frontend_thread(
 impl<'a> FrontendThread<'a> {
     fn handle_command(&mut self, command: FrontendCommand) {
         let input = match command {
-            FrontendCommand::Adopt(connection) => {
-                FrontendInput::Connected(self.clients.add_client(connection))
+            FrontendCommand::Adopt(connection, permit) => {
+                FrontendInput::Connected(self.clients.add_client(connection, permit))
             }
             FrontendCommand::Notice(group, notice) => FrontendInput::Notice(group, notice),
             FrontendCommand::Send(id, payload) => {

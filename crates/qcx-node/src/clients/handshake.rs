@@ -1,6 +1,7 @@
 //! Limits the number of clients, and assigns each to the frontend that has the fewest.
 
 use super::FrontendCommand;
+use super::addresses::{AddressCounts, AddressPermit};
 use crate::NodeError;
 use crate::acceptor::{AcceptorSettings, HandshakeError, HandshakePolicy, run_acceptor};
 use crate::mailbox::WakeList;
@@ -10,6 +11,7 @@ use mio::net::TcpListener;
 use qcx_protocol::message::{MAX_CLIENT_FRAME_BYTES, NodeMessage};
 use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -65,33 +67,42 @@ pub(crate) fn run_client_acceptor(
         handshake_timeout: Duration::from_millis(network.client_handshake_timeout_ms),
         max_handshake_count,
     };
-    run_acceptor(shared, listener, settings, ClientPolicy { shared, max_client_count })
+    let policy = ClientPolicy { shared, max_client_count, addresses: AddressCounts::default() };
+    run_acceptor(shared, listener, settings, policy)
 }
 
 struct ClientPolicy<'a> {
     shared: &'a Shared,
+    addresses: AddressCounts,
     max_client_count: usize,
 }
 
 impl<'a> HandshakePolicy for ClientPolicy<'a> {
-    type Destination = &'a FrontendHandle;
+    type Destination = (&'a FrontendHandle, AddressPermit);
 
     fn select_destination(
-        &self,
+        &mut self,
         connection: &mut Connection,
+        address: SocketAddr,
     ) -> Result<Option<Self::Destination>, HandshakeError> {
-        if self.shared.count_clients() >= self.max_client_count {
-            let description =
-                format!("the node is at its limit of {} clients", self.max_client_count);
-            connection.queue_message(&NodeMessage::Error { description: description.clone() })?;
-            connection.flush()?;
-            return Err(HandshakeError::Refused(description));
-        }
-        Ok(self.shared.frontends.iter().min_by_key(|frontend| frontend.client_count.load(Relaxed)))
+        let address_limit = self.shared.config.network.max_clients_per_address;
+        let description = if self.shared.count_clients() >= self.max_client_count {
+            format!("the node is at its limit of {} clients", self.max_client_count)
+        } else if let Some(permit) = self.addresses.acquire_permit(address.ip(), address_limit) {
+            let frontends = self.shared.frontends.iter();
+            return Ok(frontends
+                .min_by_key(|frontend| frontend.client_count.load(Relaxed))
+                .zip(Some(permit)));
+        } else {
+            format!("{} is at its limit of {address_limit} connections", address.ip())
+        };
+        connection.queue_message(&NodeMessage::Error { description: description.clone() })?;
+        connection.flush()?;
+        Err(HandshakeError::Refused(description))
     }
 
-    fn transfer_connection(&self, connection: Connection, frontend: Self::Destination) {
+    fn transfer_connection(&self, connection: Connection, (frontend, permit): Self::Destination) {
         frontend.client_count.fetch_add(1, Relaxed);
-        frontend.mailbox.push(FrontendCommand::Adopt(connection), &mut WakeList::default());
+        frontend.mailbox.push(FrontendCommand::Adopt(connection, permit), &mut WakeList::default());
     }
 }

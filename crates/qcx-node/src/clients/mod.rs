@@ -1,5 +1,6 @@
 //! Client connections, from the handshake to the frontend stage.
 
+mod addresses;
 mod frontend_thread;
 mod handshake;
 mod table;

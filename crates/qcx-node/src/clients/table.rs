@@ -1,6 +1,7 @@
 //! The client sockets of one frontend thread. The cost of an iteration follows the number of active
 //! connections, not the number of open ones.
 
+use super::addresses::AddressPermit;
 use crate::shared::Shared;
 use foldhash::HashMap;
 use mio::event::Event;
@@ -22,6 +23,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Client {
     connection: Connection,
+    address_permit: AddressPermit,
+    last_read_at: Timestamp,
     is_in_read_queue: bool,
     is_in_flush_queue: bool,
     /// Set once the connection is closing. It is then neither read nor given new frames.
@@ -61,12 +64,18 @@ impl<'a> ClientTable<'a> {
         ConnectionId { frontend_index: self.frontend_index, serial }
     }
 
-    pub fn add_client(&mut self, mut connection: Connection) -> ConnectionId {
+    pub fn add_client(
+        &mut self,
+        mut connection: Connection,
+        address_permit: AddressPermit,
+    ) -> ConnectionId {
         let serial = self.next_serial;
         self.next_serial += 1;
         let registration = connection.register(&self.registry, Token(serial as usize));
         let client = Client {
             connection,
+            address_permit,
+            last_read_at: self.shared.clock.now(),
             // Frames may have arrived with the end of the handshake.
             is_in_read_queue: true,
             is_in_flush_queue: false,
@@ -84,6 +93,7 @@ impl<'a> ClientTable<'a> {
     fn remove_client(&mut self, serial: u64, error: &TransportError) {
         let Some(client) = self.clients.remove(&serial) else { return };
         tracing::debug!(frontend = self.frontend_index, serial, %error, "client disconnected");
+        drop(client.address_permit);
         self.shared.frontends[usize::from(self.frontend_index)].client_count.fetch_sub(1, Relaxed);
         if matches!(error, TransportError::WriteBufferFull { .. }) {
             self.shared.client_metrics.slow_client_count.inc();
@@ -101,6 +111,12 @@ impl<'a> ClientTable<'a> {
             *deadline = Some(self.shared.clock.now() + CLOSE_TIMEOUT);
             self.disconnected.push(self.to_connection_id(serial));
         }
+    }
+
+    fn close_with_error(&mut self, serial: u64, description: String) {
+        let message = NodeMessage::Error { description };
+        self.queue_output(serial, |connection| connection.queue_message(&message));
+        self.close_client(serial);
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -151,6 +167,7 @@ impl<'a> ClientTable<'a> {
         };
         let read_result = client.connection.receive(MAX_READ_BYTES_PER_CLIENT);
         let read_at = self.shared.clock.now();
+        client.last_read_at = read_at;
         client.is_in_read_queue = client.connection.is_readable();
         if client.is_in_read_queue {
             self.read_queue.push_back(serial);
@@ -167,9 +184,7 @@ impl<'a> ClientTable<'a> {
         };
         if let Some(description) = frame_error {
             self.shared.client_metrics.invalid_frame_count.inc();
-            let message = NodeMessage::Error { description };
-            self.queue_output(serial, |connection| connection.queue_message(&message));
-            self.close_client(serial);
+            self.close_with_error(serial, description);
         } else if let Err(error) = &read_result {
             self.remove_client(serial, error);
         }
@@ -200,15 +215,27 @@ impl<'a> ClientTable<'a> {
         }
     }
 
-    /// Ends overdue closing connections, and enforces this thread's share of the total of unsent data.
+    /// Ends idle and overdue closing connections, and enforces this thread's share of unsent data.
     pub fn evict_clients(&mut self, now: Timestamp) {
         let (mut overdue_serials, mut backlogs) = (Vec::new(), Vec::new());
+        let idle_timeout_ms = self.shared.config.network.client_idle_timeout_ms;
+        let (idle_cutoff, mut idle_serials) =
+            (now - Duration::from_millis(idle_timeout_ms), Vec::new());
         for (&serial, client) in &self.clients {
+            if client.last_read_at < idle_cutoff && !client.is_in_read_queue {
+                idle_serials.push(serial);
+            }
             if client.close_deadline.is_some_and(|deadline| deadline <= now) {
                 overdue_serials.push(serial);
             } else if client.connection.unsent_bytes() > 0 {
                 backlogs.push((client.connection.unsent_bytes(), serial));
             }
+        }
+        for serial in idle_serials {
+            self.close_with_error(
+                serial,
+                format!("the client sent nothing for {idle_timeout_ms} ms"),
+            );
         }
         for serial in overdue_serials {
             self.remove_client(serial, &TransportError::Closed);

@@ -98,6 +98,15 @@ impl Metrics {
         }
     }
 
+    /// Returns the group's count of archive failures.
+    pub fn register_archive(&self, group: GroupId) -> IntCounter {
+        let scope = self.create_scope(&[("group", group.to_string())]);
+        scope.add_counter(
+            "archive_failures_total",
+            "Failed attempts to move history to the archive.",
+        )
+    }
+
     /// Returns the listener's count of failed handshakes.
     pub fn register_listener(&self, name: &str) -> IntCounter {
         let scope = self.create_scope(&[("listener", name.into())]);

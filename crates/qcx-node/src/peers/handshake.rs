@@ -10,6 +10,7 @@ use mio::net::TcpListener;
 use qcx_protocol::{Digest, Epoch, GroupId, OperatorId, codec};
 use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 const PEER_PROTOCOL_VERSION: u32 = 1;
@@ -63,8 +64,9 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
     type Destination = (&'a GroupHandle, Lane, OperatorId);
 
     fn select_destination(
-        &self,
+        &mut self,
         connection: &mut Connection,
+        _: SocketAddr,
     ) -> Result<Option<Self::Destination>, HandshakeError> {
         let (identity, key) = (&self.shared.identity, connection.get_remote_key());
         let mut peers = identity.operator.peers().into_iter();

@@ -96,3 +96,29 @@ fn silent_and_plaintext_connections_are_closed() {
     }
     wait_until("failures are counted", || cluster.sum_metric(0, "qcx_handshake_failures") == 4.0);
 }
+
+#[test]
+fn one_address_gets_a_limited_number_of_connections() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[0].network.max_clients_per_address = 3;
+    cluster.start_node(0);
+    let mut clients: Vec<_> = (0..3).map(|_| connect_client(&cluster)).collect();
+    let address = cluster.configs[0].client_listen_address;
+    assert_error_frame(&mut RawConnection::connect(address, 0, None), "limit of 3 connections");
+    clients.pop();
+    wait_until("a slot is free", || cluster.get_node(0).get_status().client_count == 2);
+    connect_client(&cluster).assert_responsive();
+}
+
+#[test]
+fn idle_client_is_disconnected_and_an_active_one_is_not() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[0].network.client_idle_timeout_ms = 3000;
+    cluster.start_node(0);
+    let [mut active, mut idle] = [(); 2].map(|()| connect_client(&cluster));
+    wait_until("one client remains", || {
+        active.assert_responsive();
+        cluster.get_node(0).get_status().client_count == 1
+    });
+    assert_error_frame(&mut idle, "sent nothing for 3000 ms");
+}
