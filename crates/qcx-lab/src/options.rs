@@ -81,6 +81,9 @@ pub struct DriverOptions {
     /// Number of SDK clients, each with its own connections
     #[arg(long, value_name = "N", default_value_t = LoadOptions::default().client_count)]
     clients: NonZeroUsize,
+    /// Give each account its own client and connections
+    #[arg(long, conflicts_with = "clients")]
+    client_per_account: bool,
     /// Number of threads that run the clients
     #[arg(long, value_name = "N", default_value_t = LoadOptions::default().thread_count)]
     threads: NonZeroUsize,
@@ -91,6 +94,9 @@ pub struct DriverOptions {
     /// Largest number of events under one signature [default: the profile's]
     #[arg(long, value_name = "N")]
     max_events_per_signature: Option<usize>,
+    /// Largest number of requests in flight per account and shard
+    #[arg(long, value_name = "N", default_value_t = LoadOptions::default().max_requests_in_flight)]
+    max_requests_in_flight: usize,
     /// Random reads and resubmissions per second, in addition to the workload
     #[arg(long, value_name = "N", default_value_t = 0)]
     probes_per_second: u32,
@@ -100,10 +106,12 @@ impl DriverOptions {
     pub fn to_load_options(&self, workload: &WorkloadOptions) -> LoadOptions {
         LoadOptions {
             client_count: self.clients,
+            has_client_per_account: self.client_per_account,
             thread_count: self.threads,
             send_interval: Duration::from_micros(self.send_interval_us.into()),
             max_events_per_request: (self.max_events_per_signature)
                 .unwrap_or(workload.create_profile().max_events_per_request),
+            max_requests_in_flight: self.max_requests_in_flight,
             probes_per_second: self.probes_per_second,
             is_recording: true,
             ..LoadOptions::default()

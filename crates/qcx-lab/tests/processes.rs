@@ -134,6 +134,14 @@ fn each_replica_can_be_its_own_process() {
 }
 
 #[test]
+fn each_account_can_have_its_own_client() {
+    let report = Lab::new().run_checked(
+        "bench --profile small --rate 200 --seconds 1 --seed 2 --client-per-account --threads 2",
+    );
+    assert_eq!(report["client_count"], 100);
+}
+
+#[test]
 fn chaos_run_violates_no_invariant() {
     let report = Lab::new().run_checked(
         "chaos --seconds 15 --rate 500 --probes-per-second 100 --seed 3 --clients 4 \

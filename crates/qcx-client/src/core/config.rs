@@ -25,6 +25,8 @@ pub struct ClientConfig {
     pub ping_interval: Duration,
     /// Updates that a subscription of a `Client` buffers before it falls back to history.
     pub subscription_queue_capacity: u32,
+    /// Connects to a shard's nodes at the first call that names the shard, not at start.
+    pub connects_on_demand: bool,
     /// Seeds the backoff jitter and the choice of replicas. Give each client its own.
     pub seed: u64,
     /// Changes that the client knows from the start, so that it never connects to a retired key.
@@ -45,6 +47,7 @@ impl Default for ClientConfig {
             call_timeout: Duration::from_millis(200),
             ping_interval: Duration::from_secs(2),
             subscription_queue_capacity: 8192,
+            connects_on_demand: false,
             seed: 0,
             committee_changes: Vec::new(),
         }

@@ -51,7 +51,7 @@ const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A client for any number of accounts and keys, with one connection per node.
 ///
-/// The driver keeps a connection open to every node of the topology and reports to `on_message`
+/// The driver keeps a connection open to each node that `is_node_needed`, and reports to `on_message`
 /// and `on_disconnected`. After any calls, and at `next_deadline`, it calls `flush` and then drains
 /// `pop_output` and `pop_event`. `now` is any monotonic clock; it need not agree with the nodes'.
 pub struct ClientCore {
@@ -210,7 +210,7 @@ impl ClientCore {
         deadline: Option<Timestamp>,
     ) -> Result<ReadId, InputError> {
         let Context { sessions, config, .. } = &mut self.context;
-        sessions.check_shard(shard)?;
+        sessions.mark_shard_used(shard)?;
         if self.reads.count_pending() >= config.max_pending_count {
             return Err(InputError::TooManyPending(config.max_pending_count));
         }
@@ -260,7 +260,7 @@ impl ClientCore {
     }
 
     fn set_market_delivery(&mut self, shard: ShardId, is_enabled: bool) -> Result<(), InputError> {
-        self.context.sessions.check_shard(shard)?;
+        self.context.sessions.mark_shard_used(shard)?;
         let message = ClientMessage::SubscribeMarket { shard, is_enabled };
         self.context.sessions.send_message(shard, OperatorSet::ALL, &message);
         Ok(())
@@ -356,10 +356,22 @@ impl ClientCore {
         self.context.statistics
     }
 
-    /// Whether at least three nodes of every shard have sent their `Welcome`.
+    /// Whether at least three nodes of every shard have sent their `Welcome`. With
+    /// `connects_on_demand`, only the groups that calls have used count.
     pub fn is_ready(&self) -> bool {
         let sessions = &self.context.sessions;
-        sessions.iter_shards().all(|shard| sessions.list_connected(shard).len() >= QUORUM)
+        (sessions.iter_shards().filter(|&shard| self.is_group_needed(sessions.get_group(shard))))
+            .all(|shard| sessions.list_connected(shard).len() >= QUORUM)
+    }
+
+    fn is_group_needed(&self, group: GroupId) -> bool {
+        !self.context.config.connects_on_demand || self.context.sessions.is_group_used(group)
+    }
+
+    /// Whether the driver must keep a connection open to `node`.
+    pub fn is_node_needed(&self, node: NodeIndex) -> bool {
+        let groups = self.context.sessions.list_hosted_groups(node);
+        groups.iter().any(|&group| self.is_group_needed(group))
     }
 
     /// Whether the connection to `node` has delivered a valid `Welcome`.

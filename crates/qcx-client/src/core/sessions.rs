@@ -53,6 +53,8 @@ struct Group {
     nodes: [Option<NodeIndex>; OPERATOR_COUNT],
     /// Keys log in only at the groups that they use.
     keys: HashSet<KeyId>,
+    /// Whether a call has named one of the group's shards.
+    is_used: bool,
 }
 
 pub(super) struct Sessions {
@@ -144,6 +146,20 @@ impl Sessions {
         self.shard_groups.get(usize::from(shard.0)).copied().ok_or(InputError::UnknownShard(shard))
     }
 
+    pub fn mark_shard_used(&mut self, shard: ShardId) -> Result<GroupId, InputError> {
+        let group = self.check_shard(shard)?;
+        self.groups[usize::from(group.0)].is_used = true;
+        Ok(group)
+    }
+
+    pub fn is_group_used(&self, group: GroupId) -> bool {
+        self.groups[usize::from(group.0)].is_used
+    }
+
+    pub fn list_hosted_groups(&self, node: NodeIndex) -> &[GroupId] {
+        &self.nodes[node].groups
+    }
+
     /// `shard` must have passed `check_shard`, as for all methods that do not return `InputError`.
     pub fn get_group(&self, shard: ShardId) -> GroupId {
         self.shard_groups[usize::from(shard.0)]
@@ -189,7 +205,7 @@ impl Sessions {
 
     /// Logs `key` in on the current and all later connections to the shard's nodes.
     pub fn log_in(&mut self, key: KeyId, shard: ShardId) -> Result<(), InputError> {
-        let group_index = usize::from(self.check_shard(shard)?.0);
+        let group_index = usize::from(self.mark_shard_used(shard)?.0);
         if key.0 as usize >= self.keys.len() {
             return Err(InputError::UnknownKey);
         }

@@ -35,7 +35,7 @@ pub enum ConnectionError {
 pub(super) struct Link {
     node: NodeIndex,
     pub token: Token,
-    /// False for a node without groups, which is never connected.
+    /// `ClientCore::is_node_needed` at the last flush.
     is_enabled: bool,
     /// Whether the remote key of `connection` has been checked.
     is_authenticated: bool,
@@ -73,7 +73,7 @@ impl Link {
         Self {
             node,
             token,
-            is_enabled: !core.topology().nodes[node].groups.is_empty(),
+            is_enabled: core.is_node_needed(node),
             is_authenticated: false,
             dialer: Dialer::new(address, TlsConnector::with_deferred_key_check(), LIMITS),
             connection: None,
@@ -146,7 +146,13 @@ impl Link {
     }
 
     /// Writes the queued messages, or connects if the link is closed.
-    pub fn flush(&mut self, now: Timestamp, registry: &Registry) -> Result<(), TransportError> {
+    pub fn flush(
+        &mut self,
+        now: Timestamp,
+        core: &ClientCore,
+        registry: &Registry,
+    ) -> Result<(), TransportError> {
+        self.is_enabled = core.is_node_needed(self.node);
         if let Some(connection) = &mut self.connection {
             connection.flush()?;
         } else if self.is_enabled

@@ -58,7 +58,7 @@ impl Driver {
         self.poller.waker()
     }
 
-    /// The core connects to all nodes of its topology during the following polls.
+    /// The core connects to the nodes that it needs during the following polls.
     pub fn add_core(&mut self, core: ClientCore) -> CoreIndex {
         let index = self.cores.len();
         let links = (0..core.topology().nodes.len()).map(|node| {
@@ -166,7 +166,7 @@ impl DrivenCore {
             }
         }
         for link in &mut self.links {
-            if let Err(error) = link.flush(now, registry) {
+            if let Err(error) = link.flush(now, &self.core, registry) {
                 link.close(now, &mut self.core, error.into());
             }
         }

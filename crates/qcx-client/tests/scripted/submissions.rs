@@ -55,6 +55,22 @@ fn invalid_calls_name_their_cause() {
 }
 
 #[test]
+fn on_demand_client_needs_only_the_nodes_of_used_groups() {
+    let mut topology = create_topology();
+    let mut second_cell = topology.nodes.clone();
+    second_cell.iter_mut().for_each(|node| node.groups = vec![GroupId(1)]);
+    topology.nodes.extend(second_cell);
+    let config = ClientConfig { connects_on_demand: true, ..Default::default() };
+    let mut core = ClientCore::new(&create_test_genesis(2, 2), &topology, config).unwrap();
+    let list_needed =
+        |core: &ClientCore| (0..8).filter(|&node| core.is_node_needed(node)).collect::<Vec<_>>();
+    assert!(list_needed(&core).is_empty() && core.is_ready());
+    core.subscribe_market(ShardId(1), FeedStart::Upcoming(1)).unwrap();
+    assert_eq!(list_needed(&core), [4, 5, 6, 7]);
+    assert!(!core.is_ready());
+}
+
+#[test]
 fn request_to_one_operator_completes() {
     let mut venue = Venue::new();
     let options = SubmitOptions {

@@ -13,6 +13,8 @@ pub struct ThreadPlan {
     /// The number of clients that the preceding threads have.
     pub first_client: usize,
     pub client_count: usize,
+    /// The sum of `client_count` over all threads.
+    pub process_client_count: usize,
     /// Busiest first, so that a round-robin assignment puts the busiest on different clients.
     pub accounts: Vec<AccountPlan>,
     pub preload_rows: Vec<u32>,
@@ -24,10 +26,24 @@ pub struct AccountPlan {
     pub account: AccountId,
     /// Has an entry for each shard in which the account deposits or trades.
     pub deposits: BTreeMap<ShardId, Vec<Deposit>>,
-    row_count: u64,
+    row_counts: BTreeMap<ShardId, u64>,
 }
 
-/// Lists the accounts from the busiest to the quietest.
+impl AccountPlan {
+    fn count_rows(&self) -> u64 {
+        self.row_counts.values().sum()
+    }
+
+    fn split_by_shard(self) -> impl Iterator<Item = Self> {
+        let Self { account, deposits, row_counts } = self;
+        deposits.into_iter().map(move |(shard, deposits)| Self {
+            account,
+            deposits: [(shard, deposits)].into(),
+            row_counts: row_counts.get(&shard).map(|&count| (shard, count)).into_iter().collect(),
+        })
+    }
+}
+
 fn list_accounts(workload: &Workload, shards: &HashMap<PairId, ShardId>) -> Vec<AccountPlan> {
     let mut row_counts = HashMap::<(AccountId, ShardId), u64>::default();
     for row in &workload.rows {
@@ -37,29 +53,48 @@ fn list_accounts(workload: &Workload, shards: &HashMap<PairId, ShardId>) -> Vec<
     for ((account, shard), row_count) in row_counts {
         let plan = accounts.entry(account).or_default();
         plan.deposits.entry(shard).or_default();
-        plan.row_count += row_count;
+        plan.row_counts.insert(shard, row_count);
     }
     for deposit in &workload.deposits {
         let plan = accounts.entry(deposit.account).or_default();
         plan.deposits.entry(deposit.shard).or_default().push(*deposit);
     }
-    let mut accounts: Vec<_> =
-        accounts.into_iter().map(|(account, plan)| AccountPlan { account, ..plan }).collect();
-    accounts.sort_by_key(|plan| Reverse(plan.row_count));
-    accounts
+    accounts.into_iter().map(|(account, plan)| AccountPlan { account, ..plan }).collect()
 }
 
-/// Adds each of `accounts`, in order, to the least loaded of `part_count` parts.
+/// Returns one plan per account, from the busiest to the quietest.
+fn merge_accounts(mut plans: Vec<AccountPlan>) -> Vec<AccountPlan> {
+    plans.sort_by_key(|plan| plan.account);
+    plans.dedup_by(|plan, retained| {
+        let is_same_account = plan.account == retained.account;
+        if is_same_account {
+            retained.deposits.append(&mut plan.deposits);
+            retained.row_counts.append(&mut plan.row_counts);
+        }
+        is_same_account
+    });
+    plans.sort_by_cached_key(|plan| Reverse(plan.count_rows()));
+    plans
+}
+
+/// Adds each of `accounts`, busiest first, to the least loaded of `part_count` parts. An account
+/// with more rows than the mean part is divided by shard.
 fn balance_accounts(accounts: Vec<AccountPlan>, part_count: usize) -> Vec<Vec<AccountPlan>> {
+    let mean_row_count =
+        accounts.iter().map(AccountPlan::count_rows).sum::<u64>() / part_count as u64;
+    let (busy_accounts, mut plans): (Vec<_>, Vec<_>) =
+        accounts.into_iter().partition(|plan| plan.count_rows() > mean_row_count);
+    plans.extend(busy_accounts.into_iter().flat_map(AccountPlan::split_by_shard));
+    plans.sort_by_cached_key(|plan| Reverse(plan.count_rows()));
     let mut parts = vec![Vec::new(); part_count];
     let mut loads: BinaryHeap<_> = (0..part_count).map(|index| Reverse((0, index))).collect();
-    for plan in accounts {
+    for plan in plans {
         let mut least_loaded = loads.peek_mut().expect("part_count is positive");
         let Reverse((load, index)) = &mut *least_loaded;
-        *load += plan.row_count + 1;
+        *load += plan.count_rows() + 1;
         parts[*index].push(plan);
     }
-    parts
+    parts.into_iter().map(merge_accounts).collect()
 }
 
 pub fn plan_threads(
@@ -72,22 +107,54 @@ pub fn plan_threads(
         accounts = balance_accounts(accounts, share.count.get()).swap_remove(share.index);
     }
     let client_count = options.client_count.get();
-    let thread_count =
-        if options.is_ordered { 1 } else { options.thread_count.get().min(client_count) };
+    let thread_count = match options {
+        LoadOptions { is_ordered: true, .. } => 1,
+        LoadOptions { has_client_per_account: true, .. } => options.thread_count.get(),
+        _ => options.thread_count.get().min(client_count),
+    };
+    let mut first_client = 0;
     let mut plans = Vec::new();
-    let mut account_threads = HashMap::default();
+    let mut origin_threads = HashMap::default();
     for (thread, accounts) in balance_accounts(accounts, thread_count).into_iter().enumerate() {
-        account_threads.extend(accounts.iter().map(|plan| (plan.account, thread)));
-        let first_client = client_count * thread / thread_count;
-        let client_count = client_count * (thread + 1) / thread_count - first_client;
+        for plan in &accounts {
+            origin_threads
+                .extend(plan.deposits.keys().map(|&shard| ((plan.account, shard), thread)));
+        }
+        let client_count = if options.has_client_per_account {
+            accounts.len().max(1)
+        } else {
+            client_count * (thread + 1) / thread_count - first_client
+        };
         plans.push(ThreadPlan { first_client, client_count, accounts, ..ThreadPlan::default() });
+        first_client += client_count;
     }
+    plans.iter_mut().for_each(|plan| plan.process_client_count = first_client);
     for (row_index, row) in (0..).zip(&workload.rows) {
-        match account_threads.get(&row.account) {
+        match origin_threads.get(&(row.account, shards[&row.pair])) {
             Some(&thread) if row.is_preload() => plans[thread].preload_rows.push(row_index),
             Some(&thread) => plans[thread].timed_rows.push(row_index),
             None => {}
         }
     }
     plans
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_account_above_the_mean_is_divided() {
+        let create_plan = |account, row_count| AccountPlan {
+            account: AccountId(account),
+            deposits: (0..4).map(|shard| (ShardId(shard), Vec::new())).collect(),
+            row_counts: (0..4).map(|shard| (ShardId(shard), row_count)).collect(),
+        };
+        let parts = balance_accounts(vec![create_plan(1, 100), create_plan(2, 50)], 2);
+        let describe =
+            |plan: &AccountPlan| (plan.account.0, plan.deposits.len(), plan.count_rows());
+        let parts: Vec<Vec<_>> =
+            parts.iter().map(|part| part.iter().map(describe).collect()).collect();
+        assert_eq!(parts, [vec![(2, 4, 200), (1, 1, 100)], vec![(1, 3, 300)]]);
+    }
 }

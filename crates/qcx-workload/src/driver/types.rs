@@ -1,7 +1,7 @@
 //! The inputs and results of a load run.
 
 use super::LatencySummary;
-use qcx_client::InputError;
+use qcx_client::{ClientConfig, InputError};
 use qcx_protocol::request::MAX_EVENTS_PER_REQUEST;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
@@ -24,10 +24,14 @@ pub struct LoadTarget<'a> {
 pub struct LoadOptions {
     /// Ignores the send times and makes each shard execute its rows in file order, on one thread.
     pub is_ordered: bool,
-    /// SDK clients. Each has its own connection to every node.
+    /// SDK clients. Each has its own connections to the nodes that its accounts use.
     pub client_count: NonZeroUsize,
+    /// Gives each account its own client, and ignores `client_count`.
+    pub has_client_per_account: bool,
     pub thread_count: NonZeroUsize,
     pub max_events_per_request: usize,
+    /// Per account and shard.
+    pub max_requests_in_flight: usize,
     /// A thread sends at most once per interval. The wait counts towards the latency.
     pub send_interval: Duration,
     /// A phase ends when no pending event or read has completed for this long.
@@ -45,8 +49,10 @@ impl Default for LoadOptions {
         Self {
             is_ordered: false,
             client_count: const { NonZeroUsize::new(64).unwrap() },
+            has_client_per_account: false,
             thread_count: NonZeroUsize::new(core_count.get() / 4).unwrap_or(NonZeroUsize::MIN),
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
+            max_requests_in_flight: ClientConfig::default().max_requests_in_flight,
             send_interval: Duration::from_millis(1),
             stall_timeout: Duration::from_secs(30),
             is_recording: false,
@@ -56,7 +62,7 @@ impl Default for LoadOptions {
     }
 }
 
-/// One of several processes that send disjoint sets of accounts of the same workload.
+/// One of several processes that send disjoint parts of the same workload.
 #[derive(Clone, Copy, Debug)]
 pub struct LoadShare {
     /// Less than `count`.

@@ -32,8 +32,13 @@ pub struct OriginState {
 impl OriginState {
     /// Returns whether the SDK is certain to send the row at its next flush. It queues rows at its
     /// limit of requests in flight, and during the backoff after a refusal or an expiry.
-    fn add_pending_row(&mut self, number: OrderNumber, now: Timestamp) -> bool {
-        let ClientConfig { max_requests_in_flight, request_lifetime, .. } = ClientConfig::default();
+    fn add_pending_row(
+        &mut self,
+        number: OrderNumber,
+        max_requests_in_flight: usize,
+        now: Timestamp,
+    ) -> bool {
+        let request_lifetime = ClientConfig::default().request_lifetime;
         if self.pending_row_count == 0 {
             (self.last_progress_at, self.may_be_queueing) = (now, false);
         }
@@ -116,6 +121,8 @@ impl<'a> Worker<'a> {
         for client in 0..self.plan.client_count {
             let config = ClientConfig {
                 max_events_per_request: options.max_events_per_request,
+                max_requests_in_flight: options.max_requests_in_flight,
+                connects_on_demand: true,
                 seed: self.get_client_id(client).into(),
                 ..ClientConfig::default()
             };
@@ -127,6 +134,7 @@ impl<'a> Worker<'a> {
             let public_key = secret_key.public_key();
             let key = self.driver.core_mut(client).add_key(secret_key);
             for &shard in plan.deposits.keys() {
+                self.driver.core_mut(client).log_in(key, shard)?;
                 let state = OriginState {
                     client,
                     origin: Origin { shard, account: plan.account, key },
@@ -236,13 +244,14 @@ impl<'a> Worker<'a> {
 
     pub fn submit_row(&mut self, row_index: u32, scheduled_at: Timestamp, now: Timestamp) {
         let event = self.context.workload.rows[row_index as usize].to_event();
+        let max_requests_in_flight = self.context.options.max_requests_in_flight;
         let state = self.get_origin_mut(self.get_row_origin(row_index));
         let is_repeated = state.highest_number >= Some(event.number);
         let is_expedited = match (&event.action, state.first_refused) {
             (Action::Cancel { target, .. }, Some(first_refused)) => *target < first_refused,
             _ => false,
         };
-        let is_sent_at_once = state.add_pending_row(event.number, now);
+        let is_sent_at_once = state.add_pending_row(event.number, max_requests_in_flight, now);
         let OriginState { client, origin, .. } = *state;
         let send_lag_us = to_latency_us(now - scheduled_at);
         let sample = EventSample { send_lag_us, is_expedited, ..EventSample::new(row_index) };

@@ -17,7 +17,8 @@ const MAX_ACCOUNTS_PER_ITERATION: usize = 64;
 fn has_window_space(worker: &Worker) -> bool {
     let options = worker.context.options;
     let process_count = options.share.map_or(1, |share| share.count.get());
-    let client_window = WINDOW_EVENT_COUNT.div_ceil(options.client_count.get() * process_count);
+    let client_window =
+        WINDOW_EVENT_COUNT.div_ceil(worker.plan.process_client_count * process_count);
     worker.count_pending() < client_window * worker.plan.client_count
 }
 

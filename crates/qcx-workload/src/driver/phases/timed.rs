@@ -23,7 +23,7 @@ pub struct ScheduledRows {
 impl ScheduledRows {
     pub fn new(worker: &Worker, started_at: Timestamp) -> Self {
         let options = worker.context.options;
-        let share = worker.plan.client_count as f64 / options.client_count.get() as f64;
+        let share = worker.plan.client_count as f64 / worker.plan.process_client_count as f64;
         let seconds = 1.0 / (share * f64::from(options.probes_per_second));
         let probe_interval = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
         Self {
