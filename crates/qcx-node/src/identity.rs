@@ -66,6 +66,23 @@ impl NodeIdentity {
         Ok(topology)
     }
 
+    /// Without `groups`, each node of the operator would host every group, and so equivocate.
+    pub fn check_group_selection(
+        &self,
+        config: &NodeConfig,
+        topology: &Topology,
+    ) -> Result<(), ConfigError> {
+        let operator = self.operator;
+        let node_count = topology.nodes.iter().filter(|node| node.operator == operator).count();
+        if config.groups.is_empty() && node_count > 1 {
+            let cause = format!(
+                "operator {operator} has {node_count} nodes, so each node's configuration must set groups"
+            );
+            return Err(ConfigError::new_invalid(&config.topology_file, cause));
+        }
+        Ok(())
+    }
+
     pub fn get_tls_key(&self, operator: OperatorId) -> PublicKey {
         self.committees.get_chain().latest().operators[operator.index()].tls_key
     }

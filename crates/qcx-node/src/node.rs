@@ -60,6 +60,7 @@ impl Node {
     ) -> Result<Self, NodeError> {
         let identity = NodeIdentity::load(&config)?;
         let topology = identity.load_topology(&config.topology_file)?;
+        identity.check_group_selection(&config, &topology)?;
         let directory_lock = lock_data_directory(&config, &identity)?;
         let client_listener = bind_listener(config.client_listen_address)?;
         let peer_listener = bind_listener(config.peer_listen_address)?;

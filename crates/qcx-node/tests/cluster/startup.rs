@@ -50,6 +50,18 @@ fn keys_and_groups_must_match_the_genesis() {
 }
 
 #[test]
+fn operator_with_several_nodes_must_select_groups() {
+    let cluster = TestCluster::create();
+    let config = NodeConfig { groups: Vec::new(), ..cluster.configs[0].clone() };
+    let mut topology = qcx_config::load_topology(&config.topology_file).unwrap();
+    let mut second_node = topology.nodes[0].clone();
+    second_node.groups = topology.nodes[0].groups.split_off(1);
+    topology.nodes.push(second_node);
+    qcx_config::save_topology(&config.topology_file, &topology).unwrap();
+    assert_error(Node::start(config), "operator 0 has 2 nodes");
+}
+
+#[test]
 fn data_directory_has_one_initialization_one_process_and_one_owner() {
     let mut cluster = TestCluster::create();
     let [config, other, ..] = cluster.configs.clone();
