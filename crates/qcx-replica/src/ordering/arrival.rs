@@ -41,9 +41,14 @@ impl Ordering {
     pub(super) fn admit_requests(&mut self, requests: Vec<AdmittedRequest>) {
         self.reporting.has_admitted = true;
         if self.is_accepting() {
+            let max_expiry = self.arrival.expiry_limit.get_limit(self.now);
             // Requests of one socket read share a time. Distinct timestamps keep their order.
             for (index, AdmittedRequest { request, received_at }) in (0..).zip(requests) {
-                self.log_request(request, received_at + Duration::from_nanos(index));
+                if request.expires_at > max_expiry {
+                    self.arrival.expiry_limit.hold_request(request, self.now);
+                } else {
+                    self.log_request(request, received_at + Duration::from_nanos(index));
+                }
             }
         }
     }
@@ -79,6 +84,12 @@ impl Ordering {
         let clock = clock.max(self.chain.sequencer.horizon());
         if self.arrival.expiry_limit.record_clock(peer, clock, self.now) && self.is_voting() {
             self.reopen_arrival_log();
+        }
+        let released = self.arrival.expiry_limit.release_requests(self.now);
+        if self.is_accepting() {
+            for (index, request) in (0..).zip(released) {
+                self.log_request(request, self.now + Duration::from_nanos(index));
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 //! The limit follows the second highest peer clock, never the local one. Two honest log clocks are
 //! at least that high, so every honest peer's limit reaches this one.
 
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::RequestKey;
 use std::time::Duration;
 
@@ -11,6 +11,9 @@ use std::time::Duration;
 const MAX_LOGGED_LIFETIME: Duration = Duration::from_secs(120);
 /// A smaller decrease of the limit delays this replica's log by less than the liveness promise.
 const CLOCK_STEP_TOLERANCE: Duration = Duration::from_millis(500);
+/// How long, and for how many bytes of requests, a replica waits for heartbeats to raise the limit.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(1);
+const MAX_HELD_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct ExpiryLimit {
@@ -21,6 +24,9 @@ pub(super) struct ExpiryLimit {
     max_logged_expiry: Timestamp,
     /// The earliest expiry of a pooled request that the current incarnation left out.
     min_deferred_expiry: Option<Timestamp>,
+    /// Admitted requests above the limit, with their arrival times.
+    held_requests: Vec<(SignedRequest, Timestamp)>,
+    held_byte_count: usize,
 }
 
 impl ExpiryLimit {
@@ -52,7 +58,30 @@ impl ExpiryLimit {
         is_admitted
     }
 
-    fn get_limit(&self, now: Timestamp) -> Timestamp {
+    /// Keeps a request above the limit. After a forward step of the clocks, clients can learn the
+    /// new time before this replica has its peers' next heartbeats.
+    pub fn hold_request(&mut self, request: SignedRequest, now: Timestamp) {
+        if self.held_byte_count < MAX_HELD_BYTES {
+            self.held_byte_count += request.as_bytes().len();
+            self.held_requests.push((request, now));
+        }
+    }
+
+    /// Returns the held requests that the limit has reached, and drops those that timed out.
+    pub fn release_requests(&mut self, now: Timestamp) -> Vec<SignedRequest> {
+        let mut released = Vec::new();
+        self.held_byte_count = 0;
+        for (request, held_at) in std::mem::take(&mut self.held_requests) {
+            if request.expires_at <= self.get_limit(now) {
+                released.push(request);
+            } else if now < held_at + MAX_HOLD_DURATION {
+                self.hold_request(request, held_at);
+            }
+        }
+        released
+    }
+
+    pub fn get_limit(&self, now: Timestamp) -> Timestamp {
         let clock = (i128::from(now.0) + self.second_highest_offset).clamp(0, u64::MAX.into());
         Timestamp(clock as u64) + MAX_LOGGED_LIFETIME
     }
