@@ -156,16 +156,17 @@ impl Simulation {
         for (client, shard) in self.list_feeds() {
             let (account, key) = (self.clients[client].account, self.clients[client].public_key);
             let query = Query::Account { account, key, query: AccountQuery::Summary };
-            reads.push((auditors[client], shard, self.start_read(auditors[client], shard, query)));
+            let confirmed = self.checker.get_confirmed_index(shard, account);
+            let read = self.start_read(auditors[client], shard, query);
+            reads.push((auditors[client], shard, read, confirmed));
         }
         self.wait_for_clients()?;
-        for (auditor, shard, read) in reads {
+        for (auditor, shard, read, confirmed) in reads {
             let answer = &self.clients[auditor].answers[&read];
             let feed_index = match &answer.result {
                 Ok(QueryResult::Summary(summary)) => summary.feed_index,
                 _ => 0,
             };
-            let confirmed = self.checker.get_confirmed_index(shard, self.clients[auditor].account);
             require!(
                 feed_index >= confirmed,
                 Durability,
