@@ -52,7 +52,7 @@ pub fn run_load(
     mut on_progress: impl FnMut(&Progress),
 ) -> Result<LoadResult, LoadError> {
     let context = RunContext::new(workload, target, options)?;
-    let mut workers = (plan::plan_threads(workload, &context.shards, options).into_iter())
+    let mut workers = (plan::plan_threads(workload, &context.shards, target, options).into_iter())
         .map(|plan| Worker::new(&context, plan))
         .collect::<Result<Vec<_>, _>>()?;
     let mut phases = vec![Phase::Connect, Phase::Fund, Phase::Preload, Phase::Timed];

@@ -1,6 +1,6 @@
 //! Divides a workload's accounts among processes, threads and clients.
 
-use super::LoadOptions;
+use super::{LoadOptions, LoadShare, LoadTarget};
 use crate::{Deposit, Workload};
 use foldhash::HashMap;
 use qcx_protocol::*;
@@ -97,14 +97,41 @@ fn balance_accounts(accounts: Vec<AccountPlan>, part_count: usize) -> Vec<Vec<Ac
     parts.into_iter().map(merge_accounts).collect()
 }
 
+/// If the share count is a multiple of the cell count, each share trades in one cell. It then sends
+/// its packets to 4 nodes, whatever the size of the venue.
+fn select_share(
+    mut accounts: Vec<AccountPlan>,
+    target: &LoadTarget,
+    share: LoadShare,
+) -> Vec<AccountPlan> {
+    let (mut index, mut count) = (share.index, share.count.get());
+    let cells: Vec<_> =
+        target.topology.nodes.iter().filter(|node| node.operator.index() == 0).collect();
+    if count.is_multiple_of(cells.len()) {
+        let find_cell = |shard: ShardId| {
+            let group = target.genesis.get_group(shard)?;
+            cells.iter().position(|node| node.groups.contains(&group))
+        };
+        let is_selected = |shard| find_cell(shard).unwrap_or(0) == index % cells.len();
+        accounts.retain_mut(|plan| {
+            plan.row_counts.retain(|&shard, _| is_selected(shard));
+            plan.deposits.retain(|&shard, _| is_selected(shard));
+            !plan.deposits.is_empty()
+        });
+        (index, count) = (index / cells.len(), count / cells.len());
+    }
+    balance_accounts(accounts, count).swap_remove(index)
+}
+
 pub fn plan_threads(
     workload: &Workload,
     shards: &HashMap<PairId, ShardId>,
+    target: &LoadTarget,
     options: &LoadOptions,
 ) -> Vec<ThreadPlan> {
     let mut accounts = list_accounts(workload, shards);
     if let Some(share) = options.share {
-        accounts = balance_accounts(accounts, share.count.get()).swap_remove(share.index);
+        accounts = select_share(accounts, target, share);
     }
     let client_count = options.client_count.get();
     let thread_count = match options {
