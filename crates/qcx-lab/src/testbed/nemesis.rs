@@ -1,10 +1,11 @@
 //! A seeded sequence of faults within the fault model: the next fault begins only when every node
-//! has recovered from the previous one, so at most one operator has lost data at any time.
+//! votes again, and at least two operators hold the whole history at any time.
 
 use super::Testbed;
 use anyhow::{Result, bail};
 use clap::ValueEnum;
-use qcx_cluster::Node;
+use qcx_cluster::{Node, fetch_endpoint};
+use qcx_node::NodeStatus;
 use qcx_protocol::OperatorId;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -73,6 +74,30 @@ pub struct Nemesis {
     pub episodes: Vec<Episode>,
 }
 
+/// Backfill takes longer than the pause between faults once history is large. Erasing the drawn
+/// operator's disk regardless would, in turn, destroy all four copies.
+fn select_target(
+    testbed: &mut Testbed,
+    fault: ChaosFault,
+    drawn: OperatorId,
+) -> Result<OperatorId> {
+    if !matches!(fault, ChaosFault::Wipe | ChaosFault::Rollback) {
+        return Ok(drawn);
+    }
+    let mut backfilling = Vec::new();
+    for operator in drawn.peers() {
+        for node in testbed.cluster.iter_operator_nodes(operator) {
+            let body = fetch_endpoint(&node.info.status_address.to_string(), "/status")?;
+            let status: NodeStatus = serde_json::from_str(&body)?;
+            if status.groups.iter().any(|group| group.history.missing_batch_count > 0) {
+                backfilling.push(operator);
+                break;
+            }
+        }
+    }
+    Ok(if backfilling.len() < 2 { drawn } else { backfilling[drawn.index() % 2] })
+}
+
 impl Nemesis {
     /// `faults` is not empty.
     pub fn new(faults: Vec<ChaosFault>, max_fault_duration: Duration, seed: u64) -> Self {
@@ -103,9 +128,11 @@ impl Nemesis {
                 if position == 0 {
                     self.faults.shuffle(&mut self.random);
                 }
+                let fault = self.faults[position];
+                let drawn = OperatorId::ALL[self.random.random_range(0..OperatorId::ALL.len())];
                 let episode = Episode {
-                    fault: self.faults[position],
-                    operator: OperatorId::ALL[self.random.random_range(0..OperatorId::ALL.len())],
+                    fault,
+                    operator: select_target(testbed, fault, drawn)?,
                     started_at: now,
                     healed_at: now + self.max_fault_seconds * self.random.random::<f64>(),
                     recovered_at: now,
