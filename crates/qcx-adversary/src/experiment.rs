@@ -3,7 +3,8 @@
 //! The trader (account 1) sends request A. After a gap, the operator's accomplice (account 0) sends
 //! request B. Pairs start at random times and overlap.
 
-use crate::collusion::{COLLUDING_CLIENT, ColludingClient};
+use crate::collusion::ColludingClient;
+use crate::scenario::adjust_config;
 use crate::{Adversary, Strategy};
 use qcx_client::{OperatorSet, SubmitOptions};
 use qcx_protocol::event::Action;
@@ -48,7 +49,7 @@ pub struct Measurement {
 impl Experiment {
     /// Starts a cluster and loads it until its timers have adapted. The adversary is inactive.
     pub fn start(strategy: Strategy, mut config: SimulationConfig) -> Result<Self, Violation> {
-        config.client_count = COLLUDING_CLIENT + 1;
+        adjust_config(&mut config, strategy);
         let view_duration = 2 * config.network.min_delay + config.max_sync_delay;
         let adversary = Adversary::new(strategy);
         let mut experiment = Self {

@@ -3,7 +3,18 @@
 use crate::collusion::{COLLUDING_CLIENT, ColludingClient};
 use crate::{Adversary, Strategy};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId};
-use qcx_simulator::{Scenario, Statistics, Violation};
+use qcx_simulator::{Scenario, SimulationConfig, Statistics, Violation};
+use std::num::NonZeroU64;
+
+const FLOOD_CHAIN_BYTES_PER_SECOND: NonZeroU64 = NonZeroU64::new(16 << 20).unwrap();
+
+pub(crate) fn adjust_config(config: &mut SimulationConfig, strategy: Strategy) {
+    config.client_count = config.client_count.max(COLLUDING_CLIENT + 1);
+    if strategy == Strategy::Flood {
+        // Serving old blocks takes no simulated time, but at the default limit most of the real time.
+        config.replica.history.chain_bytes_per_second = FLOOD_CHAIN_BYTES_PER_SECOND;
+    }
+}
 
 /// The adversary starts with the clients' first operation and never stops.
 pub fn run_seed(strategy: Strategy, seed: u64) -> Result<Statistics, Violation> {
@@ -11,7 +22,7 @@ pub fn run_seed(strategy: Strategy, seed: u64) -> Result<Statistics, Violation> 
     let operator = OperatorId::ALL[seed as usize % OPERATOR_COUNT];
     let mut client = ColludingClient::new(&adversary, operator);
     let mut scenario = Scenario::generate(seed);
-    scenario.config.client_count = scenario.config.client_count.max(COLLUDING_CLIENT + 1);
+    adjust_config(&mut scenario.config, strategy);
     let result = scenario.run_with(Some(adversary.to_simulated(operator)), |simulation| {
         adversary.set_active(true);
         client.send_requests(simulation);

@@ -9,8 +9,10 @@ use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use std::time::Duration;
 
 const EXCESS_BUDGET: Duration = Duration::from_millis(75);
+/// Applies after a complaint, for as long as the complaint lasted.
+const PROBATION_BUDGET: Duration = Duration::from_millis(25);
 const EXCESS_DECAY_TIME: Duration = Duration::from_secs(20);
-/// The most that one view adds, so that a single stall never causes a complaint.
+/// The most that one view adds, so that a single stall never causes a first complaint.
 const MAX_VIEW_EXCESS: Duration = Duration::from_millis(35);
 /// A view without a QC also delays its predecessor's commit, however quickly it ends.
 const FAILED_VIEW_EXCESS: Duration = Duration::from_millis(10);
@@ -78,7 +80,10 @@ impl Reputation {
         let penalty = if has_failed { FAILED_VIEW_EXCESS } else { Duration::ZERO };
         record.excess += (excess.mul_f64(weight) + penalty).min(MAX_VIEW_EXCESS + baseline);
         let noise = others.iter().map(|other| other.excess).max().unwrap_or_default();
-        let budget = EXCESS_BUDGET + baseline * 4 + noise * 2;
+        let is_on_probation = now < record.complaint_end + record.complaint_period;
+        let budget = if is_on_probation { PROBATION_BUDGET } else { EXCESS_BUDGET }
+            + baseline * 4
+            + noise * 2;
         if record.excess > budget {
             record.excess = budget / 2;
             self.start_complaint(leader, now);

@@ -7,6 +7,8 @@ use qcx_replica::ordering::{AdmittedRequest, OrderingInput, OrderingMessage};
 use qcx_sequencer::*;
 use std::sync::Arc;
 
+const PADDED_ENTRY_COUNT: usize = 512;
+
 /// The true content of the next segment.
 pub struct SegmentDraft {
     /// `entries[i]` is the entry of `requests[i]`.
@@ -40,7 +42,9 @@ pub fn accuse_victim(draft: &mut SegmentDraft, context: &AttackContext) {
 /// An expired entry needs no request body, so it costs its author nothing.
 pub fn add_expired_entries(draft: &mut SegmentDraft, context: &AttackContext) {
     let key = RequestKey { digest: Digest::ZERO, expires_at: Timestamp::ZERO };
-    draft.entries.resize(MAX_SEGMENT_ENTRIES, Entry { key, timestamp: context.now });
+    draft
+        .entries
+        .resize(draft.entries.len().max(PADDED_ENTRY_COUNT), Entry { key, timestamp: context.now });
     context.count_action("padded segments");
 }
 

@@ -72,10 +72,14 @@ impl AttackContext {
         message: OrderingMessage,
         delay: Duration,
     ) {
+        let (time, group, message) =
+            (self.now + delay, self.replica.group, PeerMessage::Ordering(message));
+        if recipients == self.replica.operator.peers() {
+            return self.queued_messages.push((time, Effect::Broadcast(group, message)));
+        }
         for &recipient in recipients {
-            let message = PeerMessage::Ordering(message.clone());
-            let effect = Effect::SendToPeer(self.replica.group, recipient, message);
-            self.queued_messages.push((self.now + delay, effect));
+            self.queued_messages
+                .push((time, Effect::SendToPeer(group, recipient, message.clone())));
         }
     }
 

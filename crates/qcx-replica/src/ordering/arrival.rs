@@ -62,6 +62,7 @@ impl Ordering {
             && self.pool.insert(&request, self.persistence.next_sequence)
         {
             self.arrival.own_log.append_entry(key, received_at + self.arrival.clock_offset);
+            self.log_quota.credit_requests(1);
             self.queue_for_persistence(request);
         }
     }
@@ -111,7 +112,9 @@ impl Ordering {
             return Err(PeerError::Malformed("segment exceeds MAX_SEGMENT_ENTRIES"));
         }
         self.observe_peer_clock(author, signed.segment.watermark());
-        if signed.parent.segment_count < self.tree.root_cut()[author.index()].segment_count {
+        if signed.parent.segment_count < self.tree.root_cut()[author.index()].segment_count
+            || !self.check_log_quota(author, &signed.segment)
+        {
             return Ok(());
         }
         let fetch_at = self.schedule_fetch();
@@ -124,6 +127,18 @@ impl Ordering {
             self.record_conflict(author, Conflict::Segments(pair));
         }
         Ok(())
+    }
+
+    /// Returns whether `segment` is within its author's quota, and otherwise starts a complaint.
+    pub(super) fn check_log_quota(&mut self, author: OperatorId, segment: &Segment) -> bool {
+        // A replica that accepts no requests does not know their rate.
+        let is_allowed = !self.config.log_quota
+            || !self.is_accepting()
+            || self.log_quota.charge_segment(author, segment, self.now);
+        if !is_allowed {
+            self.reputation.start_complaint(author, self.now);
+        }
+        is_allowed
     }
 
     pub(super) fn poll_arrival_log(&mut self) {

@@ -36,6 +36,8 @@ struct ChainFetch {
 pub(super) struct CatchUp {
     pub has_replayed_history: bool,
     fetch: Option<ChainFetch>,
+    /// The second peer that was asked for the current fetch.
+    backup_source: Option<OperatorId>,
     /// The height after the last reply that connected to the chain.
     cursor: Height,
     /// The highest block that the QCs of such replies commit.
@@ -123,16 +125,30 @@ impl Ordering {
         let timeout = 3 * self.get_base_timeout().min(Duration::from_millis(150));
         if let Some(fetch) = self.catch_up.fetch {
             if !self.check_deadline(fetch.sent_at + timeout) {
-                return;
+                return self.hedge_fetch(fetch);
             }
             self.catch_up.source_costs[fetch.source.index()] = Duration::MAX;
         }
         self.request_checkpoint_if_useful();
-        self.catch_up.fetch = None;
+        (self.catch_up.fetch, self.catch_up.backup_source) = (None, None);
         if let Some(source) = self.select_source() {
             self.catch_up.fetch = Some(ChainFetch { source, first_height, sent_at: self.now });
             self.send_message(source, OrderingMessage::FetchChain { first_height });
             self.check_deadline(self.now + timeout);
+        }
+    }
+
+    /// Asks a second peer for a short range, because receipts may be waiting for this replica.
+    fn hedge_fetch(&mut self, ChainFetch { source, first_height, sent_at }: ChainFetch) {
+        if let Some(delay) = self.reputation.get_typical_delay()
+            && self.catch_up.backup_source.is_none()
+            && !self.is_lagging()
+            && self.check_deadline(sent_at + delay)
+            && let Some(backup) = (self.context.operator.peers().into_iter())
+                .find(|&peer| peer != source && self.peers[peer.index()].is_reachable(self.now))
+        {
+            self.catch_up.backup_source = Some(backup);
+            self.send_message(backup, OrderingMessage::FetchChain { first_height });
         }
     }
 
@@ -188,9 +204,10 @@ impl Ordering {
         blocks: &[Arc<CertifiedBlock>],
     ) -> Result<(), PeerError> {
         // A reply that missed its timeout is still useful while no other has arrived.
-        let is_late_source = self.catch_up.source_costs[sender.index()] == Duration::MAX;
+        let was_asked = self.catch_up.source_costs[sender.index()] == Duration::MAX
+            || self.catch_up.backup_source == Some(sender);
         let Some(fetch) = (self.catch_up.fetch).filter(|fetch| {
-            fetch.first_height == first_height && (fetch.source == sender || is_late_source)
+            fetch.first_height == first_height && (fetch.source == sender || was_asked)
         }) else {
             return Ok(());
         };
@@ -211,6 +228,9 @@ impl Ordering {
         if self.insert_chain(first_height, blocks) {
             // Blocks that came without their requests do not count.
             let delivered_count = (self.chain.height - old_height).max(1);
+            if self.catch_up.backup_source == Some(sender) {
+                self.catch_up.source_costs[fetch.source.index()] = 2 * (self.now - fetch.sent_at);
+            }
             self.catch_up.source_costs[sender.index()] =
                 (self.now - fetch.sent_at) / delivered_count as u32;
             self.catch_up.fetch = None;

@@ -141,6 +141,7 @@ impl Ordering {
 
     fn apply_block(&mut self, stored: StoredBlock, certificate: QuorumCertificate) {
         let keys = stored.block.apply_to_sequencer(&mut self.chain.sequencer);
+        self.log_quota.credit_requests(keys.len());
         let mut incomplete = IncompleteBlock {
             block: stored.block,
             certificate,

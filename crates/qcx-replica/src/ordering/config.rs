@@ -12,7 +12,7 @@ pub struct OrderingConfig {
     /// node a write to each of its active clients, so faster views only take CPU from orders.
     pub block_interval_us: u64,
     /// How long a request that a peer has logged may take to arrive from its client, before this
-    /// replica fetches it from the peer.
+    /// replica fetches it from the peer. A quarter of the typical leader delay applies if shorter.
     pub relay_delay_us: u64,
     /// Lower bound of the adaptive view timeout.
     pub min_view_timeout_ms: u64,
@@ -23,6 +23,12 @@ pub struct OrderingConfig {
     /// It is not a setting: `qcx recover` provides it for one start.
     #[serde(skip)]
     pub lost_peer: Option<OperatorId>,
+    /// Whether to fetch blocks and forward QCs that a leader withheld from some replicas. Disable
+    /// it only to measure its effect; see journal/byzantine-defences.md.
+    pub block_repair: bool,
+    /// Whether to drop a peer's log segments beyond twice the rate of real requests. Disable it
+    /// only to measure its effect; see journal/byzantine-defences.md.
+    pub log_quota: bool,
 }
 
 impl Default for OrderingConfig {
@@ -34,6 +40,8 @@ impl Default for OrderingConfig {
             min_view_timeout_ms: 40,
             leader_reputation: true,
             lost_peer: None,
+            block_repair: true,
+            log_quota: true,
         }
     }
 }

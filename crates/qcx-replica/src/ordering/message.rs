@@ -28,6 +28,11 @@ pub enum OrderingMessage {
         first_height: Height,
         blocks: Vec<Arc<CertifiedBlock>>,
     },
+    /// A QC that the recipient may have too few votes to form.
+    Certificate(QuorumCertificate),
+    FetchBlock(BlockId),
+    /// With its author's latest proposal to the sender, which may prove an equivocation.
+    Block(Arc<Block>, Option<Signed<ProposalStatement>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ mod config;
 mod epochs;
 mod expiry_limit;
 mod interface;
+mod log_quota;
 mod message;
 mod peers;
 mod persistence;
@@ -19,6 +20,7 @@ mod pool;
 mod proposing;
 mod recovery;
 mod relay;
+mod repair;
 mod reporting;
 mod view_change;
 mod voting;
@@ -30,8 +32,10 @@ pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
 use crate::log_writer::LogRecord;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use message::PeerError;
-use qcx_consensus::{BlockTree, Certificates, Evidence, Pacemaker, Reputation, SafetyState, View};
 use qcx_protocol::{CommitteeChain, OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_consensus::{
+    BlockId, BlockTree, Certificates, Evidence, Pacemaker, Reputation, SafetyState, View,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::sync::Arc;
@@ -48,7 +52,9 @@ pub struct Ordering {
 
     pool: pool::RequestPool,
     arrival: arrival::Arrival,
+    log_quota: log_quota::LogQuota,
     relay: relay::Relay,
+    requested_block: Option<BlockId>,
     safety: SafetyState,
     pacemaker: Pacemaker,
     tree: BlockTree,
@@ -85,7 +91,9 @@ impl Ordering {
             effects: Outbox::new(),
             pool: Default::default(),
             arrival: arrival::Arrival::new(rng.next_u64(), snapshot.cut[operator.index()]),
+            log_quota: Default::default(),
             relay: Default::default(),
+            requested_block: None,
             safety: SafetyState::default(),
             pacemaker: Pacemaker::new(group, operator, Certificates::genesis(group)),
             tree: BlockTree::new(snapshot.block, snapshot.cut),
@@ -123,6 +131,9 @@ impl Ordering {
             }
             OrderingMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, &heartbeat),
             OrderingMessage::FetchSegments { held_tip } => self.serve_segments(sender, &held_tip),
+            OrderingMessage::Certificate(qc) => self.handle_forwarded_qc(&qc),
+            OrderingMessage::FetchBlock(id) => self.serve_block(sender, id),
+            OrderingMessage::Block(block, proposal) => self.handle_fetched_block(block, proposal),
             OrderingMessage::FetchRequests(keys) => self.serve_requests(sender, &keys),
             OrderingMessage::Requests(requests) => self.handle_fetched_requests(sender, requests),
             OrderingMessage::FetchChain { first_height } => self.serve_chain(sender, first_height),
@@ -199,6 +210,7 @@ impl Stage for Ordering {
         if self.is_voting() {
             self.poll_arrival_log();
             self.poll_relay();
+            self.poll_repair();
             self.poll_view_timer();
             // The steps above can add a segment or settle a request that a block was waiting for.
             if self.try_propose() || self.try_vote() {

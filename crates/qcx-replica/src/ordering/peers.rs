@@ -41,6 +41,10 @@ impl Peer {
         self.heard_at.is_some_and(|heard_at| now < heard_at + SILENCE_TIMEOUT)
     }
 
+    pub fn is_muted(&self, now: Timestamp) -> bool {
+        now < self.muted_until
+    }
+
     pub fn is_responsive(&self, now: Timestamp) -> bool {
         self.is_current && self.is_reachable(now)
     }
@@ -63,7 +67,7 @@ impl Peer {
 impl Ordering {
     pub(super) fn receive_peer_message(&mut self, sender: OperatorId, message: OrderingMessage) {
         let peer = &mut self.peers[sender.index()];
-        if sender == self.context.operator || self.now < peer.muted_until {
+        if sender == self.context.operator || peer.is_muted(self.now) {
             return;
         }
         peer.heard_at = Some(self.now);

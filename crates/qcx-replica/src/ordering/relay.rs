@@ -52,7 +52,10 @@ impl Relay {
 impl Ordering {
     /// Returns when to fetch what a segment that arrives now may lack.
     pub(super) fn schedule_fetch(&mut self) -> Timestamp {
-        let fetch_at = self.now + Duration::from_micros(self.config.relay_delay_us);
+        // Anyone can make every view wait this long, so it must stay a fraction of a view.
+        let max_delay =
+            self.reputation.get_typical_delay().map_or(Duration::MAX, |delay| delay / 4);
+        let fetch_at = self.now + Duration::from_micros(self.config.relay_delay_us).min(max_delay);
         self.relay.schedule_scan(fetch_at);
         fetch_at
     }

@@ -18,6 +18,7 @@ const TIMEOUT_RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct ViewState {
     pub candidates: Vec<Candidate>,
     pub propose_at: Option<Timestamp>,
+    pub forward_qc_at: Option<Timestamp>,
     view: View,
     leader: Option<OperatorId>,
     timer_started_at: Option<Timestamp>,
@@ -119,7 +120,9 @@ impl Ordering {
     /// Whether waiting for the timer is pointless.
     fn is_view_abandoned(&self) -> bool {
         let (view, leader) = (self.pacemaker.view(), self.pacemaker.leader());
-        if self.pacemaker.list_timed_out().count() >= WEAK_QUORUM {
+        if self.pacemaker.list_timed_out().count() >= WEAK_QUORUM
+            || self.peers[leader.index()].is_muted(self.now)
+        {
             return true;
         }
         let latest_proposal = self.peers[leader.index()].latest_proposal;

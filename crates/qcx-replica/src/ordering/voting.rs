@@ -136,6 +136,7 @@ impl Ordering {
     ) -> Result<Cut, PeerError> {
         let Proposal { block, tip_signatures, .. } = &candidate.proposal;
         let fetch_at = self.schedule_fetch();
+        let mut unpublished = Vec::new();
         for (author, segments) in OperatorId::ALL.into_iter().zip(&block.extensions) {
             let (tip, peer_log) =
                 (&mut cut[author.index()], &self.arrival.peer_logs[author.index()]);
@@ -146,6 +147,9 @@ impl Ordering {
                     author == self.context.operator && self.arrival.own_log.contains_tip(tip);
                 let received = peer_log.find_tip(tip);
                 is_authenticated = is_own || received.is_some();
+                if author == block.author && !is_authenticated {
+                    unpublished.push(segment);
+                }
                 if !is_own && !received.is_some_and(AvailabilityCheck::is_complete) {
                     candidate.checks.push(AvailabilityCheck::new(segment.clone(), fetch_at));
                 }
@@ -156,6 +160,9 @@ impl Ordering {
                 let statement = TipStatement { group: self.context.group, tip: *tip };
                 self.committees.latest().verify_signature(author, &statement, &signature)?;
             }
+        }
+        for segment in unpublished {
+            self.check_log_quota(block.author, segment);
         }
         Ok(cut)
     }
@@ -199,6 +206,7 @@ impl Ordering {
         }
         if let Some(qc) = self.pacemaker.add_vote(&self.committees, voter, vote) {
             self.record_qc(qc);
+            self.schedule_qc_forwarding();
         }
         Ok(())
     }

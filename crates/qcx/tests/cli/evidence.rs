@@ -37,7 +37,8 @@ fn equivocation_is_exported_and_verified_offline() {
     assert!(proofs.as_array().unwrap().iter().all(|proof| proof["operator"] == operator_name));
 
     let original: Value = workspace.read_file("evidence.json").parse().unwrap();
-    let (kind, pair) = original["proofs"][0]["conflict"].as_object().unwrap().iter().next().unwrap();
+    let (kind, pair) =
+        original["proofs"][0]["conflict"].as_object().unwrap().iter().next().unwrap();
     for (pointer, value, expected_text) in [
         ("/proofs/0/operator", json!(0), "the signature of operator 0 is invalid"),
         (&format!("/proofs/0/conflict/{kind}/1"), pair[0].clone(), "do not conflict"),

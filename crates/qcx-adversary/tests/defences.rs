@@ -1,0 +1,246 @@
+//! Each adversary runs in the simulator, which checks every invariant. Times are simulated.
+
+use qcx_adversary::*;
+use qcx_client::{OperatorSet, SubmitOptions};
+use qcx_consensus::Conflict;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::message::ClientMessage;
+use qcx_protocol::{OPERATOR_COUNT, PairId, ShardId};
+use qcx_simulator::{DiskDamage, Fault, LIVENESS_LIMIT, SimulationConfig, Violation};
+use std::time::Duration;
+
+type TestResult<T = ()> = Result<T, Violation>;
+
+/// 2 ms plus the round trip between operators.
+const PROTECTED_GAP: Duration = Duration::from_millis(3);
+const MAX_LATENCY: Duration = Duration::from_millis(250);
+
+fn create_config() -> SimulationConfig {
+    SimulationConfig::new(1)
+}
+
+fn create_load(milliseconds: usize) -> PairLoad {
+    PairLoad { pair_count: milliseconds / 2, pairs_per_second: 500.0, gap: PROTECTED_GAP }
+}
+
+fn start_attack(strategy: Strategy, config: SimulationConfig) -> TestResult<Experiment> {
+    Experiment::start(strategy, config).inspect(|experiment| experiment.adversary.set_active(true))
+}
+
+fn assert_actions(adversary: &Adversary, expected_actions: &[&str]) {
+    let counts = adversary.get_action_counts();
+    for action in expected_actions {
+        assert!(counts.contains_key(action), "no {action} in {counts:?}");
+    }
+}
+
+fn check_attack_fails(strategy: Strategy, expected_actions: &[&str]) -> TestResult {
+    let mut experiment = Experiment::start(strategy, create_config())?;
+    let healthy = experiment.send_pairs(create_load(200))?;
+    assert!(experiment.adversary.get_action_counts().is_empty());
+    experiment.adversary.set_active(true);
+    let attacked = experiment.send_pairs(create_load(600))?;
+    assert_eq!((attacked.overtake_count, attacked.honest_exclusion), (0, 0.0), "{attacked:?}");
+    assert!(attacked.p99 <= 2 * healthy.p99, "{attacked:?} against {healthy:?}");
+    assert!(attacked.max <= MAX_LATENCY, "{attacked:?}");
+    // Reads and resubmissions.
+    for _ in 0..60 {
+        experiment.simulation.start_random_operation();
+        experiment.simulation.run_for(Duration::from_millis(1))?;
+    }
+    experiment.simulation.finish()?;
+    assert_actions(&experiment.adversary, expected_actions);
+    Ok(())
+}
+
+macro_rules! define_attack_tests {
+    ($($name:ident: $strategy:ident $actions:expr;)*) => {$(
+        #[test]
+        fn $name() -> TestResult {
+            check_attack_fails(Strategy::$strategy, &$actions)
+        }
+    )*};
+}
+
+mod order_and_latency_hold_under {
+    use super::*;
+
+    define_attack_tests! {
+        slow_below_threshold: SlowBelowThreshold ["delayed proposals"];
+        slow_intermittent: SlowIntermittent ["delayed proposals"];
+        stale_cut: StaleCut ["omitted segments"];
+        omit_log: OmitLog ["omitted segments", "withheld watermarks"];
+        reorder: Reorder ["omitted segments", "false timestamps"];
+        race: Race ["racing orders", "false timestamps"];
+        censor: Censor ["censored requests"];
+        censor_cancels: CensorCancels ["censored requests"];
+        equivocate: Equivocate ["conflicting proposals"];
+        equivocate_split: EquivocateSplit
+            ["conflicting proposals", "conflicting votes", "conflicting segments"];
+        fork_tail: ForkTail ["premature timeouts", "forking proposals"];
+        withhold_proposal: WithholdProposal ["withheld messages", "withheld receipts"];
+        withhold_quorum: WithholdQuorum ["withheld messages", "withheld receipts"];
+        frame_leader: FrameLeader ["false complaints", "injected requests", "withheld messages"];
+        flood: Flood ["padded segments", "injected requests", "flood messages"];
+        forge_orders: ForgeOrders ["forged orders"];
+        forge_outcomes: ForgeOutcomes ["forged outcomes", "forged state roots"];
+        forge_reads: ForgeReads ["forged reads", "forged lookups"];
+        forge_heights: ForgeHeights
+            ["forged heartbeats", "forged read heights", "forged header heights", "forged clocks"];
+        withhold_receipts: WithholdReceipts ["withheld receipts", "withheld header signatures"];
+        conflicting_content: ClientConflictingContent ["order IDs with four contents"];
+        one_replica: ClientOneReplica ["requests to one replica", "false complaints"];
+        three_replicas: ClientThreeReplicas ["requests to three replicas", "false complaints"];
+        bad_signatures: ClientBadSignatures ["batches with an invalid signature"];
+        waiting_request: ClientWaitingRequest ["waiting requests"];
+    }
+}
+
+#[test]
+fn slow_leader_is_excluded_and_returns_after_it_stops() -> TestResult {
+    let mut experiment = Experiment::start(Strategy::SlowLeader, create_config())?;
+    let healthy = experiment.send_pairs(create_load(200))?;
+    experiment.adversary.set_active(true);
+    let onset = experiment.send_pairs(create_load(400))?;
+    assert!(onset.max > 3 * healthy.p99 && onset.max <= MAX_LATENCY, "{onset:?}");
+    let status = &experiment.simulation.get_status(0).unwrap().ordering;
+    assert_eq!(status.view_timeout_count, 0);
+    assert_eq!(status.operators.map(|operator| operator.complaint_count), [0, 0, 0, 3]);
+
+    let excluded = experiment.send_pairs(create_load(600))?;
+    assert!(excluded.adversary_exclusion > 0.99 && excluded.p99 <= 2 * healthy.p99, "{excluded:?}");
+    experiment.adversary.set_active(false);
+    experiment.simulation.run_for(Duration::from_secs(6))?;
+    experiment.send_pairs(create_load(200))?;
+    assert_eq!(experiment.send_pairs(create_load(400))?.adversary_exclusion, 0.0);
+    experiment.simulation.finish().map(drop)
+}
+
+/// Shows that the attacks are strong enough to matter.
+#[test]
+fn attacks_succeed_without_their_defence() -> TestResult {
+    let mut config = create_config();
+    config.replica.ordering.leader_reputation = false;
+    let slowed = start_attack(Strategy::SlowLeader, config)?.send_pairs(create_load(600))?;
+    assert!(slowed.p50 > Duration::from_millis(20), "{slowed:?}");
+
+    let mut config = create_config();
+    config.replica.ordering.block_repair = false;
+    let framed = start_attack(Strategy::WithholdQuorum, config)?.send_pairs(create_load(1000))?;
+    assert!(framed.honest_exclusion > 0.0, "{framed:?}");
+    Ok(())
+}
+
+#[test]
+fn reordering_wins_most_simultaneous_pairs() -> TestResult {
+    let load = PairLoad { pair_count: 1000, pairs_per_second: 5000.0, gap: Duration::ZERO };
+    let mut experiment = Experiment::start(Strategy::Reorder, create_config())?;
+    assert!((450..550).contains(&experiment.send_pairs(load)?.overtake_count));
+    experiment.adversary.set_active(true);
+    assert!(experiment.send_pairs(load)?.overtake_count > 650);
+    Ok(())
+}
+
+#[test]
+fn detectable_attacks_exclude_the_operator() -> TestResult {
+    for strategy in [Strategy::Equivocate, Strategy::ForkTail, Strategy::Forge, Strategy::Flood] {
+        let mut experiment = start_attack(strategy, create_config())?;
+        experiment.send_pairs(create_load(500))?;
+        assert!(experiment.send_pairs(create_load(50))?.adversary_exclusion > 0.99, "{strategy}");
+    }
+    Ok(())
+}
+
+fn list_conflicts(experiment: &Experiment, node: usize) -> Vec<Conflict> {
+    let committee = qcx_protocol::Committee::from_genesis(experiment.simulation.genesis());
+    let proofs = &experiment.simulation.get_status(node).unwrap().ordering.evidence;
+    for proof in proofs {
+        assert_eq!((proof.operator, proof.verify(&committee)), (BYZANTINE_OPERATOR, Ok(())));
+    }
+    proofs.iter().map(|proof| proof.conflict.clone()).collect()
+}
+
+#[test]
+fn each_kind_of_equivocation_leaves_evidence_that_survives_a_restart() -> TestResult {
+    let mut experiment = start_attack(Strategy::Equivocate, create_config())?;
+    experiment.send_pairs(PairLoad {
+        pair_count: 200,
+        pairs_per_second: 40.0,
+        gap: PROTECTED_GAP,
+    })?;
+    experiment.adversary.set_active(false);
+    experiment.simulation.inject_fault(Fault::LosePower(vec![0]), Duration::from_millis(100));
+    experiment.simulation.run_for(Duration::from_secs(1))?;
+    for node in 0..3 {
+        assert_eq!(list_conflicts(&experiment, node).len(), 3);
+    }
+    Ok(())
+}
+
+#[test]
+fn proposals_to_different_peers_become_evidence() -> TestResult {
+    let mut experiment = start_attack(Strategy::EquivocateSplit, create_config())?;
+    experiment.send_pairs(create_load(300))?;
+    assert!(matches!(list_conflicts(&experiment, 0)[..], [Conflict::Proposals(_), ..]));
+    Ok(())
+}
+
+#[test]
+fn wiped_replica_recovers_despite_forged_state_transfers() -> TestResult {
+    let mut experiment = start_attack(Strategy::ForgeSnapshots, create_config())?;
+    for node in [0, 1, 2, 0, 1, 2] {
+        let fault = Fault::DamageDisk(node, DiskDamage::Wipe);
+        experiment.simulation.inject_fault(fault, Duration::from_millis(20));
+        experiment.send_pairs(create_load(100))?;
+        experiment.simulation.wait_for_convergence()?;
+    }
+    assert!(experiment.simulation.finish()?.get_count("installed checkpoints") > 0);
+    assert_actions(
+        &experiment.adversary,
+        &[
+            "forged checkpoint offers",
+            "forged checkpoint chunks",
+            "forged history batches",
+            "forged chains",
+        ],
+    );
+    Ok(())
+}
+
+#[test]
+fn waiting_request_reserves_no_position() -> TestResult {
+    let mut simulation = start_attack(Strategy::Reorder, create_config())?.simulation;
+    let action = Action::CancelAll { pair: PairId(0) };
+    let [predecessor, waiting] = [action.clone(), action]
+        .map(|action| Event { number: simulation.reserve_number(ACCOMPLICE_CLIENT), action });
+    let request =
+        simulation.sign_request(ACCOMPLICE_CLIENT, waiting.clone(), Some(predecessor.number));
+    for index in 0..OPERATOR_COUNT {
+        simulation.send_client_message(
+            ACCOMPLICE_CLIENT,
+            index,
+            &ClientMessage::Submit(request.clone()),
+        );
+    }
+    simulation.run_for(Duration::from_millis(50))?;
+    let order = simulation.submit_order(TRADER_CLIENT, OperatorSet::ALL);
+    simulation.run_for(Duration::from_micros(300))?;
+    let options = SubmitOptions { is_chained: false, ..SubmitOptions::default() };
+    let release = simulation.submit_event(ACCOMPLICE_CLIENT, ShardId(0), predecessor, options);
+    simulation.wait_for_receipt(release, LIVENESS_LIMIT)?;
+
+    let resubmission = simulation.submit_event(ACCOMPLICE_CLIENT, ShardId(0), waiting, options);
+    let original = simulation.wait_for_receipt(resubmission, LIVENESS_LIMIT)?;
+    assert!(original.is_resubmission);
+    assert_eq!(
+        original.sequence(),
+        simulation.wait_for_receipt(order, LIVENESS_LIMIT)?.sequence() + 2
+    );
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn every_adversary_passes_a_random_fault_scenario() -> TestResult {
+    let StrategySet(strategies) = "all".parse().unwrap();
+    (0..).zip(strategies).try_for_each(|(seed, strategy)| run_seed(strategy, seed).map(drop))
+}
