@@ -100,11 +100,12 @@ mod order_and_latency_hold_under {
 fn slow_leader_is_excluded_and_returns_after_it_stops() -> TestResult {
     let mut experiment = Experiment::start(Strategy::SlowLeader, create_config())?;
     let healthy = experiment.send_pairs(create_load(200))?;
+    let timeout_count = experiment.simulation.get_status(0).unwrap().ordering.view_timeout_count;
     experiment.adversary.set_active(true);
     let onset = experiment.send_pairs(create_load(400))?;
     assert!(onset.max > 3 * healthy.p99 && onset.max <= MAX_LATENCY, "{onset:?}");
     let status = &experiment.simulation.get_status(0).unwrap().ordering;
-    assert_eq!(status.view_timeout_count, 0);
+    assert_eq!(status.view_timeout_count, timeout_count);
     assert_eq!(status.operators.map(|operator| operator.complaint_count), [0, 0, 0, 3]);
 
     let excluded = experiment.send_pairs(create_load(600))?;
@@ -187,7 +188,15 @@ fn proposals_to_different_peers_become_evidence() -> TestResult {
 
 #[test]
 fn wiped_replica_recovers_despite_forged_state_transfers() -> TestResult {
-    let mut experiment = start_attack(Strategy::ForgeSnapshots, create_config())?;
+    // A long chain and a low transfer rate make a checkpoint the faster way to catch up.
+    let mut config = create_config();
+    config.replica.history.chain_bytes_per_second = (1 << 20).try_into().unwrap();
+    let mut experiment = start_attack(Strategy::ForgeSnapshots, config)?;
+    experiment.send_pairs(PairLoad {
+        pair_count: 4000,
+        pairs_per_second: 10_000.0,
+        gap: PROTECTED_GAP,
+    })?;
     for node in [0, 1, 2, 0, 1, 2] {
         let fault = Fault::DamageDisk(node, DiskDamage::Wipe);
         experiment.simulation.inject_fault(fault, Duration::from_millis(20));

@@ -14,6 +14,7 @@ const SCAN_INTERVAL: Duration = Duration::from_micros(250);
 /// Fetches that one peer can cause by itself, per second and as a burst.
 const QUOTA_PER_SECOND: f64 = 20_000.0;
 const MAX_QUOTA: f64 = 100_000.0;
+const BYTES_PER_QUOTA_UNIT: usize = 256;
 /// Relay pauses at this pool size, which only a long stall under a liar's flood reaches.
 const MAX_POOL_EVENTS: u64 = 4_000_000;
 
@@ -31,9 +32,14 @@ pub(super) struct Relay {
     fetches: HashMap<RequestKey, Fetch>,
     next_scan_at: Option<Timestamp>,
     scanned_at: Timestamp,
-    /// Remaining keys and events by peer. What one peer spends is credited to the others, so the
+    /// Remaining units by peer. What one peer spends is credited to the others, so the
     /// quota binds only a peer that needs far more relays than any other.
     quotas: [f64; OPERATOR_COUNT],
+}
+
+/// The quota that a request costs beyond the unit for its key.
+fn compute_body_cost(request: &SignedRequest) -> usize {
+    (request.events.len() - 1).max(request.as_bytes().len() / BYTES_PER_QUOTA_UNIT)
 }
 
 impl Relay {
@@ -146,8 +152,7 @@ impl Ordering {
             }
             true
         });
-        self.relay
-            .charge_quota(sender, unverified.iter().map(|request| request.events.len() - 1).sum());
+        self.relay.charge_quota(sender, unverified.iter().map(compute_body_cost).sum());
         let items: Vec<_> = unverified.iter().map(SignedRequest::as_signed_bytes).collect();
         let cluster_id = &self.context.cluster_id;
         if !verify_batch(SignatureDomain::Request, cluster_id, &items, &mut self.rng) {
