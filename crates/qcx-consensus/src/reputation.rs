@@ -9,11 +9,13 @@ use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use std::time::Duration;
 
 const EXCESS_BUDGET: Duration = Duration::from_millis(75);
-/// Applies after a complaint, for as long as the complaint lasted.
+/// Applies after a complaint, for four times as long as the complaint lasted.
 const PROBATION_BUDGET: Duration = Duration::from_millis(25);
 const EXCESS_DECAY_TIME: Duration = Duration::from_secs(20);
 /// The most that one view adds, so that a single stall never causes a first complaint.
 const MAX_VIEW_EXCESS: Duration = Duration::from_millis(35);
+/// An excess of this size counts twice if the leader's previous view had one too.
+const STALL_EXCESS: Duration = Duration::from_millis(25);
 /// A view without a QC also delays its predecessor's commit, however quickly it ends.
 const FAILED_VIEW_EXCESS: Duration = Duration::from_millis(10);
 const DELAY_TOLERANCE: Duration = Duration::from_micros(500);
@@ -32,6 +34,8 @@ struct LeaderRecord {
     delay: Option<Duration>,
     last_view: View,
     excess: Duration,
+    /// Whether its latest view reached `STALL_EXCESS`.
+    has_stalled: bool,
     complaint_end: Timestamp,
     complaint_period: Duration,
 }
@@ -78,9 +82,12 @@ impl Reputation {
         let excess = delay.saturating_sub(compute_tolerated_delay(baseline));
         let weight = excess.div_duration_f64(baseline * 2 + DELAY_TOLERANCE).min(1.0);
         let penalty = if has_failed { FAILED_VIEW_EXCESS } else { Duration::ZERO };
-        record.excess += (excess.mul_f64(weight) + penalty).min(MAX_VIEW_EXCESS + baseline);
+        let view_excess = (excess.mul_f64(weight) + penalty).min(MAX_VIEW_EXCESS + baseline);
+        let is_stall = view_excess >= STALL_EXCESS;
+        let is_repeated_stall = std::mem::replace(&mut record.has_stalled, is_stall) && is_stall;
+        record.excess += if is_repeated_stall { view_excess * 2 } else { view_excess };
         let noise = others.iter().map(|other| other.excess).max().unwrap_or_default();
-        let is_on_probation = now < record.complaint_end + record.complaint_period;
+        let is_on_probation = now < record.complaint_end + record.complaint_period * 4;
         let budget = if is_on_probation { PROBATION_BUDGET } else { EXCESS_BUDGET }
             + baseline * 4
             + noise * 2;
