@@ -133,6 +133,15 @@ fn attacks_succeed_without_their_defence() -> TestResult {
 }
 
 #[test]
+fn leader_that_must_fetch_in_every_view_is_not_excluded() -> TestResult {
+    let load = PairLoad { pair_count: 10_000, pairs_per_second: 2000.0, gap: PROTECTED_GAP };
+    let measurement =
+        start_attack(Strategy::ClientThreeReplicas, create_config())?.send_pairs(load)?;
+    assert_eq!(measurement.honest_exclusion, 0.0);
+    Ok(())
+}
+
+#[test]
 fn reordering_wins_most_simultaneous_pairs() -> TestResult {
     let load = PairLoad { pair_count: 1000, pairs_per_second: 5000.0, gap: Duration::ZERO };
     let mut experiment = Experiment::start(Strategy::Reorder, create_config())?;

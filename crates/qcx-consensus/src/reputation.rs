@@ -92,7 +92,7 @@ impl Reputation {
             + baseline * 4
             + noise * 2;
         if record.excess > budget {
-            record.excess = budget / 2;
+            record.excess = PROBATION_BUDGET / 2;
             self.start_complaint(leader, now);
         }
     }

@@ -54,6 +54,10 @@ impl Peer {
         self.is_current &= self.heard_at > Some(cutoff);
     }
 
+    pub fn was_served_since(&self, time: Timestamp) -> bool {
+        self.served_until > time
+    }
+
     pub fn has_service_budget(&self, now: Timestamp) -> bool {
         self.served_until <= now + SERVICE_BURST
     }

@@ -50,7 +50,12 @@ impl Ordering {
     pub(super) fn record_cut_age(&mut self, cut: &Cut) {
         let sealed_at =
             self.arrival.own_log.get_successor_time(&cut[self.context.operator.index()]);
-        self.view_state.cut_age = sealed_at.map_or(Duration::ZERO, |time| self.now - time);
+        let Some(sealed_at) = sealed_at else { return self.view_state.cut_age = Duration::ZERO };
+        // A client can make any leader fetch, by sending its requests only to the other replicas.
+        let has_fetched = self.peers[self.pacemaker.leader().index()].was_served_since(sealed_at);
+        let fetch_time =
+            self.reputation.get_typical_delay().filter(|_| has_fetched).unwrap_or_default() / 2;
+        self.view_state.cut_age = self.now - (sealed_at + fetch_time);
     }
 
     pub(super) fn get_base_timeout(&self) -> Duration {
