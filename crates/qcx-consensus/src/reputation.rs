@@ -44,11 +44,17 @@ struct LeaderRecord {
 pub struct Reputation {
     leaders: [LeaderRecord; OPERATOR_COUNT],
     decayed_at: Timestamp,
+    latest_certified_delay: Option<Duration>,
 }
 
 impl Reputation {
     pub fn get_delay(&self, operator: OperatorId) -> Option<Duration> {
         self.leaders[operator.index()].delay
+    }
+
+    /// The delay of the latest view that ended with a QC.
+    pub fn latest_certified_delay(&self) -> Option<Duration> {
+        self.latest_certified_delay
     }
 
     /// The second largest smoothed delay, which one liar cannot raise above an honest one.
@@ -68,6 +74,9 @@ impl Reputation {
         now: Timestamp,
     ) {
         self.decay_excess(now);
+        if !has_failed {
+            self.latest_certified_delay = Some(delay);
+        }
         let others = leader.peers().map(|operator| self.leaders[operator.index()]);
         let recent = others.iter().filter(|other| other.last_view + BASELINE_VIEW_COUNT >= view);
         let baseline = recent.filter_map(|other| other.delay).max();

@@ -32,10 +32,10 @@ pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
 use crate::log_writer::LogRecord;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use message::PeerError;
-use qcx_protocol::{CommitteeChain, OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_consensus::{
     BlockId, BlockTree, Certificates, Evidence, Pacemaker, Reputation, SafetyState, View,
 };
+use qcx_protocol::{CommitteeChain, OPERATOR_COUNT, OperatorId, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::sync::Arc;

@@ -110,7 +110,7 @@ impl Ordering {
             && received.statement.block.view == id.view
         {
             // An invalid signature is the fault of the forwarding peer, not of the author.
-            forwarded.verify(&self.context.committee, author)?;
+            forwarded.verify(self.committees.latest(), author)?;
             self.record_conflict(author, Conflict::Proposals([received, forwarded]));
         }
         Ok(())

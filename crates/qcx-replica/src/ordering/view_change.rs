@@ -4,7 +4,7 @@ use super::message::PeerError;
 use super::voting::Candidate;
 use super::{Ordering, OrderingMessage};
 use qcx_consensus::{Certificates, Signed, TimeoutStatement, View};
-use qcx_protocol::{OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use qcx_sequencer::Cut;
 use std::time::Duration;
 
@@ -61,13 +61,23 @@ impl Ordering {
     pub(super) fn get_base_timeout(&self) -> Duration {
         let adaptive =
             self.reputation.get_typical_delay().map_or(INITIAL_TIMEOUT, |delay| 4 * delay);
-        adaptive.min(MAX_BASE_TIMEOUT).max(Duration::from_millis(self.config.min_view_timeout_ms))
+        // An outage inflates the averages for many views, and a liar would use the whole timeout in
+        // each of its own. So one fast view limits the timeout, until every leader has failed again.
+        let has_rotation_failed = self.count_failed_views() >= OPERATOR_COUNT as View;
+        let latest_delay =
+            self.reputation.latest_certified_delay().filter(|_| !has_rotation_failed);
+        let limit = latest_delay
+            .map_or(MAX_BASE_TIMEOUT, |delay| (4 * delay).clamp(INITIAL_TIMEOUT, MAX_BASE_TIMEOUT));
+        adaptive.min(limit).max(Duration::from_millis(self.config.min_view_timeout_ms))
+    }
+
+    fn count_failed_views(&self) -> View {
+        self.pacemaker.view() - self.pacemaker.high_qc().view() - 1
     }
 
     fn get_view_timeout(&self) -> Duration {
         let base = self.get_base_timeout();
-        let failed_view_count = self.pacemaker.view() - self.pacemaker.high_qc().view() - 1;
-        (base * (1 << failed_view_count.min(8))).min(MAX_BACKOFF_TIMEOUT).max(base)
+        (base * (1 << self.count_failed_views().min(8))).min(MAX_BACKOFF_TIMEOUT).max(base)
     }
 
     /// Whether a certified block with segments still needs a further view in order to commit.

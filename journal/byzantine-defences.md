@@ -1,0 +1,67 @@
+# What the adversaries broke
+
+The adversaries wrap the real stages, so they follow the protocol wherever they do not deviate. None
+broke safety. Several broke latency, reputation or the 2 s liveness limit. Figures are simulated:
+`qcx-lab fairness --pairs 2000 --rate 500`, one seed, healthy p99 8.2 ms.
+
+| Adversary | p99 before (ms) | Honest operator excluded | p99 after (ms) |
+| --- | --- | --- | --- |
+| `withhold-quorum` | 189.6 | 89% of the time | 9.5 |
+| `withhold-proposal` | 153.0 | 15% | 9.9 |
+| `frame-leader` | 70.6 | 12% | 15.6 |
+| `equivocate-split` | 37.8 | 95% | 9.7 |
+| `forge-orders` | 16.5 | 0% | 10.2 |
+
+**Partial delivery.** A leader formed its QC with two honest replicas and left the next leader without
+the block or the QC, so the two complained about that leader. Catch-up then asked the liar and waited
+120 ms. Now a replica fetches a block on its second vote, a QC is forwarded if a vote is still
+missing after 0.4 ms, and a chain fetch goes to a second peer after one view. These were measured
+together. We rejected forwarding whole proposals to be voted on: their tip signatures are outside the
+author's signature, so a forwarder could get an honest author penalized.
+
+**A muted leader** whose proposal had already arrived cost a whole timeout. Its view now ends at once.
+
+**Relay delay.** A request that only some replicas hold makes every view wait for the relay delay.
+With 0.05 ms links (healthy p99 3.6 ms):
+
+| Delay for logs, proposals (ms) | `frame-leader` | `client-conflicting-content` |
+| --- | --- | --- |
+| 1, 1 | 7.1 | 6.9 |
+| 1, 0 | 7.7 | 5.0 |
+| 0.3, 0 | 5.2 | 4.4 |
+| 0, 0 | 4.3 | 4.0 |
+
+We guessed that the proposals' delay mattered most; the logs' did. No delay at all would fetch
+requests that are about to arrive, so the delay is at most a quarter of the typical leader delay.
+
+**Framing by a client.** Sending 10,000 requests/s to all but one replica made that leader's cuts a
+fetch older, and excluded it for 24% of 10 s. At 500/s nothing showed. A leader that fetched from the
+observer is now allowed half a typical delay.
+
+**Stalls.** Three stalls before the first complaint and more after each return gave a p99 of 30.6 ms
+over 4 s. A smaller budget after a complaint still left 21.8 ms over 10 s (healthy: 9.3). A second
+consecutive stall now counts twice.
+
+**Inflated timeouts.** After an outage, the averaged delays kept the timeout at 700 ms, and three views
+of a liar used up the 2 s (`withhold-proposal`, seed 28). The latest certified view now limits it.
+
+**Padding.** Entries for expired requests need no body, so no quota covered them. This was found by
+reading; the simulator does not charge for bandwidth.
+
+One wrong result: `reorder` first had no effect, because its wrapper dropped its own false log while
+counting the lies. The tests therefore also require that it wins most simultaneous pairs.
+
+## Narrowing the race window
+
+We emulated an SDK that delays its copies, by changing the trader's link delays. The honest operators
+are 0.5, 1 and 1.5 ms away, and the racer 0.05 ms. Each row is 4,000 races.
+
+| Trader's copies | Racer's best win rate | p50 with a true log (ms) |
+| --- | --- | --- |
+| Sent at once | 89% | 7.8 |
+| Delayed to arrive together | 0% | 8.5 |
+| The same, but the racer answers pings late and so gets its copy first | 100% | 8.8 |
+| Only the nearest operator's copy delayed, by a configured 1.45 ms | 0% | 8.3 |
+
+Equalizing by measured round trips is worse than nothing, because the racer controls its own. Only
+delays that the trader knows from the physical layout help, so the SDK does not do it automatically.
