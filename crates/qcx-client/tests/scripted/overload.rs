@@ -96,3 +96,18 @@ fn later_order_waits_for_an_overtaking_cancellation_that_is_lost() {
     let ids = [refused, cancellation, later];
     assert!(ids.map(|id| venue.get_execution(id).sequence()).is_sorted());
 }
+
+#[test]
+fn retry_of_an_unchained_event_does_not_hold_back_the_chain() {
+    let mut venue = Venue::new();
+    venue.is_stalled = true;
+    let options = SubmitOptions { is_chained: false, ..Default::default() };
+    venue.core.submit_event(venue.origin, create_buy(1), options).unwrap();
+    venue.run_milliseconds(3500);
+    for number in [2, 3] {
+        venue.submit_event(create_buy(number));
+        venue.run_milliseconds(5);
+        let latest = venue.replicas[0].received_requests.last().unwrap();
+        assert_eq!(latest.events, [create_buy(number)]);
+    }
+}

@@ -176,12 +176,15 @@ impl Pipeline {
         self.requests.push_back(InFlightRequest::new(submissions, signed));
     }
 
-    /// The first chained request, from a backoff until the next result.
-    fn find_retried_chain_head(&self) -> Option<&InFlightRequest> {
+    /// The first chained request that needs or had a retry, from a backoff until the next result.
+    fn find_blocking_request(&self) -> Option<&InFlightRequest> {
         if self.retry_at.is_none() && self.retry_count == 0 && !self.is_in_budget_queue {
             return None;
         }
-        self.requests.iter().find(|request| request.get_options().is_chained)
+        self.requests.iter().find(|request| {
+            request.get_options().is_chained
+                && (request.was_retried || request.state != RequestState::Sent)
+        })
     }
 
     fn take_next_batch(&mut self, context: &Context) -> Option<VecDeque<Submission>> {
@@ -190,7 +193,7 @@ impl Pipeline {
         // Unchained requests have a reserve, so that a blocked chain does not block cancellations.
         let queue = if !self.chained_queue.is_empty()
             && self.requests.len() < limit
-            && self.find_retried_chain_head().is_none()
+            && self.find_blocking_request().is_none()
             && !self.has_overtaking_cancellation()
         {
             &mut self.chained_queue

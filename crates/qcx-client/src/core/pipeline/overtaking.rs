@@ -24,7 +24,7 @@ impl Pipeline {
     /// Takes a new submission out of the chain if it may overtake.
     pub(super) fn unchain_if_independent(&mut self, submission: &mut Submission) {
         let is_refused = |request: &InFlightRequest| request.last_refusal.is_some();
-        if !self.find_retried_chain_head().is_some_and(is_refused) {
+        if !self.find_blocking_request().is_some_and(is_refused) {
             self.overtaking.referenced_numbers = None;
             return;
         }
