@@ -6,7 +6,7 @@ use crate::directory::{
 use crate::*;
 use qcx_config::KeyFile;
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{Genesis, OPERATOR_COUNT, OperatorId, SecretKey};
+use qcx_protocol::{Genesis, GroupId, OPERATOR_COUNT, OperatorId, SecretKey};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,9 +17,9 @@ pub struct Cluster {
     pub directory: PathBuf,
     pub genesis: Genesis,
     pub topology: Topology,
-    /// Indexed by `4 × cell + operator`.
+    /// Indexed by `4 × cell + operator`, followed by the nodes of `move_replica`.
     pub nodes: Vec<Node>,
-    _ports: Vec<PortReservation>,
+    port_reservations: Vec<PortReservation>,
 }
 
 impl Cluster {
@@ -32,8 +32,10 @@ impl Cluster {
         mode: ProcessMode,
     ) -> Result<Self, ClusterError> {
         let (manifest, ports) = create_files(directory, spec)?;
-        let cluster =
-            Self { _ports: ports, ..Self::from_manifest(directory, &manifest, executable, mode)? };
+        let cluster = Self {
+            port_reservations: ports,
+            ..Self::from_manifest(directory, &manifest, executable, mode)?
+        };
         std::thread::scope(|scope| {
             let threads: Vec<_> = (cluster.nodes.chunks(cluster.nodes.len() / OPERATOR_COUNT))
                 .map(|nodes| scope.spawn(|| nodes.iter().try_for_each(Node::initialize)))
@@ -73,7 +75,7 @@ impl Cluster {
             topology: qcx_config::load_topology(&directory.join("topology.toml"))?,
             nodes: manifest.nodes.iter().cloned().enumerate().map(create_node).collect(),
             directory,
-            _ports: Vec::new(),
+            port_reservations: Vec::new(),
         })
     }
 
@@ -94,6 +96,47 @@ impl Cluster {
             self.nodes.iter_mut().try_for_each(Node::kill)?;
         }
         Ok(())
+    }
+
+    /// Configures a new, stopped node with an empty disk in place of node `source_index` as the
+    /// host of `group`, and rewrites the topology file. The source must host another group too.
+    pub fn move_replica(
+        &mut self,
+        source_index: usize,
+        group: GroupId,
+    ) -> Result<&mut Node, ClusterError> {
+        let ports = reserve_ports(3)?;
+        let [client_address, peer_address, status_address] =
+            [0, 1, 2].map(|index| ports[index].address);
+        self.port_reservations.extend(ports);
+        let directory = get_node_directory(&self.directory, self.nodes.len());
+        let source = &mut self.nodes[source_index];
+        source.info.groups.retain(|&hosted| hosted != group);
+        let remaining_groups: Vec<_> =
+            source.info.groups.iter().map(|group| i64::from(group.0)).collect();
+        source.override_config(&toml::toml!(groups = remaining_groups))?;
+        let info = NodeInfo {
+            operator: source.info.operator,
+            groups: vec![group],
+            client_address,
+            peer_address,
+            status_address,
+        };
+        let node = Node::new(info, directory, &source.command.executable, source.mode);
+        let config: toml::Table = qcx_config::load_toml(&source.config_path())?;
+        qcx_config::save_toml(&node.config_path(), &config)?;
+        node.override_config(&toml::toml! {
+            groups = [(i64::from(group.0))]
+            client_listen_address = (client_address.to_string())
+            peer_listen_address = (peer_address.to_string())
+            status_listen_address = (status_address.to_string())
+        })?;
+        let nodes: Vec<_> =
+            self.nodes.iter().chain([&node]).map(|node| node.info.clone()).collect();
+        self.topology.nodes = nodes.iter().map(NodeInfo::to_address).collect();
+        qcx_config::save_topology(&self.directory.join("topology.toml"), &self.topology)?;
+        qcx_config::save_toml(&self.directory.join(MANIFEST_FILE), &Manifest { nodes })?;
+        Ok(self.nodes.push_mut(node))
     }
 
     /// For example, `cluster.iter_operator_nodes(operator).try_for_each(Node::kill)`.

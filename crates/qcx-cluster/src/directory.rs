@@ -6,7 +6,7 @@ use qcx_protocol::committee::Operator;
 use qcx_protocol::genesis::{
     Authority, DEFAULT_CHECKPOINT_INTERVAL, GENESIS_FORMAT_VERSION, Market,
 };
-use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::topology::Topology;
 use qcx_protocol::{Genesis, OPERATOR_COUNT, OperatorId};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -98,13 +98,7 @@ pub(crate) fn create_files(
 
     keys.iter().try_for_each(|(path, key)| key.save(path))?;
     qcx_config::save_genesis(&directory.join("genesis.toml"), &genesis)?;
-    let to_address = |node: &NodeInfo| NodeAddress {
-        operator: node.operator,
-        groups: node.groups.clone(),
-        client_address: node.client_address.to_string(),
-        peer_address: node.peer_address.to_string(),
-    };
-    let topology = Topology { nodes: nodes.iter().map(to_address).collect() };
+    let topology = Topology { nodes: nodes.iter().map(NodeInfo::to_address).collect() };
     qcx_config::save_topology(&directory.join("topology.toml"), &topology)?;
     let machine_core_count = std::thread::available_parallelism().map_or(1, usize::from);
     for (index, node) in nodes.iter().enumerate() {

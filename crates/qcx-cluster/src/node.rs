@@ -3,7 +3,7 @@
 use crate::directory::merge_tables;
 use crate::process::NodeProcess;
 use crate::{ClusterError, ProcessMode};
-use qcx_protocol::topology::Topology;
+use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::{GroupId, OperatorId};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,17 @@ pub struct NodeInfo {
     pub status_address: SocketAddr,
 }
 
+impl NodeInfo {
+    pub fn to_address(&self) -> NodeAddress {
+        NodeAddress {
+            operator: self.operator,
+            groups: self.groups.clone(),
+            client_address: self.client_address.to_string(),
+            peer_address: self.peer_address.to_string(),
+        }
+    }
+}
+
 /// A node runs as `executable arguments… --config FILE`.
 #[derive(Clone, Debug)]
 pub struct NodeCommand {
@@ -44,7 +55,7 @@ pub struct Node {
     pub directory: PathBuf,
     /// Applies from the next start.
     pub command: NodeCommand,
-    mode: ProcessMode,
+    pub(crate) mode: ProcessMode,
     process: NodeProcess,
 }
 
@@ -164,6 +175,11 @@ impl Node {
     pub fn restart(&mut self) -> Result<(), ClusterError> {
         self.stop()?;
         self.start()
+    }
+
+    /// Makes the node read its topology file again.
+    pub fn reload_topology(&mut self) -> Result<(), ClusterError> {
+        self.signal_running_node(Signal::HUP)
     }
 
     pub fn pause(&mut self) -> Result<(), ClusterError> {

@@ -6,9 +6,11 @@ use crate::market_data::MarketData;
 use crate::orders::{OrderEntry, OrderEntryGuard, Receipts};
 use crate::{GatewayConfig, GatewayError, fix, http};
 use qcx_client::{Client, ClientConfig};
+use qcx_config::FileWatcher;
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{Genesis, ShardId};
+use qcx_protocol::{CommitteeChain, Genesis, ShardId};
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
@@ -40,6 +42,7 @@ pub struct Gateway {
     pub http_address: SocketAddr,
     pub fix_address: Option<SocketAddr>,
     _orders: OrderEntryGuard,
+    sdk: Client,
     tasks: Tasks,
     signals: [Signal; 2],
     runtime: Runtime,
@@ -50,6 +53,7 @@ impl Gateway {
     pub fn start(
         config: &GatewayConfig,
         genesis: &Genesis,
+        committees: &CommitteeChain,
         topology: &Topology,
     ) -> Result<Self, GatewayError> {
         let clients = Clients::load(&config.clients)?;
@@ -61,16 +65,20 @@ impl Gateway {
         let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         let http_listener = bind_listener(config.listen_address)?;
         let timeout = Duration::from_millis(config.request_timeout_ms.into());
-        let sdk_config = ClientConfig { seed: rand::random(), ..ClientConfig::default() };
-        let sdk = Client::new(genesis, topology, sdk_config)?.with_timeout(timeout);
+        let sdk_config = ClientConfig {
+            seed: rand::random(),
+            committee_changes: committees.changes().to_vec(),
+            ..ClientConfig::default()
+        };
+        let sdk = Client::new(genesis, topology, sdk_config.clone())?.with_timeout(timeout);
         let mut tasks = Tasks::new();
         let orders = OrderEntry::start(config, &sdk, &clients, &mut tasks)?;
         let services = Arc::new(Services {
             orders: orders.0.clone(),
-            receipts: Receipts::new(topology, timeout),
+            receipts: Receipts::new(sdk_config, timeout),
             market_data: MarketData::start(&sdk, timeout),
-            health: HealthMonitor::start(&sdk, topology, &mut tasks),
-            sdk,
+            health: HealthMonitor::start(&sdk, &mut tasks),
+            sdk: sdk.clone(),
             clients,
         });
         let mut fix_address = None;
@@ -83,7 +91,23 @@ impl Gateway {
         }
         let http_address = http_listener.local_addr()?;
         tasks.spawn(http::serve_requests(services, http_listener));
-        Ok(Self { http_address, fix_address, _orders: orders, tasks, signals, runtime })
+        Ok(Self { http_address, fix_address, _orders: orders, sdk, tasks, signals, runtime })
+    }
+
+    /// Applies every later change of the file. An invalid file is logged and ignored.
+    pub fn watch_topology(&mut self, path: PathBuf) {
+        let (sdk, mut watcher) = (self.sdk.clone(), FileWatcher::new(path));
+        let task = async move {
+            loop {
+                if let Some(path) = watcher.poll_change()
+                    && let Err(error) = apply_topology(&sdk, path).await
+                {
+                    tracing::error!(%error, "keeping the previous topology");
+                }
+                tokio::time::sleep(FileWatcher::POLL_INTERVAL).await;
+            }
+        };
+        self.tasks.spawn_on(task, self.runtime.handle());
     }
 
     /// Blocks until SIGINT, SIGTERM or a fatal error.
@@ -97,6 +121,11 @@ impl Gateway {
             }
         })
     }
+}
+
+async fn apply_topology(sdk: &Client, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
+    let topology = qcx_config::load_topology(path)?;
+    Ok(sdk.set_topology(topology).await?)
 }
 
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, GatewayError> {

@@ -5,7 +5,6 @@ use crate::gateway::{Tasks, iter_shards};
 use crate::values::Time;
 use parking_lot::Mutex;
 use qcx_client::Client;
-use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use serde::Serialize;
 use std::sync::Arc;
@@ -60,17 +59,15 @@ pub struct Health {
 
 pub struct HealthMonitor {
     sdk: Client,
-    topology: Topology,
     shards: Mutex<Vec<ShardHealth>>,
 }
 
 impl HealthMonitor {
-    pub fn start(sdk: &Client, topology: &Topology, tasks: &mut Tasks) -> Arc<Self> {
+    pub fn start(sdk: &Client, tasks: &mut Tasks) -> Arc<Self> {
         let shards = (iter_shards(sdk).zip(&sdk.genesis().shard_groups))
             .map(|(shard, &group)| ShardHealth { shard, group, ..ShardHealth::default() });
         let monitor = Arc::new(Self {
             sdk: sdk.with_timeout(PROBE_TIMEOUT),
-            topology: topology.clone(),
             shards: Mutex::new(shards.collect()),
         });
         for shard in iter_shards(sdk) {
@@ -97,12 +94,12 @@ impl HealthMonitor {
     }
 
     pub async fn get_health(&self) -> ApiResult<Health> {
-        let status = self.sdk.get_status().await?;
+        let (status, topology) = (self.sdk.get_status().await?, self.sdk.get_topology().await?);
         let (committee, disconnected) = (status.committee, status.disconnected_nodes);
         let mut shards = self.shards.lock().clone();
         for shard in &mut shards {
             let is_connected = |&operator: &OperatorId| {
-                let node = self.topology.find_node(shard.group, operator);
+                let node = topology.find_node(shard.group, operator);
                 node.is_some_and(|node| disconnected.iter().all(|(other, _)| other != node))
             };
             shard.connected_operators = OperatorId::ALL.into_iter().filter(is_connected).collect();
@@ -117,7 +114,7 @@ impl HealthMonitor {
                 .filter(|(node, _)| node.operator == operator)
                 .map(|(node, cause)| format!("{}: {cause}", node.client_address))
                 .collect();
-            let nodes = self.topology.nodes.iter();
+            let nodes = topology.nodes.iter();
             let node_count = nodes.filter(|node| node.operator == operator).count();
             let status = match errors.len() {
                 error_count if error_count == node_count => Status::Unavailable,

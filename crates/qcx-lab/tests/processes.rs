@@ -181,3 +181,35 @@ fn records_of_separate_generators_are_checked_together() {
     let stderr = String::from_utf8(lab.try_command("check record-1").stderr).unwrap();
     assert!(stderr.contains("expected each index below 2 once"), "{stderr}");
 }
+
+/// The command also fails if an event is refused, or if the audit of any node fails.
+fn run_procedure(name: &str) {
+    let load = "--rate 1000 --accounts 40 --resting-orders 200 --clients 4 --threads 1";
+    let report = Lab::new().run_checked(&format!("procedure {name} {load}"));
+    assert!(report["checked"]["resubmissions"].as_u64() > Some(0));
+}
+
+#[test]
+fn rolling_restart_refuses_no_order() {
+    run_procedure("rolling-restart");
+}
+
+#[test]
+fn group_moves_to_new_nodes_while_it_trades() {
+    run_procedure("move-group");
+}
+
+#[test]
+fn every_operator_is_replaced_while_the_venue_trades() {
+    run_procedure("replace-operators");
+}
+
+#[test]
+fn resubmissions_return_their_original_receipts_from_the_archive() {
+    run_procedure("resubmit-from-archive");
+}
+
+#[test]
+fn recovery_from_two_lost_disks_loses_no_receipt() {
+    run_procedure("two-lost-disks");
+}

@@ -14,6 +14,13 @@ use std::sync::Arc;
 
 const OWNER_FILE: &str = "owner.toml";
 const LAYOUT_VERSION: u32 = 1;
+/// In a group's directory.
+pub(crate) const RECOVERY_FILE: &str = "recovery.toml";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecoveryAuthorization {
+    pub lost_peer: OperatorId,
+}
 
 /// Keeps a node from adopting the votes of another operator or venue.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +39,8 @@ impl std::fmt::Display for Owner {
 
 /// Creates the genesis state of every hosted group. Run it once, before the venue first starts.
 /// A replica that has lost its disk must start on an empty directory instead: an initialized one
-/// asserts that it has never voted.
+/// asserts that it has never voted. A committee change proves that the venue has started, so the
+/// groups then stay empty.
 pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
     let identity = NodeIdentity::load(config)?;
     let _lock = lock_data_directory(config, &identity)?;
@@ -44,6 +52,9 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
             return Err(NodeError::AlreadyInitialized(directory));
         }
         disks.push((group, directory, disk));
+    }
+    if identity.committees.get_epoch() > 0 {
+        return Ok(());
     }
     disks.into_iter().try_for_each(|(group, directory, disk)| {
         Replica::initialize(Arc::new(disk), &identity.create_replica_context(group))
@@ -85,6 +96,17 @@ pub(crate) fn open_objects(
     ObjectDirectory::open(location, &format!("{cluster_id}/operator-{operator}/group-{group}"))
 }
 
+/// Removes the authorization, so that it cannot weaken a later rejoin.
+fn take_lost_peer(directory: &Path, disk: &dyn Disk) -> Result<Option<OperatorId>, NodeError> {
+    let path = directory.join(RECOVERY_FILE);
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    let RecoveryAuthorization { lost_peer } = qcx_config::load_toml(&path)?;
+    disk.remove_file(RECOVERY_FILE)?;
+    Ok(Some(lost_peer))
+}
+
 pub(crate) fn open_replica(
     config: &NodeConfig,
     identity: &NodeIdentity,
@@ -94,12 +116,14 @@ pub(crate) fn open_replica(
     let failure_count = metrics.register_archive(group);
     let directory = config.get_group_directory(group);
     let mut disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
+    let lost_peer = take_lost_peer(&directory, &*disk)?;
     if let Some(archive) = &config.archive {
         let objects = open_objects(&archive.location, identity, group)?;
         let report_failure = move || failure_count.inc();
         disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone(), report_failure)?);
     }
     let mut replica_config = config.replica.clone();
+    replica_config.ordering.lost_peer = lost_peer;
     let worker_count = &mut replica_config.execution.worker_thread_count;
     *worker_count =
         config.threads.get_max_execution_worker_count(identity.groups.len()).min(*worker_count);

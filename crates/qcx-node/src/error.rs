@@ -11,6 +11,10 @@ pub enum NodeError {
     Config(#[from] qcx_config::ConfigError),
     #[error("groups lists group {0}, which is not in the genesis")]
     UnknownGroup(GroupId),
+    #[error("this node does not host group {0}")]
+    GroupNotHosted(GroupId),
+    #[error("seat {0} is this node's own; name the other operator that has lost its disk")]
+    OwnSeat(qcx_protocol::OperatorId),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
     #[error("data directory {0} is not empty; a replica is initialized only once")]

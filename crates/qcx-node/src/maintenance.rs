@@ -1,10 +1,12 @@
-//! Backup, restore and read-only access to a node's data directory.
+//! Backup, restore, recovery and read-only access to a node's data directory.
 
-use crate::data_directory::{join_group_directory, lock_data_directory, open_objects};
+use crate::data_directory::{
+    RECOVERY_FILE, RecoveryAuthorization, join_group_directory, lock_data_directory, open_objects,
+};
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, CopySummary, StorageLocation};
-use qcx_protocol::{Genesis, GroupId};
+use qcx_protocol::{Genesis, GroupId, OperatorId};
 use qcx_storage::{DirectoryDisk, Disk};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -80,4 +82,25 @@ pub fn restore_backup(
         Ok((group, qcx_archive::restore_backup(&backup, &disk)?))
     };
     backups.into_iter().map(copy_group).collect()
+}
+
+/// Lets `groups` rejoin without `lost_peer` at the next start. The node must be stopped.
+pub fn authorize_recovery(
+    config: &NodeConfig,
+    groups: &[GroupId],
+    lost_peer: OperatorId,
+) -> Result<(), NodeError> {
+    let identity = NodeIdentity::load(config)?;
+    if lost_peer == identity.operator {
+        return Err(NodeError::OwnSeat(lost_peer));
+    }
+    if let Some(&group) = groups.iter().find(|group| !identity.groups.contains(group)) {
+        return Err(NodeError::GroupNotHosted(group));
+    }
+    let _lock = lock_data_directory(config, &identity)?;
+    for &group in groups {
+        let path = config.get_group_directory(group).join(RECOVERY_FILE);
+        qcx_config::save_toml(&path, &RecoveryAuthorization { lost_peer })?;
+    }
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use qcx_cluster::{Cluster, ProcessMode};
-use qcx_protocol::Genesis;
+use qcx_protocol::{CommitteeChain, Genesis};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -36,8 +36,20 @@ impl Context {
         Ok(qcx_config::load_genesis(&path)?)
     }
 
+    pub fn get_committee_path(&self) -> PathBuf {
+        qcx_config::get_committee_path(&self.cluster_directory.join("genesis.toml"))
+    }
+
+    pub fn load_committees(&self, genesis: &Genesis) -> Result<CommitteeChain> {
+        Ok(qcx_config::load_committees(&self.get_committee_path(), genesis)?)
+    }
+
+    pub fn get_topology_path(&self) -> PathBuf {
+        self.cluster_directory.join("topology.toml")
+    }
+
     pub fn load_topology(&self) -> Result<qcx_protocol::topology::Topology> {
-        Ok(qcx_config::load_topology(&self.cluster_directory.join("topology.toml"))?)
+        Ok(qcx_config::load_topology(&self.get_topology_path())?)
     }
 
     pub fn is_local_cluster(&self) -> bool {

@@ -26,7 +26,9 @@ impl Session {
     /// Reads the cluster directory. Connections open in the background.
     pub fn open(context: &Context) -> Result<Self> {
         let (genesis, topology) = (context.load_genesis()?, context.load_topology()?);
-        let config = ClientConfig { seed: rand::random(), ..ClientConfig::default() };
+        let committee_changes = context.load_committees(&genesis)?.changes().to_vec();
+        let config =
+            ClientConfig { seed: rand::random(), committee_changes, ..ClientConfig::default() };
         let client = Client::new(&genesis, &topology, config)?.with_timeout(context.timeout);
         Ok(Self { context: context.clone(), client, topology })
     }

@@ -135,3 +135,44 @@ impl Verifier {
         Ok(certificate)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::testing::*;
+
+    #[test]
+    fn a_former_committee_certifies_only_heights_before_a_later_epoch() {
+        let mut verifier = Verifier::new(&create_test_genesis(2, 2));
+        let former = verifier.committees.clone();
+        append_test_change(&mut verifier.committees, OperatorId::ALL[0]);
+        let current = verifier.committees.clone();
+        for (signers, epoch, group, height, is_accepted) in [
+            (&former, 1, 0, 10, false),
+            (&current, 1, 0, 10, true),
+            (&former, 0, 0, 9, true),
+            (&current, 0, 0, 9, true),
+            (&former, 0, 0, 10, false),
+            (&former, 0, 0, 11, false),
+            (&former, 0, 1, 11, true),
+        ] {
+            let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
+            let (group, time) = (GroupId(group), Timestamp::ZERO);
+            let header = Header {
+                epoch,
+                group,
+                height,
+                parent,
+                block,
+                requests_digest,
+                time,
+                outcomes_root,
+                state_root,
+            };
+            let signatures = sign_as_test_committee(signers, &OperatorId::ALL[..3], &header);
+            let result = verifier
+                .certify_header(SignedHeader { header, signatures }, &mut Default::default());
+            assert_eq!(result.is_ok(), is_accepted, "{header:?}");
+        }
+    }
+}

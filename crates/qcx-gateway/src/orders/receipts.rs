@@ -6,22 +6,21 @@ use crate::values::ReceiptId;
 use qcx_client::{Client, ClientConfig};
 use qcx_protocol::AccountId;
 use qcx_protocol::receipt::Receipt;
-use qcx_protocol::topology::Topology;
 use std::time::Duration;
 use tokio::sync::Semaphore;
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 
 pub struct Receipts {
-    topology: Topology,
+    sdk_config: ClientConfig,
     timeout: Duration,
     lookup_permits: Semaphore,
 }
 
 impl Receipts {
-    pub fn new(topology: &Topology, timeout: Duration) -> Self {
+    pub fn new(sdk_config: ClientConfig, timeout: Duration) -> Self {
         let lookup_permits = Semaphore::new(MAX_CONCURRENT_LOOKUPS);
-        Self { topology: topology.clone(), timeout, lookup_permits }
+        Self { sdk_config, timeout, lookup_permits }
     }
 
     pub async fn get_receipt(
@@ -39,8 +38,9 @@ impl Receipts {
         }
         let fetch_receipt = async {
             let _permit = self.lookup_permits.acquire().await;
+            let topology = services.sdk.get_topology().await?;
             // A subscription on the shared client would rewind the account's live feed.
-            let sdk = Client::new(services.sdk.genesis(), &self.topology, ClientConfig::default())?;
+            let sdk = Client::new(services.sdk.genesis(), &topology, self.sdk_config.clone())?;
             let key = services.clients.account_keys[&account].clone();
             let account = sdk.with_timeout(self.timeout).open_account(account, key);
             let mut feed = account.subscribe_feed(id.shard, Some(id.feed_index)).await?;

@@ -8,6 +8,7 @@ mod gateway;
 mod load;
 mod markets;
 mod node;
+mod procedure;
 mod simulate;
 
 /// Benchmarks, fault injection and checks for qcx
@@ -18,6 +19,8 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Run a local cluster under load and random faults, and check what its clients observe
     Chaos(chaos::Arguments),
+    /// Run an operator procedure on a local cluster under load, and check what its clients observe
+    Procedure(procedure::Arguments),
     /// Print a workload's markets.csv with expected loads, for the genesis of a remote cluster
     Markets(markets::Arguments),
     /// Send one share of a workload to a running cluster and save the clients' record
@@ -39,6 +42,7 @@ impl Command {
         match self {
             Self::Bench(arguments) => bench::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
+            Self::Procedure(arguments) => procedure::run(arguments),
             Self::Markets(arguments) => markets::run(arguments),
             Self::Load(arguments) => load::run(arguments),
             Self::Check(arguments) => check::run(arguments),

@@ -2,6 +2,7 @@
 
 pub mod fault;
 pub mod nemesis;
+pub mod procedures;
 pub mod resources;
 pub mod stages;
 

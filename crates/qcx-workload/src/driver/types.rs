@@ -9,6 +9,9 @@ use qcx_reference::ClientLog;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 /// A running venue. The workload's pair and asset IDs must be those of `genesis`.
@@ -41,6 +44,10 @@ pub struct LoadOptions {
     /// Random reads and resubmissions per second during the timed phase.
     pub probes_per_second: u32,
     pub share: Option<LoadShare>,
+    /// The clients follow the changes of this file.
+    pub topology_file: Option<PathBuf>,
+    /// Once it is set, the timed phase omits its remaining rows.
+    pub is_stop_requested: Arc<AtomicBool>,
 }
 
 impl Default for LoadOptions {
@@ -58,6 +65,8 @@ impl Default for LoadOptions {
             is_recording: false,
             probes_per_second: 0,
             share: None,
+            topology_file: None,
+            is_stop_requested: Arc::default(),
         }
     }
 }
@@ -213,6 +222,8 @@ pub enum LoadError {
     LateStart(Duration),
     #[error(transparent)]
     Client(#[from] InputError),
+    #[error(transparent)]
+    Topology(#[from] qcx_config::ConfigError),
     #[error("load driver I/O failed: {0}")]
     Io(#[from] std::io::Error),
 }

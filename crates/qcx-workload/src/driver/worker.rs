@@ -4,6 +4,7 @@ use super::phases::{self, TaskSource};
 use super::plan::ThreadPlan;
 use super::*;
 use qcx_client::*;
+use qcx_config::FileWatcher;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_reference::SendInterval;
@@ -66,6 +67,7 @@ pub struct Worker<'a> {
     pub context: &'a RunContext<'a>,
     pub plan: ThreadPlan,
     pub driver: Driver,
+    topology_watcher: Option<FileWatcher>,
     pub origins: HashMap<OriginId, OriginState>,
     pub submissions: HashMap<(CoreIndex, SubmissionId), PendingSubmission>,
     /// The start time of each pending read.
@@ -91,6 +93,7 @@ impl<'a> Worker<'a> {
         Ok(Self {
             context,
             driver: Driver::with_clock(context.clock)?,
+            topology_watcher: context.options.topology_file.clone().map(FileWatcher::new),
             origins: HashMap::default(),
             submissions: HashMap::default(),
             reads: HashMap::default(),
@@ -195,6 +198,7 @@ impl<'a> Worker<'a> {
             std::thread::sleep(pacer.next_read_at() - clock.now());
             let now = clock.now();
             pacer.record_read(now);
+            self.update_topology()?;
             let was_idle = self.count_pending() == 0;
             let wake_at = if is_finished { None } else { source.start_tasks(self, now)? };
             if !is_finished && wake_at.is_none() && self.count_pending() == 0 {
@@ -224,8 +228,18 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
+    fn update_topology(&mut self) -> Result<(), LoadError> {
+        if let Some(path) = self.topology_watcher.as_mut().and_then(FileWatcher::poll_change) {
+            let topology = qcx_config::load_topology(path)?;
+            for client in 0..self.plan.client_count {
+                self.driver.set_topology(client, &topology)?;
+            }
+        }
+        Ok(())
+    }
+
     fn describe_last_error(&self) -> String {
-        let mut nodes = self.context.target.topology.nodes.iter().enumerate();
+        let mut nodes = self.driver.core(0).topology().nodes.iter().enumerate();
         let connection_error = nodes.find_map(|(index, node)| {
             let error = self.driver.get_connection_error(0, index)?;
             Some(format!("{}: {error}", node.client_address))

@@ -5,7 +5,7 @@ use crate::report::Report;
 use anyhow::{Context as _, Result, ensure};
 use qcx_consensus::{Conflict, Evidence};
 use qcx_node::NodeStatus;
-use qcx_protocol::Committee;
+use qcx_protocol::{Committee, CommitteeChain};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -30,7 +30,8 @@ enum Command {
         #[arg(long = "node", value_name = "HOST:PORT")]
         status_addresses: Vec<String>,
     },
-    /// Verify exported proofs offline, from the genesis file alone. Exit code 5 if one is invalid
+    /// Verify exported proofs offline, from the genesis and committee files. Exit code 5 if one is
+    /// invalid
     Verify {
         /// A file written by `qcx evidence export`
         #[arg(value_name = "FILE")]
@@ -49,10 +50,13 @@ struct EvidenceFile {
 }
 
 pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report> {
-    let committee = Committee::from_genesis(&match &command {
-        Command::Verify { genesis_path: Some(path), .. } => qcx_config::load_genesis(path)?,
-        _ => context.load_genesis()?,
-    });
+    let chain = match &command {
+        Command::Verify { genesis_path: Some(path), .. } => qcx_config::load_committees(
+            &qcx_config::get_committee_path(path),
+            &qcx_config::load_genesis(path)?,
+        )?,
+        _ => context.load_committees(&context.load_genesis()?)?,
+    };
     match command {
         Command::Export { path, mut status_addresses } => {
             if status_addresses.is_empty() {
@@ -61,24 +65,24 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
                     cluster.nodes.iter().map(|node| node.info.status_address.to_string());
                 status_addresses.extend(addresses);
             }
-            export_proofs(&committee, &status_addresses, &path)
+            export_proofs(&chain, &status_addresses, &path)
         }
         Command::Verify { path, .. } => {
-            let proofs = verify_file(&committee, read_json(&path)?).map_err(|error| {
-                let (path, cluster_id) = (path.display(), committee.cluster_id);
+            let proofs = verify_file(&chain, read_json(&path)?).map_err(|error| {
+                let (path, cluster_id) = (path.display(), chain.latest().cluster_id);
                 let message = format!("{path} is not evidence for cluster {cluster_id}: {error:#}");
                 Failure::new(FailureKind::InvalidReceipt, message)
             })?;
             let report = Report::new("Valid evidence", json!({"is_valid": true}));
-            Ok(report.merge("\n", describe_proofs(&committee, &proofs)))
+            Ok(report.merge("\n", describe_proofs(&chain, &proofs)))
         }
     }
 }
 
-fn export_proofs(committee: &Committee, addresses: &[String], path: &Path) -> Result<Report> {
+fn export_proofs(chain: &CommitteeChain, addresses: &[String], path: &Path) -> Result<Report> {
     let (file, mut proofs, mut errors) = (PendingFile::create(path)?, Vec::new(), Vec::new());
     for address in addresses {
-        let received = fetch_proofs(committee, address)
+        let received = fetch_proofs(chain, address)
             .inspect_err(|error| errors.push(format!("Cannot use node {address}: {error:#}\n")));
         for proof in received.into_iter().flatten() {
             if !proofs.contains(&proof) {
@@ -94,21 +98,25 @@ fn export_proofs(committee: &Committee, addresses: &[String], path: &Path) -> Re
     if proofs.is_empty() {
         return Ok(Report::new(format!("{warnings}No evidence was found."), json));
     }
-    let table = describe_proofs(committee, &proofs);
+    let table = describe_proofs(chain, &proofs);
     file.write_json(&EvidenceFile { format_version: FORMAT_VERSION, proofs })?;
     Ok(Report::new(format!("{warnings}Saved {}", path.display()), json).merge("\n", table))
 }
 
-fn fetch_proofs(committee: &Committee, address: &str) -> Result<Vec<Evidence>> {
+fn fetch_proofs(chain: &CommitteeChain, address: &str) -> Result<Vec<Evidence>> {
     let status: NodeStatus =
         serde_json::from_str(&qcx_cluster::fetch_endpoint(address, "/status")?)?;
-    ensure!(status.cluster_id == committee.cluster_id, "it serves cluster {}", status.cluster_id);
+    ensure!(
+        status.cluster_id == chain.latest().cluster_id,
+        "it serves cluster {}",
+        status.cluster_id
+    );
     let proofs = status.groups.into_iter().flat_map(|group| group.ordering.evidence);
-    verify_proofs(committee, proofs.collect())
+    verify_proofs(chain, proofs.collect())
 }
 
 fn verify_file(
-    committee: &Committee,
+    chain: &CommitteeChain,
     file: serde_json::Result<EvidenceFile>,
 ) -> Result<Vec<Evidence>> {
     let EvidenceFile { format_version, proofs } = file?;
@@ -117,17 +125,23 @@ fn verify_file(
         "format_version is {format_version}; expected {FORMAT_VERSION}"
     );
     ensure!(!proofs.is_empty(), "proofs is empty");
-    verify_proofs(committee, proofs)
+    verify_proofs(chain, proofs)
 }
 
-fn verify_proofs(committee: &Committee, proofs: Vec<Evidence>) -> Result<Vec<Evidence>> {
+/// The committee whose key signed `proof`, or else the latest.
+fn select_committee<'a>(chain: &'a CommitteeChain, proof: &Evidence) -> &'a Committee {
+    let mut former_committees = (0..chain.epoch()).flat_map(|epoch| chain.get_committee(epoch));
+    former_committees.find(|committee| proof.verify(committee).is_ok()).unwrap_or(chain.latest())
+}
+
+fn verify_proofs(chain: &CommitteeChain, proofs: Vec<Evidence>) -> Result<Vec<Evidence>> {
     for (index, proof) in proofs.iter().enumerate() {
-        proof.verify(committee).with_context(|| format!("proofs[{index}]"))?;
+        proof.verify(select_committee(chain, proof)).with_context(|| format!("proofs[{index}]"))?;
     }
     Ok(proofs)
 }
 
-fn describe_proofs(committee: &Committee, proofs: &[Evidence]) -> Report {
+fn describe_proofs(chain: &CommitteeChain, proofs: &[Evidence]) -> Report {
     let rows = proofs.iter().map(|proof| {
         let (conflict, group, view) = match &proof.conflict {
             Conflict::Proposals([first, _]) => {
@@ -138,7 +152,7 @@ fn describe_proofs(committee: &Committee, proofs: &[Evidence]) -> Report {
             }
             Conflict::Segments([first, _]) => ("segments", first.statement.group, None),
         };
-        let operator = &committee.operators[proof.operator.index()].name;
+        let operator = &select_committee(chain, proof).operators[proof.operator.index()].name;
         json!({"operator": operator, "conflict": conflict, "group": group, "view": view})
     });
     Report::from_rows("proofs", &["operator", "conflict", "group", "view"], rows.collect())

@@ -62,9 +62,12 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
 
 fn create_config(arguments: &Arguments) -> Result<NodeConfig> {
     let directory = arguments.config_path.parent().unwrap_or(Path::new("."));
-    let genesis = qcx_config::load_genesis(&directory.join("genesis.toml"))?;
+    let genesis_path = directory.join("genesis.toml");
+    let genesis = qcx_config::load_genesis(&genesis_path)?;
+    let chain =
+        qcx_config::load_committees(&qcx_config::get_committee_path(&genesis_path), &genesis)?;
     let key = KeyFile::load(&directory.join("signing.key"))?.public_key();
-    let seat = genesis.operators.iter().position(|operator| operator.signing_key == key);
+    let seat = chain.latest().operators.iter().position(|operator| operator.signing_key == key);
     let seat =
         seat.with_context(|| format!("genesis.toml has no operator with the signing key {key}"))?;
     let mut nodes = qcx_config::load_topology(&directory.join("topology.toml"))?.nodes;

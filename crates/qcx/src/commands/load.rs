@@ -55,7 +55,13 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     session.list_shards().into_iter().try_for_each(|shard| session.connect_shard(shard))?;
 
     let Arguments { is_ordered, client_count, thread_count, .. } = arguments;
-    let options = LoadOptions { is_ordered, client_count, thread_count, ..LoadOptions::default() };
+    let options = LoadOptions {
+        topology_file: Some(context.get_topology_path()),
+        is_ordered,
+        client_count,
+        thread_count,
+        ..LoadOptions::default()
+    };
     let target = LoadTarget {
         genesis: session.genesis(),
         topology: &context.load_topology()?,

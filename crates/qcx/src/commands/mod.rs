@@ -10,6 +10,7 @@ mod book;
 mod cancel;
 mod cancel_all;
 mod cluster;
+mod committee;
 mod credit_transfer;
 mod dead_man_switch;
 mod demo;
@@ -25,6 +26,7 @@ mod node;
 mod operator;
 mod order;
 mod orders;
+mod recover;
 mod reduce;
 mod register;
 mod replace;
@@ -99,4 +101,6 @@ define_commands! {
     Audit => audit,
     Backup => backup,
     Restore => restore,
+    Recover => recover,
+    Committee => committee,
 }

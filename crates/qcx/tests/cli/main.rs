@@ -1,6 +1,7 @@
 //! Runs the `qcx` executable as users do, against real clusters.
 
 mod administration;
+mod committee;
 mod evidence;
 mod funds;
 mod harness;
@@ -8,4 +9,5 @@ mod lifecycle;
 mod setup;
 mod storage;
 mod streams;
+mod topology;
 mod trading;

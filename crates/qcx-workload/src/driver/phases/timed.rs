@@ -7,6 +7,7 @@ use qcx_client::SubmitOptions;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_protocol::*;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// A thread that is behind its schedule still reads its sockets after this many rows.
@@ -38,6 +39,9 @@ impl ScheduledRows {
 
 impl TaskSource for ScheduledRows {
     fn start_tasks(&mut self, worker: &mut Worker, now: Timestamp) -> WakeResult {
+        if worker.context.options.is_stop_requested.load(Relaxed) {
+            worker.plan.timed_rows.truncate(self.next_position);
+        }
         if now < self.next_send_at {
             return Ok(Some(self.next_send_at));
         }

@@ -3,7 +3,7 @@ use crate::failure::FailureKind;
 use crate::report::{Report, join_values};
 use anyhow::{Result, ensure};
 use qcx_node::{GroupStatus, NodeStatus};
-use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, QUORUM};
+use qcx_protocol::{Committee, Digest, Genesis, GroupId, OperatorId, QUORUM};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
@@ -20,6 +20,8 @@ pub struct Arguments {
 
 pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Result<Report> {
     let genesis = context.load_genesis()?;
+    let chain = context.load_committees(&genesis)?;
+    let committee = chain.latest();
     let is_whole_cluster = status_addresses.is_empty();
     let mut rows: Vec<_> =
         status_addresses.iter().map(|address| json!({"status_address": address})).collect();
@@ -31,13 +33,13 @@ pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Resu
         for node in &mut context.open_local_cluster()?.nodes {
             rows.push(json!({
                 "status_address": node.info.status_address,
-                "operator": genesis.operators[node.info.operator.index()].name,
+                "operator": committee.operators[node.info.operator.index()].name,
                 "pid": node.find_pid()?,
                 "log_file": node.log_path().display().to_string(),
             }));
         }
     }
-    let cluster_id = genesis.compute_cluster_id();
+    let cluster_id = committee.cluster_id;
     let statuses: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> =
             rows.iter_mut().map(|row| scope.spawn(|| update_node_row(row, cluster_id))).collect();
@@ -45,7 +47,7 @@ pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Resu
     });
 
     let operators =
-        OperatorId::ALL.map(|operator| describe_operator(&genesis, operator, &statuses));
+        OperatorId::ALL.map(|operator| describe_operator(committee, operator, &statuses));
     let node_columns =
         ["operator", "status_address", "state", "pid", "height", "clients", "memory_mib"];
     let operator_columns =
@@ -83,7 +85,11 @@ fn update_node_row(row: &mut Value, cluster_id: Digest) -> Option<NodeStatus> {
 }
 
 /// Reports the worst values that the other operators' replicas observe.
-fn describe_operator(genesis: &Genesis, operator: OperatorId, statuses: &[NodeStatus]) -> Value {
+fn describe_operator(
+    committee: &Committee,
+    operator: OperatorId,
+    statuses: &[NodeStatus],
+) -> Value {
     let peers = statuses.iter().filter(|status| status.operator != operator);
     let observations = peers
         .flat_map(|status| &status.groups)
@@ -95,7 +101,7 @@ fn describe_operator(genesis: &Genesis, operator: OperatorId, statuses: &[NodeSt
     let excluded_groups: BTreeSet<_> =
         groups.clone().filter(is_excluded).map(|group| group.group).collect();
     json!({
-        "operator": genesis.operators[operator.index()].name,
+        "operator": committee.operators[operator.index()].name,
         "responsive": observations.clone().map(|status| status.is_responsive).min(),
         "leader_delay_us": observations.map(|status| status.leader_delay_us).max(),
         "complaints": groups.map(count_complaints).max(),

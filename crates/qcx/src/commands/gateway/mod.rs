@@ -63,7 +63,11 @@ fn start_gateway(context: &Context, config_path: &Path) -> Result<Gateway> {
     (tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr))
         .with_ansi(stderr().is_terminal())
         .init();
-    Ok(Gateway::start(&GatewayConfig::load(config_path)?, &genesis, &topology)?)
+    let (config, committees) =
+        (GatewayConfig::load(config_path)?, context.load_committees(&genesis)?);
+    let mut gateway = Gateway::start(&config, &genesis, &committees, &topology)?;
+    gateway.watch_topology(context.get_topology_path());
+    Ok(gateway)
 }
 
 fn describe_gateway(Gateway { http_address, fix_address, .. }: &Gateway) -> Report {

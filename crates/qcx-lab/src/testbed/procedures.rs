@@ -1,0 +1,237 @@
+//! The procedures of docs/operations.md, performed with the `qcx` commands that operators use.
+
+use anyhow::{Context, Result, ensure};
+use qcx_client::{Client, ClientConfig, Wait};
+use qcx_cluster::{AuthorityRole, Cluster, Node, fetch_endpoint};
+use qcx_node::{GroupStatus, NodeConfig, NodeStatus};
+use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, SecretKey};
+use qcx_storage::DirectoryDisk;
+use qcx_storage::names::FileName;
+use qcx_workload::{AccountKeys, Workload};
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+pub const WARM_UP_EVENT_COUNT: u64 = 1000;
+const RESUBMITTED_ROW_COUNT: usize = 100;
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Procedure {
+    /// Restart each operator in turn
+    RollingRestart,
+    /// Move group 1 to four new nodes, two with its data and two with empty disks
+    MoveGroup,
+    /// Change every seat in turn: two key rotations, and two successors with empty disks
+    ReplaceOperators,
+    /// Resubmit order IDs whose batches are only in the archive
+    ResubmitFromArchive,
+    /// Wipe two operators at once, and resume with `qcx recover`
+    TwoLostDisks,
+}
+
+impl Procedure {
+    /// Gives each node a private configuration directory, and so its own committee file.
+    pub fn configure_nodes(self, cluster: &Cluster) -> Result<()> {
+        ensure!(cluster.nodes.len() == OPERATOR_COUNT, "procedures need one node per operator");
+        ensure!(
+            self != Self::MoveGroup || cluster.genesis.list_groups().len() > 1,
+            "move-group needs at least 2 groups"
+        );
+        for node in &cluster.nodes {
+            qcx_config::save_genesis(&node.directory.join("genesis.toml"), &cluster.genesis)?;
+            let genesis_file = format!("../{}/genesis.toml", node.name());
+            node.override_config(&toml::toml!(genesis_file = genesis_file))?;
+            if self == Self::ResubmitFromArchive {
+                fs::create_dir(node.directory.join("archive"))?;
+                node.override_config(&toml::toml! {
+                    archive = { location = "archive", retained_local_bytes = 0 }
+                    replica = { history = { segment_bytes = 262144 } }
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn run_steps(self, cluster: &mut Cluster, workload: &Workload) -> Result<()> {
+        let mut operators = OperatorId::ALL.into_iter();
+        match self {
+            Self::RollingRestart => restart_nodes(cluster),
+            Self::MoveGroup => operators.try_for_each(|operator| move_replica(cluster, operator)),
+            Self::ReplaceOperators => {
+                operators.try_for_each(|seat| replace_operator(cluster, seat))?;
+                // The cluster's directory has no committee file, and all its TLS keys are retired.
+                run_command(&cluster.nodes[0], "markets --cluster ../..")
+            }
+            Self::ResubmitFromArchive => resubmit_from_archive(cluster, workload),
+            Self::TwoLostDisks => recover_two_lost_disks(cluster),
+        }
+    }
+}
+
+/// Runs `qcx` in the node's directory.
+fn run_command(node: &Node, arguments: &str) -> Result<()> {
+    let output = Command::new(&node.command.executable)
+        .args(arguments.split_whitespace())
+        .envs([("QCX_CLUSTER", "."), ("QCX_TIMEOUT", "60s")])
+        .current_dir(&node.directory)
+        .output()?;
+    let error = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`qcx {arguments}` failed for {}: {error}", node.name());
+    Ok(())
+}
+
+fn fetch_groups(node: &Node) -> Result<Vec<GroupStatus>> {
+    let body = fetch_endpoint(&node.info.status_address.to_string(), "/status")?;
+    Ok(serde_json::from_str::<NodeStatus>(&body)?.groups)
+}
+
+fn wait_until(
+    node: &Node,
+    expected_state: &str,
+    mut condition: impl FnMut() -> Result<bool>,
+) -> Result<()> {
+    let started_at = Instant::now();
+    while !condition()? {
+        ensure!(
+            started_at.elapsed() < STEP_TIMEOUT,
+            "{} is not {expected_state} after {STEP_TIMEOUT:?}:\n{}",
+            node.name(),
+            node.read_log_tail()
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+fn wait_for_backfill(node: &Node) -> Result<()> {
+    let initial_groups = fetch_groups(node)?;
+    wait_until(node, "backfilled", || {
+        Ok(fetch_groups(node)?.iter().zip(&initial_groups).all(|(group, initial)| {
+            group.history.missing_batch_count == 0
+                && group.history.archived_height >= initial.ordering.committed_height
+        }))
+    })
+}
+
+pub fn audit_nodes(cluster: &Cluster) -> Result<()> {
+    cluster.nodes.iter().try_for_each(|node| {
+        wait_for_backfill(node)?;
+        run_command(node, "audit")
+    })
+}
+
+fn restart_nodes(cluster: &mut Cluster) -> Result<()> {
+    for node in &mut cluster.nodes {
+        node.restart()?;
+        node.wait_until_ready(STEP_TIMEOUT)?;
+    }
+    Ok(())
+}
+
+fn move_replica(cluster: &mut Cluster, operator: OperatorId) -> Result<()> {
+    let (group, source_index) = (GroupId(1), operator.index());
+    let get_directory = |node: &Node| {
+        NodeConfig::load(&node.config_path()).map(|config| config.get_group_directory(group))
+    };
+    cluster.nodes[source_index].stop()?;
+    let source_directory = get_directory(&cluster.nodes[source_index])?;
+    let destination = cluster.move_replica(source_index, group)?;
+    if source_index.is_multiple_of(2) {
+        fs::create_dir(destination.data_directory())?;
+        fs::rename(source_directory, get_directory(destination)?)?;
+    }
+    for node in &mut cluster.nodes {
+        node.override_topology(&cluster.topology)?;
+        if node.find_pid()?.is_some() {
+            node.reload_topology()?;
+        }
+    }
+    cluster.start()?;
+    cluster.iter_operator_nodes(operator).try_for_each(|node| wait_for_backfill(node))
+}
+
+fn replace_operator(cluster: &mut Cluster, seat: OperatorId) -> Result<()> {
+    let successor = &cluster.nodes[seat.index()];
+    let address = successor.info.client_address;
+    run_command(successor, &format!("operator --name successor-{seat} --node {address} -o new"))?;
+    let proposal = format!("../change-{seat}.json");
+    run_command(
+        successor,
+        &format!("committee propose {proposal} --seat {seat} --operator new/operator.toml"),
+    )?;
+    let signers = seat.peers().map(|peer| &cluster.nodes[peer.index()]);
+    for signer in signers {
+        let config: toml::Table = qcx_config::load_toml(&signer.config_path())?;
+        let key_path = config["signing_key_file"].as_str().context("invalid signing_key_file")?;
+        run_command(signer, &format!("committee sign {proposal} --key {key_path}"))?;
+    }
+    // The first submission returns only if the other two nodes learn the change from their peer.
+    // The retired node is still running.
+    for signer in signers {
+        let address = signer.info.status_address;
+        run_command(signer, &format!("committee submit {proposal} --node {address}"))?;
+        wait_until(signer, "disconnected from the retired key", || {
+            Ok(fetch_groups(signer)?.iter().all(|group| !group.connected_peers.contains(&seat)))
+        })?;
+    }
+    let node = &mut cluster.nodes[seat.index()];
+    node.stop()?;
+    run_command(node, &format!("committee submit {proposal}"))?;
+    node.override_config(&toml::toml! {
+        signing_key_file = "new/signing.key"
+        tls_key_file = "new/tls.key"
+    })?;
+    if seat.index().is_multiple_of(2) {
+        node.wipe()?;
+        run_command(node, "init")?;
+    }
+    cluster.start()?;
+    wait_for_backfill(&cluster.nodes[seat.index()])
+}
+
+fn resubmit_from_archive(cluster: &mut Cluster, workload: &Workload) -> Result<()> {
+    let groups = fetch_groups(&cluster.nodes[0])?;
+    for &GroupStatus { group, ref ordering, .. } in &groups {
+        for node in &cluster.nodes {
+            let directory = NodeConfig::load(&node.config_path())?.get_group_directory(group);
+            let disk = DirectoryDisk::open_unlocked(directory)?;
+            let is_newer = |file: &FileName| match file {
+                FileName::OpenSegment { first_height } => *first_height > ordering.committed_height,
+                FileName::SealedSegment { heights } => heights.start > ordering.committed_height,
+                _ => true,
+            };
+            wait_until(node, "archived", || Ok(FileName::list_files(&disk)?.iter().all(is_newer)))?;
+        }
+    }
+    // The restart discards cached batches and open files.
+    restart_nodes(cluster)?;
+    let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default())?;
+    let client = client.with_timeout(STEP_TIMEOUT);
+    let custodian_keys = cluster.load_authority_keys(AuthorityRole::Custodian)?;
+    let account_keys = AccountKeys::new(&client.cluster_id(), &custodian_keys[0]);
+    for row in workload.rows.iter().filter(|row| row.time_us >= 0).take(RESUBMITTED_ROW_COUNT) {
+        let market = cluster.genesis.markets.iter().find(|market| market.pair == row.pair);
+        let shard = market.context("the row's pair is not listed")?.shard;
+        let key = SecretKey::from_seed(&account_keys.derive_seed(row.account));
+        let account = client.open_account(row.account, key).without_chaining();
+        let header = *account.submit_event(shard, row.to_event()).wait()?.update().header();
+        let archived_height = groups[usize::from(header.group.0)].ordering.committed_height;
+        ensure!(
+            header.height <= archived_height,
+            "{row:?} has a receipt of height {}; expected at most {archived_height}",
+            header.height
+        );
+    }
+    Ok(())
+}
+
+fn recover_two_lost_disks(cluster: &mut Cluster) -> Result<()> {
+    cluster.nodes[..2].iter_mut().try_for_each(Node::pause)?;
+    cluster.nodes[..2].iter_mut().try_for_each(Node::wipe)?;
+    for group in cluster.genesis.list_groups() {
+        run_command(&cluster.nodes[0], &format!("recover --group {group} --lost-operator 1"))?;
+    }
+    Ok(cluster.start()?)
+}
