@@ -36,14 +36,17 @@ requests that are about to arrive, so the delay is at most a quarter of the typi
 
 **Framing by a client.** Sending 10,000 requests/s to all but one replica made that leader's cuts a
 fetch older, and excluded it for 24% of 10 s. At 500/s nothing showed. A leader that fetched from the
-observer is now allowed half a typical delay.
+observer is now allowed half a typical delay, and the same run excludes nobody.
 
 **Stalls.** Three stalls before the first complaint and more after each return gave a p99 of 30.6 ms
 over 4 s. A smaller budget after a complaint still left 21.8 ms over 10 s (healthy: 9.3). A second
-consecutive stall now counts twice.
+consecutive stall now counts twice, which gives 15.6 ms (healthy: 9.8).
 
 **Inflated timeouts.** After an outage, the averaged delays kept the timeout at 700 ms, and three views
 of a liar used up the 2 s (`withhold-proposal`, seed 28). The latest certified view now limits it.
+In seed 68 of `withhold-quorum`, a restarted replica waited 450 ms for the liar's chain, and the fallback
+to round-robin gave the liar two views in a row. The second peer is now asked before any delay has been
+measured too, and a view ends at once if its leader failed the previous one.
 
 **Padding.** Entries for expired requests need no body, so no quota covered them. This was found by
 reading; the simulator does not charge for bandwidth.

@@ -140,8 +140,9 @@ impl Ordering {
 
     /// Asks a second peer for a short range, because receipts may be waiting for this replica.
     fn hedge_fetch(&mut self, ChainFetch { source, first_height, sent_at }: ChainFetch) {
-        if let Some(delay) = self.reputation.get_typical_delay()
-            && self.catch_up.backup_source.is_none()
+        let delay = self.get_base_timeout() / 4;
+        let delay = self.reputation.get_typical_delay().map_or(delay, |typical| typical.min(delay));
+        if self.catch_up.backup_source.is_none()
             && !self.is_lagging()
             && self.check_deadline(sent_at + delay)
             && let Some(backup) = (self.context.operator.peers().into_iter())

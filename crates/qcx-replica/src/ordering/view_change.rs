@@ -21,6 +21,8 @@ pub(super) struct ViewState {
     pub forward_qc_at: Option<Timestamp>,
     view: View,
     leader: Option<OperatorId>,
+    /// The fallback to round-robin chose the leader whose view has just failed.
+    has_leader_failed: bool,
     timer_started_at: Option<Timestamp>,
     /// How long this replica's oldest segment outside the proposed cut had been published.
     cut_age: Duration,
@@ -38,6 +40,8 @@ impl Ordering {
         let new_state = ViewState { view, leader, ..ViewState::default() };
         let finished = std::mem::replace(&mut self.view_state, new_state);
         let has_failed = self.pacemaker.high_tc().is_some();
+        self.view_state.has_leader_failed =
+            has_failed && finished.view + 1 == view && finished.leader == leader;
         self.reporting.view_timeout_count += u64::from(has_failed);
         if let (Some(leader), Some(started_at)) = (finished.leader, finished.timer_started_at)
             && finished.view + 1 == view
@@ -136,6 +140,7 @@ impl Ordering {
     fn is_view_abandoned(&self) -> bool {
         let (view, leader) = (self.pacemaker.view(), self.pacemaker.leader());
         if self.pacemaker.list_timed_out().count() >= WEAK_QUORUM
+            || self.view_state.has_leader_failed
             || self.peers[leader.index()].is_muted(self.now)
         {
             return true;
