@@ -20,10 +20,12 @@ honest peers are never limited, and a liar gets little more than they use.
 
 At 250,000 requests/s and a 3 s lifetime there are 750,000 tombstones. One hash table would miss
 the cache on every access, pause to grow, and be copied for each checkpoint. The key contains the
-expiry time, so a ring of 128 small tables by expiry gives a hot table that fits the cache, O(1)
-expiry and a checkpoint of 128 pointers. A tombstone lost early is harmless, because the engine
-deduplicates by order ID. That is also why relay checks no upper bound on the expiry: such a check
-depends on the local clock, and would let clock skew block an honest log.
+expiry time, so small tables by expiry give a hot table that fits the cache, cheap expiry and a
+checkpoint of pointers.
+
+The first version was a ring of 128 tables that could lose a tombstone early, and relay checked no
+expiry, because a limit from the local clock would let skew block an honest log. That let one liar
+stall a group; [safety-review.md](safety-review.md) has the fix.
 
 ## Incarnations are labels
 

@@ -48,5 +48,5 @@ which the invariant allows. They are now reported, and fail the run only with `-
 
 In the splits, the reordering began 3 s in. That is when the first request expires and the SDK holds
 back the account's later events, so they had not been sent, and the driver now exempts them. A few
-events that were sent earlier also executed seconds late. The cause is not confirmed. One candidate
-is a request that ties with its `after` predecessor and is skipped because its `expires_at` has passed.
+events that were sent earlier also executed seconds late. [safety-review.md](safety-review.md) has the
+two causes.

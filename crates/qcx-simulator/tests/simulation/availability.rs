@@ -4,7 +4,7 @@ use crate::*;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::request::Request;
 use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::{PairId, SignedRequest, Timestamp};
+use qcx_protocol::{Amount, AssetId, PairId, SignedRequest, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage;
 use qcx_sequencer::*;
@@ -166,4 +166,37 @@ fn padded_chain_replies_are_ignored() -> TestResult {
     script.simulation.heal_faults();
     script.simulation.inject_fault(Fault::Kill(LIAR), 100 * SECOND);
     script.simulation.check_liveness()
+}
+
+#[test]
+fn relay_quota_counts_the_bytes_of_large_events() -> TestResult {
+    for (address_size, is_fetch_expected) in [(10, true), (32_000, false)] {
+        let mut script = Script::start()?;
+        script.set_filter(|sender, _, _| sender == 0);
+        // The large requests cost 125,000 units, which exceeds the burst of 100,000.
+        let requests = (0..1000).map(|_| {
+            let (asset, amount, address) = (AssetId(0), Amount::ONE, "a".repeat(address_size));
+            let number = script.simulation.reserve_number(0);
+            let event = Event { number, action: Action::Withdraw { asset, amount, address } };
+            script.simulation.sign_request(0, event, None)
+        });
+        let mut requests: Vec<_> = requests.collect();
+        let last_key = RequestKey::from(&requests.pop().unwrap());
+        let keys: Vec<_> = requests.iter().map(RequestKey::from).collect();
+        let first = script.create_segment(script.liar_tip, 0, &keys);
+        let second = script.create_segment(first.compute_tip(), 0, &[last_key]);
+        for message in [
+            OrderingMessage::Segment(first.into()),
+            OrderingMessage::Requests(requests),
+            OrderingMessage::Segment(second.into()),
+        ] {
+            script.send_message(0, message);
+            script.simulation.run_for(SECOND / 20)?;
+        }
+        let has_fetched = script.messages.take().iter().any(|(_, _, message)| {
+            matches!(message, OrderingMessage::FetchRequests(keys) if keys.contains(&last_key))
+        });
+        assert_eq!(has_fetched, is_fetch_expected);
+    }
+    Ok(())
 }

@@ -1,0 +1,92 @@
+# Safety review
+
+## Scope and method
+
+A reader who wrote none of the code compared it with the invariants and the Jolteon rules:
+`qcx-consensus`, `qcx-sequencer`, ordering, the certifier, checkpoints, the write-ahead log, the
+transport and the SDK's receipt path. Committee changes, `qcx recover`, the gateway, the Python
+client, admission, the history store and matching were not reviewed.
+
+The review found no fork, no loss of confirmed data, no wrong answer and no reachable panic.
+
+## One liar could stall a group permanently
+
+Tombstones lived in a ring of 128 buckets, on the reasoning that losing one early is harmless
+because the engine deduplicates. That missed a second use: a settled key needs no body, and a leader
+caches that verdict. The digest of a released request with a false expiry, one ring length later,
+was settled until its bucket was cleared, and unknown afterwards.
+
+The liar sends each honest replica its own segment with such a key, withholds the preceding segment
+until the bucket is cleared, and goes silent. Every honest leader then proposes a segment whose body
+its voters can never obtain. In the simulator, six messages stopped commits.
+
+| option | result |
+| --- | --- |
+| Repeat the availability checks after a timeout | Rejected by reasoning. The liar still fails honest views, and a real request with a distant expiry can be released twice when nobody holds its body. |
+| Delay distant requests until they fit the ring | Rejected by reasoning. They would pin the pool and the write-ahead log. |
+| Key the buckets by expiry and never drop one early | Chosen. A property test checks that a settled key stays settled. The cost of the B-tree lookup is not measured. |
+
+Exact tombstones would let a liar grow the replicated state forever, because relay checked no expiry.
+A replica now logs no request that expires over 120 s after the second highest peer clock. The first
+version of that limit dropped admitted requests between a forward clock step and the next heartbeat,
+which failed liveness in 10 of 100,000 seeds. They are now held for up to 1 s.
+
+## Other fixes
+
+Each has a test that failed before the fix.
+
+| finding | fix |
+| --- | --- |
+| A liar could pad a catch-up reply with old blocks. Each cost three signature checks on the ordering thread, and made the liar look like the fastest source. | Padded or unconnected replies are ignored, at most 4,096 blocks are read, and a source is rated by the blocks delivered. |
+| After a stall, a request released just before its `after` predecessor was skipped at once, because the batch's time was past its deadline. | Waiting ends only at the end of a batch. |
+| The retry of an unchained event held back the account's chained events. | Only a retry within the chain does. |
+| A silent client connection was replaced after 6 to 8 s. | 1 to 1.5 s while a submission is pending. Doing the same for reads broke reads over slow links. |
+| A new client sent nothing with two reachable nodes. | Two clocks that agree within 500 ms suffice. |
+| 2,000 refused accounts caused 19,042 retries in 5 s, and 200 refused requests of one account caused 1,400 in 3 s. | A retry budget, and merged retries: under 400 and under 10, against scripted replicas. Not measured on a real overloaded cluster. |
+| A frame decoded to up to 32 times its size. | Decoding stops at an estimated 256 MiB for a peer and 64 MiB for a client, besides byte strings. |
+| A node could repeat a valid leaf or batch, and the client decoded every copy. | Repeated leaves are skipped, and a lookup reply is read only up to its honest size. |
+
+Added with tests: cancellations that overtake refused orders, an idle timeout, a connection limit per
+address and an alert for archive failures.
+
+The two ordering fixes, on debug builds with `qcx-lab chaos --faults split --rate 500` for 60 s:
+
+| fixes | seed, `--max-fault-ms` | overtakes beyond 2 ms | longest wait with a quorum |
+| --- | --- | --- | --- |
+| engine only, on a busier machine | 5, 6000 | 49, up to 3.6 s | 344 ms |
+| engine and SDK | 5, 6000 | 0 | 162 ms |
+| engine and SDK | 5, 10000 | 0 | 492 ms |
+| engine and SDK | 6, 10000 | 0 | 300 ms |
+
+Peer links needed no change: 1 s of silence ends one, an attempt lasts 500 ms and backoff stops at
+200 ms, whatever the length of the partition.
+
+## Fault tests that their authors changed
+
+| test | check | verdict |
+| --- | --- | --- |
+| `flood.rs`, mean of five phases | A planted leak of 32 bytes per vote, 1.15 MB per phase, fails it. | As strict for continuing growth. It tolerates a single step of 5 MB instead of 1 MB. |
+| Two lost disks | A planted rejoin after two answers fails it. | Sound. Its earlier version was never committed, so no comparison is possible. |
+| The simulator's final read | Read only. | Sound: a read need not reflect a receipt issued after it started. |
+| Chaos keeps two complete histories | Read only. | Milder than before, and still beyond one faulty operator. The hazard is the first item below. |
+
+## Libraries
+
+| library | assumption, checked against its source |
+| --- | --- |
+| commonware Ed25519 | Single and batch verification both follow ZIP-215. Any 32 or 64 bytes decode. An empty batch is rejected, and qcx never passes one. |
+| rustls | A custom verifier must check the handshake signature itself. Both do, and the key is read only after the handshake. |
+| blake3 | `hash_many` is an internal API. The version is pinned, and a test compares it with the public one. |
+| lz4_flex | It forbids unsafe code, and qcx limits the declared size before it decompresses. |
+
+## Open
+
+- `/ready` ignores backfill, so replacing all four disks in quick succession loses old receipts.
+- A leader's proposal bypasses the relay quota. A lying leader can make the others fetch and execute
+  its own large requests until it is excluded. A block above about 256 MiB cannot be fetched in
+  catch-up, and needs a checkpoint. Found by reading, not reproduced.
+- A peer's largest frame is still decoded, and freed on the receiving stage's thread. A backfill
+  record of 16 MiB can briefly take about 800 MB.
+- ZIP-215 accepts keys of small order, such as all zeros, and anyone can sign for one.
+- A cancellation that was sent before the refusal arrived still waits for its predecessor.
+- The limit per address applies after the TLS handshake, so one address can still evict handshakes.
