@@ -1,8 +1,8 @@
 //! The reads after the run, which complete the record for the checker.
 
 use super::{AFTER_NEXT_EVENT, TaskSource, WakeResult};
-use crate::driver::LoadError;
 use crate::driver::worker::{OriginId, Worker};
+use crate::driver::{LoadError, RunContext};
 use qcx_client::FeedId;
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_protocol::*;
@@ -24,7 +24,8 @@ fn read_books(worker: &mut Worker) -> Result<(), LoadError> {
     Ok(())
 }
 
-/// Waits until no shard's sequence number has changed for `QUIET_PERIOD`.
+/// Waits until no shard's sequence number has changed for `QUIET_PERIOD`, or for `stall_timeout`
+/// while events are missing: an overloaded share can pause for seconds and then send more.
 #[derive(Default)]
 pub struct Quiescence {
     next_read_at: Timestamp,
@@ -39,7 +40,11 @@ impl TaskSource for Quiescence {
             if self.sequence_sum.replace(sequence_sum) == Some(sequence_sum) {
                 return Ok(None);
             }
-            (self.is_reading, self.next_read_at) = (false, now + QUIET_PERIOD);
+            let RunContext { workload, options, .. } = worker.context;
+            let lacks_events =
+                sequence_sum < (workload.rows.len() + workload.deposits.len()) as u64;
+            let period = if lacks_events { options.stall_timeout } else { QUIET_PERIOD };
+            (self.is_reading, self.next_read_at) = (false, now + period);
         } else if !self.is_reading && self.next_read_at <= now {
             self.is_reading = true;
             read_books(worker)?;
