@@ -7,6 +7,7 @@ use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand, QuotaPermit, Recipients};
 use crate::shared::{GroupHandle, Shared};
 use qcx_protocol::{GroupId, codec};
+use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput};
 
@@ -66,6 +67,11 @@ impl<'a> Router<'a> {
             }
             ReplicaInput::Log(input) => handle.log.push(Delivery { input, permit }, wake_list),
             ReplicaInput::Execution(input) => {
+                if let ExecutionInput::Execute(block) = &input {
+                    handle
+                        .committed_batch_age
+                        .observe((self.shared.clock.now() - block.time).as_secs_f64());
+                }
                 handle.execution.push(Delivery { input, permit }, wake_list);
             }
             ReplicaInput::History(input) => {
@@ -92,6 +98,10 @@ impl<'a> Router<'a> {
     }
 
     fn notify_frontends(&mut self, group: GroupId, notice: &FrontendNotice) {
+        if let FrontendNotice::Batch(batch, ..) = notice {
+            let age = self.shared.clock.now() - batch.header.time;
+            self.get_group(group).executed_batch_age.observe(age.as_secs_f64());
+        }
         for frontend in &self.shared.frontends {
             let command = FrontendCommand::Notice(group, notice.clone());
             match notice {

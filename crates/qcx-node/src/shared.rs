@@ -11,6 +11,7 @@ use crate::monitoring::status::{GroupReports, Latest};
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand};
 use crate::router::Delivery;
+use prometheus::Histogram;
 use qcx_protocol::GroupId;
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
@@ -45,6 +46,8 @@ pub(crate) struct GroupHandle {
     pub history: Arc<Mailbox<Delivery<HistoryInput>>>,
     pub checkpoints: Arc<Mailbox<Delivery<CheckpointInput>>>,
     pub reports: GroupReports,
+    pub committed_batch_age: Histogram,
+    pub executed_batch_age: Histogram,
     /// Indexed by `Lane`.
     pub lane_metrics: [LaneMetrics; 2],
 }
@@ -102,6 +105,8 @@ impl Shared {
             history: inboxes.history.mailbox.clone(),
             checkpoints: inboxes.checkpoints.mailbox.clone(),
             reports: GroupReports::default(),
+            committed_batch_age: self.metrics.register_batch_age("ordering", index),
+            executed_batch_age: self.metrics.register_batch_age("execution", index),
             lane_metrics: [Lane::Consensus, Lane::Bulk]
                 .map(|lane| peers.map(|peer| self.metrics.register_link(group, lane, peer))),
         });

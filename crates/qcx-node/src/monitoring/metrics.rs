@@ -73,6 +73,13 @@ impl Metrics {
         }
     }
 
+    pub fn register_batch_age(&self, stage: &str, index: usize) -> Histogram {
+        self.create_scope(&[("stage", stage.into()), ("index", index.to_string())]).add_histogram(
+            "stage_batch_age_seconds",
+            "Local time minus a batch's consensus time when the batch leaves the stage.",
+        )
+    }
+
     pub fn register_link(&self, group: GroupId, lane: Lane, peer: OperatorId) -> LinkMetrics {
         let (group, lane, peer) = (group.to_string(), lane.name().into(), peer.to_string());
         let scope = self.create_scope(&[("group", group), ("lane", lane), ("peer", peer)]);
