@@ -39,7 +39,7 @@ impl Default for ClientConfig {
         Self {
             request_lifetime: Duration::from_secs(3),
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
-            max_requests_in_flight: 256,
+            max_requests_in_flight: 2048,
             max_pending_count: 1 << 18,
             min_backoff: Duration::from_millis(50),
             max_backoff: Duration::from_secs(1),

@@ -62,6 +62,7 @@ impl From<ProfileName> for Profile {
                 shard_count: 1,
                 pair_count: 6,
                 resting_order_count: 300_000,
+                max_events_per_request: MAX_EVENTS_PER_REQUEST,
                 ..capacity
             },
             ProfileName::Bursts => Self { has_extreme_bursts: true, ..peak },
