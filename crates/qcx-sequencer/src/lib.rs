@@ -1,5 +1,6 @@
 //! Arrival logs, and the deterministic merge that turns four committed logs into one fair order.
 
+mod cut_selection;
 mod merge;
 mod own_log;
 mod packed_entries;
@@ -7,6 +8,7 @@ mod peer_log;
 mod segment;
 mod tombstones;
 
+pub use cut_selection::trim_to_horizon;
 pub use merge::Sequencer;
 pub use own_log::OwnLog;
 pub use peer_log::{AvailabilityCheck, PeerLog};
