@@ -1,6 +1,5 @@
 //! Arrival logs, and the deterministic merge that turns four committed logs into one fair order.
 
-mod cut_selection;
 mod merge;
 mod own_log;
 mod packed_entries;
@@ -8,7 +7,6 @@ mod peer_log;
 mod segment;
 mod tombstones;
 
-pub use cut_selection::trim_to_horizon;
 pub use merge::Sequencer;
 pub use own_log::OwnLog;
 pub use peer_log::{AvailabilityCheck, PeerLog};

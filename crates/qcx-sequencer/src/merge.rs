@@ -37,7 +37,7 @@ fn serialize_sorted<S: Serializer>(
 }
 
 /// Of four values, the second smallest is also the third largest.
-pub(crate) fn select_second_smallest([a, b, c, d]: PerOperator) -> Timestamp {
+fn select_second_smallest([a, b, c, d]: PerOperator) -> Timestamp {
     a.min(b).max(c.min(d)).min(a.max(b).min(c.max(d)))
 }
 

@@ -49,18 +49,3 @@ fn extension_stops_at_a_gap_a_fork_or_a_missing_request() {
     assert_eq!(log.select_extension(&LogTip::EMPTY, |key| *key != create_key(2)).len(), 2);
     assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true).len(), 3);
 }
-
-#[test]
-fn trimming_keeps_the_horizon_and_any_log_that_is_far_ahead() {
-    let trim_logs = |watermarks: [&[u64]; 4]| {
-        let mut extensions = watermarks.map(|watermarks| {
-            let mut log = OwnLog::new(1, LogTip::EMPTY);
-            watermarks.iter().map(|time| seal_segment(&mut log, (1 << 60) + time)).collect()
-        });
-        trim_to_horizon(&mut extensions);
-        extensions.map(|segments| segments.len())
-    };
-    assert_eq!(trim_logs([&[1, 2], &[3, 5], &[4, 6, 7], &[8, 9]]), [2, 2, 2, 1]);
-    assert_eq!(trim_logs([&[], &[3, 5], &[5, 6], &[8, 1 << 40]]), [0, 2, 1, 2]);
-    assert_eq!(trim_logs([&[], &[], &[5, 6], &[8, 9]]), [0, 0, 2, 2]);
-}

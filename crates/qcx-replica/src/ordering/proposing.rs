@@ -3,7 +3,7 @@
 use super::{Ordering, OrderingMessage, Proposal};
 use qcx_consensus::{Block, ProposalStatement};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, QUORUM};
-use qcx_sequencer::{Cut, RequestKey, SignedSegment, TipStatement, trim_to_horizon};
+use qcx_sequencer::{Cut, RequestKey, SignedSegment, TipStatement};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,12 +42,9 @@ impl Ordering {
         let mut block =
             Block { view, author: self.context.operator, parent, extensions: Default::default() };
         let mut tip_signatures = [None; OPERATOR_COUNT];
-        let mut extensions = OperatorId::ALL.map(|author| {
-            self.select_extension(author, &parent_cut).into_iter().cloned().collect()
-        });
-        trim_to_horizon(&mut extensions);
-        for (author, extension) in OperatorId::ALL.into_iter().zip(extensions) {
-            let Some(last) = extension.last() else { continue };
+        for author in OperatorId::ALL {
+            let extension = self.select_extension(author, &parent_cut);
+            let Some(&last) = extension.last() else { continue };
             let (tip, signature) = (last.compute_tip(), last.signature);
             let segments = extension.iter().map(|signed| signed.segment.clone()).collect();
             let statement = TipStatement { group: self.context.group, tip };
