@@ -262,7 +262,10 @@ fn replica_that_is_not_ready_refuses_new_and_waiting_reads() {
 fn lookup_needs_a_key_that_may_read_the_account() {
     let mut harness = ExecutionHarness::new();
     let registrations = [1, 2].map(|account| harness.venue.sign_registration(0, account));
-    harness.execute_block(&[0], &create_block(1, registrations.to_vec()));
+    let order =
+        create_request(0, 1, 1, [event::Action::Place(create_order(0, event::Side::Buy, 1))]);
+    let order = harness.venue.sign_request(order, &derive_account_key(1));
+    harness.execute_block(&[0], &create_block(1, [&registrations[..], &[order]].concat()));
     let (shard, account, connection) =
         (ShardId(0), AccountId(1), ConnectionId { frontend_index: 0, serial: 1 });
     for (key_owner, expected) in [(1, Ok(1)), (2, Err(RefusalCause::Unauthorized))] {
@@ -277,4 +280,10 @@ fn lookup_needs_a_key_that_may_read_the_account() {
         }
         assert_eq!(take_replies(&mut harness), [expected, expected, Ok(1)]);
     }
+    let lookup = Lookup::MarketFeed { shard, first_index: 2 };
+    harness.handle_input(0, ExecutionInput::Lookup { connection, call: 1, lookup });
+    assert!(harness.replicas[0].effects.iter().any(|effect| matches!(
+        effect,
+        Effect::SendToClient(_, NodeMessage::LookupReply { batches, .. }) if batches.is_empty()
+    )));
 }
