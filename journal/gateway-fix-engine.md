@@ -17,9 +17,9 @@ The first three were judged from their sources and READMEs, and not built.
 
 `fixer`'s connection code ignores partial writes and has no limit on a message's size. Its parser panics
 on an empty integer and on a wrong XmlDataLen. The gateway therefore does its own socket I/O, framing and
-authentication, and attaches connections to the engine's sessions through channels. The engine cannot
-start without a listener, so it gets a loopback port whose validator refuses every session. That port
-still runs the engine's parser for local processes.
+authentication, and attaches connections to the engine's sessions through channels. Only its acceptor
+can run sessions. At first that acceptor got a loopback port whose validator refused every session, but
+the parser runs before the validator. Now its listener callback fails, after the sessions have started.
 
 Its stores are a closed enum, so the gateway cannot supply a faster one; see
 [gateway-latency.md](gateway-latency.md). Interoperability is tested with QuickFIX/C++ and the FIX 4.4

@@ -27,5 +27,7 @@ loss was not tested.
 - It handed FIX reports to the engine while the client was offline. A Logon with ResetSeqNumFlag then
   deleted them. Reports now wait in the gateway's store.
 - A FIX replace subtracts the filled quantity, which is stale just after a restart. It is now refused
-  until the feed has caught up. A fill that races with the replace remains uncorrected, because the
-  venue's `Replace` has no condition on the target's open quantity.
+  until the feed has caught up. A fill that raced with the replace could still exceed OrderQty, and so
+  could a replace of a replace in flight, whose chain counted as unfilled. No change in the gateway alone
+  prevents the first, so the venue got `ConditionalReplace`. Letting the venue subtract the racing fill
+  would avoid the rejection, but the book does not distinguish a fill from a reduction.

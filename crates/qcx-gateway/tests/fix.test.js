@@ -1,94 +1,10 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import net from "node:net";
-import { tmpdir } from "node:os";
-import path from "node:path";
 import { text as readText } from "node:stream/consumers";
-import { after, test } from "node:test";
-import {
-  BUYER,
-  ChildProcess,
-  SELLER,
-  TIMEOUT_MS,
-  Venue,
-  assertIncludes,
-  waitUntil,
-} from "./harness.js";
-
-const buildDirectory = fs.mkdtempSync(path.join(tmpdir(), "qcx-initiator-"));
-after(() => fs.rmSync(buildDirectory, { recursive: true }));
-const executable = path.join(buildDirectory, "initiator");
-const compilerFlags = "-std=c++14 -Wall -Wextra -Werror -lquickfix -lpthread".split(" ");
-execFileSync("g++", [`${import.meta.dirname}/initiator.cpp`, "-o", executable, ...compilerFlags]);
-
-/** Debian's package lacks the standard data dictionary, but the `fixer` crate ships it. */
-function findDictionary() {
-  const args = "metadata --quiet --format-version 1 --filter-platform host-tuple".split(" ");
-  const { packages } = JSON.parse(execFileSync("cargo", args, { maxBuffer: 1 << 28 }));
-  return path.join(
-    packages.find(({ name }) => name === "fixer").manifest_path,
-    "../src/spec/FIX44.xml",
-  );
-}
-const dictionary = findDictionary();
-
-function parseFields(text) {
-  return Object.fromEntries(
-    text
-      .replaceAll("\x01", "|")
-      .split("|")
-      .map((field) => field.split("=")),
-  );
-}
-
-/** A QuickFIX session that validates every message against the FIX 4.4 dictionary. */
-class Initiator extends ChildProcess {
-  #execIds = new Set();
-
-  constructor(context, venue, account, previous, resetOnLogon = "N") {
-    const settingsPath = path.join(venue.directory, `initiator-${account}.cfg`);
-    const settings = `[SESSION] ConnectionType=initiator BeginString=FIX.4.4 TargetCompID=QCX
-      SenderCompID=account-${account} Password=${venue.getToken(account)} HeartBtInt=30
-      ResetOnLogon=${resetOnLogon}
-      StartTime=00:00:00 EndTime=00:00:00 FileStorePath=initiator SocketConnectHost=127.0.0.1
-      SocketConnectPort=${venue.addresses.fix_address.split(":")[1]}`;
-    fs.writeFileSync(
-      settingsPath,
-      `${settings.replace(/\s+/g, "\n")}\nDataDictionary=${dictionary}\n`,
-    );
-    super(executable, [settingsPath], venue.directory);
-    if (previous) this.#execIds = previous.#execIds;
-    context.after(() => this.sendSignal("SIGKILL"));
-  }
-
-  async waitForLogon() {
-    await waitUntil(
-      () => this.lines.includes("event=logon"),
-      () => this.lines,
-    );
-    return this;
-  }
-
-  /** Sends `request`, if there is one, and asserts the next reports and rejects. */
-  async assertExchange(request, ...expectedAnswers) {
-    if (request) this.child.stdin.write(`${request}\n`);
-    const answers = [];
-    while (answers.length < expectedAnswers.length) {
-      const fields = parseFields(
-        await waitUntil(
-          () => this.lines.shift(),
-          () => expectedAnswers,
-        ),
-      );
-      const isRepeated = fields[97] === "Y" && this.#execIds.has(fields[17]);
-      if ((!fields.event || fields[35] === "3") && !isRepeated) answers.push(fields);
-      this.#execIds.add(fields[17]);
-    }
-    assertIncludes(answers, expectedAnswers.map(parseFields));
-    return answers;
-  }
-}
+import { test } from "node:test";
+import { BUYER, SELLER, TIMEOUT_MS, Venue, waitUntil } from "./harness.js";
+import { Initiator, parseFields } from "./initiator.js";
 
 const ASK = "55=BTC-USD|54=2|40=2";
 const BID = "55=BTC-USD|54=1|40=2";
@@ -135,6 +51,24 @@ test("QuickFIX trades, replaces and cancels, also after a node is killed", async
   await seller.assertExchange(`35=D|11=g|${ASK}|44=1`, "event=admin|35=3|371=38");
   await seller.assertExchange(`35=D|11=g|${ASK}|44=1|38=1|111=1`, "event=admin|35=3|371=111");
   await seller.assertExchange("35=V|262=x", "35=j|380=3");
+});
+
+test("a fill that races with a replace cannot exceed OrderQty", async (context) => {
+  const venue = await Venue.start(context);
+  const seller = await new Initiator(context, venue, SELLER).waitForLogon();
+  /** Without a quorum, the gateway admits all requests before it knows an outcome. */
+  async function sendConcurrently(...requests) {
+    [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+    await seller.assertExchange([...requests, "35=V|262=x"].join("\n"), "35=j|380=3");
+    [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT"));
+  }
+  await venue.placeOrder("bid", "buy", "100", "4");
+  await venue.sendRequest(SELLER, "GET", "orders?pair=BTC-USD");
+  await sendConcurrently(`35=D|11=a|${ASK}|44=100|38=10`, `35=G|11=b|41=a|${ASK}|44=101|38=10`);
+  await seller.assertExchange(null, "150=0", "150=F|14=4", "35=9|11=b|434=2|39=1");
+
+  await sendConcurrently(`35=G|11=c|41=a|${ASK}|44=101|38=9`, `35=G|11=d|41=c|${ASK}|44=102|38=8`);
+  await seller.assertExchange(null, "150=5|11=c|38=9|14=4|151=5", "150=5|11=d|38=8|14=4|151=4");
 });
 
 test("fills that the client or the gateway missed are resent", async (context) => {

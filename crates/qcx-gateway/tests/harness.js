@@ -2,7 +2,7 @@
 
 import Ajv from "ajv/dist/2020.js";
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
@@ -115,6 +115,15 @@ export class Venue {
 
   signalNode(index, signal) {
     process.kill(parseInt(fs.readFileSync(this.getPath(`nodes/node-${index}/node.pid`))), signal);
+  }
+
+  /** Returns once the nodes have exited. */
+  async killNodes(...indexes) {
+    indexes.forEach((index) => this.signalNode(index, "SIGKILL"));
+    for (const index of indexes) {
+      const args = ["--nonblock", this.getPath(`nodes/node-${index}/node.pid`), "true"];
+      await waitUntil(() => spawnSync("flock", args).status === 0);
+    }
   }
 
   fetchResponse(account, method, target, body) {

@@ -92,6 +92,13 @@ pub enum Action {
     },
     /// A `TransferIn` that the custodians approve, because its signers have been retired.
     ApprovedTransferIn(Box<TransferProof>),
+    /// A `Replace` that is rejected unless `target` has exactly `open_quantity` open, so that no
+    /// fill can occur between the sender's last report and the replace.
+    ConditionalReplace {
+        target: OrderNumber,
+        order: Order,
+        open_quantity: Quantity,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +144,7 @@ impl Action {
             | Self::Cancel { .. }
             | Self::Reduce { .. }
             | Self::Replace { .. }
+            | Self::ConditionalReplace { .. }
             | Self::CancelAll { .. }
             | Self::SetDeadManSwitch { .. } => Authorizer::Account,
             Self::Withdraw { .. }

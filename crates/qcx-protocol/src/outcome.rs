@@ -173,4 +173,6 @@ pub enum RejectReason {
     InvalidRules,
     #[error("fewer than 2 signers of the proof are current; custodians must approve the credit")]
     RetiredTransferSigners,
+    #[error("the target's open quantity changed before the replace executed")]
+    TargetChanged,
 }

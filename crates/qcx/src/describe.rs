@@ -74,8 +74,10 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
     let pair = get_pair(action).map(|pair| formatter.format_pair(pair)).unwrap_or_default();
     match *action {
         Action::Place(order) => describe_order(formatter, order),
-        Action::Replace { target, order } => describe!("replace order {target} with", target)
-            .merge(" ", describe_order(formatter, order)),
+        Action::Replace { target, order } | Action::ConditionalReplace { target, order, .. } => {
+            describe!("replace order {target} with", target)
+                .merge(" ", describe_order(formatter, order))
+        }
         Action::Cancel { target, .. } => describe!("cancel order {target} in {pair}", target, pair),
         Action::Reduce { pair: pair_id, target, quantity } => {
             let quantity = formatter.format_quantity(pair_id, quantity);
@@ -129,6 +131,7 @@ fn get_pair(action: &Action) -> Option<PairId> {
     match *action {
         Action::Place(Order { pair, .. })
         | Action::Replace { order: Order { pair, .. }, .. }
+        | Action::ConditionalReplace { order: Order { pair, .. }, .. }
         | Action::Cancel { pair, .. }
         | Action::Reduce { pair, .. }
         | Action::CancelAll { pair }

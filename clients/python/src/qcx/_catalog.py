@@ -56,7 +56,9 @@ class Catalog:
         filled_quantity = open_quantity = cancelled_quantity = Decimal(0)
         match action, outcome:
             case (
-                wire.ActionPlace(value=order) | wire.ActionReplace(order=order),
+                wire.ActionPlace(value=order)
+                | wire.ActionReplace(order=order)
+                | wire.ActionConditionalReplace(order=order),
                 wire.OutcomePlaced() as placed,
             ):
                 market = await self._get_market(receipt.update.shard, order.pair)

@@ -24,6 +24,7 @@ _TRADING_ACTIONS = (
     wire.ActionCancel,
     wire.ActionReduce,
     wire.ActionReplace,
+    wire.ActionConditionalReplace,
     wire.ActionCancelAll,
     wire.ActionSetDeadManSwitch,
 )

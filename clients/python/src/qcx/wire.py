@@ -383,6 +383,14 @@ class ActionApprovedTransferIn:
     value: TransferProof
 
 
+@dataclass(frozen=True, slots=True)
+class ActionConditionalReplace:
+    tag: ClassVar[str] = "conditional_replace"
+    target: OrderNumber
+    order: Order
+    open_quantity: Quantity
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -402,6 +410,7 @@ Action: TypeAlias = (
     | ActionSetRules
     | ActionCollectFees
     | ActionApprovedTransferIn
+    | ActionConditionalReplace
 )
 
 
@@ -748,6 +757,7 @@ class RejectReason(StrEnum):
     INVALID_LISTING = "invalid_listing"
     INVALID_RULES = "invalid_rules"
     RETIRED_TRANSFER_SIGNERS = "retired_transfer_signers"
+    TARGET_CHANGED = "target_changed"
 
 
 @dataclass(frozen=True, slots=True)

@@ -60,6 +60,19 @@ impl ShardEngine {
         Ok(self.match_order(&taker, number, funding_slot))
     }
 
+    pub(super) fn check_open_quantity(
+        &self,
+        account: AccountIndex,
+        pair: PairId,
+        target: OrderNumber,
+        expected: Quantity,
+    ) -> Result<(), RejectReason> {
+        let market = self.find_active_market(pair)?;
+        let slot =
+            self.books.find_order(account, market, target).ok_or(RejectReason::UnknownTarget)?;
+        reject_if(self.books.get_order(slot).quantity != expected.0, RejectReason::TargetChanged)
+    }
+
     /// Checks the order against the pair's rules and returns the escrow that it requires.
     fn validate_order(&self, taker: &Taker, is_replace: bool) -> Result<u128, RejectReason> {
         let Order { side, price, quantity: Quantity(quantity), time_in_force, .. } = *taker.order;

@@ -115,7 +115,10 @@ impl<'a> EventLookup<'a> {
     fn new(engine: &'a ShardEngine, account_id: AccountId, event: &Event) -> Option<Self> {
         let (pair, order, target) = match event.action {
             Action::Place(ref order) => (order.pair, Some(order), None),
-            Action::Replace { target, ref order } => (order.pair, Some(order), Some(target)),
+            Action::Replace { target, ref order }
+            | Action::ConditionalReplace { target, ref order, .. } => {
+                (order.pair, Some(order), Some(target))
+            }
             Action::Cancel { pair, target } | Action::Reduce { pair, target, .. } => {
                 (pair, None, Some(target))
             }

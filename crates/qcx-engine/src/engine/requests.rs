@@ -176,6 +176,10 @@ impl ShardEngine {
             Action::Replace { target, ref order } => {
                 self.place_order(account, event.number, order, Some(target))
             }
+            Action::ConditionalReplace { target, ref order, open_quantity } => {
+                self.check_open_quantity(account, order.pair, target, open_quantity)?;
+                self.place_order(account, event.number, order, Some(target))
+            }
             Action::Cancel { pair, target } => self.reduce_order(account, pair, target, u64::MAX),
             Action::Reduce { pair, target, quantity } => {
                 self.reduce_order(account, pair, target, quantity.0)

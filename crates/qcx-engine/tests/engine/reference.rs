@@ -105,6 +105,10 @@ fn generate_action() -> impl Strategy<Value = Action> {
         60 => generate_order().prop_map(Action::Place),
         20 => (generate_target(), generate_order())
             .prop_map(|(target, order)| Action::Replace { target, order }),
+        6 => (generate_target(), generate_order(), generate_count(1..8).prop_map(Quantity))
+            .prop_map(|(target, order, open_quantity)| {
+                Action::ConditionalReplace { target, order, open_quantity }
+            }),
         4 => (generate_pair(), generate_target())
             .prop_map(|(pair, target)| Action::Cancel { pair, target }),
         6 => (generate_pair(), generate_target(), generate_count(1..8).prop_map(Quantity))
@@ -130,13 +134,16 @@ fn resolve_action(
 ) {
     if let Action::Cancel { target, .. }
     | Action::Reduce { target, .. }
-    | Action::Replace { target, .. } = action
+    | Action::Replace { target, .. }
+    | Action::ConditionalReplace { target, .. } = action
         && let Some(order) =
             reference.iter_open_orders(account, OrderNumber(0)).nth(target.0 as usize)
     {
         *target = order.number;
     }
-    if let Action::Place(order) | Action::Replace { order, .. } = action
+    if let Action::Place(order)
+    | Action::Replace { order, .. }
+    | Action::ConditionalReplace { order, .. } = action
         && let TimeInForce::GoodTillTime(expiry) = &mut order.time_in_force
     {
         expiry.0 += time.0;

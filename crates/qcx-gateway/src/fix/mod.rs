@@ -10,7 +10,7 @@ mod tags;
 
 use crate::gateway::{Services, Tasks};
 use crate::{FixSection, GatewayError};
-use fixer::acceptor::{Acceptor, ConnectionValidator};
+use fixer::acceptor::Acceptor;
 use fixer::application::Application;
 use fixer::errors::MessageRejectErrorResult;
 use fixer::log::null_log::NullLogFactory;
@@ -24,7 +24,6 @@ use fixer::{BEGIN_STRING_FIX44, config};
 use session::Session;
 use simple_error::SimpleResult;
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use tokio::net::TcpListener;
@@ -56,7 +55,6 @@ pub async fn start_acceptor(
         (config::SENDER_COMP_ID, &section.comp_id),
         (config::FILE_STORE_PATH, store_path),
         (config::FILE_STORE_SYNC, "Y"),
-        (config::SOCKET_ACCEPT_HOST, "127.0.0.1"),
         (config::SOCKET_ACCEPT_PORT, "0"),
     ]);
     // The acceptor and the store each need their own `Settings`, which cannot be cloned.
@@ -81,8 +79,7 @@ pub async fn start_acceptor(
     };
     let acceptor = Acceptor::new(sessions.clone(), store, settings, NullLogFactory::new());
     let mut acceptor = acceptor.await.map_err(to_engine_error)?;
-    acceptor.set_connection_validator(Some(sessions.clone()));
-    acceptor.start().await.map_err(to_engine_error)?;
+    start_sessions(&mut acceptor).await?;
     tasks.extend(reporters);
     let services = services.clone();
     tasks.spawn(async move {
@@ -92,11 +89,14 @@ pub async fn start_acceptor(
     Ok(())
 }
 
-/// The engine cannot start without its own listener, which has no size limit and ignores partial
-/// writes. That listener refuses everything, and `connection` feeds the sessions instead.
-impl ConnectionValidator for Sessions {
-    fn validate(&self, _: SocketAddr, _: &SessionID) -> SimpleResult<()> {
-        Err("connect to fix.listen_address".into())
+/// The engine's own listener has no size limit and ignores partial writes, so `connection` feeds
+/// the sessions instead. `Acceptor::start` spawns the sessions before it asks for a listener.
+async fn start_sessions(acceptor: &mut Acceptor) -> Result<(), GatewayError> {
+    const NO_LISTENER: &str = "the gateway owns the listener";
+    acceptor.set_new_listener_callback(Box::new(|_| Box::pin(async { Err(NO_LISTENER.into()) })));
+    match acceptor.start().await {
+        Err(error) if error.as_str() != NO_LISTENER => Err(to_engine_error(error)),
+        _ => Ok(()),
     }
 }
 

@@ -48,6 +48,7 @@ fn find_pair(record: &Record) -> Option<PairId> {
         Record::Executed { event, .. } => match event.action {
             Action::Place(Order { pair, .. })
             | Action::Replace { order: Order { pair, .. }, .. }
+            | Action::ConditionalReplace { order: Order { pair, .. }, .. }
             | Action::Reduce { pair, .. }
             | Action::CancelAll { pair } => Some(pair),
             _ => None,

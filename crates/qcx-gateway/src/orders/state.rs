@@ -4,7 +4,7 @@ use super::command::*;
 use super::report::{Completion, FeedUpdate, OrderState, Report};
 use super::store::{Key, Store};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
-use crate::values::{OrderId, ReceiptId};
+use crate::values::{OrderId, ReceiptId, scale_step};
 use qcx_client::Client;
 use qcx_protocol::event::{Action, Event, Order};
 use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId, codec};
@@ -217,11 +217,11 @@ impl State {
     ) -> ApiResult<(ShardId, Action)> {
         let directory = sdk.get_directory();
         let mut find_target = |reference| -> ApiResult<_> {
-            let (id, order, filled_quantity) = self.find_target(&directory, account, reference)?;
+            let (id, order) = self.find_target(&directory, account, reference)?;
             let message = "the listing of the order's pair has not been read yet";
             let pair = (directory.get_pair(id.shard, order.pair))
                 .ok_or_else(|| ErrorCode::Unavailable.with_message(message))?;
-            Ok((pair, id.number, order, filled_quantity))
+            Ok((pair, id.number, order))
         };
         Ok(match command {
             Command::Place(terms) => {
@@ -229,15 +229,19 @@ impl State {
                 (pair.shard, Action::Place(terms.to_order(pair)?))
             }
             Command::Replace { target, price, quantity } => {
-                let (pair, target, order, _) = find_target(target)?;
+                let (pair, target, order) = find_target(target)?;
                 let (price, quantity) = (count_ticks(pair, *price)?, count_lots(pair, *quantity)?);
                 let order = Order { price: Some(price), quantity, ..order };
                 (pair.shard, Action::Replace { target, order })
             }
             Command::Amend { target, terms } => {
-                let (pair, target, order, filled_quantity) = find_target(target)?;
-                let order = terms.to_remainder(pair, order.side, filled_quantity)?;
-                (pair.shard, Action::Replace { target, order })
+                let (pair, target, order) = find_target(target)?;
+                let id = OrderId { shard: pair.shard, number: target };
+                let submitted = scale_step(pair.lot_size, order.quantity.0);
+                let (filled, open) = self.find_fill_state(account, id, submitted)?;
+                let order = terms.to_remainder(pair, order.side, filled)?;
+                let open_quantity = count_lots(pair, open)?;
+                (pair.shard, Action::ConditionalReplace { target, order, open_quantity })
             }
             Command::Cancel(target) => {
                 let (pair, target, ..) = find_target(target)?;
@@ -262,17 +266,39 @@ impl State {
         })
     }
 
-    /// Returns the order that `reference` names, which may still be in flight, and the filled
-    /// quantity of its chain.
+    /// Returns the filled quantity of the order's chain, and the open quantity at which that holds.
+    fn find_fill_state(
+        &mut self,
+        account: AccountId,
+        id: OrderId,
+        submitted_quantity: Amount,
+    ) -> ApiResult<(Amount, Amount)> {
+        if let Some(order) = self.find_order(account, id)? {
+            return Ok((order.sum_chain_fills().0, order.open_quantity));
+        }
+        let client_order_id: Arc<str> =
+            self.store.get(Key::ClientOrderId(account, id))?.ok_or(StoreError::MissingRecord)?;
+        let request = self.store.get::<StoredRequest>(Key::Request(account, &client_order_id))?;
+        match request.ok_or(StoreError::MissingRecord)?.command {
+            Command::Place(terms) | Command::Amend { terms, .. } => {
+                let filled_quantity = Amount(terms.quantity.0.saturating_sub(submitted_quantity.0));
+                Ok((filled_quantity, submitted_quantity))
+            }
+            _ => Err(ErrorCode::Unavailable
+                .with_message("the filled quantity is unknown until the target has a receipt")),
+        }
+    }
+
+    /// Returns the order that `reference` names, which may still be in flight.
     fn find_target(
         &mut self,
         directory: &qcx_client::MarketDirectory,
         account: AccountId,
         reference: &OrderReference,
-    ) -> ApiResult<(OrderId, Order, Amount)> {
+    ) -> ApiResult<(OrderId, Order)> {
         let (id, submitted) = self.resolve_reference(account, reference)?;
         let Some(order) = self.find_order(account, id)? else {
-            return Ok((id, submitted.ok_or_else(|| describe_unknown_order(id))?, Amount::ZERO));
+            return Ok((id, submitted.ok_or_else(|| describe_unknown_order(id))?));
         };
         let terms = OrderTerms {
             pair: order.pair.to_string(),
@@ -284,7 +310,7 @@ impl State {
             expire_time: order.expire_time,
             self_trade_prevention: order.self_trade_prevention,
         };
-        Ok((id, terms.to_order(directory.find_pair(&order.pair)?)?, order.sum_chain_fills().0))
+        Ok((id, terms.to_order(directory.find_pair(&order.pair)?)?))
     }
 
     pub fn find_order(
@@ -320,7 +346,9 @@ impl State {
         let StoredRequest { shard, event, feed_index, .. } =
             self.store.get(Key::Request(account, id))?.ok_or_else(create_error)?;
         match event.action {
-            Action::Place(order) | Action::Replace { order, .. } => {
+            Action::Place(order)
+            | Action::Replace { order, .. }
+            | Action::ConditionalReplace { order, .. } => {
                 Ok((OrderId { shard, number: event.number }, feed_index.is_none().then_some(order)))
             }
             Action::Cancel { target, .. } | Action::Reduce { target, .. } => {

@@ -113,7 +113,11 @@ impl<'a> Tracker<'a> {
                 self.add_report(kind, order).reject_reason = Some(*reason);
             }
             (Action::Place(order), _) => self.place_order(event.number, order, None, outcome),
-            (Action::Replace { target, order }, _) => {
+            (
+                Action::Replace { target, order }
+                | Action::ConditionalReplace { target, order, .. },
+                _,
+            ) => {
                 let target =
                     self.close_order(*target, OrderStatus::Replaced, ReportKind::Replaced)?;
                 self.place_order(event.number, order, Some(&target), outcome);
@@ -157,7 +161,9 @@ impl<'a> Tracker<'a> {
                 }
                 return Ok((ReportKind::Rejected, order));
             }
-            Action::Replace { target, .. } => (ReportKind::ReplaceRejected, target),
+            Action::Replace { target, .. } | Action::ConditionalReplace { target, .. } => {
+                (ReportKind::ReplaceRejected, target)
+            }
             Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
                 (ReportKind::CancelRejected, target)
             }

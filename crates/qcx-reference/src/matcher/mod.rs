@@ -104,6 +104,13 @@ impl ReferenceShard {
         match event.action {
             Action::Place(order) => return self.place_order(id, order, None),
             Action::Replace { target, order } => return self.place_order(id, order, Some(target)),
+            Action::ConditionalReplace { target, order, open_quantity } => {
+                self.find_listing(order.pair)?;
+                if self.find_target(account, order.pair, target)?.open_quantity != open_quantity {
+                    return Err(RejectReason::TargetChanged);
+                }
+                return self.place_order(id, order, Some(target));
+            }
             Action::Cancel { pair, target } => {
                 return self.reduce_target(account, pair, target, Quantity(u64::MAX));
             }

@@ -15,7 +15,8 @@ fn list_referenced_numbers(submission: &Submission) -> [OrderNumber; 2] {
     match submission.event.action {
         Action::Cancel { target, .. }
         | Action::Reduce { target, .. }
-        | Action::Replace { target, .. } => [number, target],
+        | Action::Replace { target, .. }
+        | Action::ConditionalReplace { target, .. } => [number, target],
         _ => [number; 2],
     }
 }

@@ -1,0 +1,82 @@
+/** Builds and runs the QuickFIX client in initiator.cpp. */
+
+import { execFileSync } from "node:child_process";
+import fs from "node:fs";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { after } from "node:test";
+import { ChildProcess, assertIncludes, waitUntil } from "./harness.js";
+
+const buildDirectory = fs.mkdtempSync(path.join(tmpdir(), "qcx-initiator-"));
+after(() => fs.rmSync(buildDirectory, { recursive: true }));
+const executable = path.join(buildDirectory, "initiator");
+const compilerFlags = "-std=c++14 -Wall -Wextra -Werror -lquickfix -lpthread".split(" ");
+execFileSync("g++", [`${import.meta.dirname}/initiator.cpp`, "-o", executable, ...compilerFlags]);
+
+/** Debian's package lacks the standard data dictionary, but the `fixer` crate ships it. */
+function findDictionary() {
+  const args = "metadata --quiet --format-version 1 --filter-platform host-tuple".split(" ");
+  const { packages } = JSON.parse(execFileSync("cargo", args, { maxBuffer: 1 << 28 }));
+  return path.join(
+    packages.find(({ name }) => name === "fixer").manifest_path,
+    "../src/spec/FIX44.xml",
+  );
+}
+const dictionary = findDictionary();
+
+export function parseFields(text) {
+  return Object.fromEntries(
+    text
+      .replaceAll("\x01", "|")
+      .split("|")
+      .map((field) => field.split("=")),
+  );
+}
+
+/** A QuickFIX session that validates every message against the FIX 4.4 dictionary. */
+export class Initiator extends ChildProcess {
+  #execIds = new Set();
+
+  constructor(context, venue, account, previous, resetOnLogon = "N") {
+    const settingsPath = path.join(venue.directory, `initiator-${account}.cfg`);
+    const settings = `[SESSION] ConnectionType=initiator BeginString=FIX.4.4 TargetCompID=QCX
+      SenderCompID=account-${account} Password=${venue.getToken(account)} HeartBtInt=30
+      ResetOnLogon=${resetOnLogon}
+      StartTime=00:00:00 EndTime=00:00:00 FileStorePath=initiator SocketConnectHost=127.0.0.1
+      SocketConnectPort=${venue.addresses.fix_address.split(":")[1]}`;
+    fs.writeFileSync(
+      settingsPath,
+      `${settings.replace(/\s+/g, "\n")}\nDataDictionary=${dictionary}\n`,
+    );
+    super(executable, [settingsPath], venue.directory);
+    if (previous) this.#execIds = previous.#execIds;
+    context.after(() => this.sendSignal("SIGKILL"));
+  }
+
+  async waitForLogon() {
+    await waitUntil(
+      () => this.lines.includes("event=logon"),
+      () => this.lines,
+    );
+    return this;
+  }
+
+  /** Sends `request`, if there is one, and asserts the next reports and rejects. */
+  async assertExchange(request, ...expectedAnswers) {
+    if (request) this.child.stdin.write(`${request}\n`);
+    const answers = [];
+    while (answers.length < expectedAnswers.length) {
+      const fields = parseFields(
+        await waitUntil(
+          () => this.lines.shift(),
+          () => expectedAnswers,
+        ),
+      );
+      const isRepeated = fields[97] === "Y" && this.#execIds.has(fields[17]);
+      if ((!fields.event || fields[35] === "3") && !isRepeated) answers.push(fields);
+      this.#execIds.add(fields[17]);
+    }
+    assertIncludes(answers, expectedAnswers.map(parseFields));
+    return answers;
+  }
+}
