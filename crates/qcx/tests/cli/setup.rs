@@ -21,7 +21,7 @@ fn create_venue(workspace: &Workspace, ports: &[PortReservation]) -> String {
     let administrator = workspace.generate_key("administrator.key");
     let command = format!(
         "genesis alpha.toml beta.toml gamma.toml delta.toml --name test --markets markets.csv \
-         --custodians {custodians} --administrators {administrator}"
+         --groups 2 --custodians {custodians} --administrators {administrator}"
     );
     workspace.assert_error(&command.replace("beta", "alpha"), 1, "occurs more than once");
     workspace.assert_error(&format!("{command} --custodian-threshold 4"), 1, "threshold 4");
