@@ -2,6 +2,7 @@
 
 mod administration;
 mod committee;
+mod compatibility;
 mod evidence;
 mod funds;
 mod harness;

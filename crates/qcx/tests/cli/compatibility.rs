@@ -1,0 +1,96 @@
+//! Every release must read the files in `tests/fixtures/VERSION`, which that version wrote. Never
+//! regenerate a released version's files. Their private keys belong to no real venue.
+
+use crate::harness::*;
+use qcx_cluster::{Node, fetch_endpoint};
+use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+const ARCHIVE_NAME: &str = "nodes.tar.gz";
+const SELL_ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
+const BUY_ORDER: &str = "order buy 0.01 BTC-USD -p 100 -a 2";
+const FILL_COUNT: usize = 15;
+
+fn list_fixtures() -> Vec<PathBuf> {
+    let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").read_dir().unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+fn run_tar(workspace: &Workspace, mode: &str, fixture: &Path, members: &[String]) {
+    let mut command = Command::new("tar");
+    command.current_dir(workspace.get_path("qcx-local")).arg(mode).arg(fixture.join(ARCHIVE_NAME));
+    assert!(command.args(members).status().unwrap().success());
+}
+
+fn wait_for_checkpoint(node: &Node) {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let status = fetch_endpoint(&node.info.status_address.to_string(), "/status").unwrap();
+        let status: Value = status.parse().unwrap();
+        if status["groups"][0]["checkpoints"]["height"].as_u64() > Some(0) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "no checkpoint was loaded: {status}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn stored_receipts_verify_against_stored_genesis_files() {
+    for fixture in list_fixtures() {
+        let workspace = Workspace::new();
+        for name in ["genesis.toml", "receipt.json"] {
+            std::fs::copy(fixture.join(name), workspace.get_path(name)).unwrap();
+        }
+        workspace.run_command("verify receipt.json --genesis genesis.toml");
+    }
+}
+
+#[test]
+fn nodes_resume_from_stored_data_directories() {
+    for fixture in list_fixtures() {
+        let mut workspace = Workspace::start_cluster();
+        let mut cluster = workspace.cluster.take().unwrap();
+        cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
+        run_tar(&workspace, "-xzf", &fixture, &[]);
+        std::fs::copy(fixture.join("genesis.toml"), cluster.directory.join("genesis.toml"))
+            .unwrap();
+        let audit = format!("audit --config {}", cluster.nodes[0].config_path().display());
+        workspace.assert_result(&audit, json!({"groups": [{"fill_count": FILL_COUNT}]}));
+
+        // Replicas that cannot read their write-ahead logs would never become ready.
+        cluster.start().unwrap();
+        wait_for_checkpoint(&cluster.nodes[0]);
+        workspace.assert_result(SELL_ORDER, json!({"is_resubmission": true}));
+        workspace.run_command(BUY_ORDER);
+        workspace.assert_result("orders -a 1", json!({"open_orders": [{"open_quantity": "0.84"}]}));
+    }
+}
+
+#[test]
+#[ignore = "writes target/tmp/VERSION, which each release adds to tests/fixtures"]
+fn create_fixture() {
+    let fixture = Path::new(env!("CARGO_TARGET_TMPDIR")).join(env!("CARGO_PKG_VERSION"));
+    std::fs::create_dir_all(&fixture).unwrap();
+    let mut workspace = Workspace::start_custom_cluster(|spec| spec.checkpoint_interval = 200);
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 BTC -a 1");
+    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
+    workspace.run_command(SELL_ORDER);
+    for _ in 0..FILL_COUNT {
+        workspace.run_command(&format!("{BUY_ORDER} --receipt receipt.json"));
+    }
+    // The restart seals a history segment.
+    cluster.stop().unwrap();
+    cluster.start().unwrap();
+    workspace.run_command("transfer 5 USD --from BTC-USD --to SOL-USD -a 2");
+    cluster.nodes.iter_mut().try_for_each(Node::kill).unwrap();
+
+    let mut members: Vec<_> = (0..4).map(|index| format!("nodes/node-{index}/data")).collect();
+    members.push("keys".to_owned());
+    run_tar(&workspace, "-czf", &fixture, &members);
+    std::fs::copy(cluster.directory.join("genesis.toml"), fixture.join("genesis.toml")).unwrap();
+    std::fs::copy(workspace.get_path("receipt.json"), fixture.join("receipt.json")).unwrap();
+}
