@@ -74,6 +74,10 @@ impl ReadCache {
             }
         };
         extents.push_back(extent.clone());
+        // The result of a miss must not depend on how soon the fetch is scheduled.
+        if index.is_none() && !self.is_blocking {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         Ok(extent)
     }
 
