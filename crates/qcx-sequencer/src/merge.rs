@@ -57,6 +57,12 @@ impl Sequencer {
         key.expires_at < self.horizon || self.tombstones.contains(key)
     }
 
+    /// The requests that two committed logs hold, and whose fair time is above the horizon.
+    pub fn iter_scheduled_keys(&self) -> impl Iterator<Item = RequestKey> {
+        let pending = self.pending.iter();
+        pending.filter(|(_, times)| select_second_smallest(**times) != ABSENT).map(|(&key, _)| key)
+    }
+
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.
     pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
         for entry in segment.entries() {

@@ -121,6 +121,7 @@ impl Ordering {
         let horizon = self.chain.sequencer.horizon();
         self.pool.remove_matching(|key| key.expires_at < horizon);
         self.expire_fetches();
+        self.fetch_scheduled_requests();
         self.halt_if_retired();
     }
 

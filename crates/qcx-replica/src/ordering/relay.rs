@@ -96,6 +96,21 @@ impl Ordering {
         self.relay.fetches.retain(|_, fetch| fetch.sent_at > cutoff);
     }
 
+    /// Fetches the unreleased requests of blocks that this replica caught up on without a vote. If
+    /// one holder's clock is far ahead, only this replica's timestamp can release them.
+    pub(super) fn fetch_scheduled_requests(&mut self) {
+        let scheduled = self.chain.sequencer.iter_scheduled_keys();
+        let mut keys: Vec<_> = scheduled.filter(|key| self.pool.get(key).is_none()).collect();
+        if keys.is_empty() || !self.is_accepting() {
+            return;
+        }
+        keys.sort_unstable();
+        keys.truncate(MAX_FETCH_KEYS);
+        let fetch = Fetch { source: self.context.operator, is_vouched: true, sent_at: self.now };
+        self.relay.fetches.extend(keys.iter().map(|&key| (key, fetch)));
+        self.broadcast_message(OrderingMessage::FetchRequests(keys));
+    }
+
     /// The keys to request from `peer`, for its proposal and for its log.
     fn collect_missing_keys(
         &mut self,

@@ -47,5 +47,5 @@ fn equal_seeds_give_equal_traffic() {
 /// See journal/simulator-findings.md.
 #[test]
 fn seeds_that_found_bugs_pass() {
-    check_seeds([639, 712, 26657, 35702, 36886], run_seed);
+    check_seeds([639, 712, 26657, 35702, 36886, 97862], run_seed);
 }
