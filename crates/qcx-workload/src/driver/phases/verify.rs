@@ -35,6 +35,9 @@ pub struct Quiescence {
 
 impl TaskSource for Quiescence {
     fn start_tasks(&mut self, worker: &mut Worker, now: Timestamp) -> WakeResult {
+        if worker.plan.first_client != 0 {
+            return Ok(None);
+        }
         if self.is_reading && worker.count_pending() == 0 {
             let sequence_sum = worker.sequences.values().sum();
             if self.sequence_sum.replace(sequence_sum) == Some(sequence_sum) {
