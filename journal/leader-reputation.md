@@ -20,3 +20,9 @@ Worked through on paper, with 1 ms views and a 40 ms timeout:
 
 `qcx-consensus/tests/reputation.rs` checks that stalls of 4 to 39 ms at any period take under 1% of a
 minute, and that one long stall causes no complaint.
+
+## On real processes
+
+`--profile peak --seconds 12 --fault slow-leader` on Zen 3, one run each: p50 23 ms and p99 63 ms with
+reputation, 61 and 131 ms without. The other defences were switched off only in the simulator
+([byzantine-defences.md](byzantine-defences.md)).
