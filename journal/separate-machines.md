@@ -51,7 +51,8 @@ leader repeats in its proposal, on the critical path. Proposals that refer to se
 - Two 30-minute chaos runs had no wrong answer, but old resubmissions never completed. A disk was erased
   about every 35 s, and in time backfill took longer. All four copies of heights 101,396 to 452,543 were
   destroyed. `/ready` had hidden this, so the runbook now requires a complete history before the next
-  disk is replaced, and `chaos` keeps two complete copies. It injects as many faults as before.
+  disk is replaced, and `chaos` keeps two complete copies. The first run's seed then passed, with 521
+  faults against 518.
 - 3 adversary runs reported lost data. The check compared a read with a receipt that was issued after
   the read. It now uses the receipts that precede the read.
 - Two overloaded runs reported about 5,000 missing maker fills. One generator paused for over 4 s, so the
