@@ -66,5 +66,6 @@ each, development build, on a busy shared machine. No run had a violation or a r
 
 The first archive test counted `Execution::is_resubmission`, and saw 99 of 100 once, and 96 to 98 when the
 original events were sent in larger batches. One lookup returns a whole leaf, which also completes the
-other in-flight events of that leaf before their duplicate notice arrives, so the flag can be false for
-an original receipt. The test now checks that each receipt's height is an archived one.
+other in-flight events of that leaf before their duplicate notice arrives, so the flag was false for
+an original receipt. An outcome lookup no longer completes events in flight, and the test checks both
+the flag and that each receipt's height is an archived one.

@@ -70,6 +70,12 @@ impl Lookups {
         self.table.contains(call)
     }
 
+    pub fn is_outcome_lookup(&mut self, call: CallId) -> bool {
+        self.table
+            .get_mut(call)
+            .is_some_and(|pending| matches!(pending.target, LookupTarget::Outcome(_)))
+    }
+
     pub fn on_tick(&mut self, now: Timestamp) {
         self.table.requeue_due_calls(now);
     }

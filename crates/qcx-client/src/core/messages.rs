@@ -62,7 +62,8 @@ impl ClientCore {
                 let miss =
                     if batches.is_empty() { LookupMiss::Absent } else { LookupMiss::Inconclusive };
                 verify_history(context, node, batches, &mut self.leaf_buffer);
-                self.dispatch_leaves();
+                let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
+                self.dispatch_leaves(is_outcome_lookup);
                 self.on_lookup_response(node, call, miss);
             }
             NodeMessage::LookupReply { .. } => {}
@@ -115,7 +116,7 @@ impl ClientCore {
                 leaves,
                 &mut self.leaf_buffer,
             );
-            self.dispatch_leaves();
+            self.dispatch_leaves(false);
         }
     }
 
@@ -168,14 +169,14 @@ impl ClientCore {
         self.next_tick_at = context.now;
     }
 
-    fn dispatch_leaves(&mut self) {
+    fn dispatch_leaves(&mut self, is_outcome_lookup: bool) {
         let mut leaves = std::mem::take(&mut self.leaf_buffer);
         for leaf in leaves.drain(..) {
             let (feed, index, event) = match leaf {
                 VerifiedLeaf::Account(certified) => {
                     let (header, update) = (certified.header(), &certified.update);
                     self.context.observe_height(header.group, header.height);
-                    self.on_certified_records(&certified);
+                    self.on_certified_records(&certified, is_outcome_lookup);
                     let Some(index) = update.feed_index else { continue };
                     let feed = FeedId::Account(update.shard, update.account);
                     (feed, index, ClientEvent::AccountUpdate(certified))

@@ -59,7 +59,11 @@ fn identify_event(update: &AccountUpdate, event: &Event) -> EventId {
 }
 
 impl ClientCore {
-    pub(super) fn on_certified_records(&mut self, certified: &Arc<CertifiedUpdate>) {
+    pub(super) fn on_certified_records(
+        &mut self,
+        certified: &Arc<CertifiedUpdate>,
+        is_outcome_lookup: bool,
+    ) {
         for (record_index, record) in certified.update.records.iter().enumerate() {
             let Record::Executed { event, .. } = record else {
                 self.on_skipped_record(&certified.update, record, DetachCause::Duplicate);
@@ -76,8 +80,11 @@ impl ClientCore {
                     || detached.event.is_some_and(|submitted| submitted != *event);
                 self.context.complete_submission(detached.id, create_execution(is_resubmission));
             }
-            if let Some(SentSubmission { submission, .. }) =
-                self.submissions.take_used(&self.context, id)
+            // A leaf that was fetched for another number may be older than a submission in flight.
+            // Only that submission's own record shows whether it is a duplicate.
+            if !is_outcome_lookup
+                && let Some(SentSubmission { submission, .. }) =
+                    self.submissions.take_used(&self.context, id)
             {
                 self.context.complete_submission(
                     submission.id,

@@ -109,6 +109,31 @@ fn same_number_with_other_content_yields_the_original_outcome() {
 }
 
 #[test]
+fn resubmission_is_flagged_when_another_lookup_returns_its_leaf_first() {
+    let mut venue = Venue::new();
+    let originals = [1, 2].map(|number| venue.submit_event(create_buy(number)));
+    venue.run_milliseconds(5);
+    venue.is_stalled = true;
+    let resubmissions = [1, 2].map(|number| {
+        let id = venue.submit_event(create_buy(number));
+        venue.run_milliseconds(5);
+        id
+    });
+    let is_second = |request: &mut SignedRequest| request.events[0] == create_buy(2);
+    let delayed_requests: Vec<_> = venue.admitted_requests.extract_if(.., is_second).collect();
+    venue.is_stalled = false;
+    venue.run_milliseconds(20);
+    assert!(venue.get_execution(resubmissions[0]).is_resubmission);
+    venue.admitted_requests.extend(delayed_requests);
+    venue.run_milliseconds(20);
+    for (original, resubmission) in originals.into_iter().zip(resubmissions) {
+        let execution = venue.get_execution(resubmission);
+        assert!(execution.is_resubmission);
+        assert_eq!(execution.sequence(), venue.get_execution(original).sequence());
+    }
+}
+
+#[test]
 fn unused_number_below_the_floor_is_reported() {
     let mut venue = Venue::new();
     for number in 1..=600 {
