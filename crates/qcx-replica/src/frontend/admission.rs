@@ -82,9 +82,21 @@ struct GroupAdmission {
     /// Events admitted since `load` arrived, which it cannot include. Ordering answers every
     /// admission with a new load.
     unreported_event_count: u64,
+    /// The same for `Sender::Approved`. Anyone can forge approvals, which are verified only after
+    /// admission, so these events do not count against other senders.
+    unreported_approved_event_count: u64,
     is_disk_full: bool,
     /// For each account key, the number of the group's shards in which it is valid.
     key_shard_counts: HashMap<(AccountId, PublicKey), u16>,
+}
+
+impl GroupAdmission {
+    fn get_unreported_count_mut(&mut self, sender: Sender) -> &mut u64 {
+        match sender {
+            Sender::Approved(_) => &mut self.unreported_approved_event_count,
+            Sender::Account(_) | Sender::Anonymous => &mut self.unreported_event_count,
+        }
+    }
 }
 
 pub struct Admission {
@@ -117,7 +129,7 @@ impl Admission {
         if let Some(state) = self.groups.get_mut(&group) {
             state.load = load;
             state.effective_backlog = load.backlog_event_count + other_backlog;
-            state.unreported_event_count = 0;
+            (state.unreported_event_count, state.unreported_approved_event_count) = (0, 0);
         }
     }
 
@@ -231,7 +243,10 @@ impl Admission {
 
         let score = offered_rate * hash_to_unit_interval(request);
         let throughput = self.throughput.get_rate(now);
-        let backlog = state.effective_backlog + state.unreported_event_count;
+        let mut backlog = state.effective_backlog + state.unreported_event_count;
+        if matches!(sender, Sender::Approved(_)) {
+            backlog += state.unreported_approved_event_count;
+        }
         let thresholds = compute_thresholds(&self.config, backlog, throughput);
         let threshold = if is_cancellation { thresholds.cancellations } else { thresholds.orders };
         if threshold.is_finite() {
@@ -242,7 +257,7 @@ impl Admission {
         }
 
         usage.bucket.consume_tokens(cost);
-        state.unreported_event_count += request.events.len() as u64;
+        *state.get_unreported_count_mut(sender) += request.events.len() as u64;
         let is_order = !is_cancellation || score > compute_cancellation_allowance(throughput);
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }
@@ -254,8 +269,8 @@ impl Admission {
             usage.bucket.refund_tokens(compute_cost(request));
         }
         if let Some(state) = self.groups.get_mut(&group) {
-            let event_count = request.events.len() as u64;
-            state.unreported_event_count = state.unreported_event_count.saturating_sub(event_count);
+            let event_count = state.get_unreported_count_mut(sender);
+            *event_count = event_count.saturating_sub(request.events.len() as u64);
         }
     }
 

@@ -120,3 +120,20 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
     let requests = [registration, replayed, harness.venue.sign_registration(2, 1)];
     assert_eq!(harness.submit_requests(custodian, &requests), [Ok(()), Err(RateLimited), Ok(())]);
 }
+
+#[test]
+fn forged_approvals_do_not_shed_the_orders_of_the_same_poll() {
+    let mut harness = FrontendHarness::new(FrontendConfig {
+        shedding_backlog_events: 10,
+        max_backlog_events: 12,
+        ..FrontendConfig::default()
+    });
+    let (trader, flooder) = (harness.connect_registered_account(1), harness.log_in_accounts([]));
+    let forged = [2, 3, 4, 5].map(|account| {
+        let mut request = Request::clone(&harness.venue.sign_registration(0, account));
+        request.approvals[1].signature.0[40] ^= 1;
+        harness.venue.sign_request(request, &derive_account_key(9))
+    });
+    harness.queue_requests(flooder, &forged);
+    assert_eq!(harness.submit_orders(trader, 1, 5), 5);
+}
