@@ -102,7 +102,7 @@ impl FaultInjector<'_> {
         let (operator, seconds) = (self.options.fault_operator, progress.elapsed.as_secs_f64());
         if let Some(report) = &mut self.report {
             let is_recovering = name == Fault::Wipe && report.recovery_seconds.is_none();
-            if is_recovering && testbed.is_operator_ready(operator) {
+            if is_recovering && testbed.is_operator_serving(operator) {
                 report.recovery_seconds = Some(seconds - report.at_seconds);
                 if self.options.kill_after_recovery {
                     let killed = *report.killed_operator.insert(operator.peers()[2]);

@@ -201,7 +201,7 @@ impl Testbed {
     }
 
     /// Whether all of the operator's replicas have caught up and vote.
-    pub fn is_operator_ready(&mut self, operator: OperatorId) -> bool {
-        self.cluster.iter_operator_nodes(operator).all(|node| node.is_ready())
+    pub fn is_operator_serving(&mut self, operator: OperatorId) -> bool {
+        self.cluster.iter_operator_nodes(operator).all(|node| procedures::is_serving(node))
     }
 }

@@ -1,11 +1,11 @@
 //! A seeded sequence of faults within the fault model: the next fault begins only when every node
-//! votes again, and at least two operators hold the whole history at any time.
+//! votes again. A disk is erased only when `/ready` succeeds on the other operators' nodes.
 
 use super::Testbed;
-use anyhow::{Result, bail};
+use super::procedures::{fetch_groups, is_serving};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
-use qcx_cluster::{Node, fetch_endpoint};
-use qcx_node::NodeStatus;
+use qcx_cluster::Node;
 use qcx_protocol::OperatorId;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -60,8 +60,19 @@ pub struct Episode {
     pub recovered_at: f64,
 }
 
+/// A fault that is drawn and not yet injected.
+#[derive(Clone, Copy)]
+struct PendingFault {
+    fault: ChaosFault,
+    operator: OperatorId,
+    /// The batches that the awaited node had backfilled at `progressed_at`.
+    backfilled_batch_count: u64,
+    progressed_at: f64,
+}
+
 enum State {
     Healthy { until: f64 },
+    Pending(PendingFault),
     Faulty(Episode),
     Recovering(Episode),
 }
@@ -72,30 +83,6 @@ pub struct Nemesis {
     max_fault_seconds: f64,
     state: State,
     pub episodes: Vec<Episode>,
-}
-
-/// Backfill takes longer than the pause between faults once history is large. Erasing the drawn
-/// operator's disk regardless would, in turn, destroy all four copies.
-fn select_target(
-    testbed: &mut Testbed,
-    fault: ChaosFault,
-    drawn: OperatorId,
-) -> Result<OperatorId> {
-    if !matches!(fault, ChaosFault::Wipe | ChaosFault::Rollback) {
-        return Ok(drawn);
-    }
-    let mut backfilling = Vec::new();
-    for operator in drawn.peers() {
-        for node in testbed.cluster.iter_operator_nodes(operator) {
-            let body = fetch_endpoint(&node.info.status_address.to_string(), "/status")?;
-            let status: NodeStatus = serde_json::from_str(&body)?;
-            if status.groups.iter().any(|group| group.history.missing_batch_count > 0) {
-                backfilling.push(operator);
-                break;
-            }
-        }
-    }
-    Ok(if backfilling.len() < 2 { drawn } else { backfilling[drawn.index() % 2] })
 }
 
 impl Nemesis {
@@ -128,18 +115,16 @@ impl Nemesis {
                 if position == 0 {
                     self.faults.shuffle(&mut self.random);
                 }
-                let fault = self.faults[position];
-                let drawn = OperatorId::ALL[self.random.random_range(0..OperatorId::ALL.len())];
-                let episode = Episode {
-                    fault,
-                    operator: select_target(testbed, fault, drawn)?,
-                    started_at: now,
-                    healed_at: now + self.max_fault_seconds * self.random.random::<f64>(),
-                    recovered_at: now,
+                let pending = PendingFault {
+                    fault: self.faults[position],
+                    operator: OperatorId::ALL[self.random.random_range(0..OperatorId::ALL.len())],
+                    backfilled_batch_count: 0,
+                    progressed_at: now,
                 };
-                self.inject_fault(testbed, &episode)?;
-                self.state = State::Faulty(episode);
+                self.inject_when_ready(testbed, pending, now)?;
             }
+            State::Pending(pending) if may_inject => self.inject_when_ready(testbed, pending, now)?,
+            State::Pending(_) => self.state = State::Healthy { until: now },
             State::Faulty(episode) if !may_inject || now >= episode.healed_at => {
                 heal_fault(testbed, &episode)?;
                 self.state = State::Recovering(Episode { healed_at: now, ..episode });
@@ -150,13 +135,41 @@ impl Nemesis {
         Ok(())
     }
 
+    /// The duration of a backfill grows with the history, so only a lack of progress is an error.
+    fn inject_when_ready(&mut self, testbed: &mut Testbed, mut pending: PendingFault, now: f64) -> Result<()> {
+        let PendingFault { fault, operator, .. } = pending;
+        let is_awaited = |node: &&Node| node.info.operator != operator && !node.is_ready();
+        if matches!(fault, ChaosFault::Wipe | ChaosFault::Rollback)
+            && let Some(node) = testbed.cluster.nodes.iter().find(is_awaited)
+        {
+            let groups = fetch_groups(node)?;
+            let batch_count = groups.iter().map(|group| group.history.backfilled_batch_count).sum();
+            if std::mem::replace(&mut pending.backfilled_batch_count, batch_count) != batch_count {
+                pending.progressed_at = now;
+            }
+            ensure!(
+                now - pending.progressed_at <= RECOVERY_TIMEOUT.as_secs_f64(),
+                "{} is not ready and has backfilled nothing for {RECOVERY_TIMEOUT:?}:\n{}",
+                node.name(),
+                node.read_log_tail()
+            );
+            self.state = State::Pending(pending);
+            return Ok(());
+        }
+        let healed_at = now + self.max_fault_seconds * self.random.random::<f64>();
+        let episode = Episode { fault, operator, started_at: now, healed_at, recovered_at: now };
+        self.inject_fault(testbed, &episode)?;
+        self.state = State::Faulty(episode);
+        Ok(())
+    }
+
     fn check_recovery(&mut self, testbed: &mut Testbed, episode: Episode, now: f64) -> Result<()> {
         if let Some(failure) = testbed.list_exited_nodes(None)?.first() {
             bail!("after {episode:.2?}, {failure}");
         }
-        match testbed.cluster.nodes.iter().find(|node| !node.is_ready()) {
+        match testbed.cluster.nodes.iter().find(|node| !is_serving(node)) {
             Some(node) if now - episode.healed_at > RECOVERY_TIMEOUT.as_secs_f64() => bail!(
-                "{} is not ready {RECOVERY_TIMEOUT:?} after {episode:.2?}:\n{}",
+                "{} does not serve {RECOVERY_TIMEOUT:?} after {episode:.2?}:\n{}",
                 node.name(),
                 node.read_log_tail()
             ),

@@ -82,9 +82,14 @@ fn run_command(node: &Node, arguments: &str) -> Result<()> {
     Ok(())
 }
 
-fn fetch_groups(node: &Node) -> Result<Vec<GroupStatus>> {
+pub(super) fn fetch_groups(node: &Node) -> Result<Vec<GroupStatus>> {
     let body = fetch_endpoint(&node.info.status_address.to_string(), "/status")?;
     Ok(serde_json::from_str::<NodeStatus>(&body)?.groups)
+}
+
+/// Whether all of the node's replicas vote and answer clients. They may still backfill history.
+pub(super) fn is_serving(node: &Node) -> bool {
+    fetch_groups(node).is_ok_and(|groups| groups.iter().all(|group| group.is_serving))
 }
 
 fn wait_until(
@@ -211,12 +216,18 @@ fn resubmit_from_archive(cluster: &mut Cluster, workload: &Workload) -> Result<(
     let client = client.with_timeout(STEP_TIMEOUT);
     let custodian_keys = cluster.load_authority_keys(AuthorityRole::Custodian)?;
     let account_keys = AccountKeys::new(&client.cluster_id(), &custodian_keys[0]);
+    let mut resubmissions = Vec::new();
     for row in workload.rows.iter().filter(|row| row.time_us >= 0).take(RESUBMITTED_ROW_COUNT) {
         let market = cluster.genesis.markets.iter().find(|market| market.pair == row.pair);
         let shard = market.context("the row's pair is not listed")?.shard;
         let key = SecretKey::from_seed(&account_keys.derive_seed(row.account));
         let account = client.open_account(row.account, key).without_chaining();
-        let header = *account.submit_event(shard, row.to_event()).wait()?.update().header();
+        resubmissions.push((row, account.submit_event(shard, row.to_event())));
+    }
+    for (row, pending) in resubmissions {
+        let execution = pending.wait()?;
+        ensure!(execution.is_resubmission, "is_resubmission is false for {row:?}");
+        let header = execution.update().header();
         let archived_height = groups[usize::from(header.group.0)].ordering.committed_height;
         ensure!(
             header.height <= archived_height,

@@ -3,7 +3,7 @@
 use crate::peers::Lane;
 use crate::shared::{GroupHandle, Shared};
 use procfs::process::{Process, Stat};
-use qcx_protocol::{Digest, GroupId, OperatorId, QUORUM};
+use qcx_protocol::{Digest, GroupId, Height, OperatorId, QUORUM};
 use qcx_replica::checkpoints::CheckpointStatus;
 use qcx_replica::execution::ExecutionStatus;
 use qcx_replica::frontend::FrontendStatus;
@@ -34,10 +34,19 @@ pub struct NodeStatus {
     pub threads: Vec<ThreadStatus>,
 }
 
+impl NodeStatus {
+    /// Whether every replica votes and answers clients, even if it still backfills history.
+    pub fn is_serving(&self) -> bool {
+        self.groups.iter().all(|group| group.is_serving)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupStatus {
     pub group: GroupId,
     /// The replica votes, answers clients, and is connected to enough peers for a quorum.
+    pub is_serving: bool,
+    /// The replica serves and holds the whole history, so another operator may replace its disk.
     pub is_ready: bool,
     pub connected_peers: Vec<OperatorId>,
     pub ordering: OrderingStatus,
@@ -72,13 +81,20 @@ pub(crate) struct GroupReports {
     execution: Latest<ExecutionStatus>,
     history: Latest<HistoryStatus>,
     checkpoints: Latest<CheckpointStatus>,
+    /// The executed height when the replica last began to answer clients.
+    catch_up_height: Latest<Height>,
 }
 
 impl GroupReports {
     pub fn store(&self, report: StageReport) {
         match report {
             StageReport::Ordering(status) => self.ordering.store(*status),
-            StageReport::Execution(status) => self.execution.store(*status),
+            StageReport::Execution(status) => {
+                if !self.execution.load().is_ready {
+                    self.catch_up_height.store(status.executed_height);
+                }
+                self.execution.store(*status);
+            }
             StageReport::History(status) => self.history.store(*status),
             StageReport::Checkpoint(status) => self.checkpoints.store(*status),
             StageReport::Frontend(_) => unreachable!("a frontend thread stores its own report"),
@@ -98,14 +114,22 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         .filter_map(|(peer, link)| (link.is_connected.get() == 1).then_some(peer))
         .collect();
     let (ordering, execution) = (handle.reports.ordering.load(), handle.reports.execution.load());
-    let is_serving = ordering.is_voting && execution.is_ready && !execution.has_diverged;
+    let is_serving = ordering.is_voting
+        && execution.is_ready
+        && !execution.has_diverged
+        && connected_peers.len() + 1 >= QUORUM;
+    let history = handle.reports.history.load();
+    // A report below `catch_up_height` may precede a checkpoint's installation and omit its gap.
+    let is_history_complete = history.missing_batch_count == 0
+        && history.archived_height >= handle.reports.catch_up_height.load();
     GroupStatus {
         group: handle.group,
-        is_ready: is_serving && connected_peers.len() + 1 >= QUORUM,
+        is_serving,
+        is_ready: is_serving && is_history_complete,
         connected_peers,
         ordering,
         execution,
-        history: handle.reports.history.load(),
+        history,
         checkpoints: handle.reports.checkpoints.load(),
     }
 }

@@ -65,10 +65,10 @@ fn add_process_metrics(metrics: &Metrics, status: &NodeStatus) {
 }
 
 fn list_commit_samples(
-    GroupStatus { is_ready, ordering, execution, .. }: &GroupStatus,
+    GroupStatus { is_serving, ordering, execution, .. }: &GroupStatus,
 ) -> Vec<Sample> {
     vec![
-        ("group_ready", "1 if the replica votes and answers.", (*is_ready).into()),
+        ("group_ready", "1 if the replica votes and answers.", (*is_serving).into()),
         ("voting", "1 if the replica votes.", ordering.is_voting.into()),
         ("view", "The current consensus view.", ordering.view),
         ("view_timeouts_total", "Views that timed out.", ordering.view_timeout_count),

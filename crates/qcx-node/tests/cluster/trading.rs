@@ -1,8 +1,8 @@
 //! Trades through the SDK while nodes stop, restart, move and lose their disks.
 
-use crate::fixture::{TestCluster, Trader, wait_until};
+use crate::fixture::{TestCluster, Trader, fetch_endpoint, wait_until};
 use qcx_client::Wait;
-use qcx_protocol::OPERATOR_COUNT;
+use qcx_protocol::{GroupId, OPERATOR_COUNT};
 
 #[test]
 fn restart_of_all_nodes_keeps_fills_and_original_receipts() {
@@ -50,9 +50,43 @@ fn node_on_an_empty_directory_rejoins_and_carries_the_quorum() {
         cluster.wait_until_ready();
         cluster.nodes[0] = None;
     });
-    wait_until("history is complete", || {
-        cluster.get_node(2).get_status().groups[0].history.missing_batch_count == 0
+    assert_eq!(cluster.get_node(2).get_status().groups[0].history.missing_batch_count, 0);
+}
+
+#[test]
+fn node_that_backfills_history_serves_but_is_not_ready() {
+    let mut cluster = TestCluster::start(|_| {});
+    let mut trader = Trader::register(&cluster, "A0-USD");
+    wait_until("a checkpoint exists", || {
+        let pending: Vec<_> = (0..200).flat_map(|_| trader.submit_trade()).collect();
+        pending.into_iter().for_each(|pending| drop(pending.wait().unwrap()));
+        cluster.get_node(2).get_status().groups[0].checkpoints.height > 0
     });
+    cluster.stop_node(2);
+    // The checkpoint stays, because a node on an empty disk may replay a short chain with no gap.
+    for entry in cluster.configs[2].get_group_directory(GroupId(0)).read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        let extension = path.extension().and_then(|extension| extension.to_str());
+        if matches!(extension, Some("open" | "history" | "index")) {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    let default_config = cluster.configs[2].clone();
+    // A full disk suspends the backfill.
+    cluster.configs[2].replica.history.min_free_bytes = u64::MAX;
+    cluster.start_node(2);
+    wait_until("the node serves with a gap in history", || {
+        let status = cluster.get_node(2).get_status();
+        assert!(!status.is_ready, "{:?}", status.groups[0]);
+        status.is_serving() && status.groups[0].history.missing_batch_count > 0
+    });
+    assert!(fetch_endpoint(default_config.status_listen_address, "/ready").is_err());
+    cluster.stop_node(2);
+    cluster.configs[2] = default_config;
+    cluster.start_node(2);
+    cluster.wait_until_ready();
+    let history = cluster.get_node(2).get_status().groups.remove(0).history;
+    assert!(history.missing_batch_count == 0 && history.backfilled_batch_count > 0, "{history:?}");
 }
 
 #[test]

@@ -58,3 +58,35 @@ fn resubmission_and_audit_work_from_the_archive_and_after_a_restore() {
     cluster.nodes[3].kill().unwrap();
     workspace.assert_result(order, expected);
 }
+
+#[test]
+fn cluster_status_fails_while_a_replica_lacks_history() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (1, 200);
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    let directory = cluster.nodes[0].data_directory().join("group-0");
+    let list_files = |extension: &str| -> Vec<_> {
+        let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect()
+    };
+    let deadline = Instant::now() + TIMEOUT;
+    while list_files("checkpoint").is_empty() {
+        assert!(Instant::now() < deadline, "no checkpoint was written within {TIMEOUT:?}");
+        workspace.run_command("deposit 2 BTC -a 1");
+    }
+    let node = &mut cluster.nodes[0];
+    node.stop().unwrap();
+    for path in ["open", "history", "index"].into_iter().flat_map(list_files) {
+        std::fs::remove_file(path).unwrap();
+    }
+    // A full disk suspends the backfill.
+    let full_disk = format!("replica.history.min_free_bytes = {}", i64::MAX);
+    node.override_config(&full_disk.parse().unwrap()).unwrap();
+    node.start().unwrap();
+    let command = format!("cluster status --node {}", node.info.status_address);
+    while workspace.run_expecting(&command, 6)["nodes"][0]["state"] != "backfilling" {
+        assert!(Instant::now() < deadline, "the node does not serve after {TIMEOUT:?}");
+    }
+    assert_eq!(workspace.run_expecting("cluster status", 6)["unavailable_groups"], json!([]));
+}

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 /// Show each node's health, and each operator's leader delay, complaints and exclusion
 ///
 /// The figures come from the nodes' HTTP status endpoints and are not certified. For a local cluster,
-/// the exit code is 6 if a group has fewer than 3 ready replicas.
+/// the exit code is 6 if a group has fewer than 3 serving replicas or a replica backfills history.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Ask this status address instead of the local cluster's. Repeat for several nodes
@@ -71,6 +71,8 @@ fn update_node_row(row: &mut Value, cluster_id: Digest) -> Option<NodeStatus> {
     row["state"] = json!(match &result {
         Ok(status) if status.cluster_id != cluster_id => "wrong_cluster",
         Ok(status) if status.is_ready => "ready",
+        Ok(status) if status.is_serving() && status.groups.iter().any(is_backfilling) =>
+            "backfilling",
         Ok(_) => "not_ready",
         Err(_) if row.get("pid") == Some(&Value::Null) => "stopped",
         Err(_) => "unreachable",
@@ -109,15 +111,23 @@ fn describe_operator(
     })
 }
 
+fn is_backfilling(replica: &GroupStatus) -> bool {
+    replica.history.missing_batch_count > 0 || (replica.is_serving && !replica.is_ready)
+}
+
 fn describe_availability(genesis: &Genesis, statuses: &[NodeStatus]) -> Report {
-    let count_ready = |group: GroupId| {
+    let count_serving = |group: GroupId| {
         let replicas = statuses.iter().flat_map(|status| &status.groups);
-        replicas.filter(|replica| replica.group == group && replica.is_ready).count()
+        replicas.filter(|replica| replica.group == group && replica.is_serving).count()
     };
     let mut groups = genesis.list_groups();
-    groups.retain(|&group| count_ready(group) < QUORUM);
+    groups.retain(|&group| count_serving(group) < QUORUM);
     let json = json!({"unavailable_groups": groups});
     if groups.is_empty() {
+        if statuses.iter().flat_map(|status| &status.groups).any(is_backfilling) {
+            let text = "Every shard has a quorum, but a replica lacks history. Replace no disk.";
+            return Report { text: text.into(), json, failure: Some(FailureKind::Unavailable) };
+        }
         return Report::new("Every shard has a quorum.", json);
     }
     let text = format!("Groups without {QUORUM} ready replicas: {}", join_values(groups));
