@@ -4,8 +4,8 @@
 
 A reader who wrote none of the code compared it with the invariants and the Jolteon rules:
 `qcx-consensus`, `qcx-sequencer`, ordering, the certifier, checkpoints, the write-ahead log, the
-transport and the SDK's receipt path. Committee changes, `qcx recover`, the gateway, the Python
-client, admission, the history store and matching were not reviewed.
+transport and the SDK's receipt path. A [second review](#second-review) covered committee changes,
+`qcx recover`, admission and funds. The gateway, the Python client and the history store were not reviewed.
 
 The review found no fork, no loss of confirmed data, no wrong answer and no reachable panic.
 
@@ -68,7 +68,8 @@ Peer links needed no change: 1 s of silence ends one, an attempt lasts 500 ms an
 | `flood.rs`, mean of five phases | A planted leak of 32 bytes per vote, 1.15 MB per phase, fails it. | As strict for continuing growth. It tolerates a single step of 5 MB instead of 1 MB. |
 | Two lost disks | A planted rejoin after two answers fails it. | Sound. Its earlier version was never committed, so no comparison is possible. |
 | The simulator's final read | Read only. | Sound: a read need not reflect a receipt issued after it started. |
-| Chaos keeps two complete histories | Read only. | Milder than before, and still beyond one faulty operator. The hazard is the first item below. |
+| Chaos keeps two complete histories | Read only. | Milder than before: it redirected the fault. Replaced, see below. |
+| The archive procedure checks heights instead of `is_resubmission` | Read only. | As strict for at-most-once, because a second execution has a later height. It hid a real SDK bug, so it now checks both, with all resubmissions in flight together. |
 
 ## Libraries
 
@@ -79,9 +80,35 @@ Peer links needed no change: 1 s of silence ends one, an attempt lasts 500 ms an
 | blake3 | `hash_many` is an internal API. The version is pinned, and a test compares it with the public one. |
 | lz4_flex | It forbids unsafe code, and qcx limits the declared size before it decompresses. |
 
+## Second review
+
+Another reader checked epochs in votes and timeouts, `qcx recover`, admission, and the engine's fees,
+withdrawals and transfers. Reading found no fork, no reachable panic and no violation of conservation
+with one faulty operator. Each fix has a test.
+
+| finding | fix |
+| --- | --- |
+| `/ready` ignored backfill, so a chaos run that erased four disks in turn destroyed old receipts. | `/ready` and `qcx cluster status` require a complete history. Stage reports are up to 100 ms old, so a `missing_batch_count` of 0 counts only once history has reached the height at which the replica began to answer. `is_serving` keeps the old meaning, for the alert and the benchmark's recovery time. |
+| A lookup's leaf completed other events in flight with a false `is_resubmission`. | They wait for their own record. Setting the flag for every fetched leaf was rejected: it would report a conflict for an event that had just executed. |
+| Forged approvals each got a new token bucket, and counted as backlog until they were verified. So a few connections without an account could make a frontend shed the orders of the same poll. | They count only against other approved requests. |
+
+Chaos erases the drawn operator's disk again, after it has waited for `/ready` on the others. Waiting
+before every fault was rejected: no crash or partition would occur during a backfill, and a fixed
+60 s cannot bound a backfill that grows with the run.
+
 ## Open
 
-- `/ready` ignores backfill, so replacing all four disks in quick succession loses old receipts.
+The first five were found by reading, and are not reproduced.
+
+- A transfer proof grows by about 300 bytes per committee change, and stops fitting a request near 100.
+  The destination should verify against its own chain.
+- Backfill accepts any past committee's certificate without following `Header::parent`, and a replica
+  with no QC accepts any epoch's QC at any view. Both need three retired keys and a lying peer.
+- The views that `qcx recover` skips are not durable, so a restart just after it can repeat a vote.
+  Until the fourth replica rejoins, each quorum has both survivors, so this cannot fork.
+- Approvals cover neither an expiry nor `after`, so whoever holds two can submit them in either order.
+- After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
+  executed record does not name its request.
 - A leader's proposal bypasses the relay quota. A lying leader can make the others fetch and execute
   its own large requests until it is excluded. A block above about 256 MiB cannot be fetched in
   catch-up, and needs a checkpoint. Found by reading, not reproduced.
