@@ -123,7 +123,9 @@ impl Nemesis {
                 };
                 self.inject_when_ready(testbed, pending, now)?;
             }
-            State::Pending(pending) if may_inject => self.inject_when_ready(testbed, pending, now)?,
+            State::Pending(pending) if may_inject => {
+                self.inject_when_ready(testbed, pending, now)?
+            }
             State::Pending(_) => self.state = State::Healthy { until: now },
             State::Faulty(episode) if !may_inject || now >= episode.healed_at => {
                 heal_fault(testbed, &episode)?;
@@ -136,7 +138,12 @@ impl Nemesis {
     }
 
     /// The duration of a backfill grows with the history, so only a lack of progress is an error.
-    fn inject_when_ready(&mut self, testbed: &mut Testbed, mut pending: PendingFault, now: f64) -> Result<()> {
+    fn inject_when_ready(
+        &mut self,
+        testbed: &mut Testbed,
+        mut pending: PendingFault,
+        now: f64,
+    ) -> Result<()> {
         let PendingFault { fault, operator, .. } = pending;
         let is_awaited = |node: &&Node| node.info.operator != operator && !node.is_ready();
         if matches!(fault, ChaosFault::Wipe | ChaosFault::Rollback)
