@@ -20,3 +20,11 @@ replicas that is several times the cost of the orders themselves.
 Option 3. It also makes the order fair across the shards of a group. The costs: a group's shards
 share a header, so a long batch in one delays the receipts of the others; and the unit of placement
 is the group, fixed in the genesis, not the shard.
+
+## Measured
+
+| layout | load | node cores | p99, ms |
+| --- | --- | --- | --- |
+| 1 group in 4 processes (Zen 3, three runs) | `peak` at 2,000 events/s | 4.7 to 4.8 | 6.8 to 7.1 |
+| 64 groups in 256 processes, alternating with the above | the same | | did not finish within our 55 s limit; one group took 15 to 18 s |
+| 64 groups in 256 processes (Zen 5 beside a build, one run) | 500 events/s, 3,000 accounts, 100,000 orders, 16 clients | 7.7 | 49; no wrong answer |
