@@ -70,25 +70,26 @@ impl ClientCore {
                 continue;
             };
             let id = identify_event(&certified.update, event);
-            let create_execution = |is_resubmission| {
-                Ok(Execution { update: certified.clone(), record_index, is_resubmission })
+            let create_execution = |is_resubmission, sent_at| {
+                Ok(Execution { update: certified.clone(), record_index, is_resubmission, sent_at })
             };
             for detached in self.take_detached(id, |_| true) {
                 // After a retry, the duplicate may be a later version of the same submission.
                 let is_resubmission = (detached.cause == DetachCause::Duplicate
                     && !detached.was_retried)
                     || detached.event.is_some_and(|submitted| submitted != *event);
-                self.context.complete_submission(detached.id, create_execution(is_resubmission));
+                self.context
+                    .complete_submission(detached.id, create_execution(is_resubmission, None));
             }
             // A leaf that was fetched for another number may be older than a submission in flight.
             // Only that submission's own record shows whether it is a duplicate.
             if !is_outcome_lookup
-                && let Some(SentSubmission { submission, .. }) =
+                && let Some(SentSubmission { submission, sent_at, .. }) =
                     self.submissions.take_used(&self.context, id)
             {
                 self.context.complete_submission(
                     submission.id,
-                    create_execution(submission.event != *event),
+                    create_execution(submission.event != *event, Some(sent_at)),
                 );
             }
         }

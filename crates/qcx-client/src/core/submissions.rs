@@ -1,7 +1,7 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
-use super::pipeline::{DigestIndex, Pipeline, SentSubmission, Submission};
+use super::pipeline::{DigestIndex, Pipeline, RequestSerial, SentSubmission, Submission};
 use super::retry_budget::RetryBudget;
 use super::signing::{Draft, count_sharing_drafts, send_requests};
 use super::types::*;
@@ -44,9 +44,10 @@ impl Submissions {
                     .unzip();
                 let requests = send_requests(context, requests, &owners[0].1[0]);
                 for (signed, (space, submissions)) in requests.into_iter().zip(owners) {
-                    self.digests.insert(signed.digest(), space);
-                    self.update_pipeline(space, |pipeline, _| {
-                        pipeline.add_sent_request(signed, submissions)
+                    self.update_pipeline(space, |pipeline, digests| {
+                        let digest = signed.digest();
+                        let serial = pipeline.add_sent_request(signed, submissions, context.now);
+                        digests.insert(digest, (space, serial))
                     });
                 }
             }
@@ -119,7 +120,7 @@ impl Submissions {
         digest: Option<Digest>,
     ) -> Option<SentSubmission> {
         let sent = self.update_pipeline(event.space, |pipeline, digests| {
-            pipeline.take_submission(event.number, digest, digests)
+            pipeline.take_submission(event, digest, digests)
         })??;
         if sent.was_throttled {
             self.get_retry_budget(context, event.space).record_success();
@@ -127,13 +128,14 @@ impl Submissions {
         Some(sent)
     }
 
-    fn find_pipeline(&mut self, digest: Digest) -> Option<&mut Pipeline> {
-        self.pipelines.get_mut(self.digests.get(&digest)?)
+    fn find_request(&mut self, digest: Digest) -> Option<(&mut Pipeline, RequestSerial)> {
+        let (space, serial) = self.digests.get(&digest)?;
+        Some((self.pipelines.get_mut(space)?, *serial))
     }
 
     pub fn schedule_retry(&mut self, context: &Context, digest: Digest) {
-        if let Some(pipeline) = self.find_pipeline(digest) {
-            pipeline.schedule_retry(context, digest);
+        if let Some((pipeline, serial)) = self.find_request(digest) {
+            pipeline.schedule_retry(context, serial);
         }
     }
 
@@ -144,8 +146,8 @@ impl Submissions {
         digest: Digest,
         cause: RefusalCause,
     ) {
-        if let Some(pipeline) = self.find_pipeline(digest) {
-            pipeline.on_refusal(context, context.sessions.get_operator(node), digest, cause);
+        if let Some((pipeline, serial)) = self.find_request(digest) {
+            pipeline.on_refusal(context, context.sessions.get_operator(node), serial, cause);
         }
     }
 

@@ -162,6 +162,8 @@ pub struct Execution {
     pub(super) record_index: usize,
     /// The number is known to have executed for an earlier submission.
     pub is_resubmission: bool,
+    /// Local time at which the event was last signed and sent. `None` for an outcome from history.
+    pub sent_at: Option<Timestamp>,
 }
 
 impl Execution {

@@ -111,3 +111,27 @@ fn retry_of_an_unchained_event_does_not_hold_back_the_chain() {
         assert_eq!(latest.events, [create_buy(number)]);
     }
 }
+
+#[test]
+fn large_window_completes_out_of_order_and_after_refusals() {
+    const REQUEST_COUNT: usize = 4096;
+    let mut venue = Venue::with_config(ClientConfig {
+        max_events_per_request: 1,
+        max_requests_in_flight: REQUEST_COUNT,
+        ..Default::default()
+    });
+    set_refusal(&mut venue, Some(RefusalCause::RateLimited));
+    let options = SubmitOptions { is_chained: false, ..Default::default() };
+    for number in 0..REQUEST_COUNT as u64 {
+        venue.core.submit_event(venue.origin, create_buy(number), options).unwrap();
+    }
+    venue.run_milliseconds(5);
+    set_refusal(&mut venue, None);
+    venue.run_milliseconds(100);
+    assert_eq!(venue.core.count_pending_submissions(), 0);
+    for event in &venue.events {
+        if let ClientEvent::Completed(id, result) = event {
+            assert_eq!(result.as_ref().unwrap().event().number, OrderNumber(id.0));
+        }
+    }
+}

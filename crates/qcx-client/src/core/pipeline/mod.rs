@@ -3,6 +3,7 @@
 mod overtaking;
 mod queue;
 mod retries;
+mod table;
 
 use super::context::Context;
 use super::signing::send_requests;
@@ -11,11 +12,13 @@ use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, MAX_SIGNATURE_PATH_BYTES, Request};
 use qcx_protocol::*;
-use queue::{SubmissionQueue, extract_overdue};
+use queue::SubmissionQueue;
 use retries::RequestState;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
+pub(super) use table::RequestSerial;
+use table::RequestTable;
 
 /// Upper bound on the signature and the fields of a request besides its events and approvals.
 pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160 + MAX_SIGNATURE_PATH_BYTES;
@@ -54,6 +57,7 @@ impl Submission {
 /// A submission that has left its request.
 pub(super) struct SentSubmission {
     pub submission: Submission,
+    pub sent_at: Timestamp,
     /// The latest expiry of any request that carried it.
     pub expires_at: Timestamp,
     pub last_refusal: Option<RefusalCause>,
@@ -67,10 +71,7 @@ struct InFlightRequest {
     submissions: VecDeque<Submission>,
     /// The latest version.
     signed: SignedRequest,
-    /// That of `signed`, inline so that a search follows no pointer.
-    digest: Digest,
-    /// Bounds on the event numbers, to skip the request in a search.
-    number_range: std::ops::RangeInclusive<OrderNumber>,
+    sent_at: Timestamp,
     max_expires_at: Timestamp,
     refusers: OperatorSet,
     last_refusal: Option<RefusalCause>,
@@ -83,14 +84,12 @@ struct InFlightRequest {
 }
 
 impl InFlightRequest {
-    fn new(submissions: VecDeque<Submission>, signed: SignedRequest) -> Self {
-        let numbers = || signed.events.iter().map(|event| event.number);
+    fn new(submissions: VecDeque<Submission>, signed: SignedRequest, sent_at: Timestamp) -> Self {
         Self {
             submissions,
-            number_range: numbers().min().unwrap_or_default()..=numbers().max().unwrap_or_default(),
             max_expires_at: signed.expires_at,
-            digest: signed.digest(),
             signed,
+            sent_at,
             refusers: OperatorSet::EMPTY,
             last_refusal: None,
             state: RequestState::Sent,
@@ -98,6 +97,10 @@ impl InFlightRequest {
             was_shed: false,
             was_throttled: false,
         }
+    }
+
+    fn find_submission(&self, number: OrderNumber) -> Option<usize> {
+        self.submissions.iter().position(|submission| submission.event.number == number)
     }
 
     fn count_event_bytes(&self) -> usize {
@@ -111,19 +114,27 @@ impl InFlightRequest {
     fn to_sent(&self, submission: Submission) -> SentSubmission {
         let Self { max_expires_at: expires_at, last_refusal, was_retried, was_throttled, .. } =
             *self;
-        SentSubmission { submission, expires_at, last_refusal, was_retried, was_throttled }
+        SentSubmission {
+            submission,
+            sent_at: self.sent_at,
+            expires_at,
+            last_refusal,
+            was_retried,
+            was_throttled,
+        }
     }
 }
 
-/// The number space of each request's latest version, by digest.
-pub(super) type DigestIndex = foldhash::HashMap<Digest, NumberSpace>;
+/// The pipeline and serial of each request's latest version, by digest.
+pub(super) type DigestIndex = foldhash::HashMap<Digest, (NumberSpace, RequestSerial)>;
 
 #[derive(Default)]
 pub(super) struct Pipeline {
     chained_queue: SubmissionQueue,
     unchained_queue: SubmissionQueue,
-    /// In the order of their first versions.
-    requests: VecDeque<InFlightRequest>,
+    requests: RequestTable,
+    /// Numbers that will not execute. The next scan retries the requests that wait for them.
+    failed_numbers: Vec<OrderNumber>,
     /// Set during a backoff.
     retry_at: Option<Timestamp>,
     /// Retries since the last result.
@@ -168,12 +179,17 @@ impl Pipeline {
     ) -> Option<(Request, VecDeque<Submission>)> {
         let time = context.sessions.estimate_time(context.now, space.shard)?;
         let submissions = self.take_next_batch(context)?;
-        let after = self.find_predecessor(&submissions[0], self.requests.len());
+        let after = self.find_predecessor(&submissions[0], RequestSerial::MAX);
         Some((create_request(context, space, time, &submissions, after), submissions))
     }
 
-    pub fn add_sent_request(&mut self, signed: SignedRequest, submissions: VecDeque<Submission>) {
-        self.requests.push_back(InFlightRequest::new(submissions, signed));
+    pub fn add_sent_request(
+        &mut self,
+        signed: SignedRequest,
+        submissions: VecDeque<Submission>,
+        now: Timestamp,
+    ) -> RequestSerial {
+        self.requests.push(InFlightRequest::new(submissions, signed, now))
     }
 
     /// The first chained request that needs or had a retry, from a backoff until the next result.
@@ -181,10 +197,7 @@ impl Pipeline {
         if self.retry_at.is_none() && self.retry_count == 0 && !self.is_in_budget_queue {
             return None;
         }
-        self.requests.iter().find(|request| {
-            request.get_options().is_chained
-                && (request.was_retried || request.state != RequestState::Sent)
-        })
+        self.requests.get_first_blocking()
     }
 
     fn take_next_batch(&mut self, context: &Context) -> Option<VecDeque<Submission>> {
@@ -205,43 +218,45 @@ impl Pipeline {
         queue.take_batch(context.config.max_events_per_request)
     }
 
-    /// Returns `after` for the request at `index`: the largest pending number of the preceding
+    /// Returns `after` for the request `serial`: the largest pending number of the preceding
     /// chained request, because that number is the least likely to have been used before.
-    fn find_predecessor(&self, first: &Submission, index: usize) -> Option<OrderNumber> {
+    fn find_predecessor(&self, first: &Submission, serial: RequestSerial) -> Option<OrderNumber> {
         if !first.options.is_chained {
             return None;
         }
-        let request =
-            self.requests.range(..index).rfind(|request| request.get_options().is_chained)?;
+        let (_, request) =
+            self.requests.range(..serial).rfind(|(_, request)| request.get_options().is_chained)?;
         request.submissions.iter().map(|submission| submission.event.number).max()
     }
 
-    /// Removes the oldest sent submission with `number`, from the request `digest` if one is given.
+    /// Removes the oldest sent submission of `event`, from the request `digest` if one is given.
     pub fn take_submission(
         &mut self,
-        number: OrderNumber,
+        event: EventId,
         digest: Option<Digest>,
         digests: &mut DigestIndex,
     ) -> Option<SentSubmission> {
-        let (index, sent) = self.requests.iter_mut().enumerate().find_map(|(index, request)| {
-            if !request.number_range.contains(&number)
-                || digest.is_some_and(|digest| digest != request.signed.digest())
-            {
-                return None;
-            }
-            let position =
-                request.submissions.iter().position(|item| item.event.number == number)?;
-            let submission = request.submissions.remove(position)?;
-            let sent = request.to_sent(submission);
-            request.was_throttled = false;
-            Some((index, sent))
-        })?;
-        if self.requests[index].submissions.is_empty() {
-            digests.remove(&self.requests[index].digest);
-            self.requests.remove(index);
-        }
+        let serial = match digest {
+            Some(digest) => digests.get(&digest).filter(|entry| entry.0 == event.space)?.1,
+            None => self.requests.find_number(event.number)?,
+        };
+        let index = self.requests[serial].find_submission(event.number)?;
         self.retry_count = 0;
-        Some(sent)
+        Some(self.remove_submission(serial, index, digests))
+    }
+
+    fn remove_submission(
+        &mut self,
+        serial: RequestSerial,
+        index: usize,
+        digests: &mut DigestIndex,
+    ) -> SentSubmission {
+        let (sent, emptied_request) = self.requests.remove_submission(serial, index);
+        if let Some(request) = emptied_request {
+            digests.remove(&request.signed.digest());
+        }
+        self.overtaking.record_removal(&sent.submission);
+        sent
     }
 
     /// Removes the submissions whose deadline has passed. Returns the unsent and the sent ones.
@@ -252,22 +267,24 @@ impl Pipeline {
     ) -> (VecDeque<Submission>, Vec<SentSubmission>) {
         let mut unsent = self.chained_queue.take_overdue(now);
         unsent.append(&mut self.unchained_queue.take_overdue(now));
+        unsent.iter().for_each(|submission| self.overtaking.record_removal(submission));
+        let is_overdue = |submission: &Submission| submission.get_deadline() <= now;
         let mut sent = Vec::new();
-        let mut numbers = foldhash::HashSet::default();
-        self.requests.retain_mut(|request| {
-            if request.signed.after.is_some_and(|after| numbers.contains(&after)) {
-                request.mark_for_retry();
+        for serial in
+            self.requests.list_serials(|request| request.submissions.iter().any(is_overdue))
+        {
+            let mut index = 0;
+            for _ in 0..self.requests[serial].submissions.len() {
+                if is_overdue(&self.requests[serial].submissions[index]) {
+                    sent.push(self.remove_submission(serial, index, digests));
+                } else {
+                    index += 1;
+                }
             }
-            for submission in extract_overdue(&mut request.submissions, now) {
-                numbers.insert(submission.event.number);
-                sent.push(request.to_sent(submission));
-            }
-            if request.submissions.is_empty() {
-                digests.remove(&request.digest);
-            }
-            !request.submissions.is_empty()
-        });
-        let in_flight = self.requests.iter().flat_map(|request| &request.submissions);
+        }
+        self.failed_numbers.extend(sent.iter().map(|sent| sent.submission.event.number));
+        self.retry_successors_of_failures();
+        let in_flight = self.requests.iter_submissions();
         self.next_scan_at = (in_flight.map(Submission::get_deadline))
             .chain(self.chained_queue.find_next_deadline())
             .chain(self.unchained_queue.find_next_deadline())

@@ -6,8 +6,14 @@ use super::*;
 pub(super) struct Overtaking {
     /// While the chain is refused: the numbers and targets of its events, completed ones included.
     referenced_numbers: Option<foldhash::HashSet<OrderNumber>>,
-    /// False if no overtaking cancellation is uncompleted.
-    may_be_pending: bool,
+    /// The number of uncompleted overtaking cancellations.
+    pending_count: usize,
+}
+
+impl Overtaking {
+    pub fn record_removal(&mut self, Submission { options, .. }: &Submission) {
+        self.pending_count -= usize::from(options.can_overtake && !options.is_chained);
+    }
 }
 
 fn list_referenced_numbers(submission: &Submission) -> [OrderNumber; 2] {
@@ -30,7 +36,7 @@ impl Pipeline {
             return;
         }
         let referenced = self.overtaking.referenced_numbers.get_or_insert_with(|| {
-            let sent = self.requests.iter().flat_map(|request| &request.submissions);
+            let sent = self.requests.iter_submissions();
             sent.chain(self.chained_queue.iter()).flat_map(list_referenced_numbers).collect()
         });
         let numbers = list_referenced_numbers(submission);
@@ -39,23 +45,19 @@ impl Pipeline {
             && !numbers.iter().any(|number| referenced.contains(number))
         {
             submission.options.is_chained = false;
-            self.overtaking.may_be_pending = true;
+            self.overtaking.pending_count += 1;
         }
         referenced.extend(numbers);
     }
 
     /// Later chained events wait for it, because they may need the escrow that it releases.
-    pub(super) fn has_overtaking_cancellation(&mut self) -> bool {
-        let sent = self.requests.iter().flat_map(|request| &request.submissions);
-        self.overtaking.may_be_pending = self.overtaking.may_be_pending
-            && (self.unchained_queue.iter().chain(sent))
-                .any(|Submission { options, .. }| options.can_overtake && !options.is_chained);
-        self.overtaking.may_be_pending
+    pub(super) fn has_overtaking_cancellation(&self) -> bool {
+        self.overtaking.pending_count > 0
     }
 
     /// Bounds the set during a long overload. The next submission rebuilds it.
     pub(super) fn trim_referenced_numbers(&mut self) {
-        let sent_count: usize = self.requests.iter().map(|request| request.submissions.len()).sum();
+        let sent_count = self.requests.iter_submissions().count();
         let limit = 4 * (sent_count + self.chained_queue.iter().len());
         self.overtaking.referenced_numbers.take_if(|numbers| numbers.len() > limit);
     }

@@ -60,10 +60,7 @@ impl SubmissionQueue {
     }
 }
 
-pub(super) fn extract_overdue(
-    submissions: &mut VecDeque<Submission>,
-    now: Timestamp,
-) -> VecDeque<Submission> {
+fn extract_overdue(submissions: &mut VecDeque<Submission>, now: Timestamp) -> VecDeque<Submission> {
     let is_overdue = |submission: &Submission| submission.get_deadline() <= now;
     if !submissions.iter().any(is_overdue) {
         return VecDeque::new();

@@ -12,12 +12,6 @@ pub(super) enum RequestState {
 }
 
 impl InFlightRequest {
-    pub(super) fn mark_for_retry(&mut self) {
-        if self.state == RequestState::Sent {
-            self.state = RequestState::BackingOff;
-        }
-    }
-
     /// Cancellations lower the venue's load and the trader's risk, so they are never throttled.
     fn needs_budget(&self) -> bool {
         let is_cancellation = |submission: &Submission| {
@@ -30,25 +24,28 @@ impl InFlightRequest {
 impl Pipeline {
     /// Schedules a retry of the requests that wait for `number`, which will not execute.
     pub fn release_successors(&mut self, number: OrderNumber) {
-        let successors =
-            self.requests.iter_mut().filter(|request| request.signed.after == Some(number));
-        successors.for_each(InFlightRequest::mark_for_retry);
+        self.failed_numbers.push(number);
         self.next_scan_at = Timestamp::ZERO;
     }
 
-    pub fn schedule_retry(&mut self, context: &Context, digest: Digest) {
-        if let Some(request) = self.find_request(digest) {
-            request.mark_for_retry();
-            self.start_backoff(context, digest);
+    pub(super) fn retry_successors_of_failures(&mut self) {
+        let numbers = foldhash::HashSet::from_iter(self.failed_numbers.drain(..).map(Some));
+        for serial in self.requests.list_serials(|request| numbers.contains(&request.signed.after))
+        {
+            self.mark_for_retry(serial);
         }
     }
 
-    fn find_request(&mut self, digest: Digest) -> Option<&mut InFlightRequest> {
-        self.requests.iter_mut().find(|request| request.digest == digest)
+    fn mark_for_retry(&mut self, serial: RequestSerial) {
+        if self.requests[serial].state == RequestState::Sent {
+            self.requests.set_state(serial, RequestState::BackingOff);
+        }
     }
 
-    fn start_backoff(&mut self, context: &Context, digest: Digest) {
-        let backoff = context.config.compute_backoff(self.retry_count, digest.0[0].into());
+    pub fn schedule_retry(&mut self, context: &Context, serial: RequestSerial) {
+        self.mark_for_retry(serial);
+        let entropy = self.requests[serial].signed.digest().0[0].into();
+        let backoff = context.config.compute_backoff(self.retry_count, entropy);
         self.retry_at.get_or_insert(context.now + backoff);
     }
 
@@ -56,10 +53,10 @@ impl Pipeline {
         &mut self,
         context: &mut Context,
         operator: OperatorId,
-        digest: Digest,
+        serial: RequestSerial,
         cause: RefusalCause,
     ) {
-        let Some(request) = self.find_request(digest) else { return };
+        let request = &mut self.requests[serial];
         let recipients = request.get_options().recipients;
         if request.refusers.contains(operator) || !recipients.contains(operator) {
             return;
@@ -75,15 +72,16 @@ impl Pipeline {
             .filter(|&holder| connected.contains(holder) && !request.refusers.contains(holder));
         if holders.count() < WEAK_QUORUM && request.state != RequestState::Throttled {
             request.was_shed |= cause == RefusalCause::Overloaded;
-            request.mark_for_retry();
-            self.start_backoff(context, digest);
+            self.schedule_retry(context, serial);
         }
     }
 
     /// Sends the same bytes again to an operator that has opened a new session.
     pub fn retransmit_requests(&mut self, context: &mut Context, operator: OperatorId) {
-        for request in self.requests.iter().filter(|request| request.state == RequestState::Sent) {
-            if request.get_options().recipients.contains(operator) {
+        for (_, request) in self.requests.range(..) {
+            if request.state == RequestState::Sent
+                && request.get_options().recipients.contains(operator)
+            {
                 let message = ClientMessage::Submit(request.signed.clone());
                 let operators = OperatorSet::from_iter([operator]);
                 context.sessions.send_message(request.signed.shard, operators, &message);
@@ -93,8 +91,8 @@ impl Pipeline {
 
     /// Schedules a retry of all requests, because their results may have been lost.
     pub fn retry_all(&mut self, now: Timestamp) {
-        for request in &mut self.requests {
-            request.mark_for_retry();
+        for serial in self.requests.list_serials(|_| true) {
+            self.mark_for_retry(serial);
             self.retry_at = Some(now);
         }
     }
@@ -110,31 +108,28 @@ impl Pipeline {
         let Some(time) = context.sessions.estimate_time(context.now, space.shard) else {
             return false;
         };
-        let expired = self.requests.iter_mut().filter(|request| request.signed.expires_at < time);
-        expired.for_each(InFlightRequest::mark_for_retry);
-        let mut requests = self.requests.iter();
-        if let Some(request) = requests.find(|request| request.state == RequestState::BackingOff) {
-            self.start_backoff(context, request.digest);
+        let needs_retry = |request: &InFlightRequest| match request.state {
+            RequestState::Sent => request.signed.expires_at < time,
+            state => state == RequestState::BackingOff,
+        };
+        for serial in self.requests.list_serials(needs_retry) {
+            self.schedule_retry(context, serial);
         }
         if self.retry_at.take_if(|retry_at| *retry_at <= context.now).is_none() {
             return false;
         }
         self.retry_count += 1;
         let (mut has_throttled, mut is_chain_throttled) = (false, false);
-        for index in 0..self.requests.len() {
-            let request = &mut self.requests[index];
+        for serial in self.requests.list_serials(|request| request.state != RequestState::Sent) {
+            let request = &self.requests[serial];
             let is_chained = request.get_options().is_chained;
             let must_wait = request.needs_budget() || (is_chained && is_chain_throttled);
-            match request.state {
-                RequestState::Sent => {}
-                RequestState::BackingOff if !must_wait => {
-                    self.resend_request(context, space, time, index, digests);
-                }
-                _ => {
-                    request.state = RequestState::Throttled;
-                    has_throttled = true;
-                    is_chain_throttled |= is_chained;
-                }
+            if request.state == RequestState::BackingOff && !must_wait {
+                self.resend_request(context, space, time, serial, digests);
+            } else {
+                self.requests.set_state(serial, RequestState::Throttled);
+                has_throttled = true;
+                is_chain_throttled |= is_chained;
             }
         }
         has_throttled
@@ -147,37 +142,36 @@ impl Pipeline {
         space: NumberSpace,
         digests: &mut DigestIndex,
     ) -> bool {
-        let is_throttled = |request: &InFlightRequest| request.state == RequestState::Throttled;
-        if let Some(index) = self.requests.iter().position(is_throttled)
+        if let Some(serial) = self.requests.get_first_throttled()
             && let Some(time) = context.sessions.estimate_time(context.now, space.shard)
         {
-            self.merge_successors(index, context.config.max_events_per_request, digests);
-            self.resend_request(context, space, time, index, digests);
-            self.requests[index].was_throttled = true;
+            self.merge_successors(serial, context.config.max_events_per_request, digests);
+            self.resend_request(context, space, time, serial, digests);
+            self.requests[serial].was_throttled = true;
         }
-        self.requests.iter().any(is_throttled)
+        self.requests.get_first_throttled().is_some()
     }
 
-    /// Moves the following throttled requests into the one at `index`, so they share a signature.
+    /// Moves the following throttled requests into the request `serial`, so they share a signature.
     fn merge_successors(
         &mut self,
-        index: usize,
+        serial: RequestSerial,
         max_event_count: usize,
         digests: &mut DigestIndex,
     ) {
-        let mut byte_count = REQUEST_OVERHEAD_BYTES + self.requests[index].count_event_bytes();
-        while let (request, Some(next)) = (&self.requests[index], self.requests.get(index + 1))
+        let mut byte_count = REQUEST_OVERHEAD_BYTES + self.requests[serial].count_event_bytes();
+        while let (request, Some((next_serial, next))) =
+            (&self.requests[serial], { self.requests.range(serial + 1..).next() })
             && next.state == RequestState::Throttled
             && next.submissions[0].can_share_request(&request.submissions[0])
             && request.submissions.len() + next.submissions.len() <= max_event_count
             && byte_count + next.count_event_bytes() <= MAX_REQUEST_BYTES
-            && let Some(next) = self.requests.remove(index + 1)
         {
             byte_count += next.count_event_bytes();
-            digests.remove(&next.digest);
-            let request = &mut self.requests[index];
+            let next = self.requests.merge_requests(serial, next_serial);
+            digests.remove(&next.signed.digest());
+            let request = &mut self.requests[serial];
             request.max_expires_at = request.max_expires_at.max(next.max_expires_at);
-            request.submissions.extend(next.submissions);
         }
     }
 
@@ -186,21 +180,22 @@ impl Pipeline {
         context: &mut Context,
         space: NumberSpace,
         shard_time: Timestamp,
-        index: usize,
+        serial: RequestSerial,
         digests: &mut DigestIndex,
     ) {
-        let after = self.find_predecessor(&self.requests[index].submissions[0], index);
-        let request = &mut self.requests[index];
+        let after = self.find_predecessor(&self.requests[serial].submissions[0], serial);
+        let request = &mut self.requests[serial];
         let draft = create_request(context, space, shard_time, &request.submissions, after);
         let signed = send_requests(context, vec![draft], &request.submissions[0]).remove(0);
-        digests.remove(&request.digest);
-        digests.insert(signed.digest(), space);
+        digests.remove(&request.signed.digest());
+        digests.insert(signed.digest(), (space, serial));
         *request = InFlightRequest {
             max_expires_at: request.max_expires_at.max(signed.expires_at),
             last_refusal: request.last_refusal,
             was_retried: true,
-            ..InFlightRequest::new(std::mem::take(&mut request.submissions), signed)
+            ..InFlightRequest::new(std::mem::take(&mut request.submissions), signed, context.now)
         };
+        self.requests.set_state(serial, RequestState::Sent);
         context.statistics.retry_count += 1;
     }
 }

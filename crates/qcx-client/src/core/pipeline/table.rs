@@ -1,0 +1,145 @@
+//! A pipeline's requests in flight. Every search and removal takes amortized logarithmic time.
+
+use super::{InFlightRequest, RequestState, SentSubmission, Submission};
+use crate::core::types::SubmissionId;
+use qcx_protocol::OrderNumber;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Orders a pipeline's requests by their first versions.
+pub(in crate::core) type RequestSerial = u64;
+
+/// Results mostly arrive in order, so a search tries this many requests before it uses an index.
+const LINEAR_SEARCH_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct RequestTable {
+    requests: BTreeMap<RequestSerial, Box<InFlightRequest>>,
+    next_serial: RequestSerial,
+    /// The submissions of the requests below `first_unindexed_serial`.
+    number_index: BTreeSet<(OrderNumber, RequestSerial, SubmissionId)>,
+    first_unindexed_serial: RequestSerial,
+    /// The chained requests that need or had a retry.
+    blocking_serials: BTreeSet<RequestSerial>,
+    throttled_serials: BTreeSet<RequestSerial>,
+}
+
+impl RequestTable {
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn range(
+        &self,
+        serials: impl std::ops::RangeBounds<RequestSerial>,
+    ) -> impl DoubleEndedIterator<Item = (RequestSerial, &InFlightRequest)> {
+        self.requests.range(serials).map(|(&serial, request)| (serial, &**request))
+    }
+
+    pub fn iter_submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.requests.values().flat_map(|request| &request.submissions)
+    }
+
+    pub fn list_serials(&self, is_match: impl Fn(&InFlightRequest) -> bool) -> Vec<RequestSerial> {
+        self.range(..).filter(|(_, request)| is_match(request)).map(|(serial, _)| serial).collect()
+    }
+
+    pub fn push(&mut self, request: InFlightRequest) -> RequestSerial {
+        self.requests.insert(self.next_serial, Box::new(request));
+        self.next_serial += 1;
+        self.next_serial - 1
+    }
+
+    pub fn set_state(&mut self, serial: RequestSerial, state: RequestState) {
+        self[serial].state = state;
+        if state != RequestState::Sent && self[serial].get_options().is_chained {
+            self.blocking_serials.insert(serial);
+        }
+        if state == RequestState::Throttled {
+            self.throttled_serials.insert(serial);
+        } else {
+            self.throttled_serials.remove(&serial);
+        }
+    }
+
+    pub fn get_first_blocking(&self) -> Option<&InFlightRequest> {
+        self.blocking_serials.first().map(|&serial| &self[serial])
+    }
+
+    pub fn get_first_throttled(&self) -> Option<RequestSerial> {
+        self.throttled_serials.first().copied()
+    }
+
+    /// Returns the oldest request that has a submission with `number`.
+    pub fn find_number(&mut self, number: OrderNumber) -> Option<RequestSerial> {
+        let has_number = |request: &InFlightRequest| request.find_submission(number).is_some();
+        let found = self.range(..).take(LINEAR_SEARCH_COUNT).find(|entry| has_number(entry.1));
+        if found.is_some() || self.len() <= LINEAR_SEARCH_COUNT {
+            return found.map(|(serial, _)| serial);
+        }
+        for (&serial, request) in self.requests.range(self.first_unindexed_serial..) {
+            let submissions = request.submissions.iter();
+            self.number_index.extend(submissions.map(|item| (item.event.number, serial, item.id)));
+        }
+        self.first_unindexed_serial = self.next_serial;
+        let entry = self.number_index.range((number, 0, SubmissionId(0))..).next()?;
+        (entry.0 == number).then_some(entry.1)
+    }
+
+    /// Removes the submission at `index`. Also returns the request if that was its last one.
+    pub fn remove_submission(
+        &mut self,
+        serial: RequestSerial,
+        index: usize,
+    ) -> (SentSubmission, Option<Box<InFlightRequest>>) {
+        let request = &mut self[serial];
+        let submission = request.submissions.remove(index).expect("index is in bounds");
+        let (sent, is_empty) = (request.to_sent(submission), request.submissions.is_empty());
+        request.was_throttled = false;
+        if serial < self.first_unindexed_serial {
+            self.number_index.remove(&(sent.submission.event.number, serial, sent.submission.id));
+        }
+        if !is_empty {
+            return (sent, None);
+        }
+        self.blocking_serials.remove(&serial);
+        self.throttled_serials.remove(&serial);
+        (sent, self.requests.remove(&serial))
+    }
+
+    /// Moves the submissions of `source` to the end of `destination`. Returns the emptied request.
+    pub fn merge_requests(
+        &mut self,
+        destination: RequestSerial,
+        source: RequestSerial,
+    ) -> Box<InFlightRequest> {
+        loop {
+            let (SentSubmission { submission, .. }, removed) = self.remove_submission(source, 0);
+            if destination < self.first_unindexed_serial {
+                self.number_index.insert((submission.event.number, destination, submission.id));
+            }
+            self[destination].submissions.push_back(submission);
+            if let Some(removed) = removed {
+                return removed;
+            }
+        }
+    }
+}
+
+impl std::ops::Index<RequestSerial> for RequestTable {
+    type Output = InFlightRequest;
+
+    fn index(&self, serial: RequestSerial) -> &InFlightRequest {
+        &self.requests[&serial]
+    }
+}
+
+/// Change a request's `state` and `submissions` only through the table's methods.
+impl std::ops::IndexMut<RequestSerial> for RequestTable {
+    fn index_mut(&mut self, serial: RequestSerial) -> &mut InFlightRequest {
+        self.requests.get_mut(&serial).expect("the serial is that of a request in flight")
+    }
+}
