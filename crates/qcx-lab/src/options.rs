@@ -45,7 +45,7 @@ pub struct WorkloadOptions {
 impl WorkloadOptions {
     const MAX_GENERATED_EVENTS: u64 = 500_000_000;
 
-    fn create_profile(&self) -> Profile {
+    pub fn create_profile(&self) -> Profile {
         let base = Profile::from(self.profile.unwrap_or(ProfileName::Small));
         let shard_count = self.shards.unwrap_or(base.shard_count);
         Profile {

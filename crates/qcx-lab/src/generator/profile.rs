@@ -16,7 +16,7 @@ pub enum ProfileName {
     Bursts,
     /// 1,000,000 events/s at about 4 events per signature
     Capacity,
-    /// Twice the rate of `capacity`
+    /// Twice the rate of `capacity` for 10 s, then an eighth of that rate for twice as long
     Overload,
     /// 40,000 events/s on one shard of 2,000,000 resting orders
     CatchUp,
@@ -37,6 +37,8 @@ pub struct Profile {
     pub batch_probability: f64,
     pub max_events_per_request: usize,
     pub has_extreme_bursts: bool,
+    /// Whether a period of light load follows `seconds`.
+    pub has_recovery_period: bool,
 }
 
 impl From<ProfileName> for Profile {
@@ -51,6 +53,7 @@ impl From<ProfileName> for Profile {
             batch_probability: 0.15,
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
             has_extreme_bursts: false,
+            has_recovery_period: false,
         };
         let capacity =
             Self { rate: 1_000_000, batch_probability: 0.72, max_events_per_request: 7, ..peak };
@@ -67,7 +70,9 @@ impl From<ProfileName> for Profile {
             },
             ProfileName::Bursts => Self { has_extreme_bursts: true, ..peak },
             ProfileName::Capacity => capacity,
-            ProfileName::Overload => Self { rate: 2_000_000, seconds: 10, ..capacity },
+            ProfileName::Overload => {
+                Self { rate: 2_000_000, seconds: 10, has_recovery_period: true, ..capacity }
+            }
             ProfileName::CatchUp => Self { rate: 40_000, shard_count: 1, pair_count: 6, ..peak },
             ProfileName::Small => Self {
                 rate: 2_000,

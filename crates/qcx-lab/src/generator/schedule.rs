@@ -7,6 +7,9 @@ use rand_chacha::ChaCha8Rng;
 pub const SLOTS_PER_SECOND: usize = 100;
 pub const SLOT_MICROSECONDS: i64 = 1_000_000 / SLOTS_PER_SECOND as i64;
 const BURST_PROBABILITY: f64 = 0.02;
+/// After twice its capacity, a venue drains the clients' queues in two thirds of this period.
+const RECOVERY_DURATION_FACTOR: usize = 2;
+const RECOVERY_RATE_FACTOR: f64 = 0.125;
 
 /// Returns the number of events in each slot.
 pub fn create_slot_rates(profile: &Profile, seed: u64) -> Vec<f64> {
@@ -26,6 +29,10 @@ pub fn create_slot_rates(profile: &Profile, seed: u64) -> Vec<f64> {
         let spikes =
             multipliers.iter_mut().skip(SLOTS_PER_SECOND / 2).step_by(5 * SLOTS_PER_SECOND);
         spikes.for_each(|multiplier| *multiplier = 8.0);
+    }
+    if profile.has_recovery_period {
+        let recovery = multipliers.repeat(RECOVERY_DURATION_FACTOR);
+        multipliers.extend(recovery.iter().map(|multiplier| multiplier * RECOVERY_RATE_FACTOR));
     }
     let mean_rate = profile.rate as f64 / SLOTS_PER_SECOND as f64;
     multipliers.into_iter().map(|multiplier| multiplier * mean_rate).collect()

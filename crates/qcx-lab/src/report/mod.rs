@@ -1,5 +1,6 @@
 //! Checks a run's record, and writes its report and result files.
 
+mod overload;
 mod performance;
 mod row_index;
 mod summary;
@@ -12,6 +13,7 @@ use crate::testbed::fault::FaultReport;
 use crate::testbed::nemesis::Episode;
 use crate::testbed::resources::ResourceReport;
 use anyhow::{Context, Result, ensure};
+use overload::OverloadReport;
 use performance::Performance;
 use qcx_protocol::Genesis;
 use qcx_reference::{CheckOptions, CheckReport, Violation, ViolationKind, check_log};
@@ -110,6 +112,8 @@ struct Report {
     workload: WorkloadOptions,
     #[serde(flatten)]
     performance: Performance,
+    /// Present if an event was refused or the profile is `overload`.
+    overload: Option<OverloadReport>,
     violations: u64,
     violation_examples: Vec<Violation>,
     checked: Coverage,
@@ -140,6 +144,7 @@ impl Run<'_> {
         let report = Report {
             workload: self.source.clone(),
             performance: Performance::compute(self.result, &index, &check.trades),
+            overload: self.report_overload(&index),
             violations: check.count_violations(),
             checked: Coverage {
                 events: check.event_count,
@@ -162,6 +167,16 @@ impl Run<'_> {
         let failures = report.observations.failures;
         ensure!(failures.is_empty(), "{}", failures.join("\n"));
         Ok(())
+    }
+
+    fn report_overload(&self, index: &RowIndex) -> Option<OverloadReport> {
+        let (profile, samples) = (self.source.create_profile(), &self.result.samples);
+        let end_us = match profile.has_recovery_period {
+            true => i64::from(profile.seconds) * 1_000_000,
+            false => index.rows.last()?.time_us.max(1),
+        };
+        (profile.has_recovery_period || samples.iter().any(|sample| sample.is_refused))
+            .then(|| OverloadReport::compute(samples, index, end_us))
     }
 
     fn check_record(&self, options: &OutputOptions) -> (CheckReport, FairOrder) {

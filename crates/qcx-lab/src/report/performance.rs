@@ -17,8 +17,6 @@ pub struct Performance {
     pub events_refused: u64,
     pub seconds: f64,
     pub events_per_second: f64,
-    /// Counts only the receipts that arrived before the end of the schedule.
-    pub goodput_events_per_second: f64,
     pub latency_ms: LatencySummary,
     /// Counts a refused event at its receipt after the SDK's retries.
     pub latency_with_retries_ms: LatencySummary,
@@ -29,8 +27,6 @@ pub struct Performance {
     pub latency_ms_by_second: BTreeMap<i64, LatencySummary>,
     pub events_per_signature: f64,
     pub refusals: BTreeMap<String, u64>,
-    pub expedited_cancellations: u64,
-    pub expedited_cancellations_refused: u64,
     pub client_count: u64,
     pub shared_verification_cache: &'static str,
     pub generator_cpu_cores: f64,
@@ -72,11 +68,6 @@ impl Performance {
     pub fn compute(result: &LoadResult, index: &RowIndex, trades: &[Trade]) -> Self {
         let (samples, rows) = (&result.samples, index.rows);
         let by_shard = summarize_by_key(samples, rows, |row| index.shards[&row.pair].0.into());
-        let end_us = rows.last().map_or(0, |row| row.time_us).max(1);
-        let timely_count = result.count_samples(|sample| {
-            let time_us = rows[sample.row_index as usize].time_us;
-            sample.is_certified() && time_us + i64::from(sample.receipt_latency_us) <= end_us
-        });
         let seconds = result.duration.as_secs_f64();
         let thread_cores = result.thread_cpu_times.iter().map(|time| time.as_secs_f64() / seconds);
         Self {
@@ -86,7 +77,6 @@ impl Performance {
             events_refused: result.count_samples(|sample| sample.is_refused),
             seconds,
             events_per_second: result.compute_events_per_second(),
-            goodput_events_per_second: timely_count as f64 * 1e6 / end_us as f64,
             latency_ms: result.summarize_latency(),
             latency_with_retries_ms: samples
                 .iter()
@@ -99,9 +89,6 @@ impl Performance {
             events_per_signature: result.signed_event_count as f64
                 / result.signature_count.max(1) as f64,
             refusals: result.refusal_counts.clone(),
-            expedited_cancellations: result.count_samples(|sample| sample.is_expedited),
-            expedited_cancellations_refused: result
-                .count_samples(|sample| sample.is_expedited && sample.is_refused),
             client_count: result.client_count,
             shared_verification_cache: "header signatures, once per load generator process",
             generator_cpu_cores: thread_cores.clone().sum(),

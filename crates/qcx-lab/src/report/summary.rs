@@ -1,4 +1,4 @@
-//! The text summary of a report. It has fewer than 1,200 characters.
+//! The text summary of a report. It has fewer than 1,500 characters.
 
 use super::{Coverage, FairOrder, Report};
 use crate::testbed::resources::ResourceReport;
@@ -26,10 +26,9 @@ impl Display for Report {
             run.latency_ms, run.worst_shard_p99_ms
         )?;
         writeln!(output, "makers {}\nsend lag {}", run.maker_latency_ms, run.send_lag_ms)?;
-        if run.events_refused > 0 {
-            let goodput = run.goodput_events_per_second;
+        if let Some(overload) = &self.overload {
             writeln!(output, "with retries {}", run.latency_with_retries_ms)?;
-            writeln!(output, "goodput {goodput:.0}/s; refusals {:?}", run.refusals)?;
+            write!(output, "refusals {:?}\n{overload}", run.refusals)?;
         }
         writeln!(
             output,

@@ -75,6 +75,8 @@ impl Worker<'_> {
                 match result {
                     Ok(execution) => {
                         sample.receipt_latency_us = to_latency_us(now - scheduled_at);
+                        sample.admitted_latency_us =
+                            to_latency_us(now - execution.sent_at.unwrap_or(scheduled_at));
                         sample.is_rejected = matches!(execution.outcome(), Outcome::Rejected(_));
                         sample.is_resubmission = execution.is_resubmission;
                     }
@@ -98,6 +100,12 @@ impl Worker<'_> {
         let state = self.get_origin_mut((shard, account));
         state.last_progress_at = now;
         let was_delayed = state.first_refused.is_some();
+        if let Some(first_refused) = &mut state.first_refused
+            && sample.is_certified()
+            && !sample.is_expedited
+        {
+            first_refused.0 = first_refused.0.max(row.number.0.saturating_add(1));
+        }
         state.pending_row_count -= 1;
         if state.pending_row_count == 0 {
             state.first_refused = None;

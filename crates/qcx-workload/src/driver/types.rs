@@ -114,6 +114,8 @@ pub struct EventSample {
     pub send_lag_us: u32,
     /// Time until the verified receipt, or `INFINITE_LATENCY_US` without one.
     pub receipt_latency_us: u32,
+    /// The part of `receipt_latency_us` after the SDK last sent the row.
+    pub admitted_latency_us: u32,
     /// At least two operators refused the row. The SDK retries it, so it may have a receipt too.
     pub is_refused: bool,
     pub is_rejected: bool,
@@ -127,11 +129,12 @@ pub const INFINITE_LATENCY_US: u32 = u32::MAX;
 
 impl EventSample {
     /// Returns the sample of a row that is not sent.
-    pub(super) fn new(row_index: u32) -> Self {
+    pub fn new(row_index: u32) -> Self {
         Self {
             row_index,
             send_lag_us: INFINITE_LATENCY_US,
             receipt_latency_us: INFINITE_LATENCY_US,
+            admitted_latency_us: INFINITE_LATENCY_US,
             is_refused: false,
             is_rejected: false,
             is_resubmission: false,

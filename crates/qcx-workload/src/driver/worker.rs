@@ -23,7 +23,7 @@ pub struct OriginState {
     pub public_key: PublicKey,
     pub highest_number: Option<OrderNumber>,
     pub pending_row_count: usize,
-    /// The first row that was refused since `pending_row_count` was last 0. Later rows wait for it.
+    /// The first pending row that was refused or waits behind a refused one.
     pub first_refused: Option<OrderNumber>,
     /// When a row last completed, or became the only pending one.
     pub last_progress_at: Timestamp,
