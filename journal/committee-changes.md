@@ -41,8 +41,12 @@ anyway, so `qcx committee sign` refuses a second change for an epoch.
   carries the name. Requiring equal IDs too would strand the debit forever, so the credit is by name.
 - Three keys of any past committee could forge a credit. A grace period after each change would leave a
   window and needs new state. Requiring two still-current signers needs neither, and a genuine proof always
-  survives one change. Custodians, who can already deposit, approve older proofs. Retired keys can also
-  certify a longer, forked chain, so a "later" proof must pass through the current committee.
+  survives one change. Custodians, who can already deposit, approve older proofs.
+- A proof first held every change since genesis, about 300 bytes each, so near 100 changes it exceeded the
+  32 KiB request limit and the debit was lost. It now names an epoch, and is under 1 KiB after 150 changes.
+  The chain up to a block's epoch is equal on all replicas, so it needs no new event or snapshot field.
+  Carrying only the changes that the destination lacks was rejected: it needs the fork check again, and
+  only saves a retry while two groups are in different epochs.
 - Offline receipts remain forgeable with three retired keys of one committee.
 
 ## Two lost disks

@@ -98,10 +98,6 @@ before every fault was rejected: no crash or partition would occur during a back
 
 ## Open
 
-The first five were found by reading, and are not reproduced.
-
-- A transfer proof grows by about 300 bytes per committee change, and stops fitting a request near 100.
-  The destination should verify against its own chain.
 - Backfill accepts any past committee's certificate without following `Header::parent`, and a replica
   with no QC accepts any epoch's QC at any view. Both need three retired keys and a lying peer.
 - The views that `qcx recover` skips are not durable, so a restart just after it can repeat a vote.

@@ -104,6 +104,13 @@ impl Committee {
         })
     }
 
+    /// Whether one of `signatures`, a verified quorum of this committee, must be honest even if
+    /// every key that is not in `current` has leaked.
+    pub fn has_current_signers(&self, signatures: &[OperatorSignature], current: &Self) -> bool {
+        let seats = signatures.iter().map(|share| share.operator.index());
+        seats.filter(|&seat| self.operators[seat] == current.operators[seat]).count() >= WEAK_QUORUM
+    }
+
     /// Verifies `certified` and returns the committee of the next epoch.
     pub fn apply_change(
         &self,
@@ -153,6 +160,12 @@ impl CommitteeChain {
 
     pub fn get_committee(&self, epoch: Epoch) -> Result<&Committee, CertificateError> {
         self.committees.get(epoch as usize).ok_or(CertificateError::UnknownEpoch(epoch))
+    }
+
+    /// Returns the committees of epochs 0 to `last_epoch`.
+    pub fn list_committees(&self, last_epoch: Epoch) -> Result<&[Committee], CertificateError> {
+        let committees = self.committees.get(..=last_epoch as usize);
+        committees.ok_or(CertificateError::UnknownEpoch(last_epoch))
     }
 
     /// Verifies and appends `changes` up to the first invalid one. Known epochs are skipped.

@@ -175,4 +175,6 @@ pub enum RejectReason {
     RetiredTransferSigners,
     #[error("the target's open quantity changed before the replace executed")]
     TargetChanged,
+    #[error("this shard has not reached the proof's signer_epoch yet; send the proof again")]
+    FutureTransferEpoch,
 }

@@ -3,12 +3,11 @@
 //! A successful `TransferOut` is the only record of its leaf. The proof holds that leaf's fields
 //! instead of a `Receipt`, so that `Event` is not recursive and its decoding depth is bounded.
 
-use crate::committee::CertifiedCommitteeChange;
 use crate::event::{Action, Event};
 use crate::header::SignedHeader;
 use crate::merkle::MerkleProof;
-use crate::outcome::{AccountUpdate, Outcome, Record};
-use crate::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
+use crate::outcome::{AccountUpdate, Leaf, Outcome, Record};
+use crate::receipt::Receipt;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +25,9 @@ pub struct TransferProof {
     pub feed_index: u64,
     pub proof: MerkleProof,
     pub certificate: SignedHeader,
-    pub committee_changes: Vec<CertifiedCommitteeChange>,
+    /// The epoch of the committee that signed `certificate`. The destination has its own chain of
+    /// committees, so the size of a proof does not depend on the number of changes.
+    pub signer_epoch: Epoch,
 }
 
 impl TransferProof {
@@ -50,29 +51,13 @@ impl TransferProof {
             feed_index: receipt.update.feed_index?,
             proof: receipt.proof.clone(),
             certificate: receipt.certificate.clone(),
-            committee_changes: receipt.committee_changes.clone(),
+            signer_epoch: receipt.committee_changes.len() as Epoch,
         };
         Some((destination, proof))
     }
 
-    /// Whether an honest operator must have signed this verified proof, even if every key that
-    /// was retired before `current` has leaked.
-    pub fn has_current_signers(&self, genesis: &Committee, current: &Committee) -> bool {
-        let mut operators = genesis.operators.each_ref();
-        for certified in self.committee_changes.iter().take(current.epoch as usize) {
-            operators[certified.change.seat.index()] = &certified.change.operator;
-        }
-        // Retired keys can certify a forged chain of any length. So a proof from a later epoch
-        // counts only if its chain passes through the current committee.
-        if self.committee_changes.len() > current.epoch as usize {
-            return operators == current.operators.each_ref();
-        }
-        let seats = self.certificate.signatures.iter().map(|share| share.operator.index());
-        seats.filter(|&seat| *operators[seat] == current.operators[seat]).count() >= WEAK_QUORUM
-    }
-
-    /// Rebuilds the source's receipt. It verifies only for the true `account` and `destination`.
-    pub fn to_receipt(&self, account: AccountId, destination: ShardId) -> Receipt {
+    /// Whether `signers` certified this transfer to `account` in `destination`.
+    pub fn verify(&self, account: AccountId, destination: ShardId, signers: &Committee) -> bool {
         let action = Action::TransferOut { destination, asset: self.asset, amount: self.amount };
         let record = Record::Executed {
             sequence: self.sequence,
@@ -82,18 +67,10 @@ impl TransferProof {
                 asset_name: self.asset_name.clone(),
             },
         };
-        let feed_index = Some(self.feed_index);
-        Receipt {
-            format_version: RECEIPT_FORMAT_VERSION,
-            update: AccountUpdate {
-                shard: self.source,
-                account,
-                feed_index,
-                records: vec![record],
-            },
-            proof: self.proof.clone(),
-            certificate: self.certificate.clone(),
-            committee_changes: self.committee_changes.clone(),
-        }
+        let (shard, feed_index) = (self.source, Some(self.feed_index));
+        let leaf =
+            Leaf::Account(AccountUpdate { shard, account, feed_index, records: vec![record] });
+        self.proof.verify(&codec::encode(&leaf), &self.certificate.header.outcomes_root)
+            && self.certificate.verify_quorum(signers).is_ok()
     }
 }

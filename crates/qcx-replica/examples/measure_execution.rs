@@ -34,7 +34,10 @@ fn measure_batch(
     batch: &CertifiedBatch,
 ) -> Duration {
     let (expected, start) = (batch.certificate.header, Instant::now());
-    assert_eq!(state.execute_block(&batch.block, committee, expected.time).header, expected);
+    assert_eq!(
+        state.execute_block(&batch.block, std::slice::from_ref(committee), expected.time).header,
+        expected
+    );
     start.elapsed()
 }
 

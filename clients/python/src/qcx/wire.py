@@ -520,7 +520,7 @@ class TransferProof:
     feed_index: U64
     proof: MerkleProof
     certificate: SignedHeader
-    committee_changes: tuple[CertifiedCommitteeChange, ...]
+    signer_epoch: U32
 
 
 @dataclass(frozen=True, slots=True)
@@ -758,6 +758,7 @@ class RejectReason(StrEnum):
     INVALID_RULES = "invalid_rules"
     RETIRED_TRANSFER_SIGNERS = "retired_transfer_signers"
     TARGET_CHANGED = "target_changed"
+    FUTURE_TRANSFER_EPOCH = "future_transfer_epoch"
 
 
 @dataclass(frozen=True, slots=True)

@@ -111,15 +111,16 @@ impl ShardEngine {
         let source_group = self.venue.genesis.get_group(proof.source);
         let is_wrong_group = source_group != Some(proof.certificate.header.group);
         reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
-        let receipt = proof.to_receipt(account, self.shard);
-        receipt
-            .verify(&self.venue.genesis_committee)
-            .map_err(|_| RejectReason::InvalidTransferProof)?;
+        let signers = self.committees.get(proof.signer_epoch as usize);
+        let signers = signers.ok_or(RejectReason::FutureTransferEpoch)?;
+        reject_if(!proof.verify(account, self.shard, signers), RejectReason::InvalidTransferProof)?;
         let channel = self.transfers.get(&proof.source);
         let is_credited =
             channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index));
         reject_if(is_credited, RejectReason::TransferAlreadyCredited)?;
-        let is_current = proof.has_current_signers(&self.venue.genesis_committee, &self.committee);
+        let is_current = (self.committees.last()).is_some_and(|current| {
+            signers.has_current_signers(&proof.certificate.signatures, current)
+        });
         reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
         self.ledger.deposit(account, asset, proof.amount.0);
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);

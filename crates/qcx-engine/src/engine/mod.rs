@@ -35,8 +35,8 @@ fn reject_if(condition: bool, reason: RejectReason) -> Result<(), RejectReason> 
 /// The replicated state of one shard, with the indexes that are derived from it.
 pub struct ShardEngine {
     venue: Arc<Venue>,
-    /// The committee of the current block. It is not part of a snapshot.
-    committee: Box<Committee>,
+    /// The committees from genesis to the current block. They are not part of a snapshot.
+    committees: Arc<[Committee]>,
     shard: ShardId,
     sequence: Sequence,
     /// Consensus time. It never decreases.
@@ -73,7 +73,7 @@ impl ShardEngine {
         let (market_count, account_count) = (state.catalog.listings.len(), state.accounts.len());
         let mut engine = Self {
             venue: venue.clone(),
-            committee: Box::new(venue.genesis_committee.clone()),
+            committees: Arc::new([venue.genesis_committee.clone()]),
             shard: state.shard,
             sequence: state.sequence,
             time: state.time,
@@ -114,10 +114,10 @@ impl ShardEngine {
         })
     }
 
-    /// Sets the committee that orders the following blocks. A new or restored engine has the
-    /// genesis committee.
-    pub fn set_committee(&mut self, committee: &Committee) {
-        *self.committee = committee.clone();
+    /// Sets the committees from genesis to the one that orders the following blocks. A new or
+    /// restored engine has only the genesis committee.
+    pub fn set_committees(&mut self, committees: Arc<[Committee]>) {
+        self.committees = committees;
     }
 
     /// Handles the deadlines up to `time`, the header's time, and appends the batch's leaves.

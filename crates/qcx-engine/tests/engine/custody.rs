@@ -18,6 +18,11 @@ fn create_chain(changed_seats: &[usize]) -> CommitteeChain {
     chain
 }
 
+fn set_chain(shard: &mut TestShard, changed_seats: &[usize]) {
+    let chain = create_chain(changed_seats);
+    shard.committees = chain.list_committees(chain.epoch()).unwrap().into();
+}
+
 /// Each epoch gives seat 0 new keys.
 fn send_transfer(source: &mut TestShard, amount: u128, epoch: usize) -> TransferProof {
     send_asset(source, QUOTE, amount, &create_chain(&vec![0; epoch]))
@@ -153,6 +158,7 @@ fn transfers_are_credited_once_in_any_order_at_any_age_and_epoch() {
     let mut proofs: Vec<_> =
         (0..5).map(|index| send_transfer(&mut source, 10, index / 3)).collect();
     proofs.push(send_transfer(&mut other_source, 10, 0));
+    set_chain(&mut destination, &[0]);
     for index in [4, 2, 5, 0, 3, 1] {
         destination.advance_time(Duration::from_secs(1 << 25));
         destination.assert_applied(A, create_claim(&proofs[index]));
@@ -167,6 +173,9 @@ fn transfers_are_credited_once_in_any_order_at_any_age_and_epoch() {
 fn transfer_proof_is_bound_to_its_fields_and_survives_a_rejection() {
     let [mut source, mut destination, mut other] = [0, 1, 2].map(create_shard);
     let proof = send_transfer(&mut source, 10, 1);
+    for shard in [&mut source, &mut destination, &mut other] {
+        set_chain(shard, &[0]);
+    }
     let mutations: [fn(&mut TransferProof); 7] = [
         |proof| proof.amount.0 += 1,
         |proof| proof.asset = BASE,
@@ -174,7 +183,7 @@ fn transfer_proof_is_bound_to_its_fields_and_survives_a_rejection() {
         |proof| proof.transfer_index += 1,
         |proof| proof.source = ShardId(2),
         |proof| proof.certificate.signatures.truncate(2),
-        |proof| proof.committee_changes.clear(),
+        |proof| proof.signer_epoch = 0,
     ];
     for mutate in mutations {
         let mut altered = proof.clone();
@@ -222,16 +231,8 @@ fn transfer_credits_the_asset_of_the_same_name_not_of_the_same_id() {
 #[test]
 fn transfer_needs_two_current_signers_or_the_custodians() {
     let [mut source, mut destination] = [0, 1].map(create_shard);
-    destination.committee = create_chain(&[0, 1]).latest().clone();
-    let cases: [(&[usize], bool); 6] = [
-        (&[], false),
-        (&[0], true),
-        (&[0, 1], true),
-        (&[0, 1, 2, 0, 1], true),
-        // Forks of the chain, as retired keys could certify them.
-        (&[1, 0], false),
-        (&[1, 0, 2], false),
-    ];
+    set_chain(&mut destination, &[0, 1]);
+    let cases: [(&[usize], bool); 3] = [(&[], false), (&[0], true), (&[0, 1], true)];
     for (changed_seats, is_accepted) in cases {
         let proof = send_asset(&mut source, QUOTE, 10, &create_chain(changed_seats));
         let approved_claim = Action::ApprovedTransferIn(Box::new(proof.clone()));
@@ -246,5 +247,29 @@ fn transfer_needs_two_current_signers_or_the_custodians() {
         }
         destination.assert_rejected(A, approved_claim, TransferAlreadyCredited);
     }
-    assert_eq!(destination.get_balance(A, QUOTE).0, 1_060);
+    assert_eq!(destination.get_balance(A, QUOTE).0, 1_030);
+}
+
+#[test]
+fn transfer_of_a_forked_committee_chain_is_rejected_even_with_approvals() {
+    let [mut source, mut destination] = [0, 1].map(create_shard);
+    set_chain(&mut destination, &[0, 1]);
+    for (fork, expected) in [(&[1, 0][..], InvalidTransferProof), (&[1, 0, 2], FutureTransferEpoch)]
+    {
+        let proof = send_asset(&mut source, QUOTE, 10, &create_chain(fork));
+        destination.assert_rejected(A, create_claim(&proof), expected);
+        destination.assert_rejected(A, Action::ApprovedTransferIn(Box::new(proof)), expected);
+    }
+}
+
+#[test]
+fn transfer_after_150_committee_changes_is_credited_once_the_destination_has_its_epoch() {
+    let [mut source, mut destination] = [0, 1].map(create_shard);
+    let claim = create_claim(&send_transfer(&mut source, 10, 150));
+    assert!(codec::encode(&claim).len() < 1_024);
+    set_chain(&mut destination, &[0; 149]);
+    destination.assert_rejected(A, claim.clone(), FutureTransferEpoch);
+    set_chain(&mut destination, &[0; 150]);
+    destination.assert_applied(A, claim);
+    assert_eq!(destination.get_balance(A, QUOTE).0, 1_010);
 }

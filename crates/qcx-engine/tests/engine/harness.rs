@@ -83,7 +83,7 @@ pub struct TestShard {
     /// The output of the latest block.
     pub leaves: LeafBuffer,
     pub updates: Vec<AccountUpdate>,
-    pub committee: Committee,
+    pub committees: Arc<[Committee]>,
     supplies: BTreeMap<AssetId, u128>,
     feed_indexes: BTreeMap<AccountId, u64>,
     market_feed_index: u64,
@@ -101,7 +101,7 @@ impl TestShard {
             last_number: OrderNumber(0),
             leaves: LeafBuffer::default(),
             updates: Vec::new(),
-            committee: Committee::from_genesis(genesis),
+            committees: Arc::new([Committee::from_genesis(genesis)]),
             supplies: BTreeMap::new(),
             feed_indexes: BTreeMap::new(),
             market_feed_index: 0,
@@ -211,8 +211,8 @@ impl TestShard {
     pub fn execute_block(&mut self, requests: &[Request]) -> Vec<Result<Outcome, SkipCause>> {
         let requests: Vec<_> = requests.iter().map(encode_request).collect();
         let (mut restored, mut restored_leaves) = (self.restore_engine(), LeafBuffer::default());
-        restored.set_committee(&self.committee);
-        self.engine.set_committee(&self.committee);
+        restored.set_committees(self.committees.clone());
+        self.engine.set_committees(self.committees.clone());
         requests.iter().for_each(|request| restored.execute_request(request, self.time));
         restored.finish_batch(self.time, &mut restored_leaves);
 

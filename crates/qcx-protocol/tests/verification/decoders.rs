@@ -36,7 +36,7 @@ fn create_request(events: Vec<Event>) -> Request {
 }
 
 fn sign_varied_request() -> SignedRequest {
-    let Receipt { proof, certificate, committee_changes, .. } = create_receipt(1, &[4, 1, 2]);
+    let Receipt { proof, certificate, .. } = create_receipt(1, &[4, 1, 2]);
     let (asset, amount, number) = (AssetId(0), Amount::ONE, OrderNumber(1));
     let transfer = TransferProof {
         asset_name: "USD".into(),
@@ -49,7 +49,7 @@ fn sign_varied_request() -> SignedRequest {
         feed_index: 1,
         proof,
         certificate,
-        committee_changes,
+        signer_epoch: 1,
     };
     let request = create_request(vec![
         create_event(),

@@ -37,7 +37,8 @@ pub struct Execution {
 pub struct ReferenceShard {
     shard: ShardId,
     shard_groups: Vec<GroupId>,
-    genesis_committee: Committee,
+    /// From genesis to the current block.
+    committees: Vec<Committee>,
     authority_keys: BTreeSet<(Authorizer, PublicKey)>,
     assets: BTreeMap<AssetId, String>,
     /// The genesis markets of all shards, then the markets listed in this shard.
@@ -68,7 +69,7 @@ impl ReferenceShard {
         Self {
             shard,
             shard_groups: genesis.shard_groups.clone(),
-            genesis_committee: Committee::from_genesis(genesis),
+            committees: vec![Committee::from_genesis(genesis)],
             authority_keys: custodians.chain(administrators).collect(),
             assets: (0..).map(AssetId).zip(genesis.assets.iter().cloned()).collect(),
             markets: genesis.markets.clone(),
@@ -84,6 +85,11 @@ impl ReferenceShard {
             sequence: 0,
             notifications: Vec::new(),
         }
+    }
+
+    /// Sets the committees from genesis to the one that orders the following events.
+    pub fn set_committees(&mut self, committees: &[Committee]) {
+        committees.clone_into(&mut self.committees);
     }
 
     /// Executes `event` at the time of the last `advance_time`. Returns `None`, and changes nothing,
@@ -131,9 +137,8 @@ impl ReferenceShard {
             Action::Withdraw { asset, amount, ref address } => {
                 self.withdraw_funds(account, asset, amount, address)?;
             }
-            Action::TransferIn(ref proof) | Action::ApprovedTransferIn(ref proof) => {
-                self.receive_transfer(account, proof)?
-            }
+            Action::TransferIn(ref proof) => self.receive_transfer(account, proof, WEAK_QUORUM)?,
+            Action::ApprovedTransferIn(ref proof) => self.receive_transfer(account, proof, 0)?,
             Action::SetKey(api_key) => self.set_key(account, api_key)?,
             Action::RevokeKey { key } => self.revoke_key(account, key)?,
             Action::SetDeadManSwitch { timeout_ms } => {

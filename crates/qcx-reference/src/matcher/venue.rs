@@ -106,22 +106,28 @@ impl ReferenceShard {
         Ok(*transfer_count)
     }
 
-    /// The reference has no committee, so it never rejects with `RetiredTransferSigners`.
     pub(super) fn receive_transfer(
         &mut self,
         account: AccountId,
         proof: &TransferProof,
+        min_current_signers: usize,
     ) -> Result<(), RejectReason> {
         let listed =
             self.assets.iter().find(|(_, name)| name.eq_ignore_ascii_case(&proof.asset_name));
         let asset = *listed.ok_or(UnknownAsset)?.0;
         self.check_credit(account, asset, proof.amount)?;
         let source_group = self.shard_groups.get(usize::from(proof.source.0));
-        let is_valid = source_group == Some(&proof.certificate.header.group)
-            && proof.to_receipt(account, self.shard).verify(&self.genesis_committee).is_ok();
-        require_that(is_valid, InvalidTransferProof)?;
-        let is_new = self.received_transfers.insert((proof.source, proof.transfer_index));
-        require_that(is_new, TransferAlreadyCredited)?;
+        require_that(source_group == Some(&proof.certificate.header.group), InvalidTransferProof)?;
+        let signers =
+            self.committees.get(proof.signer_epoch as usize).ok_or(FutureTransferEpoch)?;
+        require_that(proof.verify(account, self.shard, signers), InvalidTransferProof)?;
+        let id = (proof.source, proof.transfer_index);
+        require_that(!self.received_transfers.contains(&id), TransferAlreadyCredited)?;
+        let current = &self.committees[self.committees.len() - 1].operators;
+        let current_signers = (proof.certificate.signatures.iter())
+            .filter(|share| current.contains(&signers.operators[share.operator.index()]));
+        require_that(current_signers.count() >= min_current_signers, RetiredTransferSigners)?;
+        self.received_transfers.insert(id);
         self.ledger.credit(account, asset, proof.amount.0);
         Ok(())
     }

@@ -67,9 +67,9 @@ impl Replay {
         if !block.requests.iter().map(RequestKey::from).eq(fair_order) {
             return Err(Violation::UnfairOrder);
         }
-        let committee =
-            committees.get_committee(certified.epoch).map_err(BatchError::HeaderCertificate)?;
-        let executed = self.state.execute_block(block, committee, self.sequencer.horizon());
+        let committees =
+            committees.list_committees(certified.epoch).map_err(BatchError::HeaderCertificate)?;
+        let executed = self.state.execute_block(block, committees, self.sequencer.horizon());
         if executed.header != certified {
             let (certified, replayed) = (Box::new(certified), Box::new(executed.header));
             return Err(Violation::WrongHeader { certified, replayed });

@@ -77,16 +77,18 @@ impl GroupState {
         Ok(())
     }
 
-    /// Executes the block at the next height. `committee` formed the block's QC, and `time` is the
-    /// sequencer's horizon after the block.
+    /// Executes the block at the next height. `committees` lead from genesis to the one that formed
+    /// the block's QC, and `time` is the sequencer's horizon after the block.
     pub fn execute_block(
         &mut self,
         block: &CertifiedBlock,
-        committee: &Committee,
+        committees: &[Committee],
         time: Timestamp,
     ) -> ExecutedBatch {
-        if std::mem::replace(&mut self.engine_epoch, committee.epoch) != committee.epoch {
-            self.engines.iter_mut().for_each(|engine| engine.set_committee(committee));
+        let epoch = committees.last().map_or(0, |latest| latest.epoch);
+        if std::mem::replace(&mut self.engine_epoch, epoch) != epoch {
+            let committees: Arc<[Committee]> = committees.into();
+            self.engines.iter_mut().for_each(|engine| engine.set_committees(committees.clone()));
         }
         let event_count = self.distribute_requests(&block.requests);
         let thread_count =
@@ -97,7 +99,7 @@ impl GroupState {
             execute_partitions(partitions, self.workers.as_ref(), &block.requests, time);
         let tree = MerkleTree::new(leaf_hashes);
         let header = Header {
-            epoch: committee.epoch,
+            epoch,
             group: self.group,
             height: self.height() + 1,
             parent: self.header.as_ref().map_or(Digest::ZERO, Header::compute_digest),

@@ -207,9 +207,9 @@ impl Execution {
         if block.height > expected {
             return Err(ExecutionError::MissingBlock { expected, actual: block.height });
         }
-        let committees = self.context.committees.get_chain();
-        let committee = committees.get_committee(block.certified.certificate.statement.epoch)?;
-        let batch = self.state.execute_block(&block.certified, committee, block.time);
+        let chain = self.context.committees.get_chain();
+        let committees = chain.list_committees(block.certified.certificate.statement.epoch)?;
+        let batch = self.state.execute_block(&block.certified, committees, block.time);
         self.status.executed_event_count += batch.event_count;
         if !batch.key_changes.is_empty() {
             let changes = batch.key_changes.as_slice().into();

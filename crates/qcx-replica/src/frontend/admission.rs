@@ -297,9 +297,7 @@ fn hash_approvals(request: &SignedRequest) -> u64 {
 fn compute_cost(request: &SignedRequest) -> u64 {
     let size_cost = request.events.len().max(request.as_bytes().len() / BYTES_PER_EVENT);
     let proof_signatures = request.events.iter().map(|event| match &event.action {
-        Action::TransferIn(proof) | Action::ApprovedTransferIn(proof) => {
-            (1 + proof.committee_changes.len()) * OPERATOR_COUNT
-        }
+        Action::TransferIn(_) | Action::ApprovedTransferIn(_) => OPERATOR_COUNT,
         _ => 0,
     });
     let signature_count = request.approvals.len() + proof_signatures.sum::<usize>();

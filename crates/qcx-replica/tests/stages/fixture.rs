@@ -26,6 +26,10 @@ impl TestVenue {
         Self { committee: Committee::from_genesis(&genesis), genesis }
     }
 
+    pub fn list_committees(&self) -> &[Committee] {
+        std::slice::from_ref(&self.committee)
+    }
+
     pub fn create_replica_context(&self, operator_index: usize) -> ReplicaContext {
         let signing_key = derive_test_key("operator", operator_index as u64);
         ReplicaContext::new(

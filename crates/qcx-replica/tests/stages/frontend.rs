@@ -161,10 +161,17 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
     let mut state = GroupState::new(&venue.genesis, GROUP);
     let mut setup = [maker, taker].map(|account| venue.sign_registration(0, account)).to_vec();
     setup.push(sign_order(maker, Side::Sell));
-    state.execute_block(&create_block(1, setup).certified, &harness.venue.committee, START_TIME);
+    state.execute_block(
+        &create_block(1, setup).certified,
+        harness.venue.list_committees(),
+        START_TIME,
+    );
     let trade = create_block(2, vec![sign_order(taker, Side::Buy)]);
-    let batch =
-        Arc::new(state.execute_block(&trade.certified, &harness.venue.committee, START_TIME));
+    let batch = Arc::new(state.execute_block(
+        &trade.certified,
+        harness.venue.list_committees(),
+        START_TIME,
+    ));
     let context = venue.create_replica_context(0);
     let signature =
         OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };

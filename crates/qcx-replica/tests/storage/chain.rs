@@ -137,8 +137,11 @@ impl Chain {
         };
         let certificate = QuorumCertificate { statement, signatures: sign_by_quorum(&statement) };
         let block = Arc::new(CertifiedBlock { block, certificate, requests });
-        let executed =
-            self.state.execute_block(&block, CONTEXTS[0].committees.get_chain().latest(), time);
+        let executed = self.state.execute_block(
+            &block,
+            CONTEXTS[0].committees.get_chain().list_committees(0).unwrap(),
+            time,
+        );
         let certificate =
             SignedHeader { header: executed.header, signatures: sign_by_quorum(&executed.header) };
         self.batches.push(CertifiedBatch { certificate, block, leaves: executed.leaves });
