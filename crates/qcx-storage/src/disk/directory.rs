@@ -1,5 +1,6 @@
 //! A `Disk` on the local file system.
 
+use super::reclaimer::{Reclaimer, lock_contents};
 use super::{Disk, FileReader, FileWriter};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
@@ -13,6 +14,7 @@ use std::path::{Path, PathBuf};
 pub struct DirectoryDisk {
     path: PathBuf,
     directory: File,
+    reclaimer: Reclaimer,
 }
 
 impl DirectoryDisk {
@@ -35,7 +37,7 @@ impl DirectoryDisk {
     pub fn open_unlocked(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
         let directory = File::open(path).map_err(add_context("open", path))?;
-        Ok(Self { path: path.to_owned(), directory })
+        Ok(Self { path: path.to_owned(), directory, reclaimer: Reclaimer::default() })
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -70,6 +72,7 @@ impl Disk for DirectoryDisk {
     fn open_reader(&self, name: &str) -> io::Result<Box<dyn FileReader>> {
         let path = self.path.join(name);
         let file = File::open(&path).map_err(add_context("open", &path))?;
+        lock_contents(&file).map_err(add_context("open", &path))?;
         Ok(Box::new(OpenFile { file, path }))
     }
 
@@ -93,8 +96,11 @@ impl Disk for DirectoryDisk {
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
+        let file = OpenOptions::new().write(true).open(&path);
         match fs::remove_file(&path) {
-            Ok(()) => self.sync_directory(),
+            Ok(()) => self.sync_directory().map(|()| {
+                file.into_iter().for_each(|file| self.reclaimer.queue_file(file));
+            }),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             Err(error) => Err(add_context("remove", &path)(error)),
         }

@@ -3,6 +3,7 @@
 mod directory;
 mod memory;
 mod page_buffer;
+mod reclaimer;
 
 pub use directory::DirectoryDisk;
 pub use memory::MemoryDisk;
