@@ -47,7 +47,7 @@ anyway, so `qcx committee sign` refuses a second change for an epoch.
   The chain up to a block's epoch is equal on all replicas, so it needs no new event or snapshot field.
   Carrying only the changes that the destination lacks was rejected: it needs the fork check again, and
   only saves a retry while two groups are in different epochs.
-- Offline receipts remain forgeable with three retired keys of one committee.
+- [Retired keys](retired-keys.md) covers receipts, backfill and catch-up.
 
 ## Two lost disks
 

@@ -98,18 +98,13 @@ before every fault was rejected: no crash or partition would occur during a back
 
 ## Open
 
-- Backfill accepts any past committee's certificate without following `Header::parent`, and a replica
-  with no QC accepts any epoch's QC at any view. Both need three retired keys and a lying peer.
-- The views that `qcx recover` skips are not durable, so a restart just after it can repeat a vote.
-  Until the fourth replica rejoins, each quorum has both survivors, so this cannot fork.
-- Approvals cover neither an expiry nor `after`, so whoever holds two can submit them in either order.
+- Approvals do not cover `after`, so whoever holds two can submit them in either order.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.
 - A leader's proposal bypasses the relay quota. A lying leader can make the others fetch and execute
   its own large requests until it is excluded. A block above about 256 MiB cannot be fetched in
   catch-up, and needs a checkpoint. Found by reading, not reproduced.
-- A peer's largest frame is still decoded, and freed on the receiving stage's thread. A backfill
-  record of 16 MiB can briefly take about 800 MB.
-- ZIP-215 accepts keys of small order, such as all zeros, and anyone can sign for one.
+- A peer's largest frame is still decoded, and freed on the receiving stage's thread.
+- A rejected `fok` or `too_many_fills` order reads the resting orders that it crosses, and can be repeated.
 - A cancellation that was sent before the refusal arrived still waits for its predecessor.
 - The limit per address applies after the TLS handshake, so one address can still evict handshakes.

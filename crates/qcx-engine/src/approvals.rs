@@ -1,11 +1,11 @@
 //! Verification of the approvals of custodians and administrators.
 
 use crate::Venue;
+use qcx_protocol::SignedRequest;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::hash::HashDomain;
-use qcx_protocol::request::{Approval, ApprovalStatement, Request};
+use qcx_protocol::request::{Approval, Request};
 use qcx_protocol::signature::{SignatureDomain, SignedBytes, verify_batch};
-use qcx_protocol::{SignedRequest, codec};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 
@@ -14,8 +14,8 @@ const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/approval-coefficie
 /// The unverified approvals of the first `threshold` distinct keys of an authority. Ignoring the
 /// others bounds the verifications that a request from any key can cause.
 struct SelectedApprovals {
-    message: Vec<u8>,
-    approvals: Vec<Approval>,
+    /// Each with its encoded statement.
+    approvals: Vec<(Approval, Vec<u8>)>,
 }
 
 impl SelectedApprovals {
@@ -25,29 +25,22 @@ impl SelectedApprovals {
             Authorizer::Administrators => &venue.genesis.administrators,
             Authorizer::Account | Authorizer::AccountManagement => return None,
         };
-        let Request { shard, account, ref events, .. } = *request;
-        let mut approvals: Vec<Approval> = Vec::new();
+        let mut approvals: Vec<(Approval, _)> = Vec::new();
         for &approval in &request.approvals {
-            let is_repeated = approvals.iter().any(|other| other.key == approval.key);
+            let is_repeated = approvals.iter().any(|(other, _)| other.key == approval.key);
             if is_repeated || !authority.keys.contains(&approval.key) {
                 continue;
             }
-            approvals.push(approval);
+            approvals.push((approval, approval.encode_statement(request)));
             if approvals.len() == usize::from(authority.threshold) {
-                let message = codec::encode(&ApprovalStatement { shard, account, events });
-                return Some(Self { message, approvals });
+                return Some(Self { approvals });
             }
         }
         None
     }
 
     fn list_signatures(&self) -> impl Iterator<Item = SignedBytes<'_>> {
-        let message = &self.message;
-        self.approvals.iter().map(|&Approval { key, signature }| SignedBytes {
-            key,
-            message,
-            signature,
-        })
+        self.approvals.iter().map(|(approval, message)| approval.to_signed_bytes(message))
     }
 }
 

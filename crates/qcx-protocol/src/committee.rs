@@ -32,6 +32,8 @@ pub enum CertificateError {
     WrongEpoch { expected: Epoch, actual: Epoch },
     #[error("the new operator reuses a key of the current committee")]
     ReusedKey,
+    #[error("key {0} has small order, so anyone can sign for it")]
+    SmallOrderKey(PublicKey),
     #[error("the committee of epoch {0} is unknown")]
     UnknownEpoch(Epoch),
 }
@@ -125,6 +127,10 @@ impl Committee {
         if keys.any(|key| key == operator.signing_key || key == operator.tls_key) {
             return Err(CertificateError::ReusedKey);
         }
+        let mut new_keys = [operator.signing_key, operator.tls_key].into_iter();
+        if let Some(key) = new_keys.find(PublicKey::has_small_order) {
+            return Err(CertificateError::SmallOrderKey(key));
+        }
         self.verify_quorum(&certified.change, &certified.signatures)?;
         let mut next = Self { epoch: *epoch, ..self.clone() };
         next.operators[seat.index()] = operator.clone();
@@ -166,6 +172,17 @@ impl CommitteeChain {
     pub fn list_committees(&self, last_epoch: Epoch) -> Result<&[Committee], CertificateError> {
         let committees = self.committees.get(..=last_epoch as usize);
         committees.ok_or(CertificateError::UnknownEpoch(last_epoch))
+    }
+
+    /// The oldest epoch from which each committee up to `epoch` shares three seats with that of
+    /// `epoch`. Any quorum of those includes an honest signer, even if all retired keys have leaked.
+    pub fn find_oldest_trusted_epoch(&self, epoch: Epoch) -> Epoch {
+        let current = self.get_committee(epoch).unwrap_or(self.latest());
+        let trusted = self.committees[..current.epoch as usize].iter().rev().take_while(|former| {
+            let seats = former.operators.iter().zip(&current.operators);
+            seats.filter(|(former, current)| former == current).count() >= QUORUM
+        });
+        trusted.last().unwrap_or(current).epoch
     }
 
     /// Verifies and appends `changes` up to the first invalid one. Known epochs are skipped.

@@ -75,6 +75,8 @@ pub enum GenesisError {
     Duplicate { kind: &'static str, value: String },
     #[error("{authority} threshold {threshold} is not between 1 and the key count {key_count}")]
     InvalidThreshold { authority: &'static str, threshold: u8, key_count: usize },
+    #[error("key {0} has small order, so anyone can sign for it")]
+    SmallOrderKey(PublicKey),
     #[error("market {name}: {cause}")]
     InvalidMarket { name: String, cause: &'static str },
 }
@@ -129,7 +131,11 @@ impl Genesis {
             return Err(GenesisError::InvalidGroups);
         }
         let keys = self.operators.iter().flat_map(|member| [member.signing_key, member.tls_key]);
-        require_unique("operator key", keys)?;
+        require_unique("operator key", keys.clone())?;
+        let authority_keys = self.custodians.keys.iter().chain(&self.administrators.keys);
+        if let Some(key) = keys.chain(authority_keys.copied()).find(PublicKey::has_small_order) {
+            return Err(GenesisError::SmallOrderKey(key));
+        }
         for (authority, Authority { threshold, keys }) in
             [("custodians", &self.custodians), ("administrators", &self.administrators)]
         {

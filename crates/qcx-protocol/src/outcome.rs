@@ -104,7 +104,9 @@ pub enum RemovalCause {
 pub enum SkipCause {
     #[error("the event number is used or below the account's deduplication floor")]
     Duplicate,
-    #[error("the key or the approvals do not authorize this event for the account")]
+    #[error(
+        "the key or the approvals do not authorize this event for the account, or an approval has expired"
+    )]
     Unauthorized,
     #[error("the event named by `after` did not execute before the deadline")]
     PredecessorMissing,
@@ -159,7 +161,7 @@ pub enum RejectReason {
     InvalidTransferProof,
     #[error("the transfer has already been credited")]
     TransferAlreadyCredited,
-    #[error("the key is the owner key, or has no scope")]
+    #[error("the key is the owner key, has no scope, or has small order")]
     InvalidKey,
     #[error("the key is not an API key of the account in this shard")]
     UnknownKey,
@@ -177,4 +179,6 @@ pub enum RejectReason {
     TargetChanged,
     #[error("this shard has not reached the proof's signer_epoch yet; send the proof again")]
     FutureTransferEpoch,
+    #[error("the order would fill against more than 250,000 resting orders; split it")]
+    TooManyFills,
 }

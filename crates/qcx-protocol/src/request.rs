@@ -37,15 +37,18 @@ pub struct Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Approval {
     pub key: PublicKey,
+    pub expires_at: Timestamp,
     pub signature: Signature,
 }
 
-/// What custodians and administrators sign. It has no expiry, so it survives resubmission.
+/// What custodians and administrators sign. It outlives a request, so it survives resubmission.
 #[derive(Serialize)]
 pub struct ApprovalStatement<'a> {
     pub shard: ShardId,
     pub account: AccountId,
     pub events: &'a [Event],
+    /// The events do not execute after this consensus time.
+    pub expires_at: Timestamp,
 }
 
 impl Statement for ApprovalStatement<'_> {
@@ -54,7 +57,24 @@ impl Statement for ApprovalStatement<'_> {
 
 impl ApprovalStatement<'_> {
     pub fn sign(&self, cluster_id: &Digest, key: &SecretKey) -> Approval {
-        Approval { key: key.public_key(), signature: key.sign(cluster_id, self) }
+        Approval {
+            key: key.public_key(),
+            expires_at: self.expires_at,
+            signature: key.sign(cluster_id, self),
+        }
+    }
+}
+
+impl Approval {
+    /// Encodes the `ApprovalStatement` that this approval must sign in order to approve `request`.
+    pub fn encode_statement(&self, request: &Request) -> Vec<u8> {
+        let Request { shard, account, ref events, .. } = *request;
+        codec::encode(&ApprovalStatement { shard, account, events, expires_at: self.expires_at })
+    }
+
+    /// `message` is the result of `encode_statement`.
+    pub fn to_signed_bytes(self, message: &[u8]) -> SignedBytes<'_> {
+        SignedBytes { key: self.key, message, signature: self.signature }
     }
 }
 

@@ -96,7 +96,25 @@ impl std::fmt::Debug for SecretKey {
     }
 }
 
+/// The y coordinates of the eight points of small order, and the unreduced forms of 0 and 1, as
+/// their high and low 128 bits.
+const SMALL_ORDER_COORDINATES: [(u128, u128); 7] = [
+    (0, 0),
+    (0, 1),
+    (0x05fc536d880238b13933c6d305acdfd5, 0xf098eff289f4c345b027b2c28f95e826),
+    (0x7a03ac9277fdc74ec6cc392cfa53202a, 0x0f67100d760b3cba4fd84d3d706a17c7),
+    (u128::MAX >> 1, u128::MAX - 19),
+    (u128::MAX >> 1, u128::MAX - 18),
+    (u128::MAX >> 1, u128::MAX - 17),
+];
+
 impl PublicKey {
+    /// Whether anyone can sign for this key under ZIP-215.
+    pub fn has_small_order(&self) -> bool {
+        let [low, high] = [0, 1].map(|index| u128::from_le_bytes(self.0.as_chunks().0[index]));
+        SMALL_ORDER_COORDINATES.contains(&(high & (u128::MAX >> 1), low))
+    }
+
     #[must_use]
     pub fn verify<S: Statement>(
         &self,

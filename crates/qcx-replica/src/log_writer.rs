@@ -28,6 +28,8 @@ pub struct VotingState {
     /// The replica may have proposed in any view up to this one. Reserving views ahead keeps the
     /// fsync out of a proposal's path.
     pub max_proposal_view: View,
+    /// After `qcx recover`, the replica casts no vote up to this view.
+    pub last_skipped_view: View,
 }
 
 impl LogRecord {

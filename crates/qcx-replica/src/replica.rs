@@ -90,8 +90,8 @@ impl Replica {
         let (ordering_state, execution_state) =
             snapshot.map(|snapshot| (snapshot.ordering, snapshot.execution)).unzip();
         let ordering_state = ordering_state.unwrap_or_default();
-        let history =
-            HistoryStage::open(context.clone(), config.history, disk, ordering_state.height)?;
+        let header = execution_state.as_ref().map(|state| state.header);
+        let history = HistoryStage::open(context.clone(), config.history, disk, header)?;
         let execution = Execution::new(context.clone(), config.execution, execution_state)?;
         Ok(Self {
             ordering: Box::new(Ordering::new(

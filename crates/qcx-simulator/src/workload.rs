@@ -82,7 +82,12 @@ impl Simulation {
             .collect();
         let (origin, options) = (self.clients[client].get_origin(shard), SubmitOptions::default());
         let core = &mut self.clients[client].core;
-        let statement = ApprovalStatement { shard, account: origin.account, events: &events };
+        let statement = ApprovalStatement {
+            shard,
+            account: origin.account,
+            events: &events,
+            expires_at: Timestamp::MAX,
+        };
         let cluster_id = core.committee().cluster_id;
         let approvals =
             [0, 1].map(|index| statement.sign(&cluster_id, &derive_test_key("custodian", index)));

@@ -2,7 +2,7 @@
 
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::request::ApprovalStatement;
-use qcx_protocol::{AccountId, Digest, SecretKey, ShardId, Signature};
+use qcx_protocol::{AccountId, Digest, SecretKey, ShardId, Signature, Timestamp};
 
 const ACCOUNT_KEY_DOMAIN: HashDomain = HashDomain::new("qcx/1/load-account-key");
 
@@ -12,7 +12,12 @@ pub struct AccountKeys(Signature);
 
 impl AccountKeys {
     pub fn new(cluster_id: &Digest, custodian_key: &SecretKey) -> Self {
-        let statement = ApprovalStatement { shard: ShardId(0), account: AccountId(0), events: &[] };
+        let statement = ApprovalStatement {
+            shard: ShardId(0),
+            account: AccountId(0),
+            events: &[],
+            expires_at: Timestamp::ZERO,
+        };
         Self(statement.sign(cluster_id, custodian_key).signature)
     }
 

@@ -16,6 +16,7 @@ use qcx_protocol::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 const PROPOSAL_FORMAT_VERSION: u32 = 1;
 
@@ -25,8 +26,9 @@ pub struct Proposal {
     format_version: u32,
     cluster_id: Digest,
     pub shard: ShardId,
-    account: AccountId,
-    event: Event,
+    pub account: AccountId,
+    pub event: Event,
+    expires_at: Timestamp,
     approvals: Vec<Approval>,
 }
 
@@ -68,6 +70,7 @@ impl Proposal {
             shard: self.shard,
             account: self.account,
             events: std::slice::from_ref(&self.event),
+            expires_at: self.expires_at,
         }
     }
 
@@ -75,7 +78,8 @@ impl Proposal {
         let ((name, authority), key) = (self.get_authority(genesis)?, approval.key);
         ensure!(authority.keys.contains(&key), "key {key} is not one of the venue's {name}");
         ensure!(
-            key.verify(&self.cluster_id, &self.to_statement(), &approval.signature),
+            approval.expires_at == self.expires_at
+                && key.verify(&self.cluster_id, &self.to_statement(), &approval.signature),
             "the approval by key {key} does not match the event; the file was changed after signing"
         );
         self.approvals.retain(|existing| existing.key != key);
@@ -97,9 +101,19 @@ impl Proposal {
 
     pub fn describe(&self, genesis: &Genesis, formatter: &ShardFormatter) -> Result<Report> {
         let ((name, authority), count) = (self.get_authority(genesis)?, self.approvals.len());
+        let expiry = UNIX_EPOCH + (self.expires_at - Timestamp::ZERO);
+        let expiry = humantime::format_rfc3339_seconds(expiry).to_string();
         let approvals = Report::new(
-            format!("Approvals by {name}: {count} of {} required", authority.threshold),
-            json!({"authority": name, "approval_count": count, "threshold": authority.threshold}),
+            format!(
+                "Expires at {expiry}\nApprovals by {name}: {count} of {} required",
+                authority.threshold
+            ),
+            json!({
+                "authority": name,
+                "approval_count": count,
+                "threshold": authority.threshold,
+                "expires_at": expiry,
+            }),
         );
         let event = describe_event(formatter, &self.event);
         Ok(describe_origin(self.account, self.shard).merge(", ", event).merge("\n", approvals))
@@ -136,6 +150,10 @@ pub struct ProposalArguments {
     /// local cluster approve the event and it is submitted at once
     #[arg(long = "propose", value_name = "FILE", conflicts_with = "receipt_path")]
     pub proposal_path: Option<PathBuf>,
+    /// Time until the proposal and its approvals expire, such as 2h or 7d
+    #[arg(long = "valid-for", value_name = "DURATION", default_value = "1d")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub lifetime: Duration,
     #[command(flatten)]
     pub event: EventArguments,
 }
@@ -158,6 +176,7 @@ impl ProposalArguments {
             shard,
             account,
             event: self.event.create_event(session, action),
+            expires_at: Timestamp::ZERO + UNIX_EPOCH.elapsed()? + self.lifetime,
             approvals: Vec::new(),
         };
         if let Some(path) = &self.proposal_path {

@@ -6,7 +6,9 @@ use crate::failure::{Failure, FailureKind};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures_util::future::join_all;
 use qcx_client::{Client, ClientConfig, ClientError, Pair, Verified, Wait};
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::query::ShardMarkets;
+use qcx_protocol::receipt::Receipt;
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
 use std::time::{Duration, Instant};
@@ -115,6 +117,20 @@ impl Session {
         F: Future<Output = Result<T, ClientError>>,
     {
         Ok(self.read_shards(&[shard], |_| read())?.remove(0))
+    }
+
+    /// Fetches the certified update of a withdrawal or a transfer's debit from the venue's history.
+    /// Returns `None` if `number` is unused. `key` is a custodian's, or may read the account.
+    pub fn fetch_debit(
+        &self,
+        shard: ShardId,
+        account: AccountId,
+        number: OrderNumber,
+        key: SecretKey,
+    ) -> Result<Option<Receipt>> {
+        let account = self.client.open_account(account, key);
+        let read = || account.get_outcome(shard, Authorizer::AccountManagement, number);
+        Ok(self.read_shard(shard, read)?.map(|execution| execution.to_receipt()))
     }
 
     /// Reads the current assets, pairs and rules of `shards`, and adds them to the directory.

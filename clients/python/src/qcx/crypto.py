@@ -36,6 +36,11 @@ def is_valid_signature(public_key: bytes, message: bytes, signature: bytes) -> b
     return bool(ed_verify(signature, message, public_key))
 
 
+def has_small_order(public_key: bytes) -> bool:
+    """Only such a key accepts the signature whose R is the identity and whose s is 0."""
+    return is_valid_signature(public_key, b"", b"\x01" + bytes(63))
+
+
 class SigningKey:
     """An account's Ed25519 owner key or API key."""
 

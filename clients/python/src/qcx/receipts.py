@@ -8,7 +8,7 @@ from pathlib import Path
 
 from . import wire
 from .codec import encode
-from .crypto import Domain, compute_hash, encode_statement, is_valid_signature
+from .crypto import Domain, compute_hash, encode_statement, has_small_order, is_valid_signature
 from .errors import VerificationError
 from .text import from_text, to_text
 from .venue import QUORUM, Venue
@@ -47,6 +47,8 @@ class CommitteeHistory:
         new_keys = {change.operator.signing_key, change.operator.tls_key}
         if any(new_keys & {operator.signing_key, operator.tls_key} for operator in operators):
             raise VerificationError(f"committee change {change.epoch} reuses an operator's key")
+        if any(map(has_small_order, new_keys)):
+            raise VerificationError(f"committee change {change.epoch} has a key of small order")
         _check_quorum_size(certified.signatures)
         self._verify_signatures(self.epoch, Domain.COMMITTEE_CHANGE, change, certified.signatures)
         operators[change.seat] = change.operator

@@ -247,6 +247,7 @@ class Request:
 @dataclass(frozen=True, slots=True)
 class Approval:
     key: PublicKey
+    expires_at: Timestamp
     signature: Signature
 
 
@@ -255,6 +256,7 @@ class ApprovalStatement:
     shard: ShardId
     account: AccountId
     events: tuple[Event, ...]
+    expires_at: Timestamp
 
 
 @dataclass(frozen=True, slots=True)
@@ -759,6 +761,7 @@ class RejectReason(StrEnum):
     RETIRED_TRANSFER_SIGNERS = "retired_transfer_signers"
     TARGET_CHANGED = "target_changed"
     FUTURE_TRANSFER_EPOCH = "future_transfer_epoch"
+    TOO_MANY_FILLS = "too_many_fills"
 
 
 @dataclass(frozen=True, slots=True)

@@ -141,9 +141,10 @@ impl Account {
         &self,
         shard: ShardId,
         events: &[Event],
+        expires_at: Timestamp,
         approver: &SecretKey,
     ) -> Approval {
-        ApprovalStatement { shard, account: self.id, events }
+        ApprovalStatement { shard, account: self.id, events, expires_at }
             .sign(&self.client.cluster_id(), approver)
     }
 

@@ -275,11 +275,14 @@ pub(super) fn verify_history(
         {
             return;
         }
+        byte_count += leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
+        if !context.verifier.confirm_header(context.sessions.get_operator(node), &header.header) {
+            continue;
+        }
         let Ok(certificate) = context.verifier.certify_header(header, &mut context.statistics)
         else {
             return context.report_fault(node, NodeFault::InvalidSignature);
         };
-        byte_count += leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
         CertifiedHeader::new(certificate).verify_new_leaves(
             context,
             node,

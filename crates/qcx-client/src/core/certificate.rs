@@ -7,10 +7,12 @@ use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::outcome::AccountUpdate;
 use qcx_protocol::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
 use qcx_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 const CACHE_SLOT_COUNT: u64 = 4096;
+/// Twice the headers that the lookups in flight can return.
+const MAX_REPORTED_HEADERS: usize = 1 << 16;
 
 /// A header with a verified quorum of signatures.
 #[derive(Debug)]
@@ -74,13 +76,36 @@ pub(super) struct Verifier {
     pub committees: CommitteeChain,
     /// The lowest verified height of each group in each epoch after the first.
     epoch_heights: BTreeMap<(GroupId, Epoch), Height>,
+    /// The digests of the headers of retired committees that each operator has sent.
+    reported_headers: [BTreeSet<Digest>; OPERATOR_COUNT],
     pub cache: Option<VerificationCache>,
 }
 
 impl Verifier {
     pub fn new(genesis: &Genesis) -> Self {
         let committees = CommitteeChain::from_genesis(genesis);
-        Self { committees, epoch_heights: BTreeMap::new(), cache: None }
+        Self {
+            committees,
+            epoch_heights: BTreeMap::new(),
+            reported_headers: Default::default(),
+            cache: None,
+        }
+    }
+
+    /// Records that `sender` has `header` in its history, and returns whether a certificate of it
+    /// can be trusted. Retired keys can forge one, so that needs a second operator's report.
+    pub fn confirm_header(&mut self, sender: OperatorId, header: &Header) -> bool {
+        if header.epoch >= self.committees.find_oldest_trusted_epoch(self.committees.epoch()) {
+            return true;
+        }
+        let (digest, reported) =
+            (header.compute_digest(), &mut self.reported_headers[sender.index()]);
+        if reported.len() == MAX_REPORTED_HEADERS {
+            reported.clear();
+        }
+        reported.insert(digest);
+        self.reported_headers.iter().filter(|digests| digests.contains(&digest)).count()
+            >= WEAK_QUORUM
     }
 
     /// A group's epoch never decreases, so a former committee certifies no height from the first
@@ -141,6 +166,35 @@ mod tests {
     use super::*;
     use qcx_protocol::testing::*;
 
+    fn create_header(epoch: Epoch, group: u16, height: Height) -> Header {
+        let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
+        let (group, time) = (GroupId(group), Timestamp::ZERO);
+        Header {
+            epoch,
+            group,
+            height,
+            parent,
+            block,
+            requests_digest,
+            time,
+            outcomes_root,
+            state_root,
+        }
+    }
+
+    #[test]
+    fn a_header_needs_two_operators_once_two_seats_have_changed() {
+        let mut verifier = Verifier::new(&create_test_genesis(1, 1));
+        let ([first, second, ..], header) = (OperatorId::ALL, create_header(0, 0, 1));
+        for (seat, is_confirmed) in [(first, true), (first, true), (second, false), (second, false)]
+        {
+            append_test_change(&mut verifier.committees, seat);
+            assert_eq!(verifier.confirm_header(first, &header), is_confirmed);
+        }
+        assert!(!verifier.confirm_header(second, &create_header(0, 0, 2)));
+        assert!(verifier.confirm_header(second, &header));
+    }
+
     #[test]
     fn a_former_committee_certifies_only_heights_before_a_later_epoch() {
         let mut verifier = Verifier::new(&create_test_genesis(2, 2));
@@ -156,19 +210,7 @@ mod tests {
             (&former, 0, 0, 11, false),
             (&former, 0, 1, 11, true),
         ] {
-            let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
-            let (group, time) = (GroupId(group), Timestamp::ZERO);
-            let header = Header {
-                epoch,
-                group,
-                height,
-                parent,
-                block,
-                requests_digest,
-                time,
-                outcomes_root,
-                state_root,
-            };
+            let header = create_header(epoch, group, height);
             let signatures = sign_as_test_committee(signers, &OperatorId::ALL[..3], &header);
             let result = verifier
                 .certify_header(SignedHeader { header, signatures }, &mut Default::default());

@@ -219,7 +219,9 @@ pub enum SubmissionFailure {
          reachable, or earlier requests were still in flight"
     )]
     NotSent,
-    #[error("the key or the approvals do not authorize this event for the account in this shard")]
+    #[error(
+        "the key or the approvals do not authorize this event for the account in this shard, or an approval has expired"
+    )]
     Unauthorized,
     #[error("the number is below the account's deduplication floor and never executed")]
     BelowFloor,

@@ -146,7 +146,8 @@ impl Venue {
     }
 
     pub fn approve_events(&self, account: AccountId, events: &[Event]) -> Vec<Approval> {
-        let statement = ApprovalStatement { shard: SHARD, account, events };
+        let statement =
+            ApprovalStatement { shard: SHARD, account, events, expires_at: Timestamp::MAX };
         let sign = |index| {
             statement.sign(&self.committee.cluster_id, &derive_test_key("custodian", index))
         };

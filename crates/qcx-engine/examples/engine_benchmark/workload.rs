@@ -84,8 +84,12 @@ impl Trader {
         };
         let actions = [Action::Register { owner_key: KEY }, deposit(0), deposit(self.pair.0 + 1)];
         let events = actions.map(|action| self.create_event(action));
-        let statement =
-            ApprovalStatement { shard: self.shard, account: self.account, events: &events };
+        let statement = ApprovalStatement {
+            shard: self.shard,
+            account: self.account,
+            events: &events,
+            expires_at: Timestamp::MAX,
+        };
         let approval = statement.sign(cluster_id, &derive_test_key("custodian", 0));
         self.create_request(events.into(), vec![approval])
     }

@@ -26,6 +26,7 @@ impl ShardEngine {
         owner_key: PublicKey,
     ) -> ActionResult {
         reject_if(self.accounts[index].owner_key.is_some(), RejectReason::AlreadyRegistered)?;
+        reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
         self.accounts[index].owner_key = Some(owner_key);
         self.report_key_change(index, owner_key, true);
         Ok(Outcome::Applied)
@@ -34,7 +35,7 @@ impl ShardEngine {
     pub(super) fn set_key(&mut self, index: AccountIndex, api_key: ApiKey) -> ActionResult {
         let account = &mut self.accounts[index];
         let is_invalid = account.is_owner(&api_key.key) || api_key.scopes == Scopes::default();
-        reject_if(is_invalid, RejectReason::InvalidKey)?;
+        reject_if(is_invalid || api_key.key.has_small_order(), RejectReason::InvalidKey)?;
         let could_sign = match account.find_key(&api_key.key) {
             Ok(key_index) => {
                 can_sign(&std::mem::replace(&mut account.api_keys_mut()[key_index], api_key))

@@ -13,7 +13,7 @@ use qcx_protocol::rules::MarketRules;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
 
 /// An outcome cannot be split across leaves. At 39 bytes per fill or fewer, this keeps it below
-/// 10 MiB, far from `MAX_NODE_FRAME_BYTES`.
+/// 10 MiB, far from `MAX_NODE_FRAME_BYTES`. An order that needs more is rejected, never truncated.
 const MAX_FILLS_PER_ORDER: usize = 250_000;
 
 /// An incoming order.
@@ -74,8 +74,8 @@ struct Party {
 }
 
 impl ShardEngine {
-    /// Checks `post_only` and `fok` against the book as it would be without `target`.
-    pub(super) fn check_time_in_force(
+    /// Checks `post_only`, `fok` and the fill limit against the book as it would be without `target`.
+    pub(super) fn check_against_book(
         &self,
         taker: &Taker,
         target: Option<&RestingOrder>,
@@ -86,27 +86,32 @@ impl ShardEngine {
                 .take_while(|maker| taker.accepts_price(maker.price))
                 .filter(|maker| target.is_none_or(|target| target.sequence != maker.sequence))
         };
+        // The best price is in the cache, and usually decides without reading an order.
+        let may_cross = || {
+            let best = self.books.levels.get_best_price(taker.market, taker.order.side.opposite());
+            best.is_some_and(|price| taker.accepts_price(price))
+        };
+        let plan_fills = || self.plan_fills(taker, list_crossed_orders(), available);
+        let quantity = taker.order.quantity.0;
         match taker.order.time_in_force {
             TimeInForce::PostOnly => {
-                // The best price is in the cache, and usually decides without reading an order.
-                let best =
-                    self.books.levels.get_best_price(taker.market, taker.order.side.opposite());
-                let may_cross = best.is_some_and(|price| taker.accepts_price(price));
-                reject_if(
-                    may_cross && list_crossed_orders().next().is_some(),
-                    RejectReason::WouldCross,
-                )
+                let would_cross = may_cross() && list_crossed_orders().next().is_some();
+                reject_if(would_cross, RejectReason::WouldCross)?;
             }
             TimeInForce::Fok => {
-                let can_fill =
-                    self.has_depth(taker) && self.can_fill(taker, list_crossed_orders(), available);
-                reject_if(!can_fill, RejectReason::InsufficientLiquidity)
+                let can_fill = self.has_depth(taker) && plan_fills().sum::<u64>() == quantity;
+                reject_if(!can_fill, RejectReason::InsufficientLiquidity)?;
             }
-            _ => Ok(()),
+            _ => {}
         }
+        let max_fill_count = quantity.min(self.books.slots.len() as u64);
+        let has_too_many_fills = max_fill_count > MAX_FILLS_PER_ORDER as u64
+            && may_cross()
+            && plan_fills().nth(MAX_FILLS_PER_ORDER).is_some();
+        reject_if(has_too_many_fills, RejectReason::TooManyFills)
     }
 
-    /// A necessary condition of `can_fill` that reads price levels instead of orders.
+    /// A necessary condition for a complete fill that reads price levels instead of orders.
     fn has_depth(&self, taker: &Taker) -> bool {
         let mut depth = 0;
         let levels = self.books.list_levels(taker.market, taker.order.side.opposite());
@@ -116,31 +121,28 @@ impl ShardEngine {
         })
     }
 
-    /// Whether `match_order` would fill the whole quantity against `makers`.
-    fn can_fill<'a>(
+    /// The quantities that `match_order` would fill against `makers`.
+    fn plan_fills<'a>(
         &self,
         taker: &Taker,
         makers: impl Iterator<Item = &'a RestingOrder>,
         mut available: u128,
-    ) -> bool {
+    ) -> impl Iterator<Item = u64> {
         let units = self.markets.get_units(taker.market);
         let cancels_maker = taker.order.self_trade == SelfTradePrevention::CancelMaker;
-        let makers = makers
-            .take_while(|maker| cancels_maker || maker.account != taker.account)
+        let mut makers = makers
+            .take_while(move |maker| cancels_maker || maker.account != taker.account)
             .filter(|maker| maker.account != taker.account);
         let mut remaining = taker.order.quantity.0;
-        for maker in makers.take(MAX_FILLS_PER_ORDER) {
-            let quantity = remaining.min(maker.quantity);
-            match units.compute_escrow(taker.order.side, maker.price, quantity, taker.fee_ppm) {
-                Some(cost) if cost <= available => available -= cost,
-                _ => return false,
-            }
-            remaining -= quantity;
-            if remaining == 0 {
-                return true;
-            }
-        }
-        false
+        std::iter::from_fn(move || {
+            let maker = (remaining > 0).then(|| makers.next())??;
+            let quantity =
+                taker.limit_quantity(units, maker.price, remaining.min(maker.quantity), available);
+            let cost = units.compute_escrow(taker.order.side, maker.price, quantity, taker.fee_ppm);
+            available = available.checked_sub(cost?)?;
+            remaining = if quantity < maker.quantity { 0 } else { remaining - quantity };
+            (quantity > 0).then_some(quantity)
+        })
     }
 
     pub(super) fn match_order(
@@ -173,7 +175,7 @@ impl ShardEngine {
             let available = self.ledger.entries[funding_slot].available;
             let quantity =
                 taker.limit_quantity(units, price, remaining.min(maker.quantity), available);
-            if quantity == 0 || fills.len() == MAX_FILLS_PER_ORDER {
+            if quantity == 0 {
                 break false;
             }
             let is_last_fill = quantity == remaining || quantity < maker.quantity;

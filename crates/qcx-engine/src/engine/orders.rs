@@ -50,7 +50,7 @@ impl ShardEngine {
         let available =
             released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
         reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
-        self.check_time_in_force(&taker, target, available)?;
+        self.check_against_book(&taker, target, available)?;
 
         if let Some(slot) = target_slot {
             self.cancel_order(slot);

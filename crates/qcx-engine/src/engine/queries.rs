@@ -29,6 +29,7 @@ impl ShardEngine {
 
     /// Whether `key` may read the status and outcome of the account's events under `authorizer`.
     /// Custodians and administrators may read the events of their own kind in any account.
+    /// Custodians may also read account management, to confirm withdrawals and transfers.
     pub fn can_read_outcome(
         &self,
         account: AccountId,
@@ -36,9 +37,11 @@ impl ShardEngine {
         authorizer: Authorizer,
     ) -> bool {
         let is_approver = match authorizer {
-            Authorizer::Custodians => self.venue.genesis.custodians.keys.contains(key),
+            Authorizer::Custodians | Authorizer::AccountManagement => {
+                self.venue.genesis.custodians.keys.contains(key)
+            }
             Authorizer::Administrators => self.venue.genesis.administrators.keys.contains(key),
-            Authorizer::Account | Authorizer::AccountManagement => false,
+            Authorizer::Account => false,
         };
         is_approver || self.can_read(account, key)
     }

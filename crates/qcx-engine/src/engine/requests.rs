@@ -97,12 +97,16 @@ impl ShardEngine {
     }
 
     /// Authorization comes first, so that a foreign key cannot learn which numbers are used.
+    /// The expiry of approvals comes last, so that a resubmission finds its outcome at any age.
     fn find_skip_cause(&self, context: &mut RequestContext, event: &Event) -> Option<SkipCause> {
         if !self.is_authorized(context, &event.action) {
             return Some(SkipCause::Unauthorized);
         }
-        self.is_used(context, event.action.authorizer(), event.number)
-            .then_some(SkipCause::Duplicate)
+        if self.is_used(context, event.action.authorizer(), event.number) {
+            return Some(SkipCause::Duplicate);
+        }
+        let mut approvals = context.request.approvals.iter();
+        approvals.any(|approval| approval.expires_at < self.time).then_some(SkipCause::Unauthorized)
     }
 
     fn has_executable_event(&self, context: &mut RequestContext) -> bool {
@@ -162,10 +166,8 @@ impl ShardEngine {
         let routing = Routing {
             account,
             signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),
-            is_standalone: matches!(
-                event.action,
-                Action::Withdraw { .. } | Action::TransferOut { .. }
-            ),
+            // Custodians can read these leaves, so they hold none of the account's trades.
+            is_standalone: event.action.authorizer() == Authorizer::AccountManagement,
         };
         self.output.push_executed(routing, self.sequence, event, &outcome);
     }

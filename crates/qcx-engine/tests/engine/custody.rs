@@ -77,7 +77,12 @@ fn create_shard(index: u16) -> TestShard {
 fn deposit_requires_a_threshold_of_distinct_valid_custodian_approvals() {
     let mut shard = create_shard(0);
     let request = shard.create_request(A, [create_deposit(5)]);
-    let statement = ApprovalStatement { shard: ShardId(0), account: A, events: &request.events };
+    let statement = ApprovalStatement {
+        shard: ShardId(0),
+        account: A,
+        events: &request.events,
+        expires_at: Timestamp::MAX,
+    };
     let by_administrator = statement.sign(&shard.cluster_id, &derive_test_key("administrator", 0));
     let mutations: [&dyn Fn(&mut Request); 7] = [
         &|request| request.approvals.truncate(1),
@@ -272,4 +277,40 @@ fn transfer_after_150_committee_changes_is_credited_once_the_destination_has_its
     set_chain(&mut destination, &[0; 150]);
     destination.assert_applied(A, claim);
     assert_eq!(destination.get_balance(A, QUOTE).0, 1_010);
+}
+
+#[test]
+fn expired_approval_executes_nothing_and_still_reports_a_duplicate() {
+    let mut shard = create_shard(0);
+    let expires_at = shard.time + Duration::from_secs(60);
+    let requests = [5, 7].map(|amount| {
+        let request = shard.create_request(A, [create_deposit(amount)]);
+        let statement = ApprovalStatement {
+            shard: ShardId(0),
+            account: A,
+            events: &request.events,
+            expires_at,
+        };
+        let approve =
+            |index| statement.sign(&shard.cluster_id, &derive_test_key("custodian", index));
+        Request { approvals: [0, 1].map(approve).into(), ..request.clone() }
+    });
+    assert_eq!(shard.execute_block(&requests[..1]), [Ok(Outcome::Applied)]);
+    shard.advance_time(Duration::from_secs(61));
+    let mut extended = requests[1].clone();
+    extended.approvals.iter_mut().for_each(|approval| approval.expires_at = Timestamp::MAX);
+    assert_eq!(shard.execute_block(&[extended]), [Err(SkipCause::Unauthorized)]);
+    assert_eq!(
+        shard.execute_block(&requests),
+        [Err(SkipCause::Duplicate), Err(SkipCause::Unauthorized)]
+    );
+    assert_eq!(shard.get_balance(A, QUOTE), (1_005, 0));
+}
+
+#[test]
+fn key_of_small_order_is_neither_an_owner_key_nor_an_api_key() {
+    let (mut shard, key) = (create_shard(0), PublicKey([0; 32]));
+    shard.assert_rejected(C, Action::Register { owner_key: key }, InvalidKey);
+    let scopes = Scopes { read: true, ..Scopes::default() };
+    shard.assert_rejected(A, Action::SetKey(ApiKey { key, scopes }), InvalidKey);
 }

@@ -27,7 +27,7 @@ pub const BASE: AssetId = AssetId(1);
 
 /// The engine does not verify a request's own signature, so this needs no private key.
 pub fn get_owner_key(account: AccountId) -> PublicKey {
-    PublicKey([account.0 as u8; 32])
+    PublicKey([account.0 as u8 ^ 0x40; 32])
 }
 
 pub fn encode_request(request: &Request) -> SignedRequest {
@@ -145,7 +145,8 @@ impl TestShard {
 
     pub fn wrap_events(&self, account: AccountId, events: Vec<Event>) -> Request {
         let (shard, key) = (self.engine.shard(), get_owner_key(account));
-        let statement = ApprovalStatement { shard, account, events: &events };
+        let statement =
+            ApprovalStatement { shard, account, events: &events, expires_at: Timestamp::MAX };
         let sign_as = |role| {
             (0..2)
                 .map(|index| statement.sign(&self.cluster_id, &derive_test_key(role, index)))

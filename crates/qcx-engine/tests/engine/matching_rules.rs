@@ -199,17 +199,24 @@ fn invalid_orders_are_rejected_with_their_reason() {
 }
 
 #[test]
-fn largest_sweep_is_split_into_bounded_leaves() {
+fn largest_sweep_is_split_into_bounded_leaves_and_a_larger_one_is_rejected() {
     let mut shard = TestShard::with_escrow(1 << 40);
     let requests: Vec<_> = (1..=1_001)
         .map(|price| shard.create_request(A, vec![Action::Place(create_sell(1, price)); 250]))
         .collect();
     shard.execute_block(&requests);
     let sweep = create_buy(250_001, 2_000);
-    let request =
-        shard.create_request(B, [Order { time_in_force: Fok, ..sweep }, sweep].map(Action::Place));
+    let request = shard.create_request(
+        B,
+        [Order { time_in_force: Fok, ..sweep }, sweep, create_buy(250_001, 1_000)]
+            .map(Action::Place),
+    );
     let fills: Vec<_> = (0..250_000).map(|index| (1, 1 + index / 250)).collect();
-    let expected = [Outcome::Rejected(InsufficientLiquidity), create_placed(&fills, 0, 1)];
+    let expected = [
+        Outcome::Rejected(TooManyFills),
+        Outcome::Rejected(TooManyFills),
+        create_placed(&fills, 1, 0),
+    ];
     assert!(shard.execute_block(&[request]) == expected.map(Ok));
     assert_eq!(shard.list_maker_fills().len(), 250_000);
     assert_eq!(shard.leaves.iter().filter(|leaf| leaf.bytes.len() > 70_000).count(), 1);

@@ -144,7 +144,12 @@ impl Trader {
                 .map(|(number, action)| Event { number: OrderNumber(number), action });
             let account = client.open_account(AccountId(id), key);
             let approvals = [0, 1].map(|index| {
-                account.sign_approval(pair.shard, &events, &derive_test_key("custodian", index))
+                account.sign_approval(
+                    pair.shard,
+                    &events,
+                    Timestamp::MAX,
+                    &derive_test_key("custodian", index),
+                )
             });
             for pending in account.submit_approved(pair.shard, events.into(), approvals.into()) {
                 assert_eq!(*pending.wait().unwrap().outcome(), Outcome::Applied);

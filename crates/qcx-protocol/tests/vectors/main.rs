@@ -87,7 +87,8 @@ fn every_statement_is_signed_as_documented() {
     let approval = get_statement("ApprovalStatement");
     let (shard, account) = (parse_value(&approval["shard"]), parse_value(&approval["account"]));
     let events: &Vec<Event> = &parse_value(&approval["events"]);
-    check_signature("ApprovalStatement", &ApprovalStatement { shard, account, events });
+    let expires_at = Timestamp(approval["expires_at"].as_u64().unwrap());
+    check_signature("ApprovalStatement", &ApprovalStatement { shard, account, events, expires_at });
 }
 
 #[test]

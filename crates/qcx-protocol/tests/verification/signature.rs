@@ -119,3 +119,51 @@ fn signature_is_bound_to_its_domain_and_cluster() {
         }
     }
 }
+
+#[test]
+fn has_small_order_finds_all_14_encodings_that_anyone_can_sign_for() {
+    // R is the identity and s is 0.
+    let forgery = Signature(std::array::from_fn(|index| u8::from(index == 0)));
+    let order_eight_keys = [
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    ];
+    let bases =
+        [order_eight_keys.map(|text| text.parse().unwrap()), [[0; 32], [0xff; 32]].map(PublicKey)];
+    let mut small_order_count = 0;
+    for mut key in bases.concat() {
+        for variant in 0..512 {
+            (key.0[0], key.0[31]) = ((variant / 2) as u8, key.0[31] ^ 0x80);
+            let item = SignedBytes { key, message: b"message", signature: forgery };
+            assert_eq!(
+                key.has_small_order(),
+                item.verify(SignatureDomain::Request, &Digest::ZERO),
+                "{key}"
+            );
+            small_order_count += usize::from(key.has_small_order());
+        }
+    }
+    assert_eq!(small_order_count, 14);
+}
+
+#[test]
+fn key_of_small_order_is_refused_in_a_genesis_and_in_a_committee_change() {
+    let key = PublicKey([0; 32]);
+    let fields: [fn(&mut Genesis) -> &mut PublicKey; 4] = [
+        |genesis| &mut genesis.operators[1].signing_key,
+        |genesis| &mut genesis.operators[2].tls_key,
+        |genesis| &mut genesis.custodians.keys[0],
+        |genesis| &mut genesis.administrators.keys[0],
+    ];
+    for get_field in fields {
+        let mut genesis = testing::create_test_genesis(1, 1);
+        *get_field(&mut genesis) = key;
+        assert_eq!(genesis.validate(), Err(genesis::GenesisError::SmallOrderKey(key)));
+    }
+    let mut chain = CommitteeChain::from_genesis(&testing::create_test_genesis(1, 1));
+    testing::append_test_change(&mut chain, OperatorId::ALL[0]);
+    let mut certified = chain.changes()[0].clone();
+    certified.change.operator.signing_key = key;
+    let result = chain.get_committee(0).unwrap().apply_change(&certified);
+    assert_eq!(result, Err(committee::CertificateError::SmallOrderKey(key)));
+}

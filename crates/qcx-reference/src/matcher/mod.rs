@@ -63,7 +63,10 @@ impl ReferenceShard {
             (genesis.markets.iter()).filter(|market| market.shard == shard).filter_map(|market| {
                 Some((market.pair, Listing::new(market, MarketRules::default())?))
             });
-        let custodians = genesis.custodians.keys.iter().map(|key| (Authorizer::Custodians, *key));
+        let custodians =
+            genesis.custodians.keys.iter().flat_map(|&key| {
+                [(Authorizer::Custodians, key), (Authorizer::AccountManagement, key)]
+            });
         let administrators =
             genesis.administrators.keys.iter().map(|key| (Authorizer::Administrators, *key));
         Self {

@@ -11,7 +11,7 @@ use qcx_protocol::query::OpenOrder;
 use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::*;
 
-const MAX_FILLS_PER_ORDER: u32 = 250_000;
+const MAX_FILLS_PER_ORDER: usize = 250_000;
 
 /// An incoming order with everything that its validation and planning depend on.
 struct Taker {
@@ -50,6 +50,8 @@ impl ReferenceShard {
         if order.time_in_force == TimeInForce::Fok && plan.remainder.0 > 0 {
             return Err(RejectReason::InsufficientLiquidity);
         }
+        let trades = plan.steps.iter().filter(|step| matches!(step, Step::Trade { .. }));
+        require_that(trades.count() <= MAX_FILLS_PER_ORDER, RejectReason::TooManyFills)?;
 
         if let Some(target) = replaced {
             self.release_quantity((account, target.number), target.open_quantity);
@@ -139,13 +141,8 @@ impl ReferenceShard {
         let mut quote_budget = is_market_buy.then(|| self.compute_available_escrow(taker));
         let mut plan =
             Plan { steps: Vec::new(), remainder: order.quantity, is_taker_cancelled: false };
-        let mut fill_count = 0;
         for (maker, resting) in self.iter_crossing_orders(taker) {
             if plan.remainder.0 == 0 || plan.is_taker_cancelled {
-                break;
-            }
-            if fill_count == MAX_FILLS_PER_ORDER {
-                plan.is_taker_cancelled = true;
                 break;
             }
             if maker == taker.account {
@@ -162,7 +159,6 @@ impl ReferenceShard {
             if quantity.0 > 0 {
                 plan.steps.push(Step::Trade { maker, resting, quantity });
                 plan.remainder.0 -= quantity.0;
-                fill_count += 1;
             }
             if quantity < resting.open_quantity {
                 break;

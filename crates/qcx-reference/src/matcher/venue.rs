@@ -61,6 +61,7 @@ impl ReferenceShard {
         owner_key: PublicKey,
     ) -> Result<(), RejectReason> {
         require_that(!self.is_registered(account), AlreadyRegistered)?;
+        require_that(!owner_key.has_small_order(), InvalidKey)?;
         self.accounts.insert(account, AccountKeys { owner_key, api_keys: BTreeMap::new() });
         Ok(())
     }
@@ -150,6 +151,7 @@ impl ReferenceShard {
         let AccountKeys { owner_key, api_keys } =
             self.accounts.get_mut(&account).ok_or(UnknownAccount)?;
         require_that(key != *owner_key && scopes != Scopes::default(), InvalidKey)?;
+        require_that(!key.has_small_order(), InvalidKey)?;
         require_that(api_keys.contains_key(&key) || api_keys.len() < MAX_API_KEYS, TooManyKeys)?;
         api_keys.insert(key, scopes);
         Ok(())

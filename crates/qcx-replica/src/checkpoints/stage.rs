@@ -172,7 +172,7 @@ impl CheckpointStage {
         self.committed_height = height;
         self.status.installed_count += 1;
         let inputs = [
-            ReplicaInput::History(HistoryInput::Installed { height }),
+            ReplicaInput::History(HistoryInput::Installed(Box::new(execution.header))),
             ReplicaInput::Execution(ExecutionInput::Install(Box::new(execution))),
             ReplicaInput::Ordering(OrderingInput::Install(Box::new(ordering))),
         ];

@@ -36,7 +36,7 @@ const IDLE_RATE: f64 = 0.001;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Sender {
     Account(AccountId),
-    /// The hash of a request's approvals and of what they approve. Approvals never expire, so
+    /// The hash of a request's approvals and of what they approve. Approvals outlive it, so
     /// their replays need a limit. A forgery has another hash, and is charged to nobody else.
     Approved(u64),
     Anonymous,

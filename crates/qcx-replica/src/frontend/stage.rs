@@ -15,7 +15,6 @@ use qcx_protocol::message::{
     ClientMessage, LoginStatement, Lookup, NodeMessage, PROTOCOL_VERSION, RefusalCause,
 };
 use qcx_protocol::query::{Query, Read};
-use qcx_protocol::request::ApprovalStatement;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes};
 use qcx_protocol::{
     Digest, Epoch, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp, codec,
@@ -286,18 +285,15 @@ impl Frontend {
         let is_approved =
             |submission: &Submission| matches!(submission.sender, Sender::Approved(_));
         let statements: Vec<_> = (submissions.iter().filter(|submission| is_approved(submission)))
-            .map(|submission @ Submission { request, .. }| {
-                let (shard, account, events) = (request.shard, request.account, &request.events);
-                (submission, codec::encode(&ApprovalStatement { shard, account, events }))
+            .flat_map(|Submission { connection, request, .. }| {
+                let approvals = request.approvals.iter();
+                approvals
+                    .map(|approval| (*connection, approval, approval.encode_statement(request)))
             })
             .collect();
-        let mut items = Vec::new();
-        for (submission, message) in &statements {
-            items.extend(submission.request.approvals.iter().map(|approval| {
-                let (key, signature) = (approval.key, approval.signature);
-                (submission.connection, SignedBytes { key, message, signature })
-            }));
-        }
+        let items: Vec<_> = (statements.iter())
+            .map(|(connection, approval, message)| (*connection, approval.to_signed_bytes(message)))
+            .collect();
         let verdicts =
             self.verifier.verify_signatures(SignatureDomain::Approval, &items, &mut self.sessions);
         let mut verdicts = verdicts.into_iter();

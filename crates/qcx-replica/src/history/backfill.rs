@@ -5,7 +5,11 @@
 //! most a third of the time.
 
 use super::HistoryMessage;
+use super::batch::{self, BatchError};
+use super::header_chain::HeaderChain;
+use crate::execution::CertifiedBatch;
 use crate::transfer::RateLimiter;
+use qcx_protocol::codec::DecodeError;
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -14,22 +18,24 @@ use std::time::Duration;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the signature verification that one response causes.
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
-/// A larger batch is decoded only after two peers have sent one of its size.
+/// A batch that is larger, decompressed or decoded, needs two peers that send one of its size.
 const MAX_UNCONFIRMED_BATCH_BYTES: usize = 16 << 20;
 const BACKOFF_STEP: Duration = Duration::from_millis(20);
 const MAX_BACKOFF_STEP_COUNT: usize = 50;
 
 struct PendingRequest {
     peer: OperatorId,
+    /// Empty for a request of headers, so that no batch answers it.
     heights: Range<Height>,
     sent_at: Timestamp,
 }
 
 pub struct Backfill {
+    pub header_chain: HeaderChain,
     peers: [OperatorId; OPERATOR_COUNT - 1],
     charges: [Duration; OPERATOR_COUNT],
-    /// The largest decompressed size that each peer has declared.
-    declared_sizes: [usize; OPERATOR_COUNT],
+    /// The height and decompressed size of the latest large batch of each peer.
+    declared_sizes: [(Height, usize); OPERATOR_COUNT],
     pending: Option<PendingRequest>,
     consecutive_failure_count: usize,
     backoff_until: Timestamp,
@@ -39,6 +45,7 @@ pub struct Backfill {
 impl Backfill {
     pub fn new(operator: OperatorId, bytes_per_second: NonZeroU64) -> Self {
         Self {
+            header_chain: HeaderChain::default(),
             peers: operator.peers(),
             charges: Default::default(),
             declared_sizes: Default::default(),
@@ -72,6 +79,16 @@ impl Backfill {
         let peer = self.peers.into_iter().min_by_key(|peer| self.charges[peer.index()])?;
         // A gap that no peer can fill must not block the other gaps.
         let gap = &gaps[self.consecutive_failure_count / self.peers.len() % gaps.len()];
+        let target_height = self.header_chain.target_height;
+        if gap.contains(&target_height)
+            && let Some(last_height) = self.header_chain.find_nearest_height()
+            && last_height > target_height
+        {
+            let first_height = target_height + 1;
+            self.pending =
+                Some(PendingRequest { peer, heights: first_height..first_height, sent_at: now });
+            return Some((peer, HistoryMessage::HeaderRequest { first_height, last_height }));
+        }
         let (first_height, end_height) =
             (gap.start, gap.end.min(gap.start + MAX_BATCHES_PER_REQUEST));
         self.pending =
@@ -92,15 +109,31 @@ impl Backfill {
         Some(request.heights)
     }
 
-    /// Returns whether to decode a batch of `size` bytes. Decoding precedes verification, so one
-    /// peer alone must not be able to cause a large allocation.
-    pub fn admit_batch_size(&mut self, peer: OperatorId, size: usize) -> bool {
-        let declared_size = &mut self.declared_sizes[peer.index()];
-        *declared_size = size.max(*declared_size);
-        let mut other_peers = self.peers.into_iter().filter(|&other| other != peer);
-        // Honest encodings of one batch differ slightly, in their numbers of signatures.
-        size <= MAX_UNCONFIRMED_BATCH_BYTES
-            || other_peers.any(|other| self.declared_sizes[other.index()] >= size / 2)
+    /// Returns `None` for a large batch that no other peer has sent. Decoding precedes verification,
+    /// so one peer alone must not be able to cause a large allocation.
+    pub fn decode_record(
+        &mut self,
+        peer: OperatorId,
+        height: Height,
+        record: &[u8],
+    ) -> Result<Option<CertifiedBatch>, BatchError> {
+        let size = batch::get_declared_size(record);
+        if size <= MAX_UNCONFIRMED_BATCH_BYTES {
+            match batch::decode_batch_with_limit(record, MAX_UNCONFIRMED_BATCH_BYTES) {
+                Err(BatchError::Decode(DecodeError::TooLarge(_))) => {}
+                result => return result.map(Some),
+            }
+        }
+        self.confirm_size(peer, height, size).then(|| batch::decode_batch(record)).transpose()
+    }
+
+    fn confirm_size(&mut self, peer: OperatorId, height: Height, size: usize) -> bool {
+        self.declared_sizes[peer.index()] = (height, size);
+        self.peers.into_iter().filter(|&other| other != peer).any(|other| {
+            let (other_height, other_size) = self.declared_sizes[other.index()];
+            // Honest encodings of one batch differ slightly, in their numbers of signatures.
+            other_height == height && other_size >= size / 2
+        })
     }
 
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
@@ -124,9 +157,24 @@ mod tests {
     fn a_large_batch_needs_two_peers() {
         let [operator, liar, honest, _] = OperatorId::ALL;
         let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
-        assert!(backfill.admit_batch_size(honest, 1000));
-        assert!((0..2).all(|_| !backfill.admit_batch_size(liar, 1 << 30)));
-        assert!(backfill.admit_batch_size(honest, 20 << 20));
-        assert!(!backfill.admit_batch_size(liar, 1 << 30));
+        assert!((0..2).all(|_| !backfill.confirm_size(liar, 1, 1 << 30)));
+        assert!(backfill.confirm_size(honest, 1, 20 << 20));
+        assert!(!backfill.confirm_size(liar, 1, 1 << 30));
+        assert!(!backfill.confirm_size(liar, 2, 20 << 20));
+    }
+
+    #[test]
+    fn a_small_record_that_expands_in_memory_needs_two_peers() {
+        let [operator, first, second, _] = OperatorId::ALL;
+        let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
+        let digest = qcx_protocol::Digest::ZERO;
+        let certificate = ([0u8; 3], [digest; 3], 0u8, [digest; 2], 0u8);
+        let empty_leaves = vec![0u8; 1 << 20];
+        let encoding = qcx_protocol::codec::encode(&(certificate, empty_leaves));
+        let record = lz4_flex::block::compress_prepend_size(&encoding);
+        assert!(matches!(backfill.decode_record(first, 1, &record), Ok(None)));
+        // Decoding now passes the leaves, and finds no block.
+        let result = backfill.decode_record(second, 1, &record);
+        assert!(matches!(result, Err(BatchError::Decode(DecodeError::Malformed(_)))));
     }
 }

@@ -7,6 +7,7 @@ use crate::execution::CertifiedBatch;
 use bytes::Bytes;
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::committee::CertificateError;
+use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::header::{SignedHeader, compute_requests_digest};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::{CommitteeChain, GroupId, Height};
@@ -53,13 +54,27 @@ pub(super) fn get_declared_size(record: &[u8]) -> usize {
     lz4_flex::block::uncompressed_size(record).map_or(0, |(size, _)| size)
 }
 
-/// Also returns the encoded block.
-pub(super) fn decode_results(record: &[u8]) -> Result<(BatchResults, Bytes), BatchError> {
+/// Like `decode_batch`, if the batch needs less than `max_bytes` besides its byte strings.
+pub(super) fn decode_batch_with_limit(
+    record: &[u8],
+    max_bytes: usize,
+) -> Result<CertifiedBatch, BatchError> {
+    let ((certificate, leaves, block), _) =
+        decode_with_limit(&decompress_record(record)?, max_bytes)?;
+    Ok(CertifiedBatch { certificate, leaves, block })
+}
+
+fn decompress_record(record: &[u8]) -> Result<Vec<u8>, BatchError> {
     let (size, compressed) = lz4_flex::block::uncompressed_size(record)?;
     if size > MAX_BATCH_BYTES.min(compressed.len() * MAX_COMPRESSION_RATIO) {
         return Err(BatchError::InvalidSize(size));
     }
-    let encoding = Bytes::from(lz4_flex::block::decompress(compressed, size)?);
+    Ok(lz4_flex::block::decompress(compressed, size)?)
+}
+
+/// Also returns the encoded block.
+pub(super) fn decode_results(record: &[u8]) -> Result<(BatchResults, Bytes), BatchError> {
+    let encoding = Bytes::from(decompress_record(record)?);
     let ((certificate, leaves), block_bytes): ((_, Vec<&[u8]>), _) =
         postcard::take_from_bytes(&encoding).map_err(DecodeError::from)?;
     let leaves = leaves.into_iter().map(|leaf| encoding.slice_ref(leaf)).collect();
@@ -88,6 +103,7 @@ pub fn verify_batch(
     let (block_id, vote) = (block.block.compute_id(), &block.certificate.statement);
     require_match("block digest", block_id.digest == header.block)?;
     require_match("quorum certificate", vote.block == block_id && vote.group == group)?;
+    require_match("parent block", vote.parent == block.block.parent)?;
     let requests_digest = compute_requests_digest(&block.requests);
     require_match("requests_digest", requests_digest == header.requests_digest)?;
     let outcomes_root = build_outcome_tree(&batch.leaves).root();

@@ -4,6 +4,7 @@ use crate::ConnectionId;
 use crate::execution::CertifiedBatch;
 use crate::transfer::convert_mebibytes;
 use bytes::Bytes;
+use qcx_protocol::header::Header;
 use qcx_protocol::message::{CallId, Lookup};
 use qcx_protocol::{Height, OperatorId};
 use serde::{Deserialize, Serialize};
@@ -34,10 +35,8 @@ pub enum HistoryInput {
         last_height: Height,
     },
     /// From checkpoints: a peer's checkpoint is durable locally, so a restart needs no batch up to
-    /// `height`. The missing ones are backfilled.
-    Installed {
-        height: Height,
-    },
+    /// its header. The missing ones are backfilled.
+    Installed(Box<Header>),
     /// From ordering: archived blocks to deallocate, which takes milliseconds under load.
     Release(Vec<std::sync::Arc<crate::ordering::CertifiedBlock>>),
     Peer(OperatorId, HistoryMessage),
@@ -49,6 +48,10 @@ pub enum HistoryMessage {
     BatchRequest { first_height: Height, end_height: Height },
     /// A prefix of the requested batches, from `encode_batch`. Empty if the sender lacks the first.
     Batches { first_height: Height, records: Vec<Bytes> },
+    /// Asks for the headers from `last_height` down to `first_height`.
+    HeaderRequest { first_height: Height, last_height: Height },
+    /// A prefix of the requested headers, in descending order.
+    Headers { first_height: Height, headers: Vec<Header> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

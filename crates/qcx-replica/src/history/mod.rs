@@ -2,6 +2,7 @@
 
 mod backfill;
 mod batch;
+mod header_chain;
 mod interface;
 mod keys;
 mod lookup;

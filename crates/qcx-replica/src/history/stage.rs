@@ -14,6 +14,7 @@ use crate::status_reporter::StatusReporter;
 use crate::transfer::RequestQueues;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
+use qcx_protocol::header::Header;
 use qcx_protocol::{Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
 use std::io;
@@ -36,11 +37,14 @@ pub struct HistoryStage {
     /// The highest height that was appended or installed. Missing heights up to it are gaps.
     certified_height: Height,
     checkpoint_height: Height,
+    /// The highest header from execution or a checkpoint.
+    latest_header: Option<Header>,
     lookups: LookupQueue,
     backfill: Backfill,
     local_chain_requests: Vec<Height>,
     peer_chain_requests: RequestQueues<Height>,
     batch_requests: RequestQueues<Range<Height>>,
+    header_requests: RequestQueues<Range<Height>>,
     certificate_requests: RequestQueues<Range<Height>>,
     sync_at: Option<Timestamp>,
     space_check_at: Timestamp,
@@ -52,13 +56,14 @@ pub struct HistoryStage {
 }
 
 impl HistoryStage {
-    /// `checkpoint_height` is that of the checkpoint from which the replica starts, or 0.
+    /// `checkpoint_header` is that of the checkpoint from which the replica starts.
     pub fn open(
         context: ReplicaContext,
         config: HistoryConfig,
         disk: Arc<dyn Disk>,
-        checkpoint_height: Height,
+        checkpoint_header: Option<Header>,
     ) -> io::Result<Self> {
+        let checkpoint_height = checkpoint_header.map_or(0, |header| header.height);
         let store = BatchStore::open(disk.clone(), &config)?;
         let stored_height = store.records.get_last_height();
         Ok(Self {
@@ -69,10 +74,12 @@ impl HistoryStage {
             store,
             certified_height: stored_height.max(checkpoint_height),
             checkpoint_height,
+            latest_header: checkpoint_header,
             lookups: LookupQueue::default(),
             local_chain_requests: Vec::new(),
             peer_chain_requests: RequestQueues::new(config.chain_bytes_per_second),
             batch_requests: RequestQueues::new(config.backfill_bytes_per_second),
+            header_requests: RequestQueues::new(config.backfill_bytes_per_second),
             certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
             sync_at: None,
             space_check_at: Timestamp::ZERO,
@@ -111,13 +118,13 @@ impl HistoryStage {
             HistoryInput::Release(blocks) => drop(blocks),
             HistoryInput::Append(batch) => {
                 self.store.append_batch(&batch)?;
-                self.schedule_sync(batch.certificate.header.height, now);
+                self.record_header(batch.certificate.header, now);
                 let CertifiedBatch { certificate, leaves, .. } = *batch;
                 self.store.cache.insert_results(batch::BatchResults { certificate, leaves }, 0);
             }
-            HistoryInput::Installed { height } => {
-                self.checkpoint_height = self.checkpoint_height.max(height);
-                self.schedule_sync(height, now);
+            HistoryInput::Installed(header) => {
+                self.checkpoint_height = self.checkpoint_height.max(header.height);
+                self.record_header(*header, now);
             }
             HistoryInput::Lookup { connection, call, lookup, executed_height } => {
                 let search = Search::new(&lookup, executed_height);
@@ -143,8 +150,31 @@ impl HistoryStage {
                     self.store_backfill(peer, heights, &records, now)?;
                 }
             }
+            HistoryInput::Peer(
+                peer,
+                HistoryMessage::HeaderRequest { first_height, last_height },
+            ) => {
+                self.header_requests
+                    .push_request(peer, first_height..last_height.saturating_add(1));
+            }
+            HistoryInput::Peer(peer, HistoryMessage::Headers { first_height, headers }) => {
+                match self.backfill.accept_response(peer, first_height, now) {
+                    Some(_) if self.backfill.header_chain.follow_parents(&headers) => {
+                        self.backfill.record_success(0, now)
+                    }
+                    Some(_) => self.backfill.record_failure(peer, now),
+                    None => {}
+                }
+            }
         }
         Ok(())
+    }
+
+    fn record_header(&mut self, header: Header, now: Timestamp) {
+        if self.latest_header.is_none_or(|latest| latest.height < header.height) {
+            self.latest_header = Some(header);
+        }
+        self.schedule_sync(header.height, now);
     }
 
     fn schedule_sync(&mut self, height: Height, now: Timestamp) {
@@ -160,18 +190,15 @@ impl HistoryStage {
         records: &[Bytes],
         now: Timestamp,
     ) -> io::Result<()> {
-        let initial_bytes = self.store.appended_bytes;
-        let mut is_useful = !records.is_empty();
+        let (initial_bytes, first_height) = (self.store.appended_bytes, heights.start);
+        let mut is_useful = !records.is_empty() && !heights.is_empty();
         for (height, record) in heights.zip(records) {
-            if !self.backfill.admit_batch_size(peer, batch::get_declared_size(record)) {
-                is_useful = false;
-                break;
-            }
-            let (committees, group) = (self.context.committees.get_chain(), self.context.group);
-            let verified = decode_batch(record)
-                .and_then(|batch| verify_batch(&batch, &committees, group, height).map(|()| batch));
-            match verified {
-                Ok(batch) => self.store.append_batch(&batch)?,
+            match self.verify_record(peer, height, record) {
+                Ok(Some(batch)) => self.store.append_batch(&batch)?,
+                Ok(None) => {
+                    is_useful = height > first_height;
+                    break;
+                }
                 Err(error) => {
                     tracing::warn!(%peer, height, %error, "peer sent an invalid batch");
                     self.status.invalid_response_count += 1;
@@ -188,6 +215,50 @@ impl HistoryStage {
             self.backfill.record_failure(peer, now);
         }
         Ok(())
+    }
+
+    /// Returns `None` if the batch needs a second peer's record, or the headers above it.
+    fn verify_record(
+        &mut self,
+        peer: OperatorId,
+        height: Height,
+        record: &[u8],
+    ) -> Result<Option<CertifiedBatch>, BatchError> {
+        let Some(batch) = self.backfill.decode_record(peer, height, record)? else {
+            return Ok(None);
+        };
+        let (committees, header) = (self.context.committees.get_chain(), &batch.certificate.header);
+        verify_batch(&batch, &committees, self.context.group, height)?;
+        match self.backfill.header_chain.get_digest(height) {
+            Some(digest) if digest != header.compute_digest() => {
+                return Err(BatchError::Mismatch("header digest"));
+            }
+            None if header.epoch < committees.find_oldest_trusted_epoch(committees.epoch()) => {
+                self.start_header_chain(height);
+                return Ok(None);
+            }
+            _ => self.backfill.header_chain.remove_digest(height),
+        }
+        Ok(Some(batch))
+    }
+
+    /// Starts from the stored batch above the gap, or else from `latest_header`.
+    fn start_header_chain(&mut self, target_height: Height) {
+        let chain = &mut self.backfill.header_chain;
+        chain.target_height = target_height;
+        let stored_heights = self.store.records.stored_heights();
+        let next_height = stored_heights
+            .overlapping(target_height..Height::MAX)
+            .next()
+            .map(|heights| heights.start);
+        if let Some(cached) =
+            next_height.and_then(|height| ignore_read_error(self.store.read_results(height)))
+        {
+            let header = &cached.results.certificate.header;
+            chain.insert_digest(header.height - 1, header.parent);
+        } else if let Some(header) = self.latest_header.filter(|_| next_height.is_none()) {
+            chain.insert_digest(header.height, header.compute_digest());
+        }
     }
 
     fn sync_batches(&mut self, outbox: &mut Outbox) -> io::Result<()> {
@@ -261,6 +332,15 @@ impl HistoryStage {
             }
             byte_count
         });
+        self.header_requests.serve_requests(now, |peer, heights| {
+            let first_height = heights.start;
+            let (certificates, byte_count) =
+                ignore_read_error(self.store.read_certificates(heights.rev()));
+            let headers = certificates.iter().map(|signed| signed.header).collect();
+            let message = HistoryMessage::Headers { first_height, headers };
+            outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
+            byte_count
+        });
         self.batch_requests.serve_requests(now, |peer, heights| {
             let first_height = heights.start;
             let records = ignore_read_error(self.store.read_records(heights));
@@ -331,6 +411,7 @@ impl HistoryStage {
             self.sync_at,
             self.peer_chain_requests.get_deadline(),
             self.batch_requests.get_deadline(),
+            self.header_requests.get_deadline(),
             self.certificate_requests.get_deadline(),
             self.check_space(now, outbox)?,
             self.lookups.run_lookups(&mut self.store, self.certified_height, now, outbox),

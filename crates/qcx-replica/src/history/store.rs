@@ -57,7 +57,10 @@ impl BatchStore {
 
     /// Returns the records of a bounded prefix of `heights`, up to the first gap or failed read.
     /// Fails only if the first read fails.
-    pub fn read_records(&mut self, heights: Range<Height>) -> io::Result<Vec<Bytes>> {
+    pub fn read_records(
+        &mut self,
+        heights: impl Iterator<Item = Height>,
+    ) -> io::Result<Vec<Bytes>> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for height in heights.take(MAX_READ_RECORD_COUNT) {
             match self.records.read_record(height) {
@@ -89,14 +92,14 @@ impl BatchStore {
     /// Returns the certificates of a prefix of `heights`, and the size of their records.
     pub fn read_certificates(
         &mut self,
-        heights: Range<Height>,
+        heights: impl Iterator<Item = Height>,
     ) -> io::Result<(Vec<SignedHeader>, usize)> {
         self.read_decoded(heights, |record| Ok(batch::decode_results(record)?.0.certificate))
     }
 
     fn read_decoded<T>(
         &mut self,
-        heights: Range<Height>,
+        heights: impl Iterator<Item = Height>,
         decode: impl Fn(&Bytes) -> Result<T, BatchError>,
     ) -> io::Result<(Vec<T>, usize)> {
         let records = self.read_records(heights)?;

@@ -7,7 +7,7 @@ use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
 use foldhash::HashMap;
 use qcx_consensus::{Block, QuorumCertificate, StoredBlock};
-use qcx_protocol::{Height, SignedRequest, Timestamp};
+use qcx_protocol::{Epoch, Height, SignedRequest, Timestamp};
 use qcx_sequencer::{RequestKey, Sequencer};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -52,11 +52,18 @@ pub(super) struct CommittedChain {
     delivered_event_count: u64,
     cost_since_checkpoint: u64,
     checkpoint_time: Timestamp,
+    checkpoint_epoch: Epoch,
 }
 
 impl CommittedChain {
-    pub fn new(OrderingSnapshot { height, sequencer, .. }: OrderingSnapshot) -> Self {
-        Self { checkpoint_time: sequencer.horizon(), sequencer, height, ..Self::default() }
+    pub fn new(OrderingSnapshot { height, epoch, sequencer, .. }: OrderingSnapshot) -> Self {
+        Self {
+            checkpoint_time: sequencer.horizon(),
+            checkpoint_epoch: epoch,
+            sequencer,
+            height,
+            ..Self::default()
+        }
     }
 
     /// The height of the block tree's root.
@@ -179,6 +186,7 @@ impl Ordering {
         let IncompleteBlock { block, certificate, requests, min_log_sequence, .. } = complete;
         let requests: Vec<_> = requests.into_iter().flatten().collect();
         let event_count: u64 = requests.iter().map(|request| request.events.len() as u64).sum();
+        let epoch = certificate.statement.epoch;
         let certified = Arc::new(CertifiedBlock { block, certificate, requests });
         chain.recent.push_back(RecentBlock {
             certified: certified.clone(),
@@ -190,25 +198,28 @@ impl Ordering {
         chain.cost_since_checkpoint += event_count + BLOCK_REPLAY_COST;
         let (height, time) = (chain.height, chain.sequencer.horizon());
         let committed =
-            CommittedBlock { height, time, certified, snapshot: self.create_due_snapshot() };
+            CommittedBlock { height, time, certified, snapshot: self.create_due_snapshot(epoch) };
         self.deliver_input(ReplicaInput::Execution(ExecutionInput::Execute(committed)));
         self.update_readiness();
         true
     }
 
-    /// Checkpoint heights depend only on the genesis and the committed blocks.
-    fn create_due_snapshot(&mut self) -> Option<Box<OrderingSnapshot>> {
+    /// Checkpoint heights depend only on the genesis and the committed blocks. Each epoch begins
+    /// with one, so that no replica needs the blocks of a retired committee.
+    fn create_due_snapshot(&mut self, epoch: Epoch) -> Option<Box<OrderingSnapshot>> {
         let (chain, interval) = (&mut self.chain, self.context.genesis.checkpoint_interval);
         let spacing =
             Duration::from_nanos(interval.saturating_mul(MIN_NANOSECONDS_PER_CHECKPOINT_EVENT));
         let time = chain.sequencer.horizon();
-        if chain.cost_since_checkpoint < interval || time < chain.checkpoint_time + spacing {
+        let is_due =
+            chain.cost_since_checkpoint >= interval && time >= chain.checkpoint_time + spacing;
+        if std::mem::replace(&mut chain.checkpoint_epoch, epoch) == epoch && !is_due {
             return None;
         }
         (chain.cost_since_checkpoint, chain.checkpoint_time) = (0, time);
         let (block, cut) = (self.tree.root(), *self.tree.root_cut());
         let sequencer = chain.sequencer.clone();
-        Some(Box::new(OrderingSnapshot { height: chain.height, block, cut, sequencer }))
+        Some(Box::new(OrderingSnapshot { height: chain.height, block, epoch, cut, sequencer }))
     }
 
     pub(super) fn release_stale_blocks(&mut self) {

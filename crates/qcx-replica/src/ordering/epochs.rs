@@ -3,13 +3,17 @@
 //! A replica signs for the latest epoch that it knows, and three votes of one epoch form a QC. Two
 //! quorums share an honest seat, so each block has one epoch and epochs never decrease with the
 //! view. A successor with an empty disk rejoins like any replica that may have forgotten a vote.
+//!
+//! Retired keys can forge the certificates of a committee that has lost two seats, so a replica
+//! ignores those. It passes their blocks with the checkpoint at a later epoch's first block.
 
 use super::Ordering;
+use super::message::PeerError;
 use crate::Effect;
 use crate::frontend::FrontendNotice;
-use qcx_consensus::{ConsensusError, QuorumCertificate};
-use qcx_protocol::Epoch;
+use qcx_consensus::{QuorumCertificate, TimeoutCertificate};
 use qcx_protocol::committee::CommitteeChange;
+use qcx_protocol::{Epoch, WEAK_QUORUM};
 
 impl Ordering {
     /// Adopts the changes that the node has learned from a peer, its operator or another group.
@@ -50,12 +54,32 @@ impl Ordering {
         self.tree.get_certificate(self.tree.root()).map_or(0, |qc| qc.statement.epoch)
     }
 
-    pub(super) fn verify_qc(&self, qc: &QuorumCertificate) -> Result<(), ConsensusError> {
+    /// Until the group commits the latest epoch, it depends on the certificates of the committed one.
+    /// Two peers must report that epoch, so that one of them is honest.
+    fn check_epoch_is_trusted(&self, epoch: Epoch) -> Result<(), PeerError> {
+        let mut committed_epochs = (self.context.operator.peers())
+            .map(|peer| self.peers[peer.index()].committed_epoch.unwrap_or(Epoch::MAX));
+        committed_epochs.sort_unstable();
+        let group_epoch = committed_epochs[WEAK_QUORUM - 1];
+        let is_trusted =
+            epoch >= group_epoch || epoch >= self.committees.find_oldest_trusted_epoch(group_epoch);
+        is_trusted.then_some(()).ok_or(PeerError::RetiredEpoch(epoch))
+    }
+
+    /// Checks a TC that would end the current view. Its signers are no older than any share's epoch.
+    pub(super) fn check_tc_epoch(&self, tc: &TimeoutCertificate) -> Result<(), PeerError> {
+        let epoch = tc.shares.iter().map(|share| share.epoch).max();
+        (epoch.filter(|_| tc.view >= self.pacemaker.view()))
+            .map_or(Ok(()), |epoch| self.check_epoch_is_trusted(epoch))
+    }
+
+    pub(super) fn verify_qc(&self, qc: &QuorumCertificate) -> Result<(), PeerError> {
         let known = self.pacemaker.certificates();
         let root_qc = self.tree.get_certificate(self.tree.root());
         for known in [&known.high_qc, &known.commit_qc].into_iter().chain(root_qc) {
             qc.check_epoch_order(known)?;
         }
-        qc.verify(&self.committees, self.context.group)
+        self.check_epoch_is_trusted(qc.statement.epoch)?;
+        Ok(qc.verify(&self.committees, self.context.group)?)
     }
 }

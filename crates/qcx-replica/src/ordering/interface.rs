@@ -74,6 +74,8 @@ pub struct CommittedBlock {
 pub struct OrderingSnapshot {
     pub height: Height,
     pub block: BlockId,
+    /// The epoch of the QC of `block`.
+    pub epoch: Epoch,
     pub cut: Cut,
     pub sequencer: Sequencer,
 }
@@ -81,7 +83,7 @@ pub struct OrderingSnapshot {
 impl Default for OrderingSnapshot {
     fn default() -> Self {
         let cut = [LogTip::EMPTY; OPERATOR_COUNT];
-        Self { height: 0, block: BlockId::GENESIS, cut, sequencer: Sequencer::default() }
+        Self { height: 0, block: BlockId::GENESIS, epoch: 0, cut, sequencer: Sequencer::default() }
     }
 }
 

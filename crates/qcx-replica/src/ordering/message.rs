@@ -75,7 +75,7 @@ pub struct LatestStatements {
     pub timeout: Option<Signed<TimeoutStatement>>,
 }
 
-/// A message that no honest replica sends.
+/// Why a message was not processed.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum PeerError {
     #[error(transparent)]
@@ -84,14 +84,17 @@ pub(super) enum PeerError {
     Signature(#[from] CertificateError),
     #[error("{0}")]
     Malformed(&'static str),
+    #[error("retired keys could have forged a certificate of epoch {0}")]
+    RetiredEpoch(Epoch),
 }
 
 impl PeerError {
-    /// An honest message can overtake the heartbeat that announces its epoch.
-    pub fn is_unknown_epoch(&self) -> bool {
+    /// An honest message can overtake the heartbeat that announces its epoch, or be epochs behind.
+    pub fn may_be_honest(&self) -> bool {
         matches!(
             self,
             Self::Consensus(ConsensusError::Certificate(CertificateError::UnknownEpoch(_)))
+                | Self::RetiredEpoch(_)
         )
     }
 }

@@ -25,6 +25,8 @@ pub(super) struct Peer {
     pub rejoin_view: Option<View>,
     pub latest_proposal: Option<Signed<ProposalStatement>>,
     pub latest_statements: LatestStatements,
+    /// The epoch of its `commit_qc`, once it has sent a heartbeat.
+    pub committed_epoch: Option<Epoch>,
     epoch: Epoch,
     nonce: Option<u64>,
     /// `None` after a disconnect.
@@ -76,7 +78,7 @@ impl Ordering {
         }
         peer.heard_at = Some(self.now);
         if let Err(error) = self.handle_peer_message(sender, message)
-            && !error.is_unknown_epoch()
+            && !error.may_be_honest()
         {
             self.penalize_peer(sender, &error);
         }
@@ -155,6 +157,8 @@ impl Ordering {
         self.context.committees.apply_changes(&heartbeat.committee_changes)?;
         self.update_committees();
         self.peers[sender.index()].epoch = heartbeat.epoch;
+        self.peers[sender.index()].committed_epoch =
+            Some(heartbeat.certificates.commit_qc.statement.epoch);
         self.process_certificates(&heartbeat.certificates)?;
         self.observe_peer_clock(sender, heartbeat.log_clock);
         self.update_expiry_limit(sender, heartbeat.log_clock);

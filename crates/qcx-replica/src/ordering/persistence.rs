@@ -54,7 +54,8 @@ impl Ordering {
             self.evidence = record.evidence;
             self.persistence.next_sequence = sequence + 1;
             self.recovery.phase = match record.voting {
-                Some(VotingState { safety, max_proposal_view }) => {
+                Some(VotingState { safety, max_proposal_view, last_skipped_view }) => {
+                    self.recovery.last_skipped_view = last_skipped_view;
                     (self.safety, self.last_proposed_view) = (safety, max_proposal_view);
                     Phase::Restarting
                 }
@@ -75,8 +76,12 @@ impl Ordering {
         let sequence = self.persistence.next_sequence;
         self.persistence.next_sequence += 1;
         let max_proposal_view = self.pacemaker.view() + RESERVED_VIEW_COUNT;
-        let voting = (!self.recovery.is_rejoining())
-            .then_some(VotingState { safety: self.safety, max_proposal_view });
+        let last_skipped_view = self.recovery.last_skipped_view;
+        let voting = (!self.recovery.is_rejoining()).then_some(VotingState {
+            safety: self.safety,
+            max_proposal_view,
+            last_skipped_view,
+        });
         let mut record = Box::new(LogRecord::new(voting, self.pacemaker.certificates().clone()));
         record.evidence = self.evidence.clone();
         record.requests = std::mem::take(&mut self.persistence.queued_requests);

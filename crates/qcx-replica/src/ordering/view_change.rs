@@ -208,6 +208,7 @@ impl Ordering {
             self.process_qc(&received.commit_qc)?;
         }
         if let Some(tc) = &received.high_tc {
+            self.check_tc_epoch(tc)?;
             self.pacemaker.process_tc(&self.committees, tc)?;
             self.enter_current_view();
         }

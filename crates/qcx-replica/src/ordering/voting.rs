@@ -57,6 +57,7 @@ impl Ordering {
         }
         self.process_qc(parent_qc)?;
         if let Some(tc) = tc {
+            self.check_tc_epoch(tc)?;
             self.pacemaker.process_tc(&self.committees, tc)?;
             self.enter_current_view();
             if self.pacemaker.high_tc() != Some(tc) {

@@ -47,7 +47,7 @@ fn execute_block(
     state: &mut GroupState,
     block: &CommittedBlock,
 ) -> ExecutedBatch {
-    state.execute_block(&block.certified, venue.list_committees(), block.time)
+    state.execute_block(&block.certified, std::slice::from_ref(&venue.committee), block.time)
 }
 
 fn encode_state(state: &GroupState) -> Vec<Vec<u8>> {

@@ -26,10 +26,6 @@ impl TestVenue {
         Self { committee: Committee::from_genesis(&genesis), genesis }
     }
 
-    pub fn list_committees(&self) -> &[Committee] {
-        std::slice::from_ref(&self.committee)
-    }
-
     pub fn create_replica_context(&self, operator_index: usize) -> ReplicaContext {
         let signing_key = derive_test_key("operator", operator_index as u64);
         ReplicaContext::new(
@@ -73,7 +69,7 @@ impl TestVenue {
         ];
         let mut request = create_request(shard, account, 1, actions);
         let Request { shard, account, ref events, .. } = request;
-        let statement = ApprovalStatement { shard, account, events };
+        let statement = ApprovalStatement { shard, account, events, expires_at: Timestamp::MAX };
         let custodians = (0..2).map(|index| derive_test_key("custodian", index));
         request.approvals =
             custodians.map(|key| statement.sign(&self.committee.cluster_id, &key)).collect();

@@ -163,13 +163,13 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
     setup.push(sign_order(maker, Side::Sell));
     state.execute_block(
         &create_block(1, setup).certified,
-        harness.venue.list_committees(),
+        std::slice::from_ref(&harness.venue.committee),
         START_TIME,
     );
     let trade = create_block(2, vec![sign_order(taker, Side::Buy)]);
     let batch = Arc::new(state.execute_block(
         &trade.certified,
-        harness.venue.list_committees(),
+        std::slice::from_ref(&harness.venue.committee),
         START_TIME,
     ));
     let context = venue.create_replica_context(0);

@@ -87,7 +87,12 @@ impl Chain {
     pub fn sign_request(&self, account: u64, events: Vec<Event>) -> SignedRequest {
         let (key, account) = (derive_test_key("account", account), AccountId(account));
         let cluster_id = &CONTEXTS[0].cluster_id;
-        let statement = ApprovalStatement { shard: SHARD, account, events: &events };
+        let statement = ApprovalStatement {
+            shard: SHARD,
+            account,
+            events: &events,
+            expires_at: Timestamp::MAX,
+        };
         let approval_count = if matches!(events[0].action, Action::Place(_)) { 0 } else { 2 };
         let approvals = (0..approval_count)
             .map(|index| statement.sign(cluster_id, &derive_test_key("custodian", index)))

@@ -100,14 +100,14 @@ fn run_fetch(
 
 fn assert_installed(disk: &MemoryDisk, inputs: &[ReplicaInput], expected: Height) {
     let [
-        ReplicaInput::History(HistoryInput::Installed { height }),
+        ReplicaInput::History(HistoryInput::Installed(header)),
         ReplicaInput::Execution(ExecutionInput::Install(execution)),
         ReplicaInput::Ordering(OrderingInput::Install(ordering)),
     ] = inputs
     else {
         panic!("unexpected inputs: {inputs:?}");
     };
-    assert_eq!([*height, execution.height, ordering.height], [expected; 3]);
+    assert_eq!([header.height, execution.height, ordering.height], [expected; 3]);
     disk.lose_power(0);
     assert_eq!(load_height(disk), Some(expected));
 }

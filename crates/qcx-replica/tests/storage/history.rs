@@ -1,4 +1,4 @@
-use crate::chain::{CONTEXTS, Chain, GROUP, SHARD};
+use crate::chain::{CONTEXTS, Chain, GROUP, SHARD, sign_by_quorum};
 use crate::driver::{Driver, TICK};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
@@ -8,7 +8,9 @@ use qcx_replica::execution::CertifiedBatch;
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::history::*;
 use qcx_replica::ordering::OrderingInput;
-use qcx_replica::{ConnectionId, Effect, PeerMessage, ReplicaInput};
+use qcx_replica::{
+    ConnectionId, Effect, PeerMessage, ReplicaContext, ReplicaInput, SharedCommittees,
+};
 use qcx_storage::{Disk, MemoryDisk};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -20,14 +22,22 @@ const SECOND: Duration = Duration::from_secs(1);
 const KEY: PublicKey = PublicKey([0; 32]);
 static BATCHES: LazyLock<Vec<CertifiedBatch>> = LazyLock::new(|| Chain::new(HEIGHT).batches);
 
+fn create_installation(height: Height) -> HistoryInput {
+    HistoryInput::Installed(Box::new(BATCHES[height as usize - 1].certificate.header))
+}
+
 fn open_history(disk: &MemoryDisk) -> History {
+    open_history_with_context(disk, CONTEXTS[0].clone())
+}
+
+fn open_history_with_context(disk: &MemoryDisk, context: ReplicaContext) -> History {
     let config = HistoryConfig {
         segment_bytes: 40_000,
         memtable_entry_count: 100,
         min_free_bytes: 1 << 20,
         ..HistoryConfig::default()
     };
-    Driver::new(HistoryStage::open(CONTEXTS[0].clone(), config, Arc::new(disk.clone()), 0).unwrap())
+    Driver::new(HistoryStage::open(context, config, Arc::new(disk.clone()), None).unwrap())
 }
 
 fn append_batches(history: &mut History, batches: &[CertifiedBatch]) -> Vec<Effect> {
@@ -182,7 +192,7 @@ fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_lying_peer() {
         let mut history = open_history(&MemoryDisk::new());
         let effects = append_batches(&mut history, &[&BATCHES[..20], &BATCHES[280..]].concat());
         assert_eq!(find_archived_height(&effects), Some(20));
-        history.send_input(HistoryInput::Installed { height: 280 });
+        history.send_input(create_installation(280));
         assert_eq!(find_archived_height(&history.advance_time(SECOND)), Some(HEIGHT));
         assert_eq!(find_outcome_height(&mut history, 10), Ok(Some(10)));
         assert_eq!(find_outcome_height(&mut history, 100), Err(RefusalCause::Unavailable));
@@ -214,7 +224,7 @@ fn corruption_never_gives_a_wrong_answer_and_is_repaired() {
             _ => disk.corrupt_byte(&name, index as u64),
         }
         let mut history = open_history(&disk);
-        history.send_input(HistoryInput::Installed { height: HEIGHT });
+        history.send_input(create_installation(HEIGHT));
         for height in 2..=HEIGHT {
             match find_outcome_height(&mut history, height) {
                 Err(RefusalCause::Unavailable) => unavailable_count += 1,
@@ -302,5 +312,31 @@ fn no_altered_record_verifies_as_a_different_batch() {
             assert_eq!(encode_batch(&batch), record, "offset {offset}");
         }
         assert!(decode_batch(&record[..offset]).is_err());
+    }
+}
+
+#[test]
+fn retired_keys_cannot_forge_a_backfilled_batch() {
+    let mut chain = CommitteeChain::from_genesis(&CONTEXTS[0].genesis);
+    [1, 2]
+        .into_iter()
+        .for_each(|seat| testing::append_test_change(&mut chain, OperatorId::ALL[seat]));
+    let committees = SharedCommittees::new(chain, OperatorId::ALL[0]);
+    let context = ReplicaContext { committees, ..CONTEXTS[0].clone() };
+    for checkpoint_height in [280, HEIGHT] {
+        let mut history = open_history_with_context(&MemoryDisk::new(), context.clone());
+        history.send_input(create_installation(checkpoint_height));
+        append_batches(&mut history, &BATCHES[checkpoint_height as usize..]);
+        let forgery_count = std::cell::Cell::new(0);
+        run_backfill(&mut history, |mut batches| {
+            for CertifiedBatch { certificate, .. } in &mut batches {
+                certificate.header.state_root = Digest::ZERO;
+                certificate.signatures = sign_by_quorum(&certificate.header);
+                forgery_count.set(forgery_count.get() + 1);
+            }
+            Some(batches)
+        });
+        assert!(forgery_count.get() > 0);
+        assert_complete(&mut history);
     }
 }

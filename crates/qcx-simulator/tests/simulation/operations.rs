@@ -1,12 +1,12 @@
 //! Committee changes, and the recovery from two lost disks.
 
 use crate::*;
-use qcx_consensus::{BlockId, QuorumCertificate, VoteStatement};
+use qcx_consensus::*;
 use qcx_protocol::testing::{append_test_change, sign_as_test_committee};
 use qcx_protocol::{Committee, CommitteeChain, Digest, ShardId};
 use qcx_replica::PeerMessage;
 use qcx_replica::audit::audit_group;
-use qcx_replica::ordering::OrderingMessage;
+use qcx_replica::ordering::{Heartbeat, OrderingMessage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::cell::RefCell;
@@ -52,6 +52,22 @@ fn rotate_key(
     simulation.submit_committee_changes((seat + 1) % 4, chain);
     simulation.restart_with_new_key(chain, Duration::ZERO);
     wait_for_epoch(simulation, &[0, 1, 2, 3], chain)
+}
+
+/// Returns a heartbeat from node 3 to node 0.
+fn capture_heartbeat(simulation: &mut Simulation) -> Result<Box<Heartbeat>, Violation> {
+    let captured = Rc::new(RefCell::new(None));
+    let sink = captured.clone();
+    simulation.set_message_filter(move |sender, recipient, message| {
+        if let (3, 0, PeerMessage::Ordering(OrderingMessage::Heartbeat(heartbeat))) =
+            (sender, recipient, message)
+        {
+            sink.replace(Some(heartbeat.clone()));
+        }
+        true
+    });
+    simulation.run_for(SECOND)?;
+    Ok(captured.take().expect("node 3 sends heartbeats"))
 }
 
 fn audit_all_nodes(simulation: &mut Simulation) -> TestResult {
@@ -142,23 +158,13 @@ fn three_retired_keys_certify_no_later_view() -> TestResult {
     let genesis_chain = CommitteeChain::from_genesis(simulation.genesis());
     let mut chain = genesis_chain.clone();
     (0..3).try_for_each(|seat| rotate_key(&mut simulation, &mut chain, seat))?;
-    let captured = Rc::new(RefCell::new(None));
-    let sink = captured.clone();
-    simulation.set_message_filter(move |sender, recipient, message| {
-        if let (3, 0, PeerMessage::Ordering(OrderingMessage::Heartbeat(heartbeat))) =
-            (sender, recipient, message)
-        {
-            sink.replace(Some(heartbeat.clone()));
-        }
-        true
-    });
-    simulation.run_for(SECOND)?;
+    let captured = capture_heartbeat(&mut simulation)?;
     let block = BlockId { view: 1_000_000, digest: Digest::ZERO };
     // The last case is the control: the same message with the current keys is accepted.
     for (signers, epoch, is_accepted) in
         [(&genesis_chain, 0, false), (&genesis_chain, 3, false), (&chain, 3, true)]
     {
-        let mut heartbeat = captured.borrow().clone().expect("node 3 sends heartbeats");
+        let mut heartbeat = captured.clone();
         let statement = VoteStatement { epoch, block, ..heartbeat.certificates.high_qc.statement };
         let signatures = sign_as_test_committee(signers, &OperatorId::ALL[..3], &statement);
         heartbeat.certificates.high_qc = QuorumCertificate { statement, signatures };
@@ -194,6 +200,104 @@ fn two_lost_disks_stall_until_one_operator_recovers_and_no_receipt_is_lost() -> 
         wait_for_epoch(&mut simulation, &[0, 1, 2, 3], &chain)?;
         simulation.check_liveness()?;
         audit_all_nodes(&mut simulation)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn replica_on_an_empty_disk_ignores_the_certificates_of_retired_keys() -> TestResult {
+    let mut simulation = start_simulation(3)?;
+    let genesis_chain = CommitteeChain::from_genesis(simulation.genesis());
+    let (mut chain, signers, view) = (genesis_chain.clone(), &OperatorId::ALL[..3], 1_000_000);
+    (0..3).try_for_each(|seat| rotate_key(&mut simulation, &mut chain, seat))?;
+    simulation.submit_committee_changes(0, &chain);
+    let mut heartbeat = capture_heartbeat(&mut simulation)?;
+    let [mut forged_qc, mut forged_tc] = [GROUP; 2].map(Certificates::genesis);
+    forged_qc.high_qc.statement.block.view = view;
+    forged_qc.high_qc.signatures =
+        sign_as_test_committee(&genesis_chain, signers, &forged_qc.high_qc.statement);
+    let timeout = TimeoutStatement { epoch: 0, group: GROUP, view, high_qc_view: 0 };
+    let shares =
+        sign_as_test_committee(&genesis_chain, signers, &timeout).into_iter().map(|share| {
+            TimeoutShare {
+                operator: share.operator,
+                epoch: 0,
+                high_qc_view: 0,
+                signature: share.signature,
+            }
+        });
+    forged_tc.high_tc = Some(TimeoutCertificate { view, shares: shares.collect() });
+    for certificates in [forged_qc, forged_tc] {
+        heartbeat.certificates = certificates.clone();
+        simulation.set_message_filter(move |_, recipient, message| {
+            recipient != 0
+                || matches!(message, PeerMessage::Ordering(OrderingMessage::Heartbeat(sent))
+                if sent.certificates == certificates)
+        });
+        simulation.run_for(SECOND)?;
+        simulation.inject_fault(Fault::DamageDisk(0, DiskDamage::Wipe), Duration::ZERO);
+        simulation.run_for(SECOND)?;
+        let message = PeerMessage::Ordering(OrderingMessage::Heartbeat(heartbeat.clone()));
+        simulation.send_peer_message(3, &[OperatorId::ALL[0]], &message);
+        simulation.run_for(SECOND)?;
+        assert_eq!(get_status(&simulation, 0).ordering.view, 1);
+        simulation.set_message_filter(|_, _, _| true);
+        wait_for_epoch(&mut simulation, &[0], &chain)?;
+    }
+    audit_all_nodes(&mut simulation)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn two_changes_without_a_commit_between_them_do_not_stall_the_group() -> TestResult {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let (mut simulation, mut rng) = (start_simulation(seed)?, ChaCha8Rng::seed_from_u64(seed));
+        let mut chain = CommitteeChain::from_genesis(simulation.genesis());
+        simulation.set_message_filter(|_, recipient, _| recipient != 2);
+        run_traffic(&mut simulation, &mut rng)?;
+        simulation.inject_fault(Fault::Kill(3), 100 * SECOND);
+        for seat in [0, 1] {
+            append_test_change(&mut chain, OperatorId::ALL[seat]);
+            simulation.submit_committee_changes(2, &chain);
+            simulation.restart_with_new_key(&chain, Duration::ZERO);
+        }
+        simulation.set_message_filter(|_, _, _| true);
+        wait_for_epoch(&mut simulation, &[0, 1, 2], &chain)?;
+        simulation.heal_faults();
+        wait_for_epoch(&mut simulation, &[3], &chain)?;
+        audit_all_nodes(&mut simulation)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restart_after_a_recovery_casts_no_vote_in_the_skipped_views() -> TestResult {
+    for seed in 0..8 {
+        let mut simulation = start_simulation(seed)?;
+        commit_orders(&mut simulation, seed as usize)?;
+        for node in [0, 1] {
+            simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
+        }
+        simulation.set_message_filter(|_, _, message| {
+            !matches!(message, PeerMessage::Ordering(OrderingMessage::Timeout(..)))
+        });
+        simulation.restart_without_peer(0, OperatorId::ALL[1]);
+        let chain = CommitteeChain::from_genesis(simulation.genesis());
+        wait_for_epoch(&mut simulation, &[0], &chain)?;
+        simulation.run_for(SECOND)?;
+        let last_skipped_view = get_status(&simulation, 0).ordering.view + 1;
+        simulation.inject_fault(Fault::Kill(0), Duration::ZERO);
+        simulation.run_for(SECOND)?;
+        simulation.set_message_filter(move |sender, _, message| {
+            if let (0, PeerMessage::Ordering(OrderingMessage::Vote(vote))) = (sender, message) {
+                assert!(vote.statement.block.view > last_skipped_view, "seed {seed}: {vote:?}");
+            }
+            true
+        });
+        wait_for_epoch(&mut simulation, &[0, 1, 2, 3], &chain)?;
         simulation.finish()?;
     }
     Ok(())

@@ -3,14 +3,17 @@ use crate::decimals::ShardFormatter;
 use crate::json_file::PendingFile;
 use crate::proposal::Proposal;
 use crate::report::{Report, print_notice};
+use crate::session::Session;
 use anyhow::{Result, ensure};
 use qcx_config::KeyFile;
+use qcx_protocol::event::Action;
 use std::path::PathBuf;
 
 /// Review and sign a proposal as one custodian or administrator, offline
 ///
-/// Needs only <cluster>/genesis.toml. The signature is added to the file. An approval does not
-/// expire and cannot be revoked, and the event executes at most once.
+/// Needs only <cluster>/genesis.toml. The signature is added to the file. An approval expires with
+/// the proposal and cannot be revoked, and the event executes at most once. Only a proposal of
+/// `qcx credit-transfer` needs the cluster, to confirm the debit.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A file written with --propose
@@ -30,7 +33,22 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let formatter = ShardFormatter::from_genesis(&genesis, proposal.shard);
     let description = proposal.describe(&genesis, &formatter)?;
     let Some(key_path) = arguments.key_path else { return Ok(description) };
-    proposal.sign(&genesis, &KeyFile::load(&key_path)?.to_secret_key())?;
+    let key = KeyFile::load(&key_path)?.to_secret_key();
+    proposal.sign(&genesis, &key)?;
+    if let Action::ApprovedTransferIn(proof) = &proposal.event.action {
+        // The destination checks that the proof's fields lead to this header.
+        let debit = Session::open(context)?.fetch_debit(
+            proof.source,
+            proposal.account,
+            proof.number,
+            key,
+        )?;
+        ensure!(
+            debit.is_some_and(|debit| debit.certificate.header == proof.certificate.header),
+            "the history of shard {} does not have this debit; its receipt is forged",
+            proof.source
+        );
+    }
     if !arguments.is_confirmed {
         print_notice(format_args!("{}\nApprove? [y/N]", description.text));
         let mut answer = String::new();

@@ -110,7 +110,9 @@ impl Proposal {
             change.epoch
         );
         let unsigned = CertifiedCommitteeChange { change: change.clone(), signatures: Vec::new() };
-        if let Err(error @ CertificateError::ReusedKey) = committee.apply_change(&unsigned) {
+        if let Err(error @ (CertificateError::ReusedKey | CertificateError::SmallOrderKey(_))) =
+            committee.apply_change(&unsigned)
+        {
             return Err(error.into());
         }
         for share in signatures {

@@ -50,7 +50,11 @@ pub fn register_local_account(session: &Session, shard: ShardId, account: Accoun
     }
     // A rejection means that `qcx register` registered the account under another key.
     let event = EventArguments { id: Some(LOCAL_REGISTRATION_ID), receipt_path: None };
-    let proposal = ProposalArguments { proposal_path: None, event };
+    let proposal = ProposalArguments {
+        lifetime: std::time::Duration::from_hours(1),
+        proposal_path: None,
+        event,
+    };
     let report =
         proposal.propose_action(session, shard, account, Action::Register { owner_key })?;
     if report.failure.is_none() {

@@ -4,17 +4,20 @@ use crate::describe::{describe_certificate, describe_update};
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::read_json;
 use crate::report::Report;
-use anyhow::Result;
-use qcx_protocol::Committee;
+use crate::session::Session;
+use anyhow::{Result, ensure};
+use qcx_config::KeyFile;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{AccountUpdate, Outcome, Record};
 use qcx_protocol::receipt::Receipt;
+use qcx_protocol::{CommitteeChain, Epoch, OrderNumber};
 use serde_json::json;
 use std::path::PathBuf;
 
 /// Verify a saved receipt offline, from the genesis file alone
 ///
-/// A valid receipt may certify a rejection. Before paying a withdrawal, use --withdrawal.
+/// A committee.toml beside the genesis file exposes a forked chain of committees and retired
+/// signers. A valid receipt may certify a rejection. Before paying a withdrawal, use --withdrawal.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A file saved with --receipt
@@ -24,54 +27,96 @@ pub struct Arguments {
     #[arg(long = "genesis", value_name = "FILE")]
     genesis_path: Option<PathBuf>,
     /// Fail unless the receipt certifies an executed withdrawal, and print its unique ID
-    #[arg(long = "withdrawal")]
+    #[arg(long = "withdrawal", requires = "confirmation")]
     is_withdrawal: bool,
+    /// A custodian's key, with which the withdrawal is confirmed in the venue's history
+    #[arg(long = "key", value_name = "FILE", group = "confirmation", requires = "is_withdrawal")]
+    key_path: Option<PathBuf>,
+    /// Instead of --key, trust that committee.toml is current, and fail if the signers are retired
+    #[arg(long = "offline", group = "confirmation", requires = "is_withdrawal")]
+    is_offline: bool,
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
-    let genesis = match &arguments.genesis_path {
-        Some(path) => qcx_config::load_genesis(path)?,
-        None => context.load_genesis()?,
+    let (genesis, committee_path) = match &arguments.genesis_path {
+        Some(path) => (qcx_config::load_genesis(path)?, qcx_config::get_committee_path(path)),
+        None => (context.load_genesis()?, context.get_committee_path()),
     };
-    let committee = Committee::from_genesis(&genesis);
+    let chain = qcx_config::load_committees(&committee_path, &genesis)?;
     let path = &arguments.receipt_path;
     let to_failure = |cause: String| {
         Failure::new(FailureKind::InvalidReceipt, format!("{} {cause}", path.display()))
     };
     let receipt: Receipt =
         read_json(path)?.map_err(|error| to_failure(format!("is not a receipt: {error}")))?;
-    let cluster_id = committee.cluster_id;
-    receipt
-        .verify(&committee)
+    let cluster_id = chain.latest().cluster_id;
+    let has_current_signers = verify_signers(&receipt, chain)
         .map_err(|error| to_failure(format!("is not valid for cluster {cluster_id}: {error}")))?;
 
     let formatter = ShardFormatter::from_genesis(&genesis, receipt.update.shard);
-    let report = Report::new("Valid receipt", json!({"is_valid": true, "cluster_id": cluster_id}))
+    let title = match has_current_signers {
+        true => "Valid receipt",
+        false => "Valid receipt, unless the retired keys that signed it have leaked",
+    };
+    let verdict = json!({"is_valid": true, "cluster_id": cluster_id, "has_current_signers": has_current_signers});
+    let report = Report::new(title, verdict)
         .merge("\n", describe_update(&formatter, &receipt.update))
         .merge("\n", describe_certificate(&genesis, &receipt));
     if !arguments.is_withdrawal {
         return Ok(report);
     }
-    let withdrawal = describe_withdrawal(&formatter, &receipt.update).ok_or_else(|| {
-        to_failure("does not certify an executed withdrawal; do not pay it".to_owned())
-    })?;
+    let (update, refuse) = (&receipt.update, |cause| to_failure(format!("{cause}; do not pay it")));
+    let (number, withdrawal) = describe_withdrawal(&formatter, update)
+        .ok_or_else(|| refuse("does not certify an executed withdrawal"))?;
+    if let Some(key_path) = &arguments.key_path {
+        let key = KeyFile::load(key_path)?.to_secret_key();
+        let debit =
+            Session::open(context)?.fetch_debit(update.shard, update.account, number, key)?;
+        let is_confirmed = debit.is_some_and(|debit| debit.update == *update);
+        ensure!(is_confirmed, refuse("is not in the venue's history"));
+    }
+    ensure!(
+        has_current_signers || !arguments.is_offline,
+        refuse("has retired signers and needs --key")
+    );
     Ok(report.merge("\n", withdrawal))
+}
+
+/// Verifies `receipt`, and returns whether two of its signers are in the latest known committee.
+fn verify_signers(receipt: &Receipt, mut chain: CommitteeChain) -> Result<bool> {
+    receipt.verify(chain.get_committee(0)?)?;
+    for (known, claimed) in chain.changes().iter().zip(&receipt.committee_changes) {
+        let epoch = known.change.epoch;
+        ensure!(
+            known.change == claimed.change,
+            "committee.toml has a different change for epoch {epoch}"
+        );
+    }
+    chain.apply_changes(&receipt.committee_changes)?;
+    let signers = chain.get_committee(receipt.committee_changes.len() as Epoch)?;
+    Ok(signers.has_current_signers(&receipt.certificate.signatures, chain.latest()))
 }
 
 /// A withdrawal is the only record of its update. Its ID is the same in every valid receipt of it,
 /// whichever three operators signed.
-fn describe_withdrawal(formatter: &ShardFormatter, update: &AccountUpdate) -> Option<Report> {
-    let [Record::Executed { sequence, event: Event { action, .. }, outcome: Outcome::Applied }] =
+fn describe_withdrawal(
+    formatter: &ShardFormatter,
+    update: &AccountUpdate,
+) -> Option<(OrderNumber, Report)> {
+    let [Record::Executed { sequence, event: Event { action, number }, outcome: Outcome::Applied }] =
         &update.records[..]
     else {
         return None;
     };
     let Action::Withdraw { asset, amount, address } = action else { return None };
     let (id, asset) = (format!("{}-{sequence}", update.shard), formatter.format_asset(*asset));
-    Some(Report::new(
-        format!(
-            "Withdrawal {id}: pay {amount} {asset} to {address:?}, unless {id} is already paid"
+    Some((
+        *number,
+        Report::new(
+            format!(
+                "Withdrawal {id}: pay {amount} {asset} to {address:?}, unless {id} is already paid"
+            ),
+            json!({"withdrawal": {"id": id, "amount": amount, "asset": asset, "address": address}}),
         ),
-        json!({"withdrawal": {"id": id, "amount": amount, "asset": asset, "address": address}}),
     ))
 }

@@ -10,7 +10,7 @@ use qcx_protocol::event::Action;
 
 /// Debit escrow and save the receipt against which the custodians pay
 ///
-/// A custodian checks it offline with `qcx verify --withdrawal`. The default receipt file is
+/// A custodian checks it with `qcx verify --withdrawal`. The default receipt file is
 /// withdrawal-<ACCOUNT>-<SHARD>-<ID>.json.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  qcx withdraw 0.5 BTC --to bc1qexample --account 1")]

@@ -1,6 +1,13 @@
 //! Committee changes on a running cluster.
 
 use crate::harness::*;
+use qcx_config::KeyFile;
+use qcx_protocol::committee::OperatorSignature;
+use qcx_protocol::event::Action;
+use qcx_protocol::outcome::{Leaf, Record};
+use qcx_protocol::receipt::Receipt;
+use qcx_protocol::signature::Statement;
+use qcx_protocol::{OperatorId, codec};
 use serde_json::json;
 
 fn propose_change(workspace: &Workspace, name: &str, seat: usize) {
@@ -79,4 +86,65 @@ fn receipts_and_order_ids_survive_key_rotations() {
     workspace.assert_rejection("credit-transfer debit.json", "transfer_already_credited");
     workspace.run_command("transfer 10 USD --from 0 --to 1 --account 2 --receipt new.json");
     workspace.assert_result("verify new.json", json!({"is_valid": true}));
+}
+
+fn sign_as_genesis_committee(
+    workspace: &Workspace,
+    statement: &impl Statement,
+) -> Vec<OperatorSignature> {
+    let cluster_id = workspace.cluster.as_ref().unwrap().genesis.compute_cluster_id();
+    let sign = |&operator: &OperatorId| {
+        let key =
+            KeyFile::load(&workspace.get_path(&format_genesis_key(operator.index()))).unwrap();
+        OperatorSignature { operator, signature: key.to_secret_key().sign(&cluster_id, statement) }
+    };
+    OperatorId::ALL[..3].iter().map(sign).collect()
+}
+
+/// Writes forged.json: the receipt `name` with twice the amount, signed by the genesis keys.
+fn forge_receipt(workspace: &Workspace, name: &str) {
+    let mut receipt: Receipt = serde_json::from_str(&workspace.read_file(name)).unwrap();
+    if let Record::Executed { event, .. } = &mut receipt.update.records[0]
+        && let Action::Withdraw { amount, .. } | Action::TransferOut { amount, .. } =
+            &mut event.action
+    {
+        amount.0 *= 2;
+    }
+    let leaf = codec::encode(&Leaf::Account(receipt.update.clone()));
+    receipt.certificate.header.outcomes_root = receipt.proof.compute_root(&leaf).unwrap();
+    receipt.certificate.signatures =
+        sign_as_genesis_committee(workspace, &receipt.certificate.header);
+    workspace.write_file("forged.json", serde_json::to_string(&receipt).unwrap());
+}
+
+#[test]
+fn custodian_accepts_no_debit_that_retired_keys_forged() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let key = "--key qcx-local/keys/custodian-0.key";
+    workspace.run_command("withdraw 0.5 BTC --to bc1q -a 1 --receipt withdrawal.json");
+    workspace.run_command("transfer 10 USD --from 0 --to 1 -a 2 --receipt debit.json");
+    rotate_keys(&mut workspace, "first", 0);
+    workspace.run_command("withdraw 0.5 BTC --to bc1q -a 1 --receipt fork.json");
+    rotate_keys(&mut workspace, "second", 1);
+
+    workspace.run_command(&format!("verify --withdrawal withdrawal.json {key}"));
+    forge_receipt(&workspace, "withdrawal.json");
+    workspace.assert_result("verify forged.json", json!({"has_current_signers": false}));
+    workspace.assert_error("verify --withdrawal forged.json --offline", 5, "retired signers");
+    let command = format!("verify --withdrawal forged.json {key}");
+    workspace.assert_error(&command, 5, "not in the venue's history");
+
+    forge_receipt(&workspace, "debit.json");
+    workspace.run_command("credit-transfer debit.json --propose credit.json");
+    workspace.run_command(&format!("approve credit.json --yes {key}"));
+    workspace.run_command("credit-transfer forged.json --propose forged-credit.json");
+    workspace.assert_error(&format!("approve forged-credit.json --yes {key}"), 1, "is forged");
+
+    let mut fork: Receipt = serde_json::from_str(&workspace.read_file("fork.json")).unwrap();
+    let certified = &mut fork.committee_changes[0];
+    certified.change.seat = OperatorId::ALL[3];
+    certified.signatures = sign_as_genesis_committee(&workspace, &certified.change);
+    fork.certificate.signatures = sign_as_genesis_committee(&workspace, &fork.certificate.header);
+    workspace.write_file("fork.json", serde_json::to_string(&fork).unwrap());
+    workspace.assert_error("verify fork.json", 5, "different change for epoch 1");
 }

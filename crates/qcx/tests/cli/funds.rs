@@ -15,11 +15,15 @@ fn only_an_executed_withdrawal_is_payable_and_it_has_one_id() {
 
     workspace.cluster = None;
     let withdrawal =
-        workspace.run_command("verify --withdrawal withdrawal-1-0-1.json")["withdrawal"].take();
+        workspace.run_command("verify --withdrawal --offline withdrawal-1-0-1.json")["withdrawal"]
+            .take();
     assert_includes(&withdrawal, json!({"amount": "0.5", "asset": "BTC", "address": "bc1q"}));
-    workspace.assert_result("verify --withdrawal again.json", json!({"withdrawal": withdrawal}));
+    workspace.assert_result(
+        "verify --withdrawal --offline again.json",
+        json!({"withdrawal": withdrawal}),
+    );
     workspace.run_command("verify withdrawal-1-0-2.json");
-    workspace.assert_error("verify --withdrawal withdrawal-1-0-2.json", 5, "do not pay");
+    workspace.assert_error("verify --withdrawal --offline withdrawal-1-0-2.json", 5, "do not pay");
 }
 
 #[test]

@@ -87,7 +87,10 @@ impl Fixture {
         let account = self.client.open_account(account, keys[0].clone());
         let create_event = |action| Event { number: self.client.allocate_number(), action };
         let events: Vec<_> = actions.into_iter().map(create_event).collect();
-        let approvals = keys.iter().map(|key| account.sign_approval(shard, &events, key)).collect();
+        let approvals = keys
+            .iter()
+            .map(|key| account.sign_approval(shard, &events, Timestamp::MAX, key))
+            .collect();
         account
             .submit_approved(shard, events, approvals)
             .into_iter()

@@ -81,7 +81,7 @@ fn fund_account(
         .collect();
     for events in events.chunks(MAX_EVENTS_PER_REQUEST) {
         events.iter().for_each(|event| worker.record_send(id, event, now));
-        let statement = ApprovalStatement { shard, account, events };
+        let statement = ApprovalStatement { shard, account, events, expires_at: Timestamp::MAX };
         let approvals = (context.target.custodian_keys.iter())
             .map(|key| statement.sign(&context.cluster_id, key))
             .collect();
