@@ -3,6 +3,7 @@
 use crate::peers::Lane;
 use crate::shared::{GroupHandle, Shared};
 use procfs::process::{Process, Stat};
+use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::{Digest, GroupId, Height, OperatorId, QUORUM};
 use qcx_replica::checkpoints::CheckpointStatus;
 use qcx_replica::execution::ExecutionStatus;
@@ -20,6 +21,8 @@ pub struct NodeStatus {
     pub cluster_id: Digest,
     pub operator: OperatorId,
     pub operator_name: String,
+    /// All changes since genesis. They prove the keys that signed the groups' evidence.
+    pub committee_changes: Vec<CertifiedCommitteeChange>,
     pub process_id: u32,
     /// Every group is ready, and the node is not stopping.
     pub is_ready: bool,
@@ -150,6 +153,7 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
             [identity.operator.index()]
         .name
         .clone(),
+        committee_changes: identity.committees.get_chain().changes().to_vec(),
         process_id: std::process::id(),
         is_ready: is_node_ready(shared),
         uptime_seconds: shared.clock.elapsed().as_secs_f64(),

@@ -5,6 +5,7 @@ use crate::report::Report;
 use anyhow::{Context as _, Result, ensure};
 use qcx_consensus::{Conflict, Evidence};
 use qcx_node::NodeStatus;
+use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::{Committee, CommitteeChain};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -30,8 +31,7 @@ enum Command {
         #[arg(long = "node", value_name = "HOST:PORT")]
         status_addresses: Vec<String>,
     },
-    /// Verify exported proofs offline, from the genesis and committee files. Exit code 5 if one is
-    /// invalid
+    /// Verify exported proofs offline, from the genesis file alone. Exit code 5 if one is invalid
     Verify {
         /// A file written by `qcx evidence export`
         #[arg(value_name = "FILE")]
@@ -46,17 +46,16 @@ enum Command {
 #[serde(deny_unknown_fields)]
 struct EvidenceFile {
     format_version: u32,
+    /// Prove the keys that joined after genesis.
+    committee_changes: Vec<CertifiedCommitteeChange>,
     proofs: Vec<Evidence>,
 }
 
 pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report> {
-    let chain = match &command {
-        Command::Verify { genesis_path: Some(path), .. } => qcx_config::load_committees(
-            &qcx_config::get_committee_path(path),
-            &qcx_config::load_genesis(path)?,
-        )?,
-        _ => context.load_committees(&context.load_genesis()?)?,
-    };
+    let mut chain = CommitteeChain::from_genesis(&match &command {
+        Command::Verify { genesis_path: Some(path), .. } => qcx_config::load_genesis(path)?,
+        _ => context.load_genesis()?,
+    });
     match command {
         Command::Export { path, mut status_addresses } => {
             if status_addresses.is_empty() {
@@ -65,10 +64,10 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
                     cluster.nodes.iter().map(|node| node.info.status_address.to_string());
                 status_addresses.extend(addresses);
             }
-            export_proofs(&chain, &status_addresses, &path)
+            export_proofs(&mut chain, &status_addresses, &path)
         }
         Command::Verify { path, .. } => {
-            let proofs = verify_file(&chain, read_json(&path)?).map_err(|error| {
+            let proofs = verify_file(&mut chain, read_json(&path)?).map_err(|error| {
                 let (path, cluster_id) = (path.display(), chain.latest().cluster_id);
                 let message = format!("{path} is not evidence for cluster {cluster_id}: {error:#}");
                 Failure::new(FailureKind::InvalidReceipt, message)
@@ -79,7 +78,7 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
     }
 }
 
-fn export_proofs(chain: &CommitteeChain, addresses: &[String], path: &Path) -> Result<Report> {
+fn export_proofs(chain: &mut CommitteeChain, addresses: &[String], path: &Path) -> Result<Report> {
     let (file, mut proofs, mut errors) = (PendingFile::create(path)?, Vec::new(), Vec::new());
     for address in addresses {
         let received = fetch_proofs(chain, address)
@@ -99,11 +98,12 @@ fn export_proofs(chain: &CommitteeChain, addresses: &[String], path: &Path) -> R
         return Ok(Report::new(format!("{warnings}No evidence was found."), json));
     }
     let table = describe_proofs(chain, &proofs);
-    file.write_json(&EvidenceFile { format_version: FORMAT_VERSION, proofs })?;
+    let committee_changes = chain.changes().to_vec();
+    file.write_json(&EvidenceFile { format_version: FORMAT_VERSION, committee_changes, proofs })?;
     Ok(Report::new(format!("{warnings}Saved {}", path.display()), json).merge("\n", table))
 }
 
-fn fetch_proofs(chain: &CommitteeChain, address: &str) -> Result<Vec<Evidence>> {
+fn fetch_proofs(chain: &mut CommitteeChain, address: &str) -> Result<Vec<Evidence>> {
     let status: NodeStatus =
         serde_json::from_str(&qcx_cluster::fetch_endpoint(address, "/status")?)?;
     ensure!(
@@ -111,20 +111,22 @@ fn fetch_proofs(chain: &CommitteeChain, address: &str) -> Result<Vec<Evidence>> 
         "it serves cluster {}",
         status.cluster_id
     );
+    chain.apply_changes(&status.committee_changes).context("committee_changes")?;
     let proofs = status.groups.into_iter().flat_map(|group| group.ordering.evidence);
     verify_proofs(chain, proofs.collect())
 }
 
 fn verify_file(
-    chain: &CommitteeChain,
+    chain: &mut CommitteeChain,
     file: serde_json::Result<EvidenceFile>,
 ) -> Result<Vec<Evidence>> {
-    let EvidenceFile { format_version, proofs } = file?;
+    let EvidenceFile { format_version, committee_changes, proofs } = file?;
     ensure!(
         format_version == FORMAT_VERSION,
         "format_version is {format_version}; expected {FORMAT_VERSION}"
     );
     ensure!(!proofs.is_empty(), "proofs is empty");
+    chain.apply_changes(&committee_changes).context("committee_changes")?;
     verify_proofs(chain, proofs)
 }
 
@@ -152,8 +154,15 @@ fn describe_proofs(chain: &CommitteeChain, proofs: &[Evidence]) -> Report {
             }
             Conflict::Segments([first, _]) => ("segments", first.statement.group, None),
         };
-        let operator = &select_committee(chain, proof).operators[proof.operator.index()].name;
-        json!({"operator": operator, "conflict": conflict, "group": group, "view": view})
+        let operator = &select_committee(chain, proof).operators[proof.operator.index()];
+        json!({
+            "operator": operator.name,
+            "conflict": conflict,
+            "group": group,
+            "view": view,
+            "signing_key": operator.signing_key,
+        })
     });
-    Report::from_rows("proofs", &["operator", "conflict", "group", "view"], rows.collect())
+    let columns = ["operator", "conflict", "group", "view", "signing_key"];
+    Report::from_rows("proofs", &columns, rows.collect())
 }

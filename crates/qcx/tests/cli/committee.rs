@@ -21,7 +21,7 @@ fn format_genesis_key(seat: usize) -> String {
     format!("qcx-local/keys/operator-{seat}-signing.key")
 }
 
-fn rotate_keys(workspace: &mut Workspace, name: &str, seat: usize) {
+pub fn rotate_keys(workspace: &mut Workspace, name: &str, seat: usize) {
     propose_change(workspace, name, seat);
     for key in [1, 2, 3].map(format_genesis_key) {
         workspace.run_command(&format!("committee sign {name}.json --key {key}"));

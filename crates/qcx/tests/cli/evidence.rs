@@ -1,19 +1,21 @@
 //! One operator's node runs in the test process and equivocates.
 
+use crate::committee::rotate_keys;
 use crate::harness::{TIMEOUT, Workspace};
 use qcx_adversary::{Adversary, Strategy};
 use qcx_node::{Node, NodeConfig};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 
-#[test]
-fn equivocation_is_exported_and_verified_offline() {
-    let mut workspace = Workspace::start_funded_cluster();
+const VERIFY_COMMAND: &str =
+    "evidence verify evidence.json --genesis genesis.toml --cluster absent";
+
+/// Makes seat 3 equivocate, writes `evidence.json` and `genesis.toml`, and stops the cluster.
+fn export_evidence(workspace: &mut Workspace) {
     workspace.assert_result("evidence export evidence.json", json!({"proofs": []}));
     assert!(!workspace.get_path("evidence.json").exists());
 
     let cluster = workspace.cluster.as_mut().unwrap();
-    let operator_name = cluster.genesis.operators[3].name.clone();
     cluster.nodes[3].kill().unwrap();
     let mut adversary = Adversary::new(Strategy::Equivocate);
     adversary.set_active(true);
@@ -31,10 +33,30 @@ fn equivocation_is_exported_and_verified_offline() {
     workspace.assert_error("evidence export evidence.json", 6, "Cannot use node");
 
     workspace.write_file("genesis.toml", workspace.read_file("qcx-local/genesis.toml"));
-    let command = "evidence verify evidence.json --genesis genesis.toml --cluster absent";
-    let proofs = workspace.run_command(command)["proofs"].take();
+}
+
+fn assert_accused(workspace: &Workspace, operator_name: &str) {
+    let proofs = workspace.run_command(VERIFY_COMMAND)["proofs"].take();
     assert_eq!(proofs[0]["operator"], operator_name);
     assert!(proofs.as_array().unwrap().iter().all(|proof| proof["operator"] == operator_name));
+}
+
+#[test]
+fn evidence_against_a_later_key_verifies_from_the_genesis_file_alone() {
+    let mut workspace = Workspace::start_funded_cluster();
+    rotate_keys(&mut workspace, "successor", 3);
+    export_evidence(&mut workspace);
+    assert_accused(&workspace, "successor");
+    let altered = workspace.read_file("evidence.json").replace("successor", "other");
+    workspace.write_file("evidence.json", altered);
+    workspace.assert_error(VERIFY_COMMAND, 5, "committee_changes: the signature of operator");
+}
+
+#[test]
+fn equivocation_is_exported_and_verified_offline() {
+    let mut workspace = Workspace::start_funded_cluster();
+    export_evidence(&mut workspace);
+    assert_accused(&workspace, &workspace.cluster.as_ref().unwrap().genesis.operators[3].name);
 
     let original: Value = workspace.read_file("evidence.json").parse().unwrap();
     let (kind, pair) =
@@ -48,6 +70,6 @@ fn equivocation_is_exported_and_verified_offline() {
         let mut altered = original.clone();
         *altered.pointer_mut(pointer).unwrap() = value;
         workspace.write_file("evidence.json", altered.to_string());
-        workspace.assert_error(command, 5, expected_text);
+        workspace.assert_error(VERIFY_COMMAND, 5, expected_text);
     }
 }
