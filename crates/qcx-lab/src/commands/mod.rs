@@ -8,6 +8,7 @@ mod gateway;
 mod load;
 mod markets;
 mod node;
+mod overtakes;
 mod procedure;
 mod simulate;
 
@@ -35,6 +36,8 @@ pub enum Command {
     Simulate(simulate::Arguments),
     /// Measure overtakes and latency under each adversary in the simulator, and print CSV
     Fairness(fairness::Arguments),
+    /// Measure overtakes and latency under one adversary on a local cluster, and print CSV
+    Overtakes(overtakes::Arguments),
 }
 
 impl Command {
@@ -50,6 +53,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
             Self::Fairness(arguments) => fairness::run(arguments),
+            Self::Overtakes(arguments) => overtakes::run(arguments),
         }
     }
 }

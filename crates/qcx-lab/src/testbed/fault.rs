@@ -77,14 +77,25 @@ impl FaultOptions {
         let Some(name) = adversary.and_then(|fault| fault.to_possible_value()) else {
             return Ok(());
         };
+        testbed.install_adversary(self.fault_operator, name.get_name())
+    }
+}
+
+impl Testbed {
+    /// Makes the operator's nodes run the adversary `name`, dormant until `trigger_adversary`.
+    pub fn install_adversary(&mut self, operator: OperatorId, name: &str) -> Result<()> {
         let mut arguments =
-            ["node", "--adversary", name.get_name(), "--trigger-file"].map(Into::into).to_vec();
-        arguments.push(testbed.cluster.directory.join(TRIGGER_FILE).into());
+            ["node", "--adversary", name, "--trigger-file"].map(Into::into).to_vec();
+        arguments.push(self.cluster.directory.join(TRIGGER_FILE).into());
         let command = NodeCommand { executable: std::env::current_exe()?, arguments };
-        for node in testbed.cluster.iter_operator_nodes(self.fault_operator) {
+        for node in self.cluster.iter_operator_nodes(operator) {
             node.command = command.clone();
         }
         Ok(())
+    }
+
+    pub fn trigger_adversary(&self) -> Result<()> {
+        Ok(std::fs::write(self.cluster.directory.join(TRIGGER_FILE), "")?)
     }
 }
 
@@ -147,7 +158,7 @@ impl FaultInjector<'_> {
             | Fault::Reorder
             | Fault::Censor
             | Fault::Equivocate
-            | Fault::Forge => Ok(std::fs::write(testbed.cluster.directory.join(TRIGGER_FILE), "")?),
+            | Fault::Forge => testbed.trigger_adversary(),
         }
     }
 }

@@ -89,7 +89,7 @@ impl Route {
 
 pub struct Testbed {
     pub cluster: Cluster,
-    client_topology: Topology,
+    pub client_topology: Topology,
     proxies: Vec<(Route, Proxy)>,
     /// Declared last, so that it is deleted after the nodes are killed.
     _directory: TempDir,
