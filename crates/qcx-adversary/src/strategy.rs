@@ -41,6 +41,8 @@ pub enum Strategy {
     FrameLeader,
     /// Sends validly signed segments, votes, timeouts, fetches and requests that serve no purpose
     Flood,
+    /// Logs and proposes 256,000 events/s of its own, in large requests
+    InflateBlocks,
     /// All forge-* strategies together
     Forge,
     /// Logs altered copies of clients' requests
@@ -125,14 +127,17 @@ impl Strategy {
             Self::WithholdQuorum => box_all![PartialDelivery::new(Withheld::Quorum)],
             Self::FrameLeader => box_all![
                 FalseLog::new(accuse_victim),
-                Injection::Periodic { request_count: 1 },
+                Injection::Periodic { request_count: 1, event_count: 1 },
                 PartialDelivery::new(Withheld::ProposalAndRequests)
             ],
             Self::Flood => box_all![
                 FalseLog::new(add_expired_entries),
-                Injection::Periodic { request_count: 4 },
+                Injection::Periodic { request_count: 4, event_count: 1 },
                 MessageFlood::default()
             ],
+            Self::InflateBlocks => {
+                box_all![Injection::Periodic { request_count: 1, event_count: 128 }]
+            }
             Self::Forge | Self::ForgeOrders => box_all![Injection::Forged],
             Self::ClientOneReplica | Self::ClientThreeReplicas => {
                 box_all![FalseLog::new(accuse_victim)]

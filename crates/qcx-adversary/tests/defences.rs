@@ -82,6 +82,7 @@ mod order_and_latency_hold_under {
         withhold_quorum: WithholdQuorum ["withheld messages", "withheld receipts"];
         frame_leader: FrameLeader ["false complaints", "injected requests", "withheld messages"];
         flood: Flood ["padded segments", "injected requests", "flood messages"];
+        inflate_blocks: InflateBlocks ["injected requests"];
         forge_orders: ForgeOrders ["forged orders"];
         forge_outcomes: ForgeOutcomes ["forged outcomes", "forged state roots"];
         forge_reads: ForgeReads ["forged reads", "forged lookups"];
@@ -138,6 +139,27 @@ fn leader_that_must_fetch_in_every_view_is_not_excluded() -> TestResult {
     let measurement =
         start_attack(Strategy::ClientThreeReplicas, create_config())?.send_pairs(load)?;
     assert_eq!(measurement.honest_exclusion, 0.0);
+    Ok(())
+}
+
+#[test]
+fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
+    let mut experiment = start_attack(Strategy::InflateBlocks, create_config())?;
+    experiment.send_pairs(create_load(3000))?;
+    let status = &experiment.simulation.get_status(0).unwrap().ordering;
+    let event_count = 128 * status.relayed_request_count;
+    // Each of the three honest replicas grants 20,000 events/s and a debt of 100,000.
+    assert!(event_count <= 3 * (60_000 + 100_000), "{event_count} events were relayed in 3 s");
+    experiment.simulation.finish().map(drop)
+}
+
+/// To its peers, an honest replica that a client floods looks like `InflateBlocks`.
+#[test]
+fn relay_quota_does_not_hold_back_a_log_that_the_horizon_needs() -> TestResult {
+    let mut experiment = start_attack(Strategy::InflateBlocks, create_config())?;
+    experiment.simulation.inject_fault(Fault::Kill(0), Duration::from_secs(60));
+    let measurement = experiment.send_pairs(create_load(2000))?;
+    assert!(measurement.max <= MAX_LATENCY, "{measurement:?}");
     Ok(())
 }
 

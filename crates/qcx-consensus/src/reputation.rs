@@ -36,6 +36,8 @@ struct LeaderRecord {
     excess: Duration,
     /// Whether its latest view reached `STALL_EXCESS`.
     has_stalled: bool,
+    /// When it last gave cause for a complaint.
+    offended_at: Timestamp,
     complaint_end: Timestamp,
     complaint_period: Duration,
 }
@@ -117,6 +119,7 @@ impl Reputation {
     /// Complains for a period that doubles on each repeat and resets after long good behaviour.
     pub fn start_complaint(&mut self, operator: OperatorId, now: Timestamp) {
         let record = &mut self.leaders[operator.index()];
+        record.offended_at = now;
         if now < record.complaint_end {
             return;
         }
@@ -128,9 +131,10 @@ impl Reputation {
         record.complaint_end = now + record.complaint_period;
     }
 
-    /// The peer of `own_operator` whose complaint runs longest.
+    /// Of the peers of `own_operator` with a running complaint, the one that offended last.
     pub fn get_complaint(&self, own_operator: OperatorId, now: Timestamp) -> Option<OperatorId> {
-        let get_end = |operator: &OperatorId| self.leaders[operator.index()].complaint_end;
-        own_operator.peers().into_iter().filter(|peer| get_end(peer) > now).max_by_key(get_end)
+        let get_record = |operator: &OperatorId| self.leaders[operator.index()];
+        (own_operator.peers().into_iter().filter(|peer| get_record(peer).complaint_end > now))
+            .max_by_key(|peer| get_record(peer).offended_at)
     }
 }

@@ -55,3 +55,14 @@ fn complaint_ends_after_the_stalls_do() {
     let get_stall = |turn| Duration::from_millis(if (100..110).contains(&turn) { 30 } else { 0 });
     assert_eq!(run_views(get_stall).1, Duration::from_secs(5));
 }
+
+#[test]
+fn longer_complaint_does_not_hide_a_later_offence() {
+    let (mut reputation, start) = (Reputation::default(), Timestamp(1 << 60));
+    let other = OperatorId::ALL[1];
+    for (seconds, offender) in [(0, other), (6, other), (7, SUSPECT), (8, other)] {
+        let now = start + Duration::from_secs(seconds);
+        reputation.start_complaint(offender, now);
+        assert_eq!(reputation.get_complaint(OBSERVER, now), Some(offender));
+    }
+}

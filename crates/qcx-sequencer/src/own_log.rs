@@ -15,25 +15,30 @@ struct SealedSegment {
 #[derive(Debug)]
 pub struct OwnLog {
     incarnation: u64,
-    committed_tip: LogTip,
+    /// Precedes `segments`. It is committed, or was certified when the incarnation was opened.
+    base_tip: LogTip,
     segments: VecDeque<SealedSegment>,
     unsealed: Vec<Entry>,
     watermark: Timestamp,
 }
 
 impl OwnLog {
-    /// Opens an incarnation on top of `committed_tip`. `incarnation` must not have been used.
-    pub fn new(incarnation: u64, committed_tip: LogTip) -> Self {
+    /// Opens an incarnation on top of `base_tip`. `incarnation` must not have been used.
+    pub fn new(incarnation: u64, base_tip: LogTip) -> Self {
         let (segments, unsealed) = (VecDeque::new(), Vec::new());
-        Self { incarnation, committed_tip, segments, unsealed, watermark: Timestamp::ZERO }
+        Self { incarnation, base_tip, segments, unsealed, watermark: Timestamp::ZERO }
     }
 
     pub fn watermark(&self) -> Timestamp {
         self.watermark
     }
 
+    pub fn base_tip(&self) -> &LogTip {
+        &self.base_tip
+    }
+
     pub fn tip(&self) -> LogTip {
-        self.segments.back().map_or(self.committed_tip, |sealed| sealed.tip)
+        self.segments.back().map_or(self.base_tip, |sealed| sealed.tip)
     }
 
     pub fn has_unsealed_entries(&self) -> bool {
@@ -71,10 +76,10 @@ impl OwnLog {
 
     /// The number of uncommitted segments up to `tip`, or `None` if `tip` is not on this log.
     fn count_segments_until(&self, tip: &LogTip) -> Option<usize> {
-        if *tip == self.committed_tip {
+        if *tip == self.base_tip {
             return Some(0);
         }
-        let count = tip.segment_count.checked_sub(self.committed_tip.segment_count)? as usize;
+        let count = tip.segment_count.checked_sub(self.base_tip.segment_count)? as usize;
         (self.segments.get(count.checked_sub(1)?)?.tip == *tip).then_some(count)
     }
 
@@ -100,9 +105,11 @@ impl OwnLog {
     /// Drops the segments up to `tip`. Returns false if another incarnation's fork was committed.
     #[must_use]
     pub fn commit_tip(&mut self, tip: &LogTip) -> bool {
-        let Some(count) = self.count_segments_until(tip) else { return false };
+        let Some(count) = self.count_segments_until(tip) else {
+            return tip.segment_count < self.base_tip.segment_count;
+        };
         self.segments.drain(..count);
-        self.committed_tip = *tip;
+        self.base_tip = *tip;
         true
     }
 }

@@ -70,6 +70,9 @@ impl Simulation {
         let probe =
             self.submit_order(0, nodes.iter().take(2).map(|&node| OperatorId::ALL[node]).collect());
         self.wait_for_receipt(probe, LIVENESS_LIMIT)?;
+        let latency_ms = (self.now() + LIVENESS_LIMIT - deadline).as_millis();
+        self.statistics.add_count("liveness probes over 1 s", (latency_ms > 1000).into());
+        self.statistics.add_count("liveness probes over 1.5 s", (latency_ms > 1500).into());
         let is_drained = self.run_until(deadline - self.now(), |simulation| {
             let pending = simulation.checker.list_pending_requests();
             backlog.retain(|key| pending.contains(key));

@@ -16,8 +16,8 @@ pub enum Injection {
     Forged,
     /// Copies each request of the victim for the operator's own account.
     Racing,
-    /// Signs `request_count` valid requests in each `INJECTION_INTERVAL`.
-    Periodic { request_count: u64 },
+    /// Signs `request_count` valid requests of `event_count` events in each `INJECTION_INTERVAL`.
+    Periodic { request_count: u64, event_count: u64 },
 }
 
 fn sign_request(request: Request, context: &AttackContext) -> Option<AdmittedRequest> {
@@ -51,7 +51,7 @@ impl Attack for Injection {
     }
 
     fn create_input(&mut self, context: &mut AttackContext) -> Option<OrderingInput> {
-        let Self::Periodic { request_count } = *self else { return None };
+        let Self::Periodic { request_count, event_count } = *self else { return None };
         if !context.start_interval(INJECTION_INTERVAL) {
             return None;
         }
@@ -59,7 +59,9 @@ impl Attack for Injection {
         let mut shards = (0..=u16::MAX).map(ShardId);
         let shard =
             shards.find(|&shard| replica.genesis.get_group(shard) == Some(replica.group))?;
-        let requests = (0..request_count).map(OrderNumber).filter_map(|number| {
+        let requests = (0..request_count).filter_map(|index| {
+            let numbers = (index * event_count..(index + 1) * event_count).map(OrderNumber);
+            let action = Action::CancelAll { pair: PairId(0) };
             context.count_action("injected requests");
             let request = Request {
                 shard,
@@ -67,7 +69,7 @@ impl Attack for Injection {
                 key: replica.signing_key.public_key(),
                 after: None,
                 expires_at: context.now + Duration::from_secs(3),
-                events: vec![Event { number, action: Action::CancelAll { pair: PairId(0) } }],
+                events: numbers.map(|number| Event { number, action: action.clone() }).collect(),
                 approvals: Vec::new(),
             };
             sign_request(request, context)

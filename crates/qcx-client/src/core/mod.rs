@@ -47,7 +47,7 @@ use submissions::Submissions;
 /// Resolution of deadlines, backoffs and timeouts. No timer is on the path of a healthy request.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Applies while submissions are pending, to detect a step of shard time or a dead connection.
-const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A client for any number of accounts and keys, with one connection per node.
 ///

@@ -42,6 +42,8 @@ impl Ordering {
         self.reporting.has_admitted = true;
         if self.is_accepting() {
             let max_expiry = self.arrival.expiry_limit.get_limit(self.now);
+            let event_counts = requests.iter().map(|admitted| admitted.request.events.len());
+            self.relay.quota.credit_admission(event_counts.sum());
             // Requests of one socket read share a time. Distinct timestamps keep their order.
             for (index, AdmittedRequest { request, received_at }) in (0..).zip(requests) {
                 if request.expires_at > max_expiry {
@@ -67,10 +69,17 @@ impl Ordering {
         }
     }
 
-    /// Starts a new incarnation on the committed tip, and logs the pool's requests again.
+    /// This replica's tip in the highest certified cut, unless a block is missing.
+    pub(super) fn find_certified_tip(&mut self) -> Option<LogTip> {
+        let cut = self.tree.compute_cut(self.pacemaker.high_qc().block())?;
+        Some(cut[self.context.operator.index()])
+    }
+
+    /// Starts a new incarnation on the tip that leaders extend, and logs the pool's requests again.
     pub(super) fn reopen_arrival_log(&mut self) {
         let committed_tip = self.tree.root_cut()[self.context.operator.index()];
-        self.arrival.own_log = OwnLog::new(self.rng.next_u64(), committed_tip);
+        let base_tip = self.find_certified_tip().unwrap_or(committed_tip);
+        self.arrival.own_log = OwnLog::new(self.rng.next_u64(), base_tip);
         self.pool.remove_matching(|key| self.chain.sequencer.is_settled(key));
         let log_clock = self.now + self.arrival.clock_offset;
         let mut keys = self.pool.list_keys_by_arrival();
@@ -117,7 +126,7 @@ impl Ordering {
         {
             return Ok(());
         }
-        let fetch_at = self.schedule_fetch();
+        let fetch_at = self.schedule_segment_fetch(&signed.segment);
         let peer_log = &mut self.arrival.peer_logs[author.index()];
         if let Some(replaced) = peer_log.insert_segment(signed.clone(), fetch_at) {
             let pair = [replaced, signed].map(|segment| Signed {
@@ -142,6 +151,10 @@ impl Ordering {
     }
 
     pub(super) fn poll_arrival_log(&mut self) {
+        // Until a certified segment of an earlier incarnation commits, the horizon would lack this log.
+        if self.find_certified_tip().is_some_and(|tip| !self.arrival.own_log.contains_tip(&tip)) {
+            self.reopen_arrival_log();
+        }
         let interval = Duration::from_micros(self.config.segment_interval_us);
         if self.needs_segment() && self.check_deadline(self.arrival.sealed_at + interval) {
             self.seal_segment();
@@ -180,9 +193,11 @@ impl Ordering {
         has_passed
     }
 
-    /// Publishes pending entries at once, because a leader is about to choose its cut.
+    /// Publishes pending entries and a changed complaint, because a leader is about to choose its cut.
     pub(super) fn flush_arrival_log(&mut self) {
-        if self.arrival.own_log.has_unsealed_entries() && self.arrival.own_log.can_seal() {
+        let own_log = &self.arrival.own_log;
+        let is_complaint_stale = own_log.tip().complaint != self.select_complaint();
+        if (own_log.has_unsealed_entries() || is_complaint_stale) && own_log.can_seal() {
             self.seal_segment();
         }
     }
@@ -221,12 +236,8 @@ impl Ordering {
         if !self.peers[peer.index()].has_service_budget(self.now) {
             return Ok(());
         }
-        let (own_log, cut) = (&self.arrival.own_log, self.tree.root_cut());
-        let start = if own_log.contains_tip(held_tip) {
-            held_tip
-        } else {
-            &cut[self.context.operator.index()]
-        };
+        let own_log = &self.arrival.own_log;
+        let start = if own_log.contains_tip(held_tip) { held_tip } else { own_log.base_tip() };
         let segments: Vec<_> = own_log.list_successors(start).cloned().collect();
         let mut byte_count = 0;
         for signed in segments {

@@ -20,6 +20,7 @@ mod pool;
 mod proposing;
 mod recovery;
 mod relay;
+mod relay_quota;
 mod repair;
 mod reporting;
 mod view_change;

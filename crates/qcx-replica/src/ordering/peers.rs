@@ -101,11 +101,13 @@ impl Ordering {
         }
     }
 
-    /// The peer that should not lead: a dead or lagging one, or else a slow or lying one.
+    /// The peer that should not lead: a dead or lagging one, else a slow or lying one, else one
+    /// whose proposals would overdraw its relay quota further.
     pub(super) fn select_complaint(&self) -> Option<OperatorId> {
-        let mut peers = self.context.operator.peers().into_iter();
-        (peers.find(|peer| !self.peers[peer.index()].is_responsive(self.now)))
+        let peers = self.context.operator.peers();
+        (peers.into_iter().find(|peer| !self.peers[peer.index()].is_responsive(self.now)))
             .or_else(|| self.reputation.get_complaint(self.context.operator, self.now))
+            .or_else(|| peers.into_iter().find(|&peer| self.relay.is_over_quota(peer)))
             .filter(|_| self.config.leader_reputation)
     }
 

@@ -5,6 +5,9 @@ use qcx_protocol::SignedRequest;
 use qcx_sequencer::RequestKey;
 use std::collections::hash_map::Entry;
 
+/// One block can release the union of three honest pools, and must fit in `MAX_PEER_FRAME_BYTES`.
+const MAX_POOL_BYTES: usize = crate::stage::MAX_PEER_FRAME_BYTES / 4;
+
 #[derive(Debug)]
 pub(super) struct PooledRequest {
     pub request: SignedRequest,
@@ -17,6 +20,7 @@ pub(super) struct PooledRequest {
 pub(super) struct RequestPool {
     requests: HashMap<RequestKey, PooledRequest>,
     event_count: u64,
+    byte_count: usize,
     arrival_count: u64,
 }
 
@@ -27,6 +31,11 @@ impl RequestPool {
 
     pub fn event_count(&self) -> u64 {
         self.event_count
+    }
+
+    /// Whether admission and the fetches for peers' logs must pause.
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= MAX_POOL_BYTES
     }
 
     pub fn get(&self, key: &RequestKey) -> Option<&SignedRequest> {
@@ -40,18 +49,21 @@ impl RequestPool {
         entry.insert(PooledRequest { request: request.clone(), log_sequence, arrival_index });
         self.arrival_count += 1;
         self.event_count += request.events.len() as u64;
+        self.byte_count += request.as_bytes().len();
         true
     }
 
     pub fn remove(&mut self, key: &RequestKey) -> Option<PooledRequest> {
         let pooled = self.requests.remove(key)?;
         self.event_count -= pooled.request.events.len() as u64;
+        self.byte_count -= pooled.request.as_bytes().len();
         Some(pooled)
     }
 
     pub fn remove_matching(&mut self, is_match: impl Fn(&RequestKey) -> bool) {
         for (_, pooled) in self.requests.extract_if(|key, _| is_match(key)) {
             self.event_count -= pooled.request.events.len() as u64;
+            self.byte_count -= pooled.request.as_bytes().len();
         }
         self.requests.shrink_to(4 * self.requests.len().max(2048));
     }

@@ -1,22 +1,17 @@
 //! Fetches, verifies and logs the requests that peers have logged and this replica lacks.
 
 use super::message::PeerError;
+use super::relay_quota::RelayQuota;
 use super::{Ordering, OrderingMessage};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::signature::{SignatureDomain, verify_batch};
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
-use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey};
+use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
 use std::time::Duration;
 
 const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
-/// Fetches that one peer can cause by itself, per second and as a burst.
-const QUOTA_PER_SECOND: f64 = 20_000.0;
-const MAX_QUOTA: f64 = 100_000.0;
-const BYTES_PER_QUOTA_UNIT: usize = 256;
-/// Relay pauses at this pool size, which only a long stall under a liar's flood reaches.
-const MAX_POOL_EVENTS: u64 = 4_000_000;
 
 #[derive(Clone, Copy)]
 struct Fetch {
@@ -26,28 +21,30 @@ struct Fetch {
     sent_at: Timestamp,
 }
 
+impl Fetch {
+    fn record_holder(&mut self, peer: OperatorId, quota: &mut RelayQuota) {
+        if peer != self.source && !std::mem::replace(&mut self.is_vouched, true) {
+            quota.refund_fetch(self.source);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Relay {
     pub relayed_count: u64,
     fetches: HashMap<RequestKey, Fetch>,
     next_scan_at: Option<Timestamp>,
     scanned_at: Timestamp,
-    /// Remaining units by peer. What one peer spends is credited to the others, so the
-    /// quota binds only a peer that needs far more relays than any other.
-    quotas: [f64; OPERATOR_COUNT],
-}
-
-/// The quota that a request costs beyond the unit for its key.
-fn compute_body_cost(request: &SignedRequest) -> usize {
-    (request.events.len() - 1).max(request.as_bytes().len() / BYTES_PER_QUOTA_UNIT)
+    pub quota: RelayQuota,
+    /// While a peer is in debt: a request that waits for the horizon, and since when.
+    awaited_request: Option<(RequestKey, Timestamp)>,
+    /// The quota is suspended, because the horizon needs the log of a peer in debt.
+    is_horizon_stalled: bool,
 }
 
 impl Relay {
-    fn charge_quota(&mut self, peer: OperatorId, cost: usize) {
-        for (index, quota) in self.quotas.iter_mut().enumerate() {
-            let change = if index == peer.index() { -(cost as f64) } else { cost as f64 };
-            *quota = MAX_QUOTA.min(*quota + change);
-        }
+    pub fn is_over_quota(&self, peer: OperatorId) -> bool {
+        self.quota.has_debt(peer) && !self.is_horizon_stalled
     }
 
     fn schedule_scan(&mut self, time: Timestamp) {
@@ -66,6 +63,18 @@ impl Ordering {
         fetch_at
     }
 
+    /// A request that was already fetched from another peer in vain is not about to arrive.
+    pub(super) fn schedule_segment_fetch(&mut self, segment: &Segment) -> Timestamp {
+        let fetches = &self.relay.fetches;
+        if fetches.is_empty()
+            || !segment.entries().iter().any(|entry| fetches.contains_key(&entry.key))
+        {
+            return self.schedule_fetch();
+        }
+        self.relay.schedule_scan(self.now);
+        self.now
+    }
+
     pub(super) fn poll_relay(&mut self) {
         let Some(scan_at) = self.relay.next_scan_at else { return };
         if self.is_lagging()
@@ -75,19 +84,48 @@ impl Ordering {
         }
         let (now, retry_interval) = (self.now, self.get_base_timeout() / 2);
         let elapsed = now - std::mem::replace(&mut self.relay.scanned_at, now);
-        for quota in &mut self.relay.quotas {
-            *quota = MAX_QUOTA.min(*quota + elapsed.as_secs_f64() * QUOTA_PER_SECOND);
-        }
+        self.relay.quota.credit_time(elapsed);
+        self.detect_stalled_horizon();
         self.relay.next_scan_at = None;
+        let mut has_fetched = false;
         for peer in self.context.operator.peers() {
             let keys = self.collect_missing_keys(peer, retry_interval);
             if !keys.is_empty() {
                 self.send_message(peer, OrderingMessage::FetchRequests(keys));
+                has_fetched = true;
             }
+        }
+        if has_fetched {
+            self.record_holders();
         }
         if let Some(scan_at) = self.relay.next_scan_at {
             self.check_deadline(scan_at.max(now + SCAN_INTERVAL));
         }
+    }
+
+    /// Finds second holders in the segments that are not due yet or whose author is in debt.
+    fn record_holders(&mut self) {
+        let Self { pool, chain, relay, arrival, .. } = self;
+        for (peer, log) in OperatorId::ALL.into_iter().zip(&mut arrival.peer_logs) {
+            let checks = log.resume_checks(|key| chain.is_available(pool, key));
+            for entry in checks.flat_map(|check| check.unchecked_entries()).take(MAX_FETCH_KEYS) {
+                if let Some(fetch) = relay.fetches.get_mut(&entry.key) {
+                    fetch.record_holder(peer, &mut relay.quota);
+                }
+            }
+        }
+    }
+
+    /// A client can put an honest peer in debt while a liar withholds the only other watermark.
+    fn detect_stalled_horizon(&mut self) {
+        let cutoff = self.now - self.get_base_timeout();
+        let (relay, sequencer) = (&mut self.relay, &self.chain.sequencer);
+        let has_debtor = OperatorId::ALL.into_iter().any(|peer| relay.quota.has_debt(peer));
+        relay.awaited_request.take_if(|(key, _)| !has_debtor || sequencer.is_settled(key));
+        if has_debtor && relay.awaited_request.is_none() {
+            relay.awaited_request = sequencer.iter_scheduled_keys().min().zip(Some(self.now));
+        }
+        relay.is_horizon_stalled = relay.awaited_request.is_some_and(|(_, time)| time < cutoff);
     }
 
     /// Forgets unanswered fetches.
@@ -117,9 +155,14 @@ impl Ordering {
         peer: OperatorId,
         retry_interval: Duration,
     ) -> Vec<RequestKey> {
-        let Self { pool, chain, relay, arrival, view_state, now, .. } = self;
+        let Self { pool, chain, relay, arrival, view_state, pacemaker, now, .. } = self;
         let is_available = |key: &RequestKey| chain.is_available(pool, key);
-        let has_quota = relay.quotas[peer.index()] > 0.0 && pool.event_count() < MAX_POOL_EVENTS;
+        let has_quota = !relay.is_over_quota(peer) && !pool.is_full();
+        if has_quota {
+            relay.quota.allow_log_bodies(peer);
+        } else if view_state.candidates.iter().any(|candidate| candidate.author == peer) {
+            relay.quota.allow_proposal_bodies(peer, pacemaker.view());
+        }
         let candidates =
             view_state.candidates.iter_mut().filter(|candidate| candidate.author == peer);
         let proposal_checks = candidates.flat_map(|candidate| &mut candidate.checks);
@@ -139,17 +182,19 @@ impl Ordering {
                 {
                     let new_fetch = Fetch { source: peer, is_vouched: false, sent_at: *now };
                     let fetch = relay.fetches.entry(entry.key).or_insert(new_fetch);
-                    fetch.is_vouched |= fetch.source != peer;
+                    fetch.record_holder(peer, &mut relay.quota);
+                    if !fetch.is_vouched {
+                        relay.quota.charge_fetch(peer);
+                    }
                     fetch.sent_at = *now;
                     keys.push(entry.key);
                 }
             }
             relay.schedule_scan(check.fetch_at);
         }
-        if !has_quota {
+        if !has_quota || relay.quota.has_debt(peer) {
             relay.schedule_scan(*now + 4 * SCAN_INTERVAL);
         }
-        relay.charge_quota(peer, keys.len());
         keys
     }
 
@@ -163,11 +208,17 @@ impl Ordering {
             let key = RequestKey::from(request);
             let Some(fetch) = self.relay.fetches.remove(&key) else { return false };
             if !fetch.is_vouched && !self.chain.is_available(&self.pool, &key) {
+                if !self.relay.quota.charge_body(sender, request) {
+                    self.relay.fetches.insert(key, fetch);
+                    return false;
+                }
                 unverified.push(request.clone());
             }
             true
         });
-        self.relay.charge_quota(sender, unverified.iter().map(compute_body_cost).sum());
+        if self.relay.quota.has_debt(sender) {
+            self.relay.schedule_scan(self.now);
+        }
         let items: Vec<_> = unverified.iter().map(SignedRequest::as_signed_bytes).collect();
         let cluster_id = &self.context.cluster_id;
         if !verify_batch(SignatureDomain::Request, cluster_id, &items, &mut self.rng) {

@@ -32,6 +32,7 @@ impl Ordering {
     pub(super) fn is_accepting(&self) -> bool {
         self.is_voting()
             && !self.is_lagging()
+            && !self.pool.is_full()
             && self.count_backlog_events() < MAX_BACKLOG_EVENTS
             && self.chain.count_events_above(self.chain.archived_height) < MAX_UNARCHIVED_EVENTS
     }

@@ -68,3 +68,17 @@ fn slow_operator_is_excluded_and_returns_after_it_recovers() -> TestResult {
     assert_eq!(get_excluded(&simulation), None);
     simulation.finish().map(drop)
 }
+
+#[test]
+fn complaint_is_withdrawn_without_a_new_request() -> TestResult {
+    let mut simulation = start_simulation(7)?;
+    simulation.inject_fault(Fault::DamageDisk(3, DiskDamage::Wipe), SECOND);
+    commit_orders(&mut simulation, 5)?;
+    assert!(simulation.run_until(SECOND / 2, |simulation| get_excluded(simulation).is_some())?);
+    // The empty disk of node 2 then makes the others run views in which they have nothing to log.
+    simulation.run_for(2 * SECOND)?;
+    simulation.inject_fault(Fault::DamageDisk(2, DiskDamage::Wipe), Duration::ZERO);
+    simulation.run_for(SECOND)?;
+    assert_ne!(get_excluded(&simulation), Some(OperatorId::ALL[3]));
+    simulation.finish().map(drop)
+}

@@ -5,6 +5,9 @@ use qcx_protocol::ShardId;
 use qcx_replica::PeerMessage;
 use qcx_replica::audit::audit_group;
 use qcx_replica::ordering::OrderingMessage;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 /// Restarts the node with an empty disk, and withholds the first blocks from it.
@@ -166,6 +169,32 @@ fn late_detection_of_a_rollback_discards_the_queued_timeout() -> TestResult {
     });
     simulation.run_for(SECOND)?;
     assert!(!get_status(&simulation, 1).ordering.is_voting);
+    simulation.heal_faults();
+    simulation.finish().map(drop)
+}
+
+/// Only odd views get a QC, so node 0's old segments are certified and do not commit.
+#[test]
+fn restarted_log_continues_from_certified_segments_before_they_commit() -> TestResult {
+    let mut simulation = start_simulation(9)?;
+    simulation.run_for(SECOND)?;
+    let proposed_incarnations = Rc::new(RefCell::new(BTreeSet::new()));
+    let incarnations = proposed_incarnations.clone();
+    simulation.set_message_filter(move |_, _, message| {
+        let PeerMessage::Ordering(OrderingMessage::Proposal(proposal)) = message else {
+            return true;
+        };
+        let segments = proposal.block.extensions[0].iter();
+        incarnations.borrow_mut().extend(segments.map(|segment| segment.incarnation()));
+        proposal.block.view % 2 == 1
+    });
+    simulation.submit_order(0, OperatorSet::ALL);
+    simulation.run_for(SECOND / 2)?;
+    let height = get_status(&simulation, 1).ordering.committed_height;
+    simulation.inject_fault(Fault::Kill(0), Duration::ZERO);
+    simulation.run_for(SECOND)?;
+    assert_eq!(get_status(&simulation, 1).ordering.committed_height, height);
+    assert_eq!(proposed_incarnations.borrow().len(), 2);
     simulation.heal_faults();
     simulation.finish().map(drop)
 }

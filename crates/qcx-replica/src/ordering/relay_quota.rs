@@ -1,0 +1,120 @@
+//! Limits the requests that one peer alone can make this replica fetch, verify and execute.
+//!
+//! A peer's log is fetched while its balance is positive. Its proposal is always fetched, because
+//! a client can exhaust an honest leader's quota too, but may overdraw the balance only by
+//! `OVERDRAFT` per view. A peer in debt draws a complaint, so it soon stops leading.
+
+use qcx_consensus::View;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
+use std::time::Duration;
+
+/// In units, like the other constants. A unit is one event, or `BYTES_PER_UNIT` of a large request.
+const UNITS_PER_SECOND: f64 = 20_000.0;
+const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
+/// Bounds both the balance and the debt.
+const MAX_BALANCE: f64 = 100_000.0;
+const OVERDRAFT: f64 = 32_768.0;
+const BYTES_PER_UNIT: usize = 256;
+
+#[derive(Clone, Copy, Default)]
+struct PeerQuota {
+    balance: f64,
+    /// The units of bodies that are still accepted from the peer.
+    body_allowance: f64,
+    proposal_view: View,
+}
+
+impl PeerQuota {
+    fn add_units(&mut self, unit_count: f64) {
+        self.balance = (self.balance + unit_count).clamp(-MAX_BALANCE, MAX_BALANCE);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RelayQuota {
+    peers: [PeerQuota; OPERATOR_COUNT],
+}
+
+impl RelayQuota {
+    pub fn has_debt(&self, peer: OperatorId) -> bool {
+        self.peers[peer.index()].balance < 0.0
+    }
+
+    pub fn credit_time(&mut self, elapsed: Duration) {
+        let unit_count = elapsed.as_secs_f64() * UNITS_PER_SECOND;
+        self.peers.iter_mut().for_each(|quota| quota.add_units(unit_count));
+    }
+
+    /// Under load, the replicas admit different requests. Relays earn no credit, because a liar's
+    /// requests are relayed between the honest replicas too.
+    pub fn credit_admission(&mut self, event_count: usize) {
+        let unit_count = event_count as f64 * UNITS_PER_ADMITTED_EVENT;
+        self.peers.iter_mut().for_each(|quota| quota.add_units(unit_count));
+    }
+
+    pub fn charge_fetch(&mut self, peer: OperatorId) {
+        self.peers[peer.index()].add_units(-1.0);
+    }
+
+    pub fn refund_fetch(&mut self, peer: OperatorId) {
+        self.peers[peer.index()].add_units(1.0);
+    }
+
+    /// Called before a fetch for the peer's log. The sizes of the bodies are not known yet.
+    pub fn allow_log_bodies(&mut self, peer: OperatorId) {
+        let quota = &mut self.peers[peer.index()];
+        quota.body_allowance = quota.balance.max(0.0) + OVERDRAFT;
+    }
+
+    /// Called before a fetch for the peer's proposal in `view`.
+    pub fn allow_proposal_bodies(&mut self, peer: OperatorId, view: View) {
+        if std::mem::replace(&mut self.peers[peer.index()].proposal_view, view) != view {
+            self.allow_log_bodies(peer);
+        }
+    }
+
+    /// Returns false, and charges nothing, if `request` exceeds the sender's allowance.
+    pub fn charge_body(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
+        let quota = &mut self.peers[sender.index()];
+        let unit_count =
+            request.events.len().max(1 + request.as_bytes().len() / BYTES_PER_UNIT) as f64;
+        if quota.body_allowance < unit_count {
+            return false;
+        }
+        quota.body_allowance -= unit_count;
+        // The fetch has paid for the first unit.
+        quota.add_units(1.0 - unit_count);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::event::{Action, Event};
+    use qcx_protocol::request::Request;
+    use qcx_protocol::*;
+
+    #[test]
+    fn leader_in_debt_supplies_one_overdraft_per_view() {
+        let (key, action) = (SecretKey::from_seed(&[1; 32]), Action::CancelAll { pair: PairId(0) });
+        let create_event = |number| Event { number: OrderNumber(number), action: action.clone() };
+        let request = Request {
+            shard: ShardId(0),
+            account: AccountId(0),
+            key: key.public_key(),
+            after: None,
+            expires_at: Timestamp::MAX,
+            events: (0..256).map(create_event).collect(),
+            approvals: Vec::new(),
+        };
+        let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
+        let (mut quota, leader) = (RelayQuota::default(), OperatorId::ALL[1]);
+        for (view, expected_count) in [(1, 128), (1, 0), (5, 128)] {
+            quota.allow_proposal_bodies(leader, view);
+            let accepted = (0..1000).filter(|_| quota.charge_body(leader, &request));
+            assert_eq!(accepted.count(), expected_count, "view {view}");
+            assert!(quota.has_debt(leader));
+        }
+    }
+}
