@@ -213,3 +213,15 @@ fn resubmissions_return_their_original_receipts_from_the_archive() {
 fn recovery_from_two_lost_disks_loses_no_receipt() {
     run_procedure("two-lost-disks");
 }
+
+#[test]
+fn overtakes_are_counted_for_each_gap() {
+    let output = Lab::new()
+        .run_command("overtakes --adversary reorder --gap-us 0,2000 --pairs 50 --rate 100");
+    let rows: Vec<Vec<_>> = output.lines().skip(1).map(|line| line.split(',').collect()).collect();
+    assert_eq!(rows.len(), 2);
+    for (row, gap_us) in rows.iter().zip(["0", "2000"]) {
+        assert_eq!(row[..3], ["reorder", gap_us, "50"]);
+        assert!(row[3].parse::<usize>().unwrap() < 50, "{output}");
+    }
+}

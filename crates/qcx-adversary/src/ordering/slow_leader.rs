@@ -3,7 +3,7 @@
 use super::{Attack, AttackContext};
 use qcx_consensus::compute_tolerated_delay;
 use qcx_protocol::OperatorId;
-use qcx_replica::ordering::{OrderingConfig, OrderingMessage};
+use qcx_replica::ordering::OrderingMessage;
 use std::time::Duration;
 
 const STALL_INTERVAL: Duration = Duration::from_millis(300);
@@ -21,8 +21,8 @@ impl SlowLeader {
         let baseline = Duration::from_micros(delays.into_iter().fold(0, u64::max));
         match self {
             Self::BelowTimeout => {
-                let minimum = Duration::from_millis(OrderingConfig::default().min_view_timeout_ms);
-                (4 * baseline).max(minimum).mul_f64(0.95) - baseline
+                let timeout = Duration::from_micros(context.status.base_timeout_us);
+                timeout.mul_f64(0.95).saturating_sub(baseline)
             }
             Self::BelowThreshold => (compute_tolerated_delay(baseline) - baseline).mul_f64(0.9),
             Self::Intermittent if context.start_interval(STALL_INTERVAL) => 2 * baseline,

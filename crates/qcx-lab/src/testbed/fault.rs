@@ -27,6 +27,9 @@ pub enum Fault {
     Censor,
     Equivocate,
     Forge,
+    WithholdQuorum,
+    Flood,
+    InflateBlocks,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -158,7 +161,10 @@ impl FaultInjector<'_> {
             | Fault::Reorder
             | Fault::Censor
             | Fault::Equivocate
-            | Fault::Forge => testbed.trigger_adversary(),
+            | Fault::Forge
+            | Fault::WithholdQuorum
+            | Fault::Flood
+            | Fault::InflateBlocks => testbed.trigger_adversary(),
         }
     }
 }

@@ -29,6 +29,9 @@ pub struct OrderingConfig {
     /// Whether to drop a peer's log segments beyond twice the rate of real requests. Disable it
     /// only to measure its effect; see journal/byzantine-defences.md.
     pub log_quota: bool,
+    /// Whether to limit the requests that only one peer holds. Disable it only to measure its
+    /// effect; see journal/byzantine-defences.md.
+    pub relay_quota: bool,
 }
 
 impl Default for OrderingConfig {
@@ -42,6 +45,7 @@ impl Default for OrderingConfig {
             lost_peer: None,
             block_repair: true,
             log_quota: true,
+            relay_quota: true,
         }
     }
 }

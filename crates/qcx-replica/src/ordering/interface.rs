@@ -96,6 +96,8 @@ pub struct OrderingStatus {
     pub epoch: Epoch,
     pub committed_height: Height,
     pub view_timeout_count: u64,
+    /// The adaptive view timeout, before backoff.
+    pub base_timeout_us: u64,
     pub pending_request_count: u64,
     pub relayed_request_count: u64,
     /// The operator that is out of the leader rotation.

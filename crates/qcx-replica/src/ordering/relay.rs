@@ -38,13 +38,12 @@ pub(super) struct Relay {
     pub quota: RelayQuota,
     /// While a peer is in debt: a request that waits for the horizon, and since when.
     awaited_request: Option<(RequestKey, Timestamp)>,
-    /// The quota is suspended, because the horizon needs the log of a peer in debt.
-    is_horizon_stalled: bool,
+    is_quota_suspended: bool,
 }
 
 impl Relay {
     pub fn is_over_quota(&self, peer: OperatorId) -> bool {
-        self.quota.has_debt(peer) && !self.is_horizon_stalled
+        self.quota.has_debt(peer) && !self.is_quota_suspended
     }
 
     fn schedule_scan(&mut self, time: Timestamp) {
@@ -85,7 +84,7 @@ impl Ordering {
         let (now, retry_interval) = (self.now, self.get_base_timeout() / 2);
         let elapsed = now - std::mem::replace(&mut self.relay.scanned_at, now);
         self.relay.quota.credit_time(elapsed);
-        self.detect_stalled_horizon();
+        self.update_quota_suspension();
         self.relay.next_scan_at = None;
         let mut has_fetched = false;
         for peer in self.context.operator.peers() {
@@ -116,8 +115,9 @@ impl Ordering {
         }
     }
 
-    /// A client can put an honest peer in debt while a liar withholds the only other watermark.
-    fn detect_stalled_horizon(&mut self) {
+    /// Suspends the quota while the horizon is stalled: a client can put an honest peer in debt
+    /// while a liar withholds the only other watermark.
+    fn update_quota_suspension(&mut self) {
         let cutoff = self.now - self.get_base_timeout();
         let (relay, sequencer) = (&mut self.relay, &self.chain.sequencer);
         let has_debtor = OperatorId::ALL.into_iter().any(|peer| relay.quota.has_debt(peer));
@@ -125,7 +125,8 @@ impl Ordering {
         if has_debtor && relay.awaited_request.is_none() {
             relay.awaited_request = sequencer.iter_scheduled_keys().min().zip(Some(self.now));
         }
-        relay.is_horizon_stalled = relay.awaited_request.is_some_and(|(_, time)| time < cutoff);
+        relay.is_quota_suspended = !self.config.relay_quota
+            || relay.awaited_request.is_some_and(|(_, time)| time < cutoff);
     }
 
     /// Forgets unanswered fetches.

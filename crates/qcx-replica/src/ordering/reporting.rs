@@ -83,6 +83,7 @@ impl Ordering {
             epoch: self.get_committed_epoch(),
             committed_height: self.chain.height,
             view_timeout_count: self.reporting.view_timeout_count,
+            base_timeout_us: self.get_base_timeout().as_micros() as u64,
             pending_request_count: self.pool.request_count() as u64,
             relayed_request_count: self.relay.relayed_count,
             excluded: self.pacemaker.high_qc().statement.excluded,
