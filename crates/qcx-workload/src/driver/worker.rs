@@ -267,6 +267,8 @@ impl<'a> Worker<'a> {
         };
         let is_sent_at_once = state.add_pending_row(event.number, max_requests_in_flight, now);
         let OriginState { client, origin, .. } = *state;
+        let is_sent_at_once = is_sent_at_once
+            && self.driver.core(client).list_connected_operators(origin.shard).len() >= QUORUM;
         let send_lag_us = to_latency_us(now - scheduled_at);
         let sample = EventSample { send_lag_us, is_expedited, ..EventSample::new(row_index) };
         let pending = PendingRow { sample, scheduled_at, refusers: OperatorSet::EMPTY };

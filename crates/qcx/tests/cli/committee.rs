@@ -26,7 +26,7 @@ pub fn rotate_keys(workspace: &mut Workspace, name: &str, seat: usize) {
     for key in [1, 2, 3].map(format_genesis_key) {
         workspace.run_command(&format!("committee sign {name}.json --key {key}"));
     }
-    let address = workspace.cluster.as_ref().unwrap().nodes[3].info.status_address;
+    let address = workspace.cluster.as_ref().unwrap().nodes[2].info.status_address;
     workspace.run_command(&format!("committee submit {name}.json --node {address}"));
     let [signing_key, tls_key] =
         ["signing", "tls"].map(|kind| format!("../../../{name}/{kind}.key"));
