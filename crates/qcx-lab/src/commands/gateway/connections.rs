@@ -1,19 +1,23 @@
 //! A minimal client for each interface. Any answer other than a certified outcome is an error.
 
-use super::fixture::{Fixture, PAIR, PAIR_NAME, SHARD};
+use super::fixture::{Fixture, PAIR_NAME};
 use super::load::{AnswerLog, EventQueue, Operation};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use qcx_client::{Account, Client};
+use qcx_client::{Account, Client, Pair};
 use qcx_protocol::event::{Action, Event, Order, Side};
-use qcx_protocol::{AccountId, OrderNumber, Price, Quantity};
+use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity};
 use serde_json::{Value, json};
 use std::net::SocketAddr;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use std::process::Stdio;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
+use tokio::process::{Child, Command};
+
+const PYTHON_ADAPTER: &str = include_str!("adapter.py");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Interface {
@@ -21,6 +25,8 @@ pub enum Interface {
     Rest,
     Websocket,
     Fix,
+    /// One process per account; `python3` must be able to import the `qcx` package
+    Python,
 }
 
 /// Returns a future that sends the queue's events until the queue closes.
@@ -33,7 +39,11 @@ pub async fn open_connection(
 ) -> Result<BoxFuture<'static, Result<()>>> {
     let (addresses, read_token) = (&fixture.addresses, || fixture.read_token(account));
     Ok(match interface {
-        Interface::Sdk => send_by_sdk(fixture.open_account(sdk, account)?, queue).boxed(),
+        Interface::Sdk => {
+            let pair = sdk.find_pair(PAIR_NAME).await?;
+            send_by_sdk(fixture.open_account(sdk, account)?, pair, queue).boxed()
+        }
+        Interface::Python => send_by_python(start_python(fixture, account).await?, queue).boxed(),
         Interface::Rest => send_by_rest(addresses.http_address, read_token()?, queue).boxed(),
         Interface::Websocket => {
             send_by_websocket(connect_socket(addresses.http_address).await?, read_token()?, queue)
@@ -52,13 +62,13 @@ async fn connect_socket(address: SocketAddr) -> Result<TcpStream> {
     Ok(socket)
 }
 
-async fn send_by_sdk(account: Account, mut queue: EventQueue) -> Result<()> {
+async fn send_by_sdk(account: Account, pair: Pair, mut queue: EventQueue) -> Result<()> {
     let mut results = FuturesUnordered::new();
     loop {
         tokio::select! {
             Some((id, operation)) = queue.events.recv() => {
-                let event = Event { number: OrderNumber(id), action: create_action(operation) };
-                results.push(account.submit_event(SHARD, event));
+                let event = Event { number: OrderNumber(id), action: create_action(&pair, operation)? };
+                results.push(account.submit_event(pair.shard, event));
             }
             Some(result) = results.next() => queue.answers.record_answer(result?.event().number.0)?,
             else => return Ok(()),
@@ -66,18 +76,53 @@ async fn send_by_sdk(account: Account, mut queue: EventQueue) -> Result<()> {
     }
 }
 
-fn create_action(operation: Operation) -> Action {
-    match operation {
+fn create_action(pair: &Pair, operation: Operation) -> Result<Action> {
+    Ok(match operation {
         Operation::Place { side, price } => Action::Place(Order {
-            pair: PAIR,
+            pair: pair.pair,
             side,
-            price: Some(Price(price)),
-            quantity: Quantity(1),
+            price: Some(Price(price * Amount::ONE.count_steps(pair.tick_size)?)),
+            quantity: Quantity(Amount::ONE.count_steps(pair.lot_size)?),
             time_in_force: Default::default(),
             self_trade: Default::default(),
         }),
-        Operation::Cancel { target } => Action::Cancel { pair: PAIR, target: OrderNumber(target) },
-    }
+        Operation::Cancel { target } => {
+            Action::Cancel { pair: pair.pair, target: OrderNumber(target) }
+        }
+    })
+}
+
+/// Returns once the adapter has connected to the venue.
+async fn start_python(fixture: &Fixture, account: AccountId) -> Result<Child> {
+    let mut command = Command::new("python3");
+    command.args(["-c", PYTHON_ADAPTER, PAIR_NAME, &account.to_string()]);
+    command.arg(&fixture.cluster_directory).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = command.kill_on_drop(true).spawn().context("cannot start python3")?;
+    let output = child.stdout.as_mut().context("stdout is not a pipe")?;
+    output.read_u8().await.context("the Python client has exited")?;
+    Ok(child)
+}
+
+async fn send_by_python(mut child: Child, mut queue: EventQueue) -> Result<()> {
+    let mut input = child.stdin.take().context("stdin is not a pipe")?;
+    let mut lines = BufReader::new(child.stdout.take().context("stdout is not a pipe")?).lines();
+    let write_events = async {
+        while let Some((id, operation)) = queue.events.recv().await {
+            let line = match operation {
+                Operation::Place { side, price } => format!("{id} {side:?} {price}\n"),
+                Operation::Cancel { target } => format!("{id} Cancel {target}\n"),
+            };
+            input.write_all(line.as_bytes()).await?;
+        }
+        Ok(())
+    };
+    let read_answers = async {
+        loop {
+            let line = lines.next_line().await?.context("the Python client has exited")?;
+            queue.answers.record_answer(line.parse()?)?;
+        }
+    };
+    tokio::select! { result = write_events => result, result = read_answers => result }
 }
 
 fn describe_order(id: u64, side: Side, price: u64) -> Value {

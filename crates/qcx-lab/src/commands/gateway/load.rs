@@ -19,7 +19,7 @@ const CROSSING_PROBABILITY: f64 = 0.1;
 
 #[derive(Clone, Copy)]
 pub enum Operation {
-    /// A limit order for one lot.
+    /// A limit order for a quantity of 1.
     Place {
         side: Side,
         price: u64,

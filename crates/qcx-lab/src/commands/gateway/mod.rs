@@ -10,7 +10,8 @@ use fixture::Fixture;
 use load::{Load, LoadSummary};
 use qcx_protocol::AccountId;
 use std::num::{NonZeroU8, NonZeroU32};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Events per second that a separate SDK client sends during each run, as the reference.
 const PROBE_RATE: NonZeroU32 = NonZeroU32::new(500).unwrap();
@@ -31,7 +32,11 @@ pub struct Arguments {
     account_count: NonZeroU8,
     #[arg(long, value_delimiter = ',', default_value = "sdk,rest,websocket,fix")]
     interfaces: Vec<Interface>,
-    /// A setting of gateway.toml, such as fix.in_memory_sessions=true; may be repeated
+    /// Use the running nodes of this `qcx cluster up` directory, which may be on other machines
+    /// [default: a temporary local cluster]
+    #[arg(long = "cluster", value_name = "DIRECTORY")]
+    cluster_directory: Option<PathBuf>,
+    /// A setting of gateway.toml, such as thread_count=4; may be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<toml::Table>,
 }
@@ -49,11 +54,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 async fn run_rounds(arguments: &Arguments) -> Result<()> {
     let account_count = u64::from(arguments.account_count.get());
-    let accounts: Vec<_> = (1..=2 * account_count + 1).map(AccountId).collect();
+    // New accounts have no history for the gateway to read.
+    let first_id = UNIX_EPOCH.elapsed()?.as_micros() as u64;
+    let accounts: Vec<_> = (first_id..=first_id + 2 * account_count).map(AccountId).collect();
     let (probe_accounts, load_accounts) = accounts.split_at(1);
     // The gateway follows the feeds of its accounts, so the SDK uses others.
     let (sdk_accounts, gateway_accounts) = load_accounts.split_at(account_count as usize);
-    let fixture = Fixture::start(&accounts, gateway_accounts, &arguments.overrides).await?;
+    let fixture = Fixture::start(
+        arguments.cluster_directory.as_deref(),
+        &accounts,
+        gateway_accounts,
+        &arguments.overrides,
+    )
+    .await?;
     let duration = Duration::from_secs(arguments.seconds.get().into());
     println!("interface  events/s  p50 ms  p99 ms  probe p50  probe p99  gateway CPU µs/event");
     for _ in 0..arguments.round_count.get() {
