@@ -14,6 +14,17 @@ pub struct Principal {
     pub name: Arc<str>,
     pub account: AccountId,
     pub is_read_only: bool,
+    can_withdraw: bool,
+}
+
+impl Principal {
+    pub fn check_withdrawal_permission(&self) -> ApiResult<()> {
+        self.can_withdraw.then_some(()).ok_or_else(|| {
+            let name = &self.name;
+            ErrorCode::Forbidden
+                .with_message(format!("client {name:?} needs can_withdraw = true in gateway.toml"))
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +44,9 @@ pub struct Clients {
 impl Clients {
     pub fn load(sections: &[ClientSection]) -> Result<Self, ConfigError> {
         let mut clients = Self { principals: HashMap::new(), account_keys: BTreeMap::new() };
-        for ClientSection { name, account, key_file, token_file, read_only } in sections {
+        for ClientSection { name, account, key_file, token_file, read_only, can_withdraw } in
+            sections
+        {
             let key = KeyFile::load(key_file)?;
             let account_key = clients.account_keys.entry(*account).or_insert(key.to_secret_key());
             if account_key.public_key() != key.public_key() {
@@ -41,8 +54,12 @@ impl Clients {
                 return Err(ConfigError::new_invalid(key_file, cause));
             }
             let hash = blake3::hash(read_token_file(token_file)?.as_bytes());
-            let principal =
-                Principal { name: name[..].into(), account: *account, is_read_only: *read_only };
+            let principal = Principal {
+                name: name[..].into(),
+                account: *account,
+                is_read_only: *read_only,
+                can_withdraw: *can_withdraw,
+            };
             if let Some(other) = clients.principals.insert(hash, Arc::new(principal)) {
                 let cause = format!("clients {:?} and {name:?} have the same token", other.name);
                 return Err(ConfigError::new_invalid(token_file, cause));

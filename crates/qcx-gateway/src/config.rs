@@ -17,11 +17,16 @@ const MIN_TOKEN_LENGTH: usize = 32;
 pub struct GatewayConfig {
     /// Serves REST, WebSocket and the console.
     pub listen_address: SocketAddr,
-    /// Permits addresses other than loopback. Tokens travel in clear text.
-    pub allow_remote_clients: bool,
+    /// Permits addresses other than loopback without `tls`, for use behind a TLS proxy.
+    pub allow_remote_plaintext: bool,
     pub data_directory: PathBuf,
     pub request_timeout_ms: u32,
     pub thread_count: u16,
+    /// How long outcomes, closed orders, reports and sent FIX messages are kept.
+    pub history_retention_s: u32,
+    /// How long a client order ID stays reserved after its outcome is pruned. `None` is forever.
+    pub expired_id_retention_s: Option<u32>,
+    pub tls: Option<TlsSection>,
     pub fix: Option<FixSection>,
     pub clients: Vec<ClientSection>,
 }
@@ -32,10 +37,15 @@ pub struct FixSection {
     pub listen_address: SocketAddr,
     /// The `TargetCompID` that clients send.
     pub comp_id: String,
-    /// Keeps sequence numbers and sent messages in memory, which raises the throughput about
-    /// sixfold. It is off because a restart then resets every session. Turn it on above about
-    /// 1,000 events/s; see `journal/gateway-latency.md`.
-    pub in_memory_sessions: bool,
+}
+
+/// PEM files for both listeners.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsSection {
+    /// The server's certificate, followed by any intermediate certificates.
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,16 +58,22 @@ pub struct ClientSection {
     pub token_file: PathBuf,
     #[serde(default)]
     pub read_only: bool,
+    /// Permits withdrawals and transfers.
+    #[serde(default)]
+    pub can_withdraw: bool,
 }
 
 impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, 8080).into(),
-            allow_remote_clients: false,
+            allow_remote_plaintext: false,
             data_directory: "data".into(),
             request_timeout_ms: 10_000,
             thread_count: 2,
+            history_retention_s: 3 * 24 * 3600,
+            expired_id_retention_s: None,
+            tls: None,
             fix: None,
             clients: Vec::new(),
         }
@@ -66,11 +82,7 @@ impl Default for GatewayConfig {
 
 impl Default for FixSection {
     fn default() -> Self {
-        Self {
-            listen_address: (Ipv4Addr::LOCALHOST, 9878).into(),
-            comp_id: "QCX".to_owned(),
-            in_memory_sessions: false,
-        }
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 9878).into(), comp_id: "QCX".to_owned() }
     }
 }
 
@@ -81,6 +93,10 @@ impl GatewayConfig {
         config.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
         let directory = path.parent().unwrap_or(path);
         config.data_directory = directory.join(&config.data_directory);
+        if let Some(tls) = &mut config.tls {
+            tls.certificate_file = directory.join(&tls.certificate_file);
+            tls.key_file = directory.join(&tls.key_file);
+        }
         for client in &mut config.clients {
             client.key_file = directory.join(&client.key_file);
             client.token_file = directory.join(&client.token_file);
@@ -96,10 +112,10 @@ impl GatewayConfig {
     fn validate(&self) -> Result<(), String> {
         let fix_address = self.fix.as_ref().map(|fix| fix.listen_address);
         for address in fix_address.into_iter().chain([self.listen_address]) {
-            if !address.ip().is_loopback() && !self.allow_remote_clients {
+            if !address.ip().is_loopback() && self.tls.is_none() && !self.allow_remote_plaintext {
                 return Err(format!(
-                    "listen_address {address} is not a loopback address and the gateway has no \
-                     TLS; put a TLS proxy in front of it and set allow_remote_clients = true"
+                    "listen_address {address} is not a loopback address, so it needs a [tls] \
+                     section, or allow_remote_plaintext = true behind a TLS proxy"
                 ));
             }
         }
@@ -109,6 +125,9 @@ impl GatewayConfig {
         }
         if !(1..=256).contains(&self.thread_count) {
             return Err(format!("thread_count {} is not from 1 to 256", self.thread_count));
+        }
+        if self.history_retention_s == 0 {
+            return Err("history_retention_s must be at least 1".to_owned());
         }
         if self.clients.is_empty() {
             return Err("at least one [[clients]] section is required".to_owned());
@@ -120,6 +139,12 @@ impl GatewayConfig {
             check_name("clients.name", &client.name)?;
             check_path("clients.key_file", &client.key_file)?;
             check_path("clients.token_file", &client.token_file)?;
+            if client.read_only && client.can_withdraw {
+                return Err(format!(
+                    "client {:?} has both read_only and can_withdraw",
+                    client.name
+                ));
+            }
             if !names.insert(&client.name) {
                 return Err(format!("clients.name {:?} occurs more than once", client.name));
             }
@@ -153,18 +178,23 @@ pub fn create_token_file(path: &Path) -> Result<String, ConfigError> {
     Ok(token)
 }
 
-pub fn read_token_file(path: &Path) -> Result<String, ConfigError> {
+/// Refuses a file that other users can access. Removes a byte order mark and outer whitespace.
+pub(crate) fn read_secret_file(path: &Path) -> Result<String, ConfigError> {
     let to_error = |cause| ConfigError::Read { path: path.into(), cause };
     let text = fs::read_to_string(path).map_err(to_error)?;
     let mode = fs::metadata(path).map_err(to_error)?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
         return Err(ConfigError::InsecurePermissions { path: path.into(), mode });
     }
-    let token = text.trim_start_matches('\u{feff}').trim();
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}
+
+pub fn read_token_file(path: &Path) -> Result<String, ConfigError> {
+    let token = read_secret_file(path)?;
     if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
         let cause =
             format!("a token must have at least {MIN_TOKEN_LENGTH} ASCII characters and no spaces");
         return Err(ConfigError::new_invalid(path, cause));
     }
-    Ok(token.to_owned())
+    Ok(token)
 }

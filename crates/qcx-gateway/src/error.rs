@@ -40,6 +40,8 @@ pub enum StoreError {
     WrongIdentity,
     #[error("a referenced record is missing")]
     MissingRecord,
+    #[error("the gateway has pruned the updates of shard {} up to feed_index {}", .0.shard, .0.feed_index)]
+    Pruned(ReceiptId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -52,6 +54,8 @@ pub enum ErrorCode {
     UnknownPair,
     UnknownOrder,
     ClientOrderIdConflict,
+    /// The outcome or update is older than the retention period. Nothing was executed again.
+    Expired,
     /// The venue executed the request and certified its rejection.
     Rejected,
     Overloaded,
@@ -90,6 +94,7 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let code = match error {
             ClientError::UnknownPair(_) => ErrorCode::UnknownPair,
+            ClientError::UnknownAsset(_) => ErrorCode::InvalidRequest,
             ClientError::Query(QueryError::Unauthorized) => ErrorCode::Forbidden,
             ClientError::Input(InputError::UnknownShard(_)) => ErrorCode::NotFound,
             _ => ErrorCode::Unavailable,
@@ -106,6 +111,9 @@ impl From<RejectReason> for ApiError {
 
 impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
-        ErrorCode::Unknown.with_message(GatewayError::Store(error))
+        match error {
+            StoreError::Pruned(_) => ErrorCode::Expired.with_message(error),
+            _ => ErrorCode::Unknown.with_message(GatewayError::Store(error)),
+        }
     }
 }

@@ -2,9 +2,11 @@
 
 use crate::clients::Clients;
 use crate::health::HealthMonitor;
+use crate::listener::{Listener, load_tls_acceptor};
 use crate::market_data::MarketData;
 use crate::orders::{OrderEntry, OrderEntryGuard, Receipts};
 use crate::{GatewayConfig, GatewayError, fix, http};
+use axum::serve::Listener as _;
 use qcx_client::{Client, ClientConfig};
 use qcx_config::FileWatcher;
 use qcx_protocol::topology::Topology;
@@ -13,12 +15,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
-
-const LISTEN_BACKLOG: u32 = 1024;
 
 /// Tasks that run for the gateway's lifetime.
 pub type Tasks = JoinSet<Result<(), GatewayError>>;
@@ -41,6 +40,7 @@ pub fn iter_shards(sdk: &Client) -> impl Iterator<Item = ShardId> + use<> {
 pub struct Gateway {
     pub http_address: SocketAddr,
     pub fix_address: Option<SocketAddr>,
+    pub has_tls: bool,
     _orders: OrderEntryGuard,
     sdk: Client,
     tasks: Tasks,
@@ -63,7 +63,8 @@ impl Gateway {
             .build()?;
         let _runtime_guard = runtime.enter();
         let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
-        let http_listener = bind_listener(config.listen_address)?;
+        let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
+        let http_listener = Listener::bind(config.listen_address, tls.clone())?;
         let timeout = Duration::from_millis(config.request_timeout_ms.into());
         let sdk_config = ClientConfig {
             seed: rand::random(),
@@ -83,15 +84,23 @@ impl Gateway {
         });
         let mut fix_address = None;
         if let Some(section) = &config.fix {
-            let listener = bind_listener(section.listen_address)?;
+            let listener = Listener::bind(section.listen_address, tls)?;
             fix_address = Some(listener.local_addr()?);
-            let directory = config.data_directory.join("fix");
-            let start = fix::start_acceptor(&services, section, &directory, listener, &mut tasks);
+            let start = fix::start_acceptor(&services, section, listener, &mut tasks);
             runtime.block_on(start)?;
         }
         let http_address = http_listener.local_addr()?;
         tasks.spawn(http::serve_requests(services, http_listener));
-        Ok(Self { http_address, fix_address, _orders: orders, sdk, tasks, signals, runtime })
+        Ok(Self {
+            http_address,
+            fix_address,
+            has_tls: config.tls.is_some(),
+            _orders: orders,
+            sdk,
+            tasks,
+            signals,
+            runtime,
+        })
     }
 
     /// Applies every later change of the file. An invalid file is logged and ignored.
@@ -126,16 +135,4 @@ impl Gateway {
 async fn apply_topology(sdk: &Client, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let topology = qcx_config::load_topology(path)?;
     Ok(sdk.set_topology(topology).await?)
-}
-
-fn bind_listener(address: SocketAddr) -> Result<TcpListener, GatewayError> {
-    let listen = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        // Accepted sockets inherit this option.
-        socket.set_nodelay(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
-    listen().map_err(|cause| GatewayError::Listen { address, cause })
 }

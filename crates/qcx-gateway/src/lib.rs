@@ -11,10 +11,13 @@ mod fix;
 mod gateway;
 mod health;
 mod http;
+mod listener;
 mod market_data;
 mod orders;
 mod values;
 
-pub use config::{ClientSection, FixSection, GatewayConfig, create_token_file, read_token_file};
+pub use config::{
+    ClientSection, FixSection, GatewayConfig, TlsSection, create_token_file, read_token_file,
+};
 pub use error::GatewayError;
 pub use gateway::Gateway;

@@ -1,9 +1,17 @@
 import assert from "node:assert/strict";
-import fs from "node:fs";
+import { execFileSync } from "node:child_process";
 import net from "node:net";
 import { text as readText } from "node:stream/consumers";
 import { test } from "node:test";
-import { BUYER, SELLER, TIMEOUT_MS, Venue, waitUntil } from "./harness.js";
+import {
+  BUYER,
+  SELLER,
+  TIMEOUT_MS,
+  Venue,
+  assertIncludes,
+  encodeFixMessage,
+  waitUntil,
+} from "./harness.js";
 import { Initiator, parseFields } from "./initiator.js";
 
 const ASK = "55=BTC-USD|54=2|40=2";
@@ -71,6 +79,11 @@ test("a fill that races with a replace cannot exceed OrderQty", async (context) 
   await seller.assertExchange(null, "150=5|11=c|38=9|14=4|151=5", "150=5|11=d|38=8|14=4|151=4");
 });
 
+/** Returns the size of the receive queue of the one socket that is connected to `address`. */
+function countUnreadBytes(address) {
+  return parseInt(execFileSync("ss", ["-Htn", "state", "established", "dst", address]));
+}
+
 test("fills that the client or the gateway missed are resent", async (context) => {
   const venue = await Venue.start(context);
   let seller = await new Initiator(context, venue, SELLER).waitForLogon();
@@ -81,8 +94,7 @@ test("fills that the client or the gateway missed are resent", async (context) =
   await waitUntil(() => seller.lines.some((line) => line.includes("112=sync")));
   seller.child.kill("SIGSTOP");
   await venue.placeOrder("bid", "buy", "100", "1");
-  const storePath = venue.getPath(`gateway/data/fix/FIX.4.4-QCX-account-${SELLER}.body`);
-  await waitUntil(() => fs.readFileSync(storePath, "utf8").includes("150=F"));
+  await waitUntil(() => countUnreadBytes(venue.addresses.fix_address) > 0);
   await seller.sendSignal("SIGKILL");
   seller = new Initiator(context, venue, SELLER, seller);
   await seller.assertExchange(null, "150=F|43=Y|32=1|14=1");
@@ -99,17 +111,55 @@ test("fills that the client or the gateway missed are resent", async (context) =
   assert.equal(venue.runCommand(`orders -a ${SELLER}`).open_orders.length, 2);
 });
 
-test("in-memory sessions deliver missed fills after a sequence reset", async (context) => {
-  const venue = await Venue.start(context, (config) =>
-    config.replace("in_memory_sessions = false", "in_memory_sessions = true"),
-  );
+test("missed fills are delivered after a sequence reset", async (context) => {
+  const venue = await Venue.start(context);
   const first = await new Initiator(context, venue, SELLER).waitForLogon();
   await first.assertExchange(`35=D|11=a|${ASK}|44=100|38=10`, "150=0");
   await Promise.all([first, venue.gateway].map((child) => child.sendSignal("SIGKILL")));
   venue.runCommand(`order buy 2 BTC-USD --market -a ${BUYER}`);
   await venue.startGateway();
   await new Initiator(context, venue, SELLER, first, "Y").assertExchange(null, "150=F|11=a|14=2");
-  assert(!fs.existsSync(venue.getPath("gateway/data/fix")));
+});
+
+test("sequence numbers and sent messages survive a kill, but not a reset", async (context) => {
+  const venue = await Venue.start(context);
+  let socket, received;
+  async function assertExchange(type, fields, ...expectedAnswers) {
+    received = "";
+    socket.write(encodeFixMessage(type, fields));
+    const listAnswers = () => received.replaceAll("\x01", "|").match(/.*?\|10=\d+\|/g) ?? [];
+    await waitUntil(
+      () => listAnswers().length >= expectedAnswers.length,
+      () => received,
+    );
+    const answers = listAnswers().map(parseFields);
+    assertIncludes(answers, expectedAnswers.map(parseFields));
+    return answers;
+  }
+  async function restartAndLogOn(fields, expected) {
+    await venue.gateway.sendSignal("SIGKILL");
+    await venue.startGateway();
+    socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");
+    socket.on("data", (data) => (received += data));
+    return assertExchange("A", `${fields}|98=0|108=30|554=${venue.getToken(SELLER)}`, expected);
+  }
+  const order = "11=a|55=X|54=2|40=1|38=1";
+  await restartAndLogOn("34=1", "35=A|34=1");
+  const [rejection] = await assertExchange("D", `34=2|${order}`, "34=2|150=8");
+
+  const [logon] = await restartAndLogOn("34=3", "35=A");
+  const nextNumber = Number(logon[34]) + 1;
+  assert(nextNumber > 3);
+  const resent = `34=2|150=8|43=Y|122=${rejection[52]}|17=${rejection[17]}`;
+  await assertExchange("2", "34=4|7=1|16=0", "35=4|34=1|36=2", resent, `34=3|36=${nextNumber}`);
+  await assertExchange("2", "34=5|7=2|16=2", resent);
+  await assertExchange("2", "34=6|7=999999|16=0");
+  await assertExchange("1", "34=7|112=x", `35=0|34=${nextNumber}`);
+  assert.match((await restartAndLogOn("34=7", "35=5"))[0][58], /expecting 8/);
+
+  await restartAndLogOn("34=1|141=Y", "35=A|34=1");
+  await assertExchange("1", "34=2|112=x", "35=0|34=2");
+  await assertExchange("2", "34=3|7=1|16=0", "35=4|34=1|36=3");
 });
 
 test("killing the gateway during a burst of orders duplicates nothing", async (context) => {
@@ -152,23 +202,16 @@ test("a timeout is Pending New", async (context) => {
 
 test("a bad Logon or malformed message leaves the session usable", async (context) => {
   const venue = await Venue.start(context);
-  const time = new Date().toISOString().replaceAll("-", "").replace("T", "-").replace("Z", "");
-  function encodeMessage(type, fields) {
-    const body = `35=${type}|49=account-${SELLER}|56=QCX|52=${time}|${fields}|`;
-    const text = `8=FIX.4.4|9=${body.length}|${body}`.replaceAll("|", "\x01");
-    const checksum = Buffer.from(text).reduce((sum, byte) => sum + byte) % 256;
-    return `${text}10=${`${checksum}`.padStart(3, "0")}\x01`;
-  }
   const encodeLogon = (account) =>
-    encodeMessage("A", `34=1|98=0|108=30|141=Y|554=${venue.getToken(account)}`);
+    encodeFixMessage("A", `34=1|98=0|108=30|141=Y|554=${venue.getToken(account)}`);
   for (const [input, expected] of [
     ["GET / HTTP/1.1\r\n", /^$/],
     ["8=FIX.4.4\x019=999999\x01", /^$/],
     [encodeLogon(BUYER), /35=5.*Password/],
-    [encodeMessage("0", "34=1"), /must be a Logon/],
-    [encodeLogon(SELLER) + encodeMessage("0", "34="), /tag 34 has no value/],
+    [encodeFixMessage("0", "34=1"), /must be a Logon/],
+    [encodeLogon(SELLER) + encodeFixMessage("0", "34="), /tag 34 has no value/],
     [
-      encodeLogon(SELLER) + encodeMessage("1", "34=2|112=x") + encodeMessage("5", "34=3"),
+      encodeLogon(SELLER) + encodeFixMessage("1", "34=2|112=x") + encodeFixMessage("5", "34=3"),
       /35=A.*112=x.*35=5/,
     ],
   ]) {

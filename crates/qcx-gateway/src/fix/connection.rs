@@ -2,33 +2,32 @@
 //! token therefore changes no sequence number and does not block the client.
 
 use super::framing::{check_fields, find_message_size};
-use super::reports::Builder;
-use super::session::Session;
+use super::message_store::MessageStore;
+use super::reports::{Builder, set_sending_time};
+use super::resend::Resend;
+use super::session::{QUEUE_CAPACITY, Session};
 use super::{Sessions, tags};
 use crate::gateway::Services;
-use axum::serve::Listener;
+use crate::listener::{Listener, Socket};
+use axum::serve::Listener as _;
 use bytes::{Bytes, BytesMut};
-use fixer::fix_utc_timestamp::FIXUTCTimestamp;
 use fixer::message::Message;
-use fixer::session::{AdminEnum, Connect, FixIn};
+use fixer::session::FixIn;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const LOGOUT_TIMEOUT: Duration = Duration::from_secs(1);
-const QUEUE_CAPACITY: usize = 1024;
 const READ_BUFFER_BYTES: usize = 16 * 1024;
 
 type ConnectionResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 struct MessageReader {
-    socket: OwnedReadHalf,
+    socket: ReadHalf<Socket>,
     buffer: BytesMut,
 }
 
@@ -49,13 +48,12 @@ impl MessageReader {
 }
 
 pub(super) async fn accept_connections(
-    mut listener: TcpListener,
+    mut listener: Listener,
     services: Arc<Services>,
     sessions: Arc<Sessions>,
 ) -> ! {
     loop {
-        // This method retries after errors such as a lack of file descriptors.
-        let (socket, address) = Listener::accept(&mut listener).await;
+        let (socket, address) = listener.accept().await;
         let (services, sessions) = (services.clone(), sessions.clone());
         tokio::spawn(async move {
             if let Err(error) = serve_connection(socket, &services, &sessions).await {
@@ -66,11 +64,11 @@ pub(super) async fn accept_connections(
 }
 
 async fn serve_connection(
-    socket: TcpStream,
+    socket: Socket,
     services: &Services,
     sessions: &Sessions,
 ) -> ConnectionResult<()> {
-    let (socket, mut writer) = socket.into_split();
+    let (socket, mut writer) = tokio::io::split(socket);
     let mut reader = MessageReader { socket, buffer: BytesMut::new() };
     let logon = timeout(LOGON_TIMEOUT, reader.read_message()).await;
     let Some(logon_bytes) = logon.map_err(|_| "no Logon arrived")?? else { return Ok(()) };
@@ -80,15 +78,12 @@ async fn serve_connection(
         Ok(session) => session,
         Err(cause) => {
             writer.write_all(&encode_refusal(&logon, cause)).await?;
+            writer.shutdown().await?;
             return Err(cause.into());
         }
     };
 
-    let (inbound, message_in) = mpsc::channel(QUEUE_CAPACITY);
-    let (message_out, outbound) = mpsc::channel(QUEUE_CAPACITY);
-    let (err, mut errors) = mpsc::unbounded_channel();
-    session.send_command(AdminEnum::Connect(Connect { message_out, message_in, err }))?;
-    errors.recv().await.transpose()?;
+    let (inbound, outbound) = session.connect_engine().await?;
     let forward_input = async move {
         let mut next = Ok(Some(logon_bytes));
         while let Ok(Some(bytes)) = next {
@@ -107,7 +102,7 @@ async fn serve_connection(
         ConnectionResult::Ok(next.map(drop)?)
     };
     // The session closes `outbound` once it has ended or has processed all of `inbound`.
-    let mut forward_output = std::pin::pin!(write_messages(writer, outbound));
+    let mut forward_output = std::pin::pin!(write_messages(writer, outbound, &session.store));
     tokio::select! {
         result = forward_input => result.and(forward_output.await),
         result = &mut forward_output => result,
@@ -115,14 +110,26 @@ async fn serve_connection(
 }
 
 async fn write_messages(
-    mut socket: OwnedWriteHalf,
+    socket: WriteHalf<Socket>,
     mut outbound: mpsc::Receiver<Vec<u8>>,
+    store: &MessageStore,
 ) -> ConnectionResult<()> {
-    let mut messages = Vec::new();
+    let (mut socket, mut messages) = (BufWriter::new(socket), Vec::new());
     while outbound.recv_many(&mut messages, QUEUE_CAPACITY).await > 0 {
-        timeout(WRITE_TIMEOUT, socket.write_all(&messages.concat())).await??;
-        messages.clear();
+        store.wait_until_durable().await;
+        for message in messages.drain(..) {
+            let Some(mut resend) = Resend::from_message(store, &message)? else {
+                timeout(WRITE_TIMEOUT, socket.write_all(&message)).await??;
+                continue;
+            };
+            while let Some(message) = resend.next_message().await? {
+                timeout(WRITE_TIMEOUT, socket.write_all(&message)).await??;
+            }
+        }
+        timeout(WRITE_TIMEOUT, socket.flush()).await??;
     }
+    // This fails if the client has already closed the connection.
+    let _ = timeout(LOGOUT_TIMEOUT, socket.shutdown()).await;
     Ok(())
 }
 
@@ -139,19 +146,18 @@ fn authenticate_logon<'a>(
     let principal = (services.clients.authenticate_token(token).ok())
         .filter(|principal| has_header(tags::SENDER_COMP_ID, &principal.name))
         .ok_or("Password(554) is not the token of the client named by SenderCompID(49)")?;
-    let session = &*sessions.0[&*principal.name];
+    let session = &*sessions.by_name[&*principal.name];
     let is_addressed = has_header(tags::TARGET_COMP_ID, &session.id.sender_comp_id);
     is_addressed.then_some(session).ok_or("TargetCompID(56) is not the gateway's fix.comp_id")
 }
 
 /// Returns a Logout that belongs to no session.
 fn encode_refusal(logon: &Message, cause: &str) -> Vec<u8> {
-    let time = FIXUTCTimestamp { time: jiff::Timestamp::now(), precision: Default::default() };
     let mut logout = logon.reverse_route();
     logout.header.set_string(tags::BEGIN_STRING, fixer::BEGIN_STRING_FIX44);
     logout.header.set_string(tags::MSG_TYPE, "5");
     logout.header.set_int(tags::MSG_SEQ_NUM, 1);
-    logout.header.set_field(tags::SENDING_TIME, time);
+    set_sending_time(&mut logout);
     logout.body.set_string(tags::TEXT, cause);
     logout.build()
 }

@@ -6,7 +6,7 @@ const PREFIX: &[u8] = b"8=FIX.4.4\x019=";
 const TRAILER_SIZE: usize = b"10=000\x01".len();
 const MAX_BODY_LENGTH: usize = 4096;
 const MAX_DIGIT_COUNT: usize = 9;
-const SEPARATOR: u8 = 1;
+pub const SEPARATOR: u8 = 1;
 
 fn parse_digits(bytes: &[u8]) -> Option<usize> {
     let is_valid = bytes.len() <= MAX_DIGIT_COUNT && bytes.iter().all(u8::is_ascii_digit);

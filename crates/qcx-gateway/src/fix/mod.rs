@@ -1,14 +1,17 @@
-//! FIX 4.4 order entry. The `fixer` engine runs the session layer: sequence numbers, heartbeats,
-//! resend, gap fill and the message store.
+//! FIX 4.4 order entry. The `fixer` engine runs the session layer: logon, heartbeats, sequence
+//! checks and resend requests. `message_store` keeps what must survive a restart.
 
 mod connection;
 mod framing;
+mod message_store;
 mod reports;
 mod requests;
+mod resend;
 mod session;
 mod tags;
 
 use crate::gateway::{Services, Tasks};
+use crate::listener::Listener;
 use crate::{FixSection, GatewayError};
 use fixer::acceptor::Acceptor;
 use fixer::application::Application;
@@ -19,17 +22,26 @@ use fixer::session::session_id::SessionID;
 use fixer::session::settings::SessionSettings;
 use fixer::settings::Settings;
 use fixer::store::MemoryStoreFactory;
-use fixer::store::file_store::FileStoreFactory;
 use fixer::{BEGIN_STRING_FIX44, config};
+use requests::Instruction;
 use session::Session;
 use simple_error::SimpleResult;
 use std::collections::HashMap;
-use std::path::Path;
 use std::sync::Arc;
-use tokio::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-/// One session for each client, by the client's name.
-struct Sessions(HashMap<String, Arc<Session>>);
+struct Sessions {
+    /// One session for each client, by the client's name.
+    by_name: HashMap<String, Arc<Session>>,
+    /// False while `Session::restore_inbound_number` runs, whose messages must not be recorded.
+    is_restored: AtomicBool,
+}
+
+impl Sessions {
+    fn find_restored(&self, id: &SessionID) -> Option<&Arc<Session>> {
+        self.by_name.get(&id.target_comp_id).filter(|_| self.is_restored.load(Ordering::Acquire))
+    }
+}
 
 fn to_engine_error(error: impl ToString) -> GatewayError {
     GatewayError::Fix(error.to_string())
@@ -44,42 +56,35 @@ fn create_settings(entries: &[(&str, &str)]) -> SessionSettings {
 pub async fn start_acceptor(
     services: &Arc<Services>,
     section: &FixSection,
-    store_directory: &Path,
-    listener: TcpListener,
+    listener: Listener,
     tasks: &mut Tasks,
 ) -> Result<(), GatewayError> {
-    let store_path = (store_directory.to_str())
-        .ok_or_else(|| to_engine_error("data_directory is not a UTF-8 path"))?;
     let global_settings = create_settings(&[
         (config::BEGIN_STRING, BEGIN_STRING_FIX44),
         (config::SENDER_COMP_ID, &section.comp_id),
-        (config::FILE_STORE_PATH, store_path),
-        (config::FILE_STORE_SYNC, "Y"),
+        (config::PERSIST_MESSAGES, "N"),
         (config::SOCKET_ACCEPT_PORT, "0"),
     ]);
-    // The acceptor and the store each need their own `Settings`, which cannot be cloned.
-    let (mut settings, mut store_settings) = (Settings::new(), Settings::new());
+    let mut settings = Settings::new();
     settings.overlay_global_settings(&global_settings).await;
-    store_settings.overlay_global_settings(&global_settings).await;
     let (mut sessions, mut reporters) = (HashMap::new(), Vec::new());
     for principal in services.clients.iter_principals() {
         let session_settings = create_settings(&[(config::TARGET_COMP_ID, &principal.name)]);
-        store_settings.add_session(session_settings.clone()).await.map_err(to_engine_error)?;
         let id = settings.add_session(session_settings).await.map_err(to_engine_error)?;
-        let (session, replies) = Session::new(services, principal, id);
+        let (session, replies) = Session::new(services, principal, id)?;
         let reports = services.orders.resume_fix_reports(principal)?;
         reporters.push(session.clone().send_reports(reports, replies));
         sessions.insert(principal.name.to_string(), session);
     }
-    let sessions = Arc::new(Sessions(sessions));
-    let store = if section.in_memory_sessions {
-        MemoryStoreFactory::new()
-    } else {
-        FileStoreFactory::new(Arc::new(store_settings.into()))
-    };
+    let sessions = Arc::new(Sessions { by_name: sessions, is_restored: false.into() });
+    let store = MemoryStoreFactory::new();
     let acceptor = Acceptor::new(sessions.clone(), store, settings, NullLogFactory::new());
     let mut acceptor = acceptor.await.map_err(to_engine_error)?;
     start_sessions(&mut acceptor).await?;
+    for session in sessions.by_name.values() {
+        session.restore_inbound_number().await?;
+    }
+    sessions.is_restored.store(true, Ordering::Release);
     tasks.extend(reporters);
     let services = services.clone();
     tasks.spawn(async move {
@@ -104,29 +109,47 @@ impl Application for Sessions {
     fn on_create(&self, _: &Arc<SessionID>) {}
 
     fn on_logon(&self, id: &Arc<SessionID>) {
+        let Some(session) = self.find_restored(id) else { return };
         tracing::info!(client = id.target_comp_id, "FIX logon");
-        self.0[&id.target_comp_id].is_logged_on.send_replace(true);
+        session.is_logged_on.send_replace(true);
     }
 
     fn on_logout(&self, id: &Arc<SessionID>) {
+        let Some(session) = self.find_restored(id) else { return };
         tracing::info!(client = id.target_comp_id, "FIX logout");
-        self.0[&id.target_comp_id].is_logged_on.send_replace(false);
+        session.is_logged_on.send_replace(false);
     }
 
-    fn to_admin(&self, _: &mut Message, _: &Arc<SessionID>) {}
+    fn to_admin(&self, message: &mut Message, id: &Arc<SessionID>) {
+        if let Some(session) = self.find_restored(id) {
+            session.store.record_outbound(message, false);
+        }
+    }
 
-    fn to_app(&self, _: &mut Message, _: &Arc<SessionID>) -> SimpleResult<()> {
+    fn to_app(&self, message: &mut Message, id: &Arc<SessionID>) -> SimpleResult<()> {
+        self.by_name[&id.target_comp_id].store.record_outbound(message, true);
         Ok(())
     }
 
     /// `connection` has authenticated the Logon.
-    fn from_admin(&self, _: &Message, _: &Arc<SessionID>) -> MessageRejectErrorResult {
+    fn from_admin(&self, message: &Message, id: &Arc<SessionID>) -> MessageRejectErrorResult {
+        if let Some(session) = self.find_restored(id) {
+            session.store.record_inbound(message);
+        }
         Ok(())
     }
 
+    /// After a crash, the client resends the messages that were not recorded.
     fn from_app(&self, message: &Message, id: &Arc<SessionID>) -> MessageRejectErrorResult {
-        let (echo, instruction) = requests::decode_request(message).map_err(|error| *error)?;
-        self.0[&id.target_comp_id].execute_instruction(echo, instruction);
-        Ok(())
+        let session = &self.by_name[&id.target_comp_id];
+        let request = requests::decode_request(message);
+        // This request is not idempotent: a resent copy would cancel later orders.
+        if matches!(request, Ok((_, Instruction::CancelAllPairs))) {
+            session.store.record_inbound(message);
+        }
+        let result =
+            request.map(|(echo, instruction)| session.execute_instruction(echo, instruction));
+        session.store.record_inbound(message);
+        result.map_err(|error| *error)
     }
 }

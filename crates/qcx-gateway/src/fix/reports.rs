@@ -54,11 +54,17 @@ impl Builder {
         value.into_iter().fold(self, |builder, value| builder.add_field(tag, value))
     }
 
+    /// `MessageStore` recognizes a report from the feed by this field.
     fn add_time(mut self, time: Time) -> Self {
         let time = FIXUTCTimestamp { time: time.to_utc(), precision: Default::default() };
         self.0.body.set_field(TRANSACT_TIME, time);
         self
     }
+}
+
+pub fn set_sending_time(message: &mut Message) {
+    let time = FIXUTCTimestamp { time: jiff::Timestamp::now(), precision: Default::default() };
+    message.header.set_field(SENDING_TIME, time);
 }
 
 fn encode_side(side: Side) -> char {
@@ -85,7 +91,7 @@ fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
         (_, Some(InsufficientEscrow | TooManyOpenOrders)) => (3, OTHER_REASON),
         (_, Some(UnknownTarget)) if has_order => (5, 0),
         (ErrorCode::UnknownOrder, _) | (_, Some(UnknownTarget)) => (5, 1),
-        (ErrorCode::ClientOrderIdConflict, _) => (6, 6),
+        (ErrorCode::ClientOrderIdConflict | ErrorCode::Expired, _) => (6, 6),
         _ => (OTHER_REASON, OTHER_REASON),
     }
 }

@@ -1,9 +1,9 @@
 //! Connects one client's FIX session to order entry.
 //!
 //! Outcomes are reported from the account's feed. Reports wait there until the client is logged
-//! on, because a Logon may reset the engine's message store. The feed position is saved after the
-//! engine has stored the messages.
+//! on, because a Logon may reset the message store. The feed position is saved after the messages.
 
+use super::message_store::MessageStore;
 use super::reports::{self, Builder};
 use super::requests::{Echo, Instruction, RequestType};
 use super::{tags, to_engine_error};
@@ -14,10 +14,12 @@ use crate::gateway::Services;
 use crate::orders::{Command, FeedUpdate, OrderReference, ReportStream, Request, Source};
 use fixer::registry::lookup_admin_tx;
 use fixer::session::session_id::SessionID;
-use fixer::session::{AdminEnum, QueueForSend};
+use fixer::session::{AdminEnum, Connect, FixIn, QueueForSend};
 use futures_util::FutureExt;
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot, watch};
+
+pub const QUEUE_CAPACITY: usize = 1024;
 
 /// A request whose answer does not come from the feed. The value is a count of cancelled orders.
 type Reply = (Echo, ApiResult<u64>);
@@ -25,6 +27,7 @@ type Reply = (Echo, ApiResult<u64>);
 pub struct Session {
     pub id: Arc<SessionID>,
     pub is_logged_on: watch::Sender<bool>,
+    pub store: MessageStore,
     services: Arc<Services>,
     principal: Arc<Principal>,
     replies: mpsc::UnboundedSender<Reply>,
@@ -35,11 +38,50 @@ impl Session {
         services: &Arc<Services>,
         principal: &Arc<Principal>,
         id: Arc<SessionID>,
-    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Reply>) {
+    ) -> Result<(Arc<Self>, mpsc::UnboundedReceiver<Reply>), GatewayError> {
         let (replies, receiver) = mpsc::unbounded_channel();
         let (services, principal) = (services.clone(), principal.clone());
         let is_logged_on = watch::Sender::new(false);
-        (Arc::new(Self { id, is_logged_on, services, principal, replies }), receiver)
+        let store = MessageStore::open(services.orders.clone(), principal.clone())?;
+        Ok((Arc::new(Self { id, is_logged_on, store, services, principal, replies }), receiver))
+    }
+
+    /// Sets the engine's inbound sequence number to the stored one. The engine has no method for
+    /// that, so it receives a Logon and a SequenceReset on a connection without a socket.
+    pub async fn restore_inbound_number(&self) -> Result<(), GatewayError> {
+        let next_inbound = self.store.get_next_inbound();
+        if next_inbound == 1 {
+            return Ok(());
+        }
+        let messages = [
+            Builder::new("A").add_field(tags::HEART_BT_INT, 3600),
+            Builder::new("4").add_field(tags::NEW_SEQ_NO, next_inbound),
+        ];
+        let (inbound, mut outbound) = self.connect_engine().await?;
+        for (sequence, Builder(mut message)) in (1..).zip(messages) {
+            message.header.set_string(tags::BEGIN_STRING, &self.id.begin_string);
+            message.header.set_string(tags::SENDER_COMP_ID, &self.id.target_comp_id);
+            message.header.set_string(tags::TARGET_COMP_ID, &self.id.sender_comp_id);
+            message.header.set_int(tags::MSG_SEQ_NUM, sequence);
+            reports::set_sending_time(&mut message);
+            let message = FixIn { bytes: message.build().into(), ..FixIn::default() };
+            inbound.send(message).await.map_err(to_engine_error)?;
+        }
+        drop(inbound);
+        while outbound.recv().await.is_some() {}
+        Ok(())
+    }
+
+    /// Returns the inbound and outbound queues of a new connection. Fails if there is one already.
+    pub async fn connect_engine(
+        &self,
+    ) -> Result<(mpsc::Sender<FixIn>, mpsc::Receiver<Vec<u8>>), GatewayError> {
+        let (inbound, message_in) = mpsc::channel(QUEUE_CAPACITY);
+        let (message_out, outbound) = mpsc::channel(QUEUE_CAPACITY);
+        let (err, mut errors) = mpsc::unbounded_channel();
+        self.send_command(AdminEnum::Connect(Connect { message_out, message_in, err }))?;
+        errors.recv().await.transpose().map_err(to_engine_error)?;
+        Ok((inbound, outbound))
     }
 
     fn queue_reply(&self, echo: Echo, result: ApiResult<u64>) {
@@ -154,12 +196,12 @@ impl Session {
         self.send_messages([reports::create_reply(&echo, &result, order.as_ref())]).await
     }
 
-    pub fn send_command(&self, command: AdminEnum) -> Result<(), GatewayError> {
+    fn send_command(&self, command: AdminEnum) -> Result<(), GatewayError> {
         let result = lookup_admin_tx(&self.id).and_then(|engine| engine.send(command).ok());
         result.ok_or_else(|| to_engine_error(format!("session {} has stopped", self.id)))
     }
 
-    /// Returns once the engine has stored the messages.
+    /// Returns once the messages are in the message store.
     pub async fn send_messages(
         &self,
         messages: impl IntoIterator<Item = Builder>,

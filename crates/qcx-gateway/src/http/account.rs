@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 type CompletionResponse = ApiResult<Json<Completion>>;
 
-async fn execute_request(
+pub async fn execute_request(
     services: &Services,
     principal: &Principal,
     request: Request,

@@ -3,6 +3,7 @@
 mod account;
 mod bodies;
 mod console;
+mod funds;
 mod markets;
 mod streams;
 mod websocket;
@@ -10,6 +11,7 @@ mod websocket;
 use crate::clients::Principal;
 use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError};
 use crate::gateway::Services;
+use crate::listener::Listener;
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{self, DefaultBodyLimit, FromRequest, FromRequestParts};
@@ -20,7 +22,6 @@ use axum::routing::{get, post, put};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
-use tokio::net::TcpListener;
 
 /// The limit on a request body and on a WebSocket message.
 const MAX_REQUEST_BYTES: usize = 64 * 1024;
@@ -29,7 +30,7 @@ type SharedServices = extract::State<Arc<Services>>;
 
 pub async fn serve_requests(
     services: Arc<Services>,
-    listener: TcpListener,
+    listener: Listener,
 ) -> Result<(), GatewayError> {
     use {account::*, markets::*};
     let router = Router::new()
@@ -44,6 +45,8 @@ pub async fn serve_requests(
         .route("/v1/orders/{order}/replace", post(replace_order))
         .route("/v1/orders/{order}/reduce", post(reduce_order))
         .route("/v1/dead-man-switch", put(set_dead_man_switch))
+        .route("/v1/withdrawals", post(funds::withdraw_funds))
+        .route("/v1/transfers", post(funds::transfer_escrow))
         .route("/v1/receipts/{receipt_id}", get(get_receipt))
         .route("/v1/ws", get(websocket::accept_connection))
         .merge(console::create_router())
@@ -145,6 +148,7 @@ impl IntoResponse for ApiError {
             Forbidden => StatusCode::FORBIDDEN,
             NotFound | UnknownPair | UnknownOrder => StatusCode::NOT_FOUND,
             ClientOrderIdConflict => StatusCode::CONFLICT,
+            Expired => StatusCode::GONE,
             Rejected => StatusCode::UNPROCESSABLE_ENTITY,
             Overloaded => StatusCode::TOO_MANY_REQUESTS,
             NotExecuted | Unavailable => StatusCode::SERVICE_UNAVAILABLE,

@@ -44,6 +44,19 @@ pub enum Command {
         shard: ShardId,
         timeout_ms: Option<u32>,
     },
+    Withdraw {
+        shard: ShardId,
+        asset: String,
+        amount: Amount,
+        address: String,
+    },
+    /// The debit of a transfer.
+    Transfer {
+        source: ShardId,
+        destination: ShardId,
+        asset: String,
+        amount: Amount,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! Follows each account's certified feeds, and streams the resulting reports without gaps.
 
 use super::OrderEntry;
+use super::keys::Key;
 use super::report::FeedUpdate;
 use super::state::{iter_event_reports, summarize_reports};
-use super::store::Key;
 use super::tracker::Tracker;
 use crate::error::{GatewayError, StoreError};
 use crate::values::{ReceiptId, Time};

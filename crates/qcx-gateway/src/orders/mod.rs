@@ -8,6 +8,8 @@
 
 mod command;
 mod feed;
+mod keys;
+mod pruning;
 mod receipts;
 mod report;
 mod state;
@@ -17,6 +19,7 @@ mod writer;
 
 pub use command::*;
 pub use feed::ReportStream;
+pub use keys::Key;
 pub use receipts::Receipts;
 pub use report::*;
 
@@ -27,16 +30,19 @@ use crate::gateway::{Tasks, iter_shards};
 use crate::values::ReceiptId;
 use feed::ShardFeed;
 use parking_lot::{Condvar, Mutex};
+use pruning::Retention;
 use qcx_client::{Account, CertifiedUpdate, Client, ClientError};
 use qcx_protocol::query::{AccountSummary, QueryError};
 use qcx_protocol::{AccountId, ShardId};
 use qcx_storage::{DirectoryDisk, WriteAheadLog};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use state::{Admission, PendingEvent, State, describe_unknown_order};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use store::{Key, Store};
-use tokio::sync::broadcast;
+use store::Store;
+use tokio::sync::{broadcast, watch};
 
 /// Exceeds the SDK's `expiry_check_timeout`, so that its more precise result normally comes first.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(4);
@@ -53,6 +59,9 @@ pub struct OrderEntry {
     accounts: BTreeMap<AccountId, AccountFeeds>,
     state: Mutex<State>,
     writer_signal: Condvar,
+    /// The last durable log record.
+    logged_sequence: watch::Sender<u64>,
+    retention: Retention,
     timeout: Duration,
 }
 
@@ -77,7 +86,7 @@ impl OrderEntry {
         let disk = Arc::new(DirectoryDisk::open(&path)?);
         let load_state = || {
             let (log, records) = WriteAheadLog::open(disk)?;
-            Ok((log, State::load(Store::open(&path.join("orders"), sdk.cluster_id())?, &records)?))
+            Ok((log, State::load(Store::open(&path.join("orders"), sdk.cluster_id(), &records)?)?))
         };
         let (log, mut state) =
             load_state().map_err(|cause| GatewayError::OpenStore { path, cause })?;
@@ -97,6 +106,8 @@ impl OrderEntry {
             accounts,
             state: Mutex::new(state),
             writer_signal: Condvar::new(),
+            logged_sequence: watch::Sender::new(0),
+            retention: Retention::new(config),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
         });
         entry.spawn_tasks(log, tasks);
@@ -111,12 +122,23 @@ impl OrderEntry {
         }
         tasks.spawn(self.clone().expire_requests());
         tasks.spawn(self.clone().commit_store());
+        tasks.spawn(self.clone().prune_store());
         let entry = self.clone();
         tasks.spawn_blocking(|| entry.run_log_writer(log));
     }
 
     fn get_feed(&self, account: AccountId, shard: ShardId) -> &ShardFeed {
         &self.accounts[&account].shards[usize::from(shard.0)]
+    }
+
+    pub fn get_account(&self, account: AccountId) -> &Account {
+        &self.accounts[&account].account
+    }
+
+    /// Whether a request has used `client_order_id`.
+    pub fn is_bound(&self, account: AccountId, client_order_id: &str) -> ApiResult<bool> {
+        check_client_order_id(client_order_id)?;
+        Ok(self.state.lock().store.get_bytes(Key::Request(account, client_order_id))?.is_some())
     }
 
     pub fn is_registered(&self, account: AccountId, shard: ShardId) -> bool {
@@ -149,10 +171,11 @@ impl OrderEntry {
                 let State { pending, submissions, .. } = &mut *state;
                 let duplicate = submission.is_duplicate;
                 let pending = pending.entry(submission.to_key()).or_insert_with(|| {
-                    let event = submission.event.clone();
+                    let (event, client_order_id) =
+                        (submission.event.clone(), submission.client_order_id.clone());
                     let deadline = Instant::now() + self.timeout + TIMEOUT_MARGIN;
                     submissions.push(submission);
-                    PendingEvent { event, replies: Vec::new(), deadline }
+                    PendingEvent { client_order_id, event, replies: Vec::new(), deadline }
                 });
                 pending.replies.push(Box::new(move |result| {
                     reply(mark_duplicate(result, duplicate));
@@ -249,14 +272,36 @@ impl OrderEntry {
         let mut stream = self.subscribe_reports(*account);
         let store = &mut self.state.lock().store;
         for (shard, last_index) in iter_shards(&self.sdk).zip(&mut stream.last_indexes) {
-            *last_index = store.get(Key::FixFeedIndex(*account, name, shard))?.unwrap_or(0);
+            let reported_index = store.get(Key::FixFeedIndex(*account, name, shard))?;
+            let pruned_index = store.get(Key::PrunedFeedIndex(*account, shard))?;
+            *last_index = reported_index.max(pruned_index).unwrap_or(0);
         }
         Ok(stream)
     }
 
     pub fn save_fix_position(&self, Principal { account, name, .. }: &Principal, id: ReceiptId) {
-        let key = Key::FixFeedIndex(*account, name, id.shard);
-        self.state.lock().store.insert(key, &id.feed_index);
+        self.write_record(Key::FixFeedIndex(*account, name, id.shard), &id.feed_index);
+    }
+
+    pub fn read_record<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StoreError> {
+        self.state.lock().store.get(key)
+    }
+
+    /// The record becomes durable with the next batch, together with all earlier writes.
+    pub fn write_record(&self, key: Key, value: &impl Serialize) {
+        self.state.lock().store.insert(key, value);
+    }
+
+    /// Also adds the record to the next group commit. Pass the result to `wait_until_logged`.
+    pub fn log_record(&self, key: Key, value: &impl Serialize) -> u64 {
+        let sequence = self.state.lock().store.insert_logged(key, value);
+        self.writer_signal.notify_one();
+        sequence
+    }
+
+    pub async fn wait_until_logged(&self, sequence: u64) {
+        let mut logged_sequence = self.logged_sequence.subscribe();
+        logged_sequence.wait_for(|&logged| logged >= sequence).await.expect("self has the sender");
     }
 }
 

@@ -1,13 +1,14 @@
 //! The state behind `OrderEntry`'s lock, and the admission of requests.
 
 use super::command::*;
+use super::keys::Key;
 use super::report::{Completion, FeedUpdate, OrderState, Report};
-use super::store::{Key, Store};
+use super::store::Store;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId, scale_step};
 use qcx_client::Client;
-use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId, codec};
+use qcx_protocol::event::{Action, Event, MAX_TEXT_BYTES, Order};
+use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,17 @@ use std::time::Instant;
 const MAX_PENDING_COUNT: usize = 100_000;
 const MAX_UNCOMMITTED_CHANGES: usize = 2_000_000;
 
-/// Binds a client order ID to one event number, permanently.
+/// What a client order ID is bound to.
+#[derive(Serialize, Deserialize)]
+pub enum Binding<Request = StoredRequest> {
+    Active(Request),
+    /// The request has been pruned.
+    Expired {
+        order_id: Option<OrderId>,
+        receipt_id: Option<ReceiptId>,
+    },
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct StoredRequest {
     pub command: Command,
@@ -27,9 +38,36 @@ pub struct StoredRequest {
     pub feed_index: Option<u64>,
 }
 
+impl StoredRequest {
+    pub fn to_event_id(&self) -> OrderId {
+        OrderId { shard: self.shard, number: self.event.number }
+    }
+
+    pub fn to_receipt_id(&self) -> Option<ReceiptId> {
+        Some(ReceiptId { shard: self.shard, feed_index: self.feed_index? })
+    }
+
+    /// The order that the request places, cancels or reduces.
+    pub fn to_order_id(&self) -> Option<OrderId> {
+        match self.event.action {
+            Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
+                Some(OrderId { shard: self.shard, number: target })
+            }
+            _ => self.to_placed_order().map(|_| self.to_event_id()),
+        }
+    }
+
+    fn to_placed_order(&self) -> Option<Order> {
+        match self.event.action {
+            Action::Place(order)
+            | Action::Replace { order, .. }
+            | Action::ConditionalReplace { order, .. } => Some(order),
+            _ => None,
+        }
+    }
+}
+
 pub struct Submission {
-    /// The binding of a new client order ID, which must be durable before the event is sent.
-    pub log_record: Option<Vec<u8>>,
     pub account: AccountId,
     pub client_order_id: Option<Arc<str>>,
     pub shard: ShardId,
@@ -52,6 +90,7 @@ pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
 
 /// The clients that wait for one event.
 pub struct PendingEvent {
+    pub client_order_id: Option<Arc<str>>,
     pub event: Event,
     pub replies: Vec<Reply>,
     pub deadline: Instant,
@@ -72,47 +111,40 @@ pub struct State {
     /// Once set, nothing is committed any more.
     pub is_stopped: bool,
     pub last_number: OrderNumber,
-    /// `last_number` as of the last committed batch. The log needs no record up to it.
-    pub committed_number: OrderNumber,
+    /// The last log record that a committed batch includes.
+    pub committed_log_sequence: u64,
 }
 
 impl State {
-    /// `log_records` are the write-ahead log's, whose sequence numbers are event numbers.
-    pub fn load(mut store: Store, log_records: &[(u64, bytes::Bytes)]) -> Result<Self, StoreError> {
+    pub fn load(mut store: Store) -> Result<Self, StoreError> {
         let mut open_orders = BTreeMap::new();
         for (account, id) in store.list_open_orders()? {
             let order = store.get(Key::Order(account, id))?.ok_or(StoreError::MissingRecord)?;
             open_orders.insert((account, id), order);
         }
         let last_number = store.get(Key::LastNumber)?.unwrap_or_default();
-        let (pending, submissions, is_stopped, committed_number) = Default::default();
-        let mut state = Self {
+        let (pending, submissions, is_stopped, committed_log_sequence) = Default::default();
+        Ok(Self {
             store,
             open_orders,
             pending,
             submissions,
             is_stopped,
             last_number,
-            committed_number,
-        };
-        for (_, record) in log_records.iter().filter(|(number, _)| *number > last_number.0) {
-            let (account, id, request): (_, &str, StoredRequest) = codec::decode(record)?;
-            state.set_last_number(request.event.number);
-            state.save_request(account, id, &request);
-        }
-        state.store.take_batch().commit()?;
-        Ok(state)
+            committed_log_sequence,
+        })
     }
 
-    fn set_last_number(&mut self, number: OrderNumber) {
-        self.last_number = number;
-        self.store.insert(Key::LastNumber, &number);
-    }
-
-    fn save_request(&mut self, account: AccountId, id: &str, request: &StoredRequest) {
-        let event_id = OrderId { shard: request.shard, number: request.event.number };
-        self.store.insert(Key::Request(account, id), request);
-        self.store.insert(Key::ClientOrderId(account, event_id), &id);
+    /// Returns `None` also for an expired request.
+    pub fn find_request(
+        &mut self,
+        account: AccountId,
+        id: &str,
+    ) -> Result<Option<StoredRequest>, StoreError> {
+        Ok(match self.store.get(Key::Request(account, id))? {
+            Some(Binding::Active(request)) => Some(request),
+            _ => None,
+        })
     }
 
     pub fn save_order(&mut self, account: AccountId, order: &OrderState) {
@@ -142,7 +174,15 @@ impl State {
         account: AccountId,
         id: ReceiptId,
     ) -> Result<FeedUpdate, StoreError> {
-        self.store.get(Key::Update(account, id))?.ok_or(StoreError::MissingRecord)
+        if let Some(update) = self.store.get(Key::Update(account, id))? {
+            return Ok(update);
+        }
+        Err(match self.store.get(Key::PrunedFeedIndex(account, id.shard))? {
+            Some(feed_index) if id.feed_index <= feed_index => {
+                StoreError::Pruned(ReceiptId { feed_index, ..id })
+            }
+            _ => StoreError::MissingRecord,
+        })
     }
 
     pub fn admit_request(
@@ -154,8 +194,14 @@ impl State {
     ) -> ApiResult<Admission> {
         if let Some(id) = &client_order_id {
             check_client_order_id(id)?;
-            if let Some(stored) = self.store.get(Key::Request(account, id))? {
-                return self.admit_duplicate(account, id, stored, &command);
+            match self.store.get(Key::Request(account, id))? {
+                Some(Binding::Active(stored)) => {
+                    return self.admit_duplicate(account, id, stored, &command);
+                }
+                Some(Binding::Expired { receipt_id, .. }) => {
+                    return Err(describe_expired_request(id, receipt_id));
+                }
+                None => {}
             }
         }
         if self.pending.len().max(self.submissions.len()) >= MAX_PENDING_COUNT
@@ -167,16 +213,17 @@ impl State {
         }
         let (shard, action) = self.create_action(sdk, account, &command)?;
         // The clock may have stepped back since the previous run.
-        self.set_last_number(sdk.allocate_number().max(OrderNumber(self.last_number.0 + 1)));
-        let event = Event { number: self.last_number, action };
-        let log_record = client_order_id.as_deref().map(|id| {
+        let number = sdk.allocate_number().max(OrderNumber(self.last_number.0 + 1));
+        self.last_number = number;
+        self.store.insert(Key::LastNumber, &number);
+        let event = Event { number, action };
+        if let Some(id) = &client_order_id {
             let request =
                 StoredRequest { command, source, shard, event: event.clone(), feed_index: None };
-            self.save_request(account, id, &request);
-            codec::encode(&(account, id, request))
-        });
-        let submission =
-            Submission { log_record, account, client_order_id, shard, event, is_duplicate: false };
+            self.store.insert_logged(Key::Request(account, id), &Binding::Active(&request));
+            self.store.insert_logged(Key::ClientOrderId(account, request.to_event_id()), id);
+        }
+        let submission = Submission { account, client_order_id, shard, event, is_duplicate: false };
         Ok(Admission::Unsettled(submission))
     }
 
@@ -184,27 +231,28 @@ impl State {
         &mut self,
         account: AccountId,
         id: &Arc<str>,
-        StoredRequest { command: original, shard, event, feed_index, .. }: StoredRequest,
+        stored: StoredRequest,
         command: &Command,
     ) -> ApiResult<Admission> {
-        if original != *command {
+        if stored.command != *command {
             let message = format!("client_order_id {id:?} was used for a different request");
             return Err(ErrorCode::ClientOrderIdConflict.with_message(message));
         }
-        let Some(feed_index) = feed_index else {
-            let (client_order_id, is_duplicate) = (Some(id.clone()), true);
-            let submission = Submission {
-                log_record: None,
-                account,
-                client_order_id,
-                shard,
-                event,
-                is_duplicate,
-            };
+        let Some(receipt_id) = stored.to_receipt_id() else {
+            // Restarts the retention period, because the event is sent again.
+            self.store.insert_logged(Key::Request(account, id), &Binding::Active(&stored));
+            let (StoredRequest { shard, event, .. }, client_order_id) = (stored, Some(id.clone()));
+            let submission =
+                Submission { account, client_order_id, shard, event, is_duplicate: true };
             return Ok(Admission::Unsettled(submission));
         };
-        let update = self.load_update(account, ReceiptId { shard, feed_index })?;
-        let found = iter_event_reports(&update).find(|(id, _)| id.number == event.number);
+        let update = match self.load_update(account, receipt_id) {
+            Err(StoreError::Pruned(_)) => {
+                return Err(describe_expired_request(id, Some(receipt_id)));
+            }
+            result => result?,
+        };
+        let found = iter_event_reports(&update).find(|(id, _)| *id == stored.to_event_id());
         let (_, reports) = found.ok_or(StoreError::MissingRecord)?;
         Ok(Admission::Executed(Box::new(summarize_reports(update.receipt_id, reports))))
     }
@@ -222,6 +270,12 @@ impl State {
             let pair = (directory.get_pair(id.shard, order.pair))
                 .ok_or_else(|| ErrorCode::Unavailable.with_message(message))?;
             Ok((pair, id.number, order))
+        };
+        let check_shard = |shard| match sdk.genesis().get_group(shard) {
+            Some(_) => Ok(shard),
+            None => {
+                Err(ErrorCode::InvalidRequest.with_message(format!("shard {shard} does not exist")))
+            }
         };
         Ok(match command {
             Command::Place(terms) => {
@@ -257,11 +311,20 @@ impl State {
                 (pair.shard, Action::CancelAll { pair: pair.pair })
             }
             &Command::SetDeadManSwitch { shard, timeout_ms } => {
-                if sdk.genesis().get_group(shard).is_none() {
-                    let message = format!("shard {shard} does not exist");
+                (check_shard(shard)?, Action::SetDeadManSwitch { timeout_ms })
+            }
+            &Command::Withdraw { shard, ref asset, amount, ref address } => {
+                if address.len() > MAX_TEXT_BYTES {
+                    let message = format!("address exceeds {MAX_TEXT_BYTES} bytes");
                     return Err(ErrorCode::InvalidRequest.with_message(message));
                 }
-                (shard, Action::SetDeadManSwitch { timeout_ms })
+                let (asset, address) = (directory.find_asset(shard, asset)?, address.clone());
+                (check_shard(shard)?, Action::Withdraw { asset, amount, address })
+            }
+            &Command::Transfer { source, destination, ref asset, amount } => {
+                let (destination, asset) =
+                    (check_shard(destination)?, directory.find_asset(source, asset)?);
+                (check_shard(source)?, Action::TransferOut { destination, asset, amount })
             }
         })
     }
@@ -278,7 +341,7 @@ impl State {
         }
         let client_order_id: Arc<str> =
             self.store.get(Key::ClientOrderId(account, id))?.ok_or(StoreError::MissingRecord)?;
-        let request = self.store.get::<StoredRequest>(Key::Request(account, &client_order_id))?;
+        let request = self.find_request(account, &client_order_id)?;
         match request.ok_or(StoreError::MissingRecord)?.command {
             Command::Place(terms) | Command::Amend { terms, .. } => {
                 let filled_quantity = Amount(terms.quantity.0.saturating_sub(submitted_quantity.0));
@@ -342,21 +405,26 @@ impl State {
             OrderReference::ClientOrderId(id) => id.clone(),
         };
         check_client_order_id(id)?;
-        let create_error = || describe_unknown_order(format_args!("client:{id}"));
-        let StoredRequest { shard, event, feed_index, .. } =
-            self.store.get(Key::Request(account, id))?.ok_or_else(create_error)?;
-        match event.action {
-            Action::Place(order)
-            | Action::Replace { order, .. }
-            | Action::ConditionalReplace { order, .. } => {
-                Ok((OrderId { shard, number: event.number }, feed_index.is_none().then_some(order)))
+        let (order_id, submitted) = match self.store.get::<Binding>(Key::Request(account, id))? {
+            Some(Binding::Active(request)) => {
+                let submitted = request.to_placed_order().filter(|_| request.feed_index.is_none());
+                (request.to_order_id(), submitted)
             }
-            Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
-                Ok((OrderId { shard, number: target }, None))
-            }
-            _ => Err(create_error()),
-        }
+            Some(Binding::Expired { order_id, .. }) => (order_id, None),
+            None => (None, None),
+        };
+        Ok((
+            order_id.ok_or_else(|| describe_unknown_order(format_args!("client:{id}")))?,
+            submitted,
+        ))
     }
+}
+
+fn describe_expired_request(id: &str, receipt_id: Option<ReceiptId>) -> ApiError {
+    let message = format!(
+        "client_order_id {id:?} belongs to a request older than history_retention_s; nothing was sent"
+    );
+    ApiError { receipt_id, duplicate: true, ..ErrorCode::Expired.with_message(message) }
 }
 
 pub fn describe_unknown_order(reference: impl std::fmt::Display) -> ApiError {

@@ -4,9 +4,9 @@
 //! from the store produce the same reports again.
 
 use super::command::{Command, OrderReference};
+use super::keys::Key;
 use super::report::*;
-use super::state::{PendingEvent, State, StoredRequest};
-use super::store::Key;
+use super::state::{Binding, PendingEvent, State};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time, scale_step};
 use qcx_client::MarketDirectory;
@@ -52,7 +52,9 @@ impl<'a> Tracker<'a> {
         self.request = None;
         match record {
             Record::Executed { event, outcome, .. } => {
-                if event.action.authorizer() == Authorizer::Account {
+                if event.action.authorizer() == Authorizer::Account
+                    || matches!(event.action, Action::Withdraw { .. } | Action::TransferOut { .. })
+                {
                     self.request = Some(self.record_execution(event)?);
                 }
                 self.apply_outcome(event, outcome)?;
@@ -81,18 +83,22 @@ impl<'a> Tracker<'a> {
         let event_id = self.to_id(event.number);
         let (client_order_id, target_client_order_id, source) = Default::default();
         let mut info = RequestInfo { event_id, client_order_id, target_client_order_id, source };
-        if let Entry::Occupied(pending) = self.state.pending.entry((self.account, event_id))
-            && pending.get().event == *event
-        {
-            self.completed.push_back((event_id, pending.remove()));
-        }
-        let (store, account) = (&mut self.state.store, self.account);
-        if let Some(id) = store.get::<Arc<str>>(Key::ClientOrderId(account, event_id))?
-            && let Some(mut stored) = store.get::<StoredRequest>(Key::Request(account, &id))?
+        let (account, id_key) = (self.account, Key::ClientOrderId(self.account, event_id));
+        let id = match self.state.pending.entry((account, event_id)) {
+            Entry::Occupied(pending) if pending.get().event == *event => {
+                let id = pending.get().client_order_id.clone();
+                self.completed.push_back((event_id, pending.remove()));
+                id
+            }
+            _ => self.state.store.get::<Arc<str>>(id_key)?,
+        };
+        if let Some(id) = id
+            && let Some(mut stored) = self.state.find_request(account, &id)?
             && stored.event == *event
         {
             stored.feed_index = Some(self.update.receipt_id.feed_index);
-            store.insert(Key::Request(account, &id), &stored);
+            self.state.store.insert(Key::Request(account, &id), &Binding::Active(&stored));
+            self.state.store.remove(id_key);
             if let Command::Cancel(target)
             | Command::Replace { target, .. }
             | Command::Amend { target, .. }

@@ -2,8 +2,8 @@
 //! the background. Everything else in the store can be derived again from the feeds.
 
 use super::OrderEntry;
-use super::state::{StoredRequest, Submission};
-use super::store::Key;
+use super::keys::Key;
+use super::state::Submission;
 use crate::error::{ApiError, ErrorCode, GatewayError, StoreError};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -22,34 +22,43 @@ impl OrderEntry {
     ) -> Result<(), GatewayError> {
         loop {
             let mut state = self.state.lock();
-            self.writer_signal
-                .wait_while(&mut state, |state| state.submissions.is_empty() && !state.is_stopped);
+            self.writer_signal.wait_while(&mut state, |state| {
+                state.submissions.is_empty()
+                    && state.store.log_records.is_empty()
+                    && !state.is_stopped
+            });
             if state.is_stopped {
                 return Ok(());
             }
             let submissions = std::mem::take(&mut state.submissions);
-            log.discard_before(state.committed_number.0);
+            let last_number = state.last_number;
+            if submissions.iter().any(|submission| submission.client_order_id.is_some()) {
+                state.store.insert_logged(Key::LastNumber, &last_number);
+            }
+            let (records, last_sequence) =
+                (std::mem::take(&mut state.store.log_records), state.store.last_log_sequence);
+            log.discard_before(state.committed_log_sequence);
             drop(state);
-            let records = submissions.iter().filter_map(|submission| {
-                Some((submission.event.number.0, submission.log_record.as_deref()?))
-            });
-            log.write_group(&records.collect::<Vec<_>>()).map_err(StoreError::Log)?;
+            let group: Vec<_> =
+                records.iter().map(|(sequence, bytes)| (*sequence, &bytes[..])).collect();
+            log.write_group(&group).map_err(StoreError::Log)?;
             self.send_events(submissions);
+            self.logged_sequence.send_replace(last_sequence);
         }
     }
 
     pub(super) async fn commit_store(self: Arc<Self>) -> Result<(), GatewayError> {
         loop {
             tokio::time::sleep(COMMIT_INTERVAL).await;
-            let (batch, number) = {
+            let (batch, log_sequence) = {
                 let mut state = self.state.lock();
                 if state.is_stopped || state.store.count_changes() == 0 {
                     continue;
                 }
-                (state.store.take_batch(), state.last_number)
+                (state.store.take_batch(), state.store.last_log_sequence)
             };
             tokio::task::spawn_blocking(|| batch.commit()).await??;
-            self.state.lock().committed_number = number;
+            self.state.lock().committed_log_sequence = log_sequence;
         }
     }
 
@@ -106,7 +115,7 @@ impl OrderEntry {
             // For a duplicate, an earlier attempt may have executed before the key was revoked.
             SubmissionFailure::Unauthorized if !submission.is_duplicate => ErrorCode::Forbidden
                 .with_message(format!(
-                    "account {} is not registered in shard {}, or its key may not trade there",
+                    "account {} is not registered in shard {}, or its key lacks the scope there",
                     submission.account, submission.shard
                 )),
             SubmissionFailure::Unknown { .. } => describe_unknown_outcome("no receipt arrived"),
@@ -117,10 +126,11 @@ impl OrderEntry {
     /// The event can never execute, so a repetition of the request must get a new number.
     fn release_client_order_id(&self, submission: &Submission) {
         let Some(id) = &submission.client_order_id else { return };
-        let store = &mut self.state.lock().store;
-        let stored = store.get::<StoredRequest>(Key::Request(submission.account, id));
+        let (mut state, (account, event_id)) = (self.state.lock(), submission.to_key());
+        let stored = state.find_request(account, id);
         if matches!(stored, Ok(Some(stored)) if stored.event == submission.event) {
-            store.remove(Key::Request(submission.account, id));
+            state.store.remove(Key::Request(account, id));
+            state.store.remove(Key::ClientOrderId(account, event_id));
         }
     }
 

@@ -46,7 +46,7 @@ pub fn run(context: &Context, Arguments { addresses, no_browser }: Arguments) ->
     fund_account(context, traffic::TAKER, TRAFFIC_FUNDS_FACTOR)?;
 
     let config_path = directory.path().join(DEFAULT_CONFIG_PATH);
-    let arguments = init::Arguments { accounts: vec![USER], key_path: None, addresses };
+    let arguments = init::Arguments { accounts: vec![USER], key_path: None, tls: None, addresses };
     init::run(context, &config_path, arguments)?;
     let gateway = start_gateway(context, &config_path)?;
     traffic::start_traffic(context)?;

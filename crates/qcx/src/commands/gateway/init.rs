@@ -3,7 +3,7 @@ use crate::context::Context;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Result, ensure};
-use qcx_gateway::{ClientSection, FixSection, GatewayConfig, create_token_file};
+use qcx_gateway::{ClientSection, FixSection, GatewayConfig, TlsSection, create_token_file};
 use qcx_protocol::AccountId;
 use serde_json::json;
 use std::net::SocketAddr;
@@ -22,6 +22,20 @@ pub struct Arguments {
 
     #[command(flatten)]
     pub addresses: ListenAddresses,
+
+    #[command(flatten)]
+    pub tls: Option<TlsFiles>,
+}
+
+#[derive(clap::Args)]
+pub struct TlsFiles {
+    /// A PEM certificate chain; required for an address other than loopback
+    #[arg(long, value_name = "FILE", required = false, requires = "tls_key")]
+    tls_certificate: PathBuf,
+
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE", required = false, requires = "tls_certificate")]
+    tls_key: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -36,7 +50,7 @@ pub struct ListenAddresses {
 }
 
 pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Result<Report> {
-    let Arguments { accounts, key_path, addresses } = arguments;
+    let Arguments { accounts, key_path, addresses, tls } = arguments;
     ensure!(!config_path.exists(), "{} already exists; edit it instead", config_path.display());
     let (session, directory) = (Session::open(context)?, config_path.with_file_name(""));
     let mut config = GatewayConfig {
@@ -44,6 +58,10 @@ pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Resul
         fix: Some(FixSection { listen_address: addresses.fix_listen, ..FixSection::default() }),
         ..GatewayConfig::default()
     };
+    if let Some(TlsFiles { tls_certificate, tls_key }) = tls {
+        let certificate_file = std::path::absolute(tls_certificate)?;
+        config.tls = Some(TlsSection { certificate_file, key_file: std::path::absolute(tls_key)? });
+    }
     let mut rows = Vec::new();
     for account in accounts {
         let name = format!("account-{account}");
@@ -68,6 +86,7 @@ pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Resul
             key_file,
             token_file,
             read_only: false,
+            can_withdraw: false,
         });
     }
     config.save(config_path)?;

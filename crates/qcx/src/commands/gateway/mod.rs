@@ -70,12 +70,14 @@ fn start_gateway(context: &Context, config_path: &Path) -> Result<Gateway> {
     Ok(gateway)
 }
 
-fn describe_gateway(Gateway { http_address, fix_address, .. }: &Gateway) -> Report {
+fn describe_gateway(Gateway { http_address, fix_address, has_tls, .. }: &Gateway) -> Report {
+    let (http, ws, fix_suffix) =
+        if *has_tls { ("https", "wss", " with TLS") } else { ("http", "ws", "") };
     let mut text = format!(
-        "Console    http://{http_address}/\n\
-         REST       http://{http_address}/v1/, described by /openapi.json\n\
-         WebSocket  ws://{http_address}/v1/ws"
+        "Console    {http}://{http_address}/\n\
+         REST       {http}://{http_address}/v1/, described by /openapi.json\n\
+         WebSocket  {ws}://{http_address}/v1/ws"
     );
-    text.extend(fix_address.map(|address| format!("\nFIX 4.4    {address}")));
+    text.extend(fix_address.map(|address| format!("\nFIX 4.4    {address}{fix_suffix}")));
     Report::new(text, json!({"http_address": http_address, "fix_address": fix_address}))
 }

@@ -1,0 +1,115 @@
+//! The keys of the order store.
+
+use crate::values::{OrderId, ReceiptId};
+use qcx_protocol::{AccountId, OrderNumber, ShardId};
+
+/// A flush or compaction briefly blocks the reads of its keyspace. The keyspaces that requests
+/// read are therefore kept apart from the larger history.
+pub const KEYSPACE_NAMES: [&str; 3] = ["requests", "orders", "history"];
+pub const OPEN_ORDER_TAG: u8 = 0x10;
+
+/// Each variant names the type of its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Key<'a> {
+    /// `Binding`, by client order ID.
+    Request(AccountId, &'a str),
+    /// The same account and ID.
+    OpenOrder(AccountId, OrderId),
+    /// The format version and the cluster ID.
+    Identity,
+    /// The highest `OrderNumber` allocated.
+    LastNumber,
+    /// The sequence number of the last log record that the store includes.
+    LogSequence,
+    /// The client order ID of an event that has no outcome yet.
+    ClientOrderId(AccountId, OrderId),
+    /// `OrderState`.
+    Order(AccountId, OrderId),
+    /// The index of the last update applied.
+    FeedIndex(AccountId, ShardId),
+    /// The index of the last update pruned.
+    PrunedFeedIndex(AccountId, ShardId),
+    /// The index of the last update reported to a client's FIX session.
+    FixFeedIndex(AccountId, &'a str, ShardId),
+    /// The sequence numbers of a client's FIX session.
+    FixSession(&'a str),
+    /// The index of the client's last FIX message pruned.
+    PrunedFixIndex(AccountId, &'a str),
+    /// `FeedUpdate`.
+    Update(AccountId, ReceiptId),
+    /// The bytes of a FIX message to a client, by an index that a sequence reset does not lower.
+    FixMessage(AccountId, &'a str, u64),
+}
+
+/// The high four bits of a key's first byte index `KEYSPACE_NAMES`.
+pub fn get_keyspace_index(encoded_key: &[u8]) -> usize {
+    usize::from(encoded_key[0] >> 4)
+}
+
+impl<'a> Key<'a> {
+    /// Integers are big-endian, so that consecutive IDs are adjacent in the tree.
+    pub fn encode_into(self, buffer: &mut Vec<u8>) {
+        let (no_account, no_shard) = Default::default();
+        let (tag, account, shard, number, text) = match self {
+            Self::Request(account, id) => (0x00, account, no_shard, 0, id),
+            Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
+            Self::Identity => (0x11, no_account, no_shard, 0, ""),
+            Self::LastNumber => (0x12, no_account, no_shard, 0, ""),
+            Self::LogSequence => (0x13, no_account, no_shard, 0, ""),
+            Self::ClientOrderId(account, id) => (0x14, account, id.shard, id.number.0, ""),
+            Self::Order(account, id) => (0x15, account, id.shard, id.number.0, ""),
+            Self::FeedIndex(account, shard) => (0x16, account, shard, 0, ""),
+            Self::PrunedFeedIndex(account, shard) => (0x17, account, shard, 0, ""),
+            Self::FixFeedIndex(account, client, shard) => (0x18, account, shard, 0, client),
+            Self::FixSession(client) => (0x19, no_account, no_shard, 0, client),
+            Self::PrunedFixIndex(account, client) => (0x1a, account, no_shard, 0, client),
+            Self::Update(account, id) => (0x20, account, id.shard, id.feed_index, ""),
+            Self::FixMessage(account, client, index) => (0x21, account, no_shard, index, client),
+        };
+        buffer.push(tag);
+        buffer.extend(account.0.to_be_bytes());
+        buffer.extend(shard.0.to_be_bytes());
+        buffer.extend(number.to_be_bytes());
+        buffer.extend(text.as_bytes());
+    }
+
+    /// Decodes the variants that are subject to pruning.
+    pub fn decode_prunable(bytes: &'a [u8]) -> Option<Self> {
+        let (tag, bytes) = bytes.split_first()?;
+        let (account, bytes) = bytes.split_first_chunk()?;
+        let (shard, bytes) = bytes.split_first_chunk()?;
+        let (number, text) = bytes.split_first_chunk()?;
+        let account = AccountId(u64::from_be_bytes(*account));
+        let shard = ShardId(u16::from_be_bytes(*shard));
+        let (number, text) = (u64::from_be_bytes(*number), str::from_utf8(text).ok()?);
+        Some(match tag {
+            0x00 => Self::Request(account, text),
+            0x15 => Self::Order(account, OrderId { shard, number: OrderNumber(number) }),
+            0x20 => Self::Update(account, ReceiptId { shard, feed_index: number }),
+            0x21 => Self::FixMessage(account, text, number),
+            _ => return None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_prunable_keys_are_decoded() {
+        let (account, shard) = (AccountId(7), ShardId(3));
+        let order_id = OrderId { shard, number: OrderNumber(9) };
+        for (key, is_prunable) in [
+            (Key::Request(account, "a"), true),
+            (Key::Order(account, order_id), true),
+            (Key::Update(account, ReceiptId { shard, feed_index: 5 }), true),
+            (Key::FixMessage(account, "desk", 4), true),
+            (Key::OpenOrder(account, order_id), false),
+        ] {
+            let mut bytes = Vec::new();
+            key.encode_into(&mut bytes);
+            assert_eq!(Key::decode_prunable(&bytes), is_prunable.then_some(key));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { BUYER, SELLER, Venue, assertIncludes } from "./harness.js";
+
+/** Only `BUYER`, the last client, may withdraw. */
+function permitWithdrawals(config) {
+  return config.replace(/can_withdraw = false\s*$/, "can_withdraw = true\n");
+}
+
+async function listAvailableAmounts(venue) {
+  const { balances } = await venue.sendRequest(BUYER, "GET", "balances");
+  return balances.map(({ available }) => available);
+}
+
+test("a withdrawal needs permission and executes once across a kill", async (context) => {
+  const venue = await Venue.start(context, permitWithdrawals);
+  const body = { client_order_id: "w", shard: 0, asset: "USD", amount: "0.5", address: "iban-1" };
+  const withdrawFunds = (changes, account = BUYER) =>
+    venue.sendRequest(account, "POST", "withdrawals", { ...body, ...changes });
+  assertIncludes(await withdrawFunds({ asset: "BTC" }, SELLER), { httpStatus: 403 });
+  const { receipt_id } = await withdrawFunds();
+  assert.match(JSON.stringify(await venue.verifyReceipt(BUYER, receipt_id)), /iban-1/);
+  await venue.gateway.sendSignal("SIGKILL");
+  await venue.startGateway();
+  assertIncludes(await withdrawFunds(), { receipt_id, duplicate: true });
+  for (const [changes, error] of [
+    [{ client_order_id: "w", address: "iban-2" }, { code: "client_order_id_conflict" }],
+    [{ asset: "EUR" }, { code: "invalid_request" }],
+    [{ shard: 9 }, { code: "invalid_request" }],
+    [{ address: "x".repeat(40_000) }, { code: "invalid_request" }],
+    [{ amount: "2000000" }, { reason: "insufficient_escrow" }],
+  ]) {
+    assertIncludes(await withdrawFunds({ client_order_id: "other", ...changes }), { error });
+  }
+  assert.deepEqual(await listAvailableAmounts(venue), ["999999.5"]);
+});
+
+test("transfers that a kill interrupts are credited once when repeated", async (context) => {
+  const venue = await Venue.start(context, permitWithdrawals);
+  const body = { source_shard: 0, destination_shard: 1, asset: "USD", amount: "1" };
+  const transferEscrow = (id) =>
+    venue.sendRequest(BUYER, "POST", "transfers", { client_order_id: `${id}`, ...body });
+  assert.match((await transferEscrow("first")).error.message, /not registered in shard 1/);
+  venue.runCommand(`deposit 1000 USD --pair SOL-USD -a ${BUYER}`);
+  await venue.verifyReceipt(BUYER, (await transferEscrow("first")).credit_receipt_id);
+
+  const ids = [...Array(20).keys()];
+  const stream = await venue.openStream(BUYER);
+  await stream.callMethod("subscribe", { channel: "account" });
+  // The first debit's update triggers the kill.
+  stream.socket.on("message", () => venue.gateway.child.kill("SIGKILL"));
+  await Promise.allSettled([...ids.map(transferEscrow), venue.gateway.exit]);
+  stream.socket.removeAllListeners("message");
+  await venue.startGateway();
+  for (const id of ids) assertIncludes(await transferEscrow(id), { httpStatus: 200 });
+  assertIncludes(await transferEscrow("first"), { duplicate: true, credit_receipt_id: null });
+  assert.deepEqual(await listAvailableAmounts(venue), ["999979", "1021"]);
+});

@@ -1,0 +1,48 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+
+function startVenue(context, extraSettings = "") {
+  return Venue.start(context, (config) =>
+    config.replace(/history_retention_s.*/, `history_retention_s = 1\n${extraSettings}`),
+  );
+}
+
+test("a pruned request is refused, and its open order and receipt remain", async (context) => {
+  const venue = await startVenue(context);
+  await venue.placeOrder("ask", "sell", "100", "3");
+  const { order, receipt_id } = await venue.placeOrder("bid", "buy", "100", "1");
+  const repeatBid = () => venue.placeOrder("bid", "buy", "100", "1");
+  for (const isRestarted of [false, true]) {
+    if (isRestarted) {
+      await venue.gateway.sendSignal("SIGKILL");
+      await venue.startGateway();
+    }
+    const error = await waitUntil(async () => (await repeatBid()).error);
+    assertIncludes(error, { code: "expired", receipt_id });
+  }
+  await waitUntil(
+    async () => (await venue.sendRequest(BUYER, "GET", `orders/${order.order_id}`)).error,
+  );
+  await venue.verifyReceipt(BUYER, receipt_id);
+
+  const stream = await venue.openStream(BUYER);
+  const { error } = await waitUntil(async () => {
+    await stream.callMethod("subscribe", { channel: "account", after: { 0: 0 } });
+    return stream.messages.find((message) => message.error);
+  });
+  assert.match(error.message, /pruned the updates of shard 0/);
+  assertIncludes(await venue.sendRequest(SELLER, "DELETE", "orders/client:ask"), {
+    order: { status: "cancelled", filled_quantity: "1" },
+  });
+});
+
+test("expired_id_retention_s frees the IDs of closed orders only", async (context) => {
+  const venue = await startVenue(context, "expired_id_retention_s = 0");
+  await venue.placeOrder("a-open", "sell", "100", "1");
+  const placeOrder = () =>
+    venue.placeOrder("b-closed", "sell", "100", "1", { time_in_force: "ioc" });
+  const { order } = await placeOrder();
+  await waitUntil(async () => ((await placeOrder()).order ?? order).order_id !== order.order_id);
+  assertIncludes(await venue.placeOrder("a-open", "sell", "100", "1"), { httpStatus: 410 });
+});
