@@ -127,4 +127,6 @@ class MockCluster:
 
 
 def _encode_leaf(record):
+    if isinstance(record, wire.MarketUpdate):
+        return encode(wire.LeafMarket(record), wire.Leaf)
     return encode(wire.LeafAccount(wire.AccountUpdate(0, 1, None, (record,))), wire.Leaf)

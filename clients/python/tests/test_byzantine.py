@@ -90,6 +90,21 @@ async def test_forged_leaf_under_a_certified_header_is_ignored(cluster, submissi
     assert (await submission).outcome == RECORD.outcome
 
 
+async def test_market_update_needs_three_signatures_and_a_merkle_path(cluster, client):
+    change = wire.BookChange(wire.BookChangeKind.TRADED, 0, 1, wire.Side.BUY, 100, 1)
+    update = wire.MarketUpdate(0, 1, (change,))
+    forged_update = replace(update, changes=(replace(change, price=99),))
+    await connect_account(cluster, client)
+    for node in cluster.nodes:
+        node.answer_read = lambda read: build_answer(read, DEPTH)
+    async with client.open_market_feed(PAIR) as feed:
+        for node in cluster.nodes[1:3]:
+            node.send_record(forged_update)
+        cluster.nodes[1].send_record(update, forged_record=forged_update)
+        certify_record(cluster, update)
+        assert [trade.price for trade in (await anext(feed)).trades] == [100]
+
+
 async def test_certificate_of_another_group_is_rejected(cluster, submission):
     for node in cluster.nodes[1:]:
         node.send_record(FORGED_RECORD, group=1)

@@ -78,7 +78,7 @@ async def test_feed_recovers_a_fill_that_happened_while_disconnected(cluster, ma
 
 
 async def test_slow_consumer_loses_no_update(maker, monkeypatch):
-    monkeypatch.setattr("qcx.feed._MAX_BUFFERED_COUNT", 4)
+    monkeypatch.setattr("qcx._feed_buffer._MAX_BUFFERED_COUNT", 4)
     async with maker.open_feed(PAIR) as feed:
         orders = [await maker.place_order(PAIR, "buy", 1, price=1) for _ in range(15)]
         assert [(await anext(feed)).executions[0] for _ in orders] == orders

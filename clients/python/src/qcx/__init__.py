@@ -13,15 +13,31 @@ from .errors import (
     VerificationError,
 )
 from .feed import AccountFeed
+from .market_data import BookChange, BookFeed, BookOrder, MarketFeed, MarketUpdate
 from .receipts import load_receipt, save_receipt, verify_receipt
-from .results import Balance, Depth, Execution, FeedUpdate, Fill, Level, Market, OpenOrder, Removal
+from .results import (
+    Balance,
+    Depth,
+    Execution,
+    FeedUpdate,
+    Fill,
+    Level,
+    Market,
+    OpenOrder,
+    Removal,
+    Transfer,
+)
 from .venue import Topology, Venue
-from .wire import Receipt, RejectReason, RemovalCause, Side
+from .wire import BookChangeKind, Receipt, RejectReason, RemovalCause, Side
 
 __all__ = [
     "Account",
     "AccountFeed",
     "Balance",
+    "BookChange",
+    "BookChangeKind",
+    "BookFeed",
+    "BookOrder",
     "Client",
     "Depth",
     "Execution",
@@ -29,6 +45,8 @@ __all__ = [
     "Fill",
     "Level",
     "Market",
+    "MarketFeed",
+    "MarketUpdate",
     "NumberBelowFloorError",
     "NumberConflictError",
     "OpenOrder",
@@ -40,6 +58,7 @@ __all__ = [
     "Side",
     "SigningKey",
     "Topology",
+    "Transfer",
     "UnauthorizedError",
     "UnavailableError",
     "UnknownOutcomeError",

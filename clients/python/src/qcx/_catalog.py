@@ -36,6 +36,14 @@ class Catalog:
                 self._markets_by_name[name] = matches[0]
             return self._markets_by_name[name]
 
+    async def find_asset(self, shard: int, name: str) -> int:
+        if name in self._genesis.assets:
+            return self._genesis.assets.index(name)
+        for listed in (await self._read_markets(shard)).assets:
+            if listed.name == name:
+                return listed.asset
+        raise ValueError(f"asset {name!r} is not listed in shard {shard}; names are case-sensitive")
+
     async def get_asset_name(self, shard: int, asset: int) -> str:
         if asset < len(self._genesis.assets):
             return self._genesis.assets[asset]

@@ -3,6 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import TypeAlias
 
 from . import wire
 from .codec import decode
@@ -13,6 +14,15 @@ from .venue import OPERATOR_COUNT, QUORUM
 # Both limits apply per operator, so that one operator's headers cannot displace the others'.
 _MAX_HEADER_COUNT = 4096
 _MAX_PENDING_BYTES = 64 << 20
+
+
+@dataclass(frozen=True)
+class CertifiedMarketUpdate:
+    update: wire.MarketUpdate
+    certificate: wire.SignedHeader
+
+
+CertifiedLeaf: TypeAlias = wire.Receipt | CertifiedMarketUpdate
 
 
 @dataclass
@@ -43,11 +53,11 @@ class Certifier:
 
     def add_batch(
         self, operator: int, batch: wire.ProvenLeaves, byte_count: int
-    ) -> list[wire.Receipt]:
-        """Records `operator`'s batch and returns the receipts that became final."""
+    ) -> list[CertifiedLeaf]:
+        """Records `operator`'s batch and returns the leaves that became final."""
         header = batch.header.header
         if certified := self._certified.get(header):
-            return self._build_receipts(certified, batch.leaves)
+            return self._verify_leaves(certified, batch.leaves)
         self._add_vote(operator, batch, byte_count)
         signers = [index for index, votes in enumerate(self._votes) if header in votes]
         if len(signers) < QUORUM:
@@ -58,12 +68,12 @@ class Certifier:
         if len(self._certified) > _MAX_HEADER_COUNT:
             self._certified.popitem(last=False)
         leaves = (leaf for vote in quorum for leaf in vote.leaves)
-        return self._build_receipts(self._certified[header], leaves)
+        return self._verify_leaves(self._certified[header], leaves)
 
-    def verify_batch(self, batch: wire.ProvenLeaves) -> list[wire.Receipt]:
-        """Returns the receipts in a batch of a lookup reply, which carries its own quorum."""
+    def verify_batch(self, batch: wire.ProvenLeaves) -> list[CertifiedLeaf]:
+        """Returns the leaves in a batch of a lookup reply, which carries its own quorum."""
         epoch = self._committees.find_signing_epoch(batch.header)
-        return self._build_receipts(_CertifiedHeader(batch.header, epoch), batch.leaves)
+        return self._verify_leaves(_CertifiedHeader(batch.header, epoch), batch.leaves)
 
     def _add_vote(self, operator: int, batch: wire.ProvenLeaves, byte_count: int) -> None:
         header, votes = batch.header.header, self._votes[operator]
@@ -87,12 +97,12 @@ class Certifier:
         self._pending_byte_counts[operator] -= vote.byte_count
         return vote
 
-    def _build_receipts(
+    def _verify_leaves(
         self, certified: _CertifiedHeader, leaves: Iterable[wire.ProvenLeaf]
-    ) -> list[wire.Receipt]:
+    ) -> list[CertifiedLeaf]:
         certificate, seen_indexes = certified.certificate, certified.seen_leaf_indexes
         changes = self._committees.changes[: certified.signing_epoch]
-        receipts = []
+        verified: list[CertifiedLeaf] = []
         for proven in leaves:
             proof = proven.proof
             if proof.leaf_index in seen_indexes:
@@ -103,7 +113,9 @@ class Certifier:
                 continue  # An honest signer sends the valid leaf.
             seen_indexes.add(proof.leaf_index)
             if isinstance(leaf := decode(proven.bytes, wire.Leaf), wire.LeafAccount):
-                receipts.append(
+                verified.append(
                     wire.Receipt(RECEIPT_FORMAT_VERSION, leaf.value, proof, certificate, changes)
                 )
-        return receipts
+            else:
+                verified.append(CertifiedMarketUpdate(leaf.value, certificate))
+        return verified

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from functools import partial
 
 from . import wire
-from ._certifier import Certifier
+from ._certifier import CertifiedLeaf, CertifiedMarketUpdate, Certifier
 from ._connection import Connection, Notification, Reply, encode_frame
 from .crypto import Domain, SigningKey, encode_statement, is_valid_signature
 from .errors import UnauthorizedError, VerificationError
@@ -32,6 +32,11 @@ class Group:
         self.receipt_handlers: dict[tuple[int, int], list[Callable[[wire.Receipt], None]]] = (
             defaultdict(list)
         )
+        # Keyed by shard. Call `update_market_subscription` after a change.
+        self.market_handlers: dict[int, list[Callable[[CertifiedMarketUpdate], None]]] = (
+            defaultdict(list)
+        )
+        self._subscribed_shards: set[int] = set()
         # Keyed by request digest. A handler receives the operator and its cause.
         self.refusal_handlers: dict[bytes, Callable[[int, wire.RefusalCause], None]] = {}
         self._group_id = group_id
@@ -50,6 +55,12 @@ class Group:
             self._keys[key.public_key] = key
             for operator, connection in self._connections.items():
                 connection.send_login(operator, key)
+
+    def update_market_subscription(self, shard: int) -> None:
+        is_enabled = bool(self.market_handlers[shard])
+        if is_enabled != (shard in self._subscribed_shards):
+            self._subscribed_shards ^= {shard}
+            self.broadcast_message(wire.ClientMessageSubscribeMarket(shard, is_enabled))
 
     def describe_connections(self) -> str:
         summary = f"{len(self._connections)} of {OPERATOR_COUNT} nodes connected"
@@ -101,6 +112,8 @@ class Group:
             self._connections[operator] = connection
             for key in self._keys.values():
                 connection.send_login(operator, key)
+            for shard in self._subscribed_shards:
+                connection.send_frame(encode_frame(wire.ClientMessageSubscribeMarket(shard, True)))
             del self._connection_errors[operator]
             if len(self._connections) >= QUORUM:
                 self._has_quorum.set()
@@ -122,21 +135,25 @@ class Group:
 
     def _on_notification(self, operator: int, message: Notification, byte_count: int) -> None:
         if isinstance(message, wire.NodeMessageBatch):
-            self._publish_receipts(self._certifier.add_batch(operator, message.value, byte_count))
+            self._publish_leaves(self._certifier.add_batch(operator, message.value, byte_count))
         elif isinstance(message, wire.NodeMessageCommitteeChanged):
             self._apply_changes(message.value)
         elif handler := self.refusal_handlers.get(message.request):
             handler(operator, message.cause)
 
-    def _publish_receipts(self, receipts: list[wire.Receipt]) -> None:
-        for receipt in receipts:
-            header, update = receipt.certificate.header, receipt.update
+    def _publish_leaves(self, leaves: list[CertifiedLeaf]) -> None:
+        for leaf in leaves:
+            header, shard = leaf.certificate.header, leaf.update.shard
             # Another group's receipt is valid too, but its height would block this group's reads.
             if header.group != self._group_id:
                 raise VerificationError(f"group is {header.group}, expected {self._group_id}")
             self._verified_height = max(self._verified_height, header.height)
-            for handler in self.receipt_handlers.get((update.shard, update.account), ()):
-                handler(receipt)
+            if isinstance(leaf, wire.Receipt):
+                for on_receipt in self.receipt_handlers.get((shard, leaf.update.account), ()):
+                    on_receipt(leaf)
+            else:
+                for on_market_update in self.market_handlers[shard]:
+                    on_market_update(leaf)
 
     def _reject_reply(self, operator: int, error: Exception) -> None:
         """Reconnects, which also fetches the committee change if the cause is an unknown epoch."""
@@ -233,6 +250,6 @@ class Group:
     def _publish_batches(self, operator: int, batches: tuple[wire.ProvenLeaves, ...]) -> None:
         try:
             for batch in batches:
-                self._publish_receipts(self._certifier.verify_batch(batch))
+                self._publish_leaves(self._certifier.verify_batch(batch))
         except VerificationError as error:
             self._reject_reply(operator, error)

@@ -10,6 +10,9 @@ from ._group import Group
 from .errors import QcxError, UnauthorizedError, UnavailableError
 from .venue import OPERATOR_COUNT, Topology, Venue
 
+MAX_ROW_COUNT = 10_000
+"""The most rows that one read returns."""
+
 _Result = TypeVar("_Result")
 
 

@@ -1,4 +1,4 @@
-"""Batches one account's trading events in one shard, and resubmits them until they are final."""
+"""Batches one account's events in one shard, and resubmits them until they are final."""
 
 import asyncio
 from contextlib import suppress
@@ -28,8 +28,19 @@ _TRADING_ACTIONS = (
     wire.ActionCancelAll,
     wire.ActionSetDeadManSwitch,
 )
+_FUNDS_ACTIONS = (wire.ActionWithdraw, wire.ActionTransferOut, wire.ActionTransferIn)
+_KEY_ACTIONS = (wire.ActionSetKey, wire.ActionRevokeKey)
 
 Result: TypeAlias = tuple[wire.RecordExecuted, wire.Receipt]
+
+
+def find_authorizer(action: wire.Action) -> wire.Authorizer | None:
+    """Returns the number space of `action`, or None if it needs the venue's approvals."""
+    if isinstance(action, _TRADING_ACTIONS):
+        return wire.Authorizer.ACCOUNT
+    if isinstance(action, _FUNDS_ACTIONS + _KEY_ACTIONS):
+        return wire.Authorizer.ACCOUNT_MANAGEMENT
+    return None
 
 
 def sign_request(request: wire.Request, key: SigningKey, cluster_id: bytes) -> tuple[bytes, bytes]:
@@ -60,7 +71,15 @@ class _Batch:
 
 
 class Submitter:
-    def __init__(self, session: Session, shard: int, account: int, key: SigningKey) -> None:
+    def __init__(
+        self,
+        session: Session,
+        shard: int,
+        account: int,
+        key: SigningKey,
+        authorizer: wire.Authorizer,
+    ) -> None:
+        self._authorizer = authorizer
         self._session = session
         self._shard = shard
         self._account = account
@@ -169,7 +188,7 @@ class Submitter:
 
     async def _fetch_original(self, batch: _Batch, number: int) -> None:
         """Looks up the outcome of a duplicate. `_on_receipt` resolves the event if it is found."""
-        key, authorizer = self._key.public_key, wire.Authorizer.ACCOUNT
+        key, authorizer = self._key.public_key, self._authorizer
         lookup = wire.LookupOutcome(self._shard, self._account, key, authorizer, number)
         try:
             empty_count = await self._group.fetch_receipts(
@@ -193,7 +212,10 @@ class Submitter:
             if not isinstance(record, wire.RecordExecuted | wire.RecordSkipped):
                 continue
             event = record.event
-            if event.number not in self._pending or not isinstance(event.action, _TRADING_ACTIONS):
+            if (
+                event.number not in self._pending
+                or find_authorizer(event.action) is not self._authorizer
+            ):
                 continue
             if isinstance(record, wire.RecordSkipped):
                 self._on_skipped(record)
@@ -208,9 +230,10 @@ class Submitter:
         elif record.request != batch.digest:
             return
         elif record.cause is wire.SkipCause.UNAUTHORIZED:
+            scope = "trade" if self._authorizer is wire.Authorizer.ACCOUNT else "withdraw"
             cause = (
                 f"account {self._account} is not registered in shard {self._shard}, "
-                f"or key {self._key.public_key.hex()} may not trade for it"
+                f"or key {self._key.public_key.hex()} may not {scope} for it"
             )
             # An earlier attempt may have executed before the key was revoked.
             is_certain = batch.attempt_count == 1

@@ -7,20 +7,19 @@ from datetime import UTC, datetime, timedelta
 from typing import Literal, TypeAlias, TypeVar
 
 from . import wire
-from ._session import Session
+from ._session import MAX_ROW_COUNT, Session
 from ._submitter import Submitter
-from .amounts import DecimalLike
+from .amounts import DecimalLike, from_units, to_units
 from .crypto import SigningKey
-from .errors import NumberConflictError
+from .errors import NumberConflictError, QcxError, UnauthorizedError, UnknownOutcomeError
 from .feed import AccountFeed
-from .results import Balance, Execution, Market, OpenOrder
+from .results import Balance, Execution, Market, OpenOrder, SideLike, Transfer
 
-SideLike: TypeAlias = wire.Side | Literal["buy", "sell"]
 TimeInForce: TypeAlias = Literal["gtc", "ioc", "fok", "post_only"] | datetime
 SelfTrade: TypeAlias = Literal["cancel_maker", "cancel_taker", "cancel_both"]
 
 _Result = TypeVar("_Result")
-_MAX_ROW_COUNT = 10_000
+_MANAGEMENT = wire.Authorizer.ACCOUNT_MANAGEMENT
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 _TIME_IN_FORCE_BY_NAME: dict[str, wire.TimeInForce] = {
     "gtc": wire.TimeInForceGtc(),
@@ -45,7 +44,7 @@ class Account:
         self.account_id = account_id
         self._session = session
         self._key = key
-        self._submitters: dict[int, Submitter] = {}
+        self._submitters: dict[tuple[int, wire.Authorizer], Submitter] = {}
 
     def allocate_number(self) -> int:
         """Returns a new event number: the Unix time in microseconds, made strictly increasing."""
@@ -111,6 +110,60 @@ class Account:
         timeout_ms = None if delay is None else delay // timedelta(milliseconds=1)
         return await self._submit_action(market, wire.ActionSetDeadManSwitch(timeout_ms), number)
 
+    async def withdraw_funds(
+        self, pair: str, asset: str, amount: DecimalLike, address: str, *, number: int
+    ) -> Execution:
+        """Debits escrow in the shard of `pair`. The receipt instructs custodians to pay `address`.
+
+        Store `number` before the call, so that a repetition cannot withdraw again.
+        """
+        market = await self._session.catalog.find_market(pair)
+        asset_id = await self._session.catalog.find_asset(market.shard, asset)
+        action = wire.ActionWithdraw(asset_id, from_units(to_units(amount)), address)
+        return await self._submit_action(market, action, number, _MANAGEMENT)
+
+    async def transfer_escrow(
+        self,
+        source_pair: str,
+        destination_pair: str,
+        asset: str,
+        amount: DecimalLike,
+        *,
+        number: int,
+    ) -> Transfer:
+        """Debits the shard of `source_pair`, and credits that of `destination_pair`.
+
+        Store `number` before the call. After an error, a crash or a rejected credit, repeat the
+        call with it: the debit and the credit each take effect once.
+        """
+        catalog = self._session.catalog
+        source = await catalog.find_market(source_pair)
+        destination = await catalog.find_market(destination_pair)
+        asset_id = await catalog.find_asset(source.shard, asset)
+        action = wire.ActionTransferOut(destination.shard, asset_id, from_units(to_units(amount)))
+        await self._check_destination(destination.shard, asset)
+        debit = await self._submit_action(source, action, number, _MANAGEMENT)
+        if not isinstance(debit.outcome, wire.OutcomeTransferredOut):
+            return Transfer(debit, None)
+        credit = wire.ActionTransferIn(_build_transfer_proof(debit, action, debit.outcome))
+        try:
+            return Transfer(
+                debit, await self._submit_action(destination, credit, None, _MANAGEMENT)
+            )
+        except QcxError as error:
+            # The credit's number stays out of the error: a repetition with it would debit again.
+            cause = f"the debit is final, but the credit raised {type(error).__name__}"
+            raise UnknownOutcomeError(number, cause) from None
+
+    async def _check_destination(self, shard: int, asset: str) -> None:
+        """Refuses a transfer whose credit would fail, before its debit."""
+        await self._session.catalog.find_asset(shard, asset)
+        query, key = wire.AccountQuerySettings(), self._key.public_key
+        settings = (await self._read_state(shard, query, wire.QueryResultSettings)).value
+        api_keys = [entry.key for entry in settings.api_keys if entry.scopes.withdraw]
+        if key not in (settings.owner_key, *api_keys):
+            raise UnauthorizedError(f"key {key.hex()} lacks the withdraw scope in shard {shard}")
+
     async def get_balances(self, pair: str) -> dict[str, Balance]:
         """Reads the escrow in the shard of `pair`, by asset name."""
         catalog = self._session.catalog
@@ -127,12 +180,12 @@ class Account:
         orders: list[OpenOrder] = []
         first_number = 0
         while True:
-            query = wire.AccountQueryOpenOrders(first_number, _MAX_ROW_COUNT)
+            query = wire.AccountQueryOpenOrders(first_number, MAX_ROW_COUNT)
             rows = (await self._read_state(market.shard, query, wire.QueryResultOpenOrders)).value
             for row in rows:
                 if row.pair == market.pair_id:
                     orders.append(await catalog.convert_order(market.shard, row))
-            if len(rows) < _MAX_ROW_COUNT:
+            if len(rows) < MAX_ROW_COUNT:
                 return orders
             first_number = rows[-1].number + 1
 
@@ -158,23 +211,27 @@ class Account:
         self, pair: str, *, first_index: int | None = None
     ) -> AsyncIterator[AccountFeed]:
         """Follows the account in the shard of `pair` from `first_index`, by default from now."""
-        if first_index is not None and first_index < 1:
-            raise ValueError(f"first_index is {first_index}, but feed indexes start at 1")
         shard = (await self._session.catalog.find_market(pair)).shard
         latest_index = (await self._read_summary(shard)).feed_index
-        first_index = first_index or latest_index + 1
+        first_index = latest_index + 1 if first_index is None else first_index
         start = wire.LookupAccountFeed(shard, self.account_id, self._key.public_key, first_index)
         with closing(AccountFeed(self._session, start, latest_index)) as feed:
             yield feed
 
     async def _submit_action(
-        self, market: Market, action: wire.Action, number: int | None
+        self,
+        market: Market,
+        action: wire.Action,
+        number: int | None,
+        authorizer: wire.Authorizer = wire.Authorizer.ACCOUNT,
     ) -> Execution:
         shard = market.shard
-        if shard not in self._submitters:
-            self._submitters[shard] = Submitter(self._session, shard, self.account_id, self._key)
+        if (shard, authorizer) not in self._submitters:
+            self._submitters[shard, authorizer] = Submitter(
+                self._session, shard, self.account_id, self._key, authorizer
+            )
         event = wire.Event(self.allocate_number() if number is None else number, action)
-        record, receipt = await self._submitters[shard].submit_event(event)
+        record, receipt = await self._submitters[shard, authorizer].submit_event(event)
         execution = await self._session.catalog.convert_execution(record, receipt)
         if record.event != event:
             raise NumberConflictError(execution)
@@ -190,6 +247,26 @@ class Account:
         self._session.get_group(shard).add_key(self._key)
         account_query = wire.QueryAccount(self.account_id, self._key.public_key, query)
         return await self._session.read_state(shard, account_query, expected)
+
+
+def _build_transfer_proof(
+    debit: Execution, action: wire.ActionTransferOut, outcome: wire.OutcomeTransferredOut
+) -> wire.TransferProof:
+    receipt = debit.receipt
+    assert receipt.update.feed_index is not None, "an executed record has a feed_index"
+    return wire.TransferProof(
+        source=receipt.update.shard,
+        transfer_index=outcome.transfer_index,
+        asset=action.asset,
+        asset_name=outcome.asset_name,
+        amount=action.amount,
+        number=debit.number,
+        sequence=debit.sequence,
+        feed_index=receipt.update.feed_index,
+        proof=receipt.proof,
+        certificate=receipt.certificate,
+        signer_epoch=len(receipt.committee_changes),
+    )
 
 
 def _build_order(

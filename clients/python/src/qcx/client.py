@@ -1,5 +1,7 @@
 """The entry point: a client of one venue."""
 
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -8,6 +10,7 @@ from . import wire
 from ._session import Session
 from .account import Account
 from .crypto import SigningKey
+from .market_data import BookFeed, MarketFeed, read_book_side
 from .results import Depth, Level, Market
 from .venue import Topology, Venue
 
@@ -65,10 +68,33 @@ class Client:
     async def get_depth(self, pair: str, *, max_levels: int = 20) -> Depth:
         """Reads the best `max_levels` price levels of each side, as two operators signed them."""
         market = await self.get_market(pair)
-        query = wire.QueryDepth(market.pair_id, max_levels)
-        depth = (await self._session.read_state(market.shard, query, wire.QueryResultDepth)).value
+        depth = await self._read_depth(market, max_levels)
 
         def convert_level(level: wire.DepthLevel) -> Level:
             return Level(market.to_price(level.price), market.to_quantity(level.lot_count))
 
         return Depth(tuple(map(convert_level, depth.bids)), tuple(map(convert_level, depth.asks)))
+
+    @asynccontextmanager
+    async def open_market_feed(
+        self, pair: str, *, first_index: int | None = None
+    ) -> AsyncIterator[MarketFeed]:
+        """Follows the trades and book changes of `pair` from `first_index`, by default from now."""
+        market = await self.get_market(pair)
+        latest_index = (await self._read_depth(market, 0)).feed_index
+        first_index = latest_index + 1 if first_index is None else first_index
+        with closing(MarketFeed(self._session, market, first_index, latest_index)) as feed:
+            yield feed
+
+    @asynccontextmanager
+    async def open_book(self, pair: str) -> AsyncIterator[BookFeed]:
+        """Reads all resting orders of `pair`. Iterating over the result keeps them current."""
+        market = await self.get_market(pair)
+        sides = {side: await read_book_side(self._session, market, side) for side in wire.Side}
+        with closing(BookFeed(self._session, market, sides)) as book:
+            await book.wait_until_consistent()
+            yield book
+
+    async def _read_depth(self, market: Market, max_levels: int) -> wire.Depth:
+        query = wire.QueryDepth(market.pair_id, max_levels)
+        return (await self._session.read_state(market.shard, query, wire.QueryResultDepth)).value

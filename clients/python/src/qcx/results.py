@@ -2,9 +2,12 @@
 
 from dataclasses import dataclass, field
 from decimal import Decimal
+from typing import Literal, TypeAlias
 
 from . import wire
 from .amounts import DecimalLike, from_units, to_units
+
+SideLike: TypeAlias = wire.Side | Literal["buy", "sell"]
 
 
 class Market:
@@ -71,6 +74,20 @@ class Execution:
     action: wire.Action = field(repr=False)
     outcome: wire.Outcome = field(repr=False)
     receipt: wire.Receipt = field(repr=False, compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Transfer:
+    """The two events of a transfer. `credit` is None if the source shard rejected the debit."""
+
+    debit: Execution
+    credit: Execution | None
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether this call or an earlier one credited the destination."""
+        accepted_reasons = (None, wire.RejectReason.TRANSFER_ALREADY_CREDITED)
+        return self.credit is not None and self.credit.reject_reason in accepted_reasons
 
 
 @dataclass(frozen=True, slots=True)
