@@ -46,6 +46,8 @@ pub struct Gateway {
     tasks: Tasks,
     signals: [Signal; 2],
     runtime: Runtime,
+    /// A batch's book changes arrive with its receipts, and would delay them on a shared thread.
+    _market_runtime: Runtime,
 }
 
 impl Gateway {
@@ -57,10 +59,8 @@ impl Gateway {
         topology: &Topology,
     ) -> Result<Self, GatewayError> {
         let clients = Clients::load(&config.clients)?;
-        let runtime = (tokio::runtime::Builder::new_multi_thread().enable_all())
-            .worker_threads(config.thread_count.into())
-            .thread_name("gateway")
-            .build()?;
+        let runtime = create_runtime("gateway", config.thread_count)?;
+        let market_runtime = create_runtime("market-data", 1)?;
         let _runtime_guard = runtime.enter();
         let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
@@ -77,7 +77,7 @@ impl Gateway {
         let services = Arc::new(Services {
             orders: orders.0.clone(),
             receipts: Receipts::new(sdk_config, timeout),
-            market_data: MarketData::start(&sdk, timeout),
+            market_data: MarketData::start(&sdk, market_runtime.handle().clone(), timeout),
             health: HealthMonitor::start(&sdk, &mut tasks),
             sdk: sdk.clone(),
             clients,
@@ -100,6 +100,7 @@ impl Gateway {
             tasks,
             signals,
             runtime,
+            _market_runtime: market_runtime,
         })
     }
 
@@ -130,6 +131,11 @@ impl Gateway {
             }
         })
     }
+}
+
+fn create_runtime(name: &str, thread_count: u16) -> std::io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.enable_all().worker_threads(thread_count.into()).thread_name(name).build()
 }
 
 async fn apply_topology(sdk: &Client, path: &Path) -> Result<(), Box<dyn std::error::Error>> {

@@ -81,7 +81,13 @@ impl FromStr for Amount {
 
 impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let text = format!("{}.{:018}", self.0 / Self::ONE.0, self.0 % Self::ONE.0);
+        let (whole, fraction) = (self.0 / Self::ONE.0, (self.0 % Self::ONE.0) as u64);
+        if fraction == 0 && formatter.width().is_none() {
+            return write!(formatter, "{whole}");
+        }
+        // 39 digits and the decimal point.
+        let mut text = String::with_capacity(40);
+        fmt::write(&mut text, format_args!("{whole}.{fraction:018}"))?;
         formatter.pad(text.trim_end_matches('0').trim_end_matches('.'))
     }
 }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 /// A restart skips up to this many outbound sequence numbers.
 const RESERVED_COUNT: u64 = 10_000;
+const TYPICAL_BODY_BYTES: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 struct StoredNumbers {
@@ -25,6 +26,28 @@ struct StoredNumbers {
     outbound_limit: u64,
     /// A message's index in the store is its sequence number plus this offset.
     index_offset: u64,
+}
+
+/// An application message, without the header fields that a resend sets again.
+#[derive(Serialize, Deserialize)]
+pub struct StoredMessage {
+    pub message_type: String,
+    pub sending_time: String,
+    pub is_possible_resend: bool,
+    pub body: Bytes,
+}
+
+impl StoredMessage {
+    fn new(Message { header, body, .. }: &mut Message) -> Self {
+        let mut bytes = Vec::with_capacity(TYPICAL_BODY_BYTES);
+        body.write(&mut bytes);
+        Self {
+            message_type: header.get_string(MSG_TYPE).unwrap_or_default(),
+            sending_time: header.get_string(SENDING_TIME).unwrap_or_default(),
+            is_possible_resend: header.has(POSS_RESEND),
+            body: bytes.into(),
+        }
+    }
 }
 
 struct Numbers {
@@ -111,9 +134,9 @@ impl MessageStore {
         let key = self.to_message_key(numbers, sequence);
         let is_from_feed = message.body.has(TRANSACT_TIME);
         if is_from_feed {
-            self.orders.write_record(key, &Bytes::from(message.build()));
+            self.orders.write_record(key, &StoredMessage::new(message));
         } else if is_application {
-            self.orders.log_record(key, &Bytes::from(message.build()));
+            self.orders.log_record(key, &StoredMessage::new(message));
         }
         if !is_from_feed || sequence >= numbers.stored.outbound_limit {
             numbers.stored.outbound_limit = sequence + RESERVED_COUNT;
@@ -134,7 +157,7 @@ impl MessageStore {
         Ok(index.saturating_sub(self.numbers.lock().stored.index_offset))
     }
 
-    pub fn load_message(&self, sequence: u64) -> Result<Option<Bytes>, StoreError> {
+    pub fn load_message(&self, sequence: u64) -> Result<Option<StoredMessage>, StoreError> {
         let key = self.to_message_key(&self.numbers.lock(), sequence);
         self.orders.read_record(key)
     }

@@ -1,15 +1,20 @@
 //! Builds the messages that the gateway sends.
 
+use super::framing::SEPARATOR;
 use super::requests::{Echo, RequestType};
 use super::tags::*;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::orders::*;
 use crate::values::{Time, add_amounts};
+use fixer::encoding::tagvalue::tag_value::TagValue;
+use fixer::field_map::{FieldMap, LocalField};
 use fixer::fix_utc_timestamp::FIXUTCTimestamp;
 use fixer::message::Message;
 use qcx_protocol::Amount;
 use qcx_protocol::event::Side;
 use qcx_protocol::outcome::RejectReason;
+use std::fmt::Display;
+use std::io::Write;
 
 // Values of ExecType. Those up to `EXPIRED` are also values of OrdStatus.
 const NEW: char = '0';
@@ -27,6 +32,8 @@ const ORDER_STATUS: char = 'I';
 const PARTIALLY_FILLED: char = '1';
 const FILLED: char = '2';
 
+const TYPICAL_FIELD_COUNT: usize = 24;
+const TYPICAL_FIELD_BYTES: usize = 64;
 const NO_ORDER_ID: &str = "NONE";
 const OTHER_REASON: u8 = 99;
 const ABSOLUTE_COMMISSION: u8 = 3;
@@ -38,19 +45,25 @@ pub struct Builder(pub Message);
 impl Builder {
     pub fn new(message_type: &str) -> Self {
         let mut message = Message::new();
+        message.body.field_map = FieldMap::with_capacity(TYPICAL_FIELD_COUNT);
         message.header.set_string(MSG_TYPE, message_type);
         Self(message)
     }
 
     /// Replaces any earlier value. A separator in `value` cannot start another field.
-    pub fn add_field(mut self, tag: Tag, value: impl ToString) -> Self {
-        let mut bytes = value.to_string().into_bytes();
+    pub fn add_field(mut self, tag: Tag, value: impl Display) -> Self {
+        // The engine's `set_bytes` would grow a buffer from zero capacity.
+        let mut bytes = Vec::with_capacity(TYPICAL_FIELD_BYTES);
+        write!(bytes, "{tag}={value}").expect("writing to a Vec cannot fail");
         bytes.iter_mut().filter(|byte| byte.is_ascii_control()).for_each(|byte| *byte = b' ');
-        self.0.body.set_bytes(tag, &bytes);
+        bytes.push(SEPARATOR);
+        let mut field = TagValue::default();
+        field.parse(&bytes).expect("the field starts with a numeric tag");
+        self.0.body.field_map.add(LocalField::new([field].into()));
         self
     }
 
-    fn add_optional(self, tag: Tag, value: Option<impl ToString>) -> Self {
+    fn add_optional(self, tag: Tag, value: Option<impl Display>) -> Self {
         value.into_iter().fold(self, |builder, value| builder.add_field(tag, value))
     }
 

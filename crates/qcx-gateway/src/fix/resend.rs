@@ -1,7 +1,7 @@
 //! Replaces the engine's answer to a ResendRequest, a gap fill over the whole range, with the
 //! stored messages and the gap fills between them.
 
-use super::message_store::{MessageStore, get_number};
+use super::message_store::{MessageStore, StoredMessage, get_number};
 use super::reports::set_sending_time;
 use super::tags::*;
 use super::to_engine_error;
@@ -15,12 +15,6 @@ pub struct Resend<'a> {
     remaining: Range<u64>,
 }
 
-fn parse_message(bytes: &[u8]) -> Result<Message, GatewayError> {
-    let mut message = Message::new();
-    message.parse_message(bytes).map_err(to_engine_error)?;
-    Ok(message)
-}
-
 impl<'a> Resend<'a> {
     /// Returns `None` unless the outbound message `bytes` is a SequenceReset.
     pub fn from_message(
@@ -30,7 +24,8 @@ impl<'a> Resend<'a> {
         if bytes.split(|&byte| byte == super::framing::SEPARATOR).nth(2) != Some(b"35=4") {
             return Ok(None);
         }
-        let gap_fill = parse_message(bytes)?;
+        let mut gap_fill = Message::new();
+        gap_fill.parse_message(bytes).map_err(to_engine_error)?;
         let remaining =
             get_number(&gap_fill, MSG_SEQ_NUM).max(1)..get_number(&gap_fill, NEW_SEQ_NO);
         Ok(Some(Self { store, gap_fill, remaining }))
@@ -45,9 +40,9 @@ impl<'a> Resend<'a> {
         for sequence in start.max(self.store.get_pruned_sequence()? + 1)..end {
             tokio::task::coop::consume_budget().await;
             match self.store.load_message(sequence)? {
-                Some(bytes) if sequence == start => {
+                Some(stored) if sequence == start => {
                     self.remaining.start = start + 1;
-                    return mark_as_duplicate(&bytes).map(Some);
+                    return Ok(Some(self.encode_duplicate(start, &stored)));
                 }
                 Some(_) => {
                     self.remaining.start = sequence;
@@ -61,13 +56,16 @@ impl<'a> Resend<'a> {
         set_sending_time(&mut self.gap_fill);
         Ok(Some(self.gap_fill.build()))
     }
-}
 
-fn mark_as_duplicate(bytes: &[u8]) -> Result<Vec<u8>, GatewayError> {
-    let mut message = parse_message(bytes)?;
-    let original_time = message.header.get_string(SENDING_TIME).map_err(to_engine_error)?;
-    message.header.set_string(ORIG_SENDING_TIME, &original_time);
-    message.header.set_bool(POSS_DUP_FLAG, true);
-    set_sending_time(&mut message);
-    Ok(message.build())
+    fn encode_duplicate(&self, sequence: u64, stored: &StoredMessage) -> Vec<u8> {
+        let mut message = self.gap_fill.clone();
+        message.header.set_string(MSG_TYPE, &stored.message_type);
+        message.header.set_int(MSG_SEQ_NUM, sequence as isize);
+        message.header.set_string(ORIG_SENDING_TIME, &stored.sending_time);
+        if stored.is_possible_resend {
+            message.header.set_bool(POSS_RESEND, true);
+        }
+        set_sending_time(&mut message);
+        message.build_with_body_bytes(&stored.body)
+    }
 }

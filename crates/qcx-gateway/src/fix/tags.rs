@@ -22,7 +22,6 @@ pub const ORDER_QTY: Tag = 38;
 pub const ORD_STATUS: Tag = 39;
 pub const ORD_TYPE: Tag = 40;
 pub const ORIG_CL_ORD_ID: Tag = 41;
-pub const POSS_DUP_FLAG: Tag = 43;
 pub const PRICE: Tag = 44;
 pub const SENDER_COMP_ID: Tag = 49;
 pub const SENDING_TIME: Tag = 52;

@@ -25,6 +25,7 @@ use std::sync::Arc;
 
 /// The limit on a request body and on a WebSocket message.
 const MAX_REQUEST_BYTES: usize = 64 * 1024;
+const TYPICAL_RESPONSE_BYTES: usize = 1024;
 
 type SharedServices = extract::State<Arc<Services>>;
 
@@ -55,7 +56,8 @@ pub async fn serve_requests(
             (StatusCode::METHOD_NOT_ALLOWED, describe_unknown_route(method, uri).await)
         })
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
-    Ok(axum::serve(listener, router.with_state(services)).await?)
+    // A plain `Router` would rebuild its routes for every connection.
+    Ok(axum::serve(listener, router.with_state(services).into_make_service()).await?)
 }
 
 async fn describe_unknown_route(method: Method, uri: Uri) -> ApiError {
@@ -64,7 +66,9 @@ async fn describe_unknown_route(method: Method, uri: Uri) -> ApiError {
 }
 
 fn encode_json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("responses have only string keys")
+    let mut bytes = Vec::with_capacity(TYPICAL_RESPONSE_BYTES);
+    serde_json::to_writer(&mut bytes, value).expect("responses have only string keys");
+    String::from_utf8(bytes).expect("JSON is UTF-8")
 }
 
 /// The error names the field that is wrong.

@@ -13,6 +13,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
 /// Pairs that are followed from the start, so that their first reader finds trades and candles.
@@ -31,13 +32,14 @@ pub struct Market {
 
 pub struct MarketData {
     sdk: Client,
+    runtime: Handle,
     timeout: Duration,
     markets: Mutex<HashMap<String, Arc<Market>>>,
 }
 
 impl MarketData {
-    pub fn start(sdk: &Client, timeout: Duration) -> Self {
-        let market_data = Self { sdk: sdk.clone(), timeout, markets: Mutex::default() };
+    pub fn start(sdk: &Client, runtime: Handle, timeout: Duration) -> Self {
+        let market_data = Self { sdk: sdk.clone(), runtime, timeout, markets: Mutex::default() };
         for pair in sdk.get_directory().iter_pairs().take(PRELOADED_PAIR_COUNT) {
             market_data.follow_pair(pair);
         }
@@ -50,7 +52,7 @@ impl MarketData {
             let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
             let market = Arc::new(Market { pair: pair.clone(), updates, book, feed_index });
             let (sdk, follower) = (self.sdk.clone(), market.clone());
-            tokio::spawn(async move {
+            self.runtime.spawn(async move {
                 loop {
                     let Err(error) = follower.apply_updates(&sdk).await;
                     tracing::warn!(pair = follower.pair.name, %error, "cannot follow the book");

@@ -37,7 +37,7 @@ pub enum Key<'a> {
     PrunedFixIndex(AccountId, &'a str),
     /// `FeedUpdate`.
     Update(AccountId, ReceiptId),
-    /// The bytes of a FIX message to a client, by an index that a sequence reset does not lower.
+    /// A FIX message to a client, by an index that a sequence reset does not lower.
     FixMessage(AccountId, &'a str, u64),
 }
 
