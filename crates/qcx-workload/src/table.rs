@@ -227,7 +227,13 @@ impl<'a> Field<'a> {
         } else {
             parse_decimal(text)
         };
-        let amount = parsed.map_err(|error| self.describe_error(error))?;
+        let amount = parsed.map_err(|error| {
+            if text.to_ascii_lowercase().contains("e+") {
+                self.describe_error("spreadsheets round numbers with an exponent; write all digits")
+            } else {
+                self.describe_error(error)
+            }
+        })?;
         if mark.is_some() && self.decimal_mark.replace(mark).is_some_and(|old| Some(old) != mark) {
             return Err(self.describe_error(
                 "the file has both points and commas in numbers; remove thousands separators",

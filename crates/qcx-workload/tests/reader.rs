@@ -88,6 +88,7 @@ fn errors_name_the_file_line_value_and_cause() {
         (",,3\n", ",,\n", "orders.csv, line 6: target_id", "empty"),
         ("0,1,BTC-USD", "0,1,ETH-USD", "line 3: pair \"ETH-USD\"", "not listed"),
         ("1000000", "\"1,000\"", "deposits.csv, line 2: amount \"1,000\"", "thousands"),
+        ("1000000", "1E+06", "deposits.csv, line 2: amount", "write all digits"),
         ("1000000", "1,000", "deposits.csv, line 2", "5 fields"),
         ("2,1,BTC", "2,7,BTC", "deposits.csv, line 3: shard \"7\"", "highest shard"),
         ("lot_size", "lot", "markets.csv", "no column \"lot_size\""),
