@@ -70,7 +70,7 @@ impl Default for GatewayConfig {
             allow_remote_plaintext: false,
             data_directory: "data".into(),
             request_timeout_ms: 10_000,
-            thread_count: 2,
+            thread_count: 4,
             history_retention_s: 3 * 24 * 3600,
             expired_id_retention_s: None,
             tls: None,

@@ -40,6 +40,8 @@ pub enum StoreError {
     WrongIdentity,
     #[error("a referenced record is missing")]
     MissingRecord,
+    #[error("an update of an account's feed was applied partly")]
+    Poisoned,
     #[error("the gateway has pruned the updates of shard {} up to feed_index {}", .0.shard, .0.feed_index)]
     Pruned(ReceiptId),
 }

@@ -77,7 +77,8 @@ fn is_resetting_logon(message: &Message) -> bool {
 impl MessageStore {
     pub fn open(orders: Arc<OrderEntry>, principal: Arc<Principal>) -> Result<Self, StoreError> {
         let initial = StoredNumbers { next_inbound: 1, outbound_limit: 1, index_offset: 0 };
-        let stored = orders.read_record(Key::FixSession(&principal.name))?.unwrap_or(initial);
+        let key = Key::FixSession(principal.account, &principal.name);
+        let stored = orders.read_record(principal.account, key)?.unwrap_or(initial);
         let next_outbound = stored.outbound_limit;
         let numbers = Numbers { stored, next_outbound, resend_end: None, required_log_sequence: 0 };
         Ok(Self { orders, principal, numbers: Mutex::new(numbers) })
@@ -88,7 +89,8 @@ impl MessageStore {
     }
 
     fn log_numbers(&self, numbers: &Numbers) -> u64 {
-        self.orders.log_record(Key::FixSession(&self.principal.name), &numbers.stored)
+        let Principal { account, name, .. } = &*self.principal;
+        self.orders.log_record(*account, Key::FixSession(*account, name), &numbers.stored)
     }
 
     fn to_message_key(&self, numbers: &Numbers, sequence: u64) -> Key<'_> {
@@ -134,9 +136,9 @@ impl MessageStore {
         let key = self.to_message_key(numbers, sequence);
         let is_from_feed = message.body.has(TRANSACT_TIME);
         if is_from_feed {
-            self.orders.write_record(key, &StoredMessage::new(message));
+            self.orders.write_record(self.principal.account, key, &StoredMessage::new(message));
         } else if is_application {
-            self.orders.log_record(key, &StoredMessage::new(message));
+            self.orders.log_record(self.principal.account, key, &StoredMessage::new(message));
         }
         if !is_from_feed || sequence >= numbers.stored.outbound_limit {
             numbers.stored.outbound_limit = sequence + RESERVED_COUNT;
@@ -153,12 +155,12 @@ impl MessageStore {
     /// No message up to the returned sequence number is stored any more.
     pub fn get_pruned_sequence(&self) -> Result<u64, StoreError> {
         let key = Key::PrunedFixIndex(self.principal.account, &self.principal.name);
-        let index: u64 = self.orders.read_record(key)?.unwrap_or(0);
+        let index: u64 = self.orders.read_record(self.principal.account, key)?.unwrap_or(0);
         Ok(index.saturating_sub(self.numbers.lock().stored.index_offset))
     }
 
     pub fn load_message(&self, sequence: u64) -> Result<Option<StoredMessage>, StoreError> {
         let key = self.to_message_key(&self.numbers.lock(), sequence);
-        self.orders.read_record(key)
+        self.orders.read_record(self.principal.account, key)
     }
 }

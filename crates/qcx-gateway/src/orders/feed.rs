@@ -115,13 +115,13 @@ impl OrderEntry {
         drop(receipts);
 
         let (directory, time) = (self.sdk.get_directory(), Time(certified.header().time));
-        let mut state = self.state.lock();
-        let mut tracker = Tracker::new(&mut state, &directory, account, id, time);
+        let mut state = self.lock_state(account);
+        let mut tracker = Tracker::new(&mut state, &directory, id, time);
         let records = &certified.update.records;
+        tracker.update.reports.reserve(records.len());
         let result = records.iter().try_for_each(|record| tracker.apply_record(record));
         let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);
-        // A partly applied update must not be committed.
-        state.is_stopped |= result.is_err();
+        state.is_poisoned |= result.is_err();
         result?;
         state.store.insert(Key::Update(account, id), &update);
         state.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
@@ -194,7 +194,7 @@ impl ReportStream {
             if *last_index < latest_index {
                 *last_index += 1;
                 let id = ReceiptId { shard, feed_index: *last_index };
-                return self.entry.state.lock().load_update(self.account, id).map(Some);
+                return self.entry.lock_state(self.account).load_update(id).map(Some);
             }
         }
         Ok(None)

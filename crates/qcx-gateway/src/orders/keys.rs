@@ -7,20 +7,21 @@ use qcx_protocol::{AccountId, OrderNumber, ShardId};
 /// read are therefore kept apart from the larger history.
 pub const KEYSPACE_NAMES: [&str; 3] = ["requests", "orders", "history"];
 pub const OPEN_ORDER_TAG: u8 = 0x10;
+pub const LOG_SEQUENCE_TAG: u8 = 0x13;
 
 /// Each variant names the type of its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Key<'a> {
     /// `Binding`, by client order ID.
     Request(AccountId, &'a str),
-    /// The same account and ID.
+    /// The same ID.
     OpenOrder(AccountId, OrderId),
     /// The format version and the cluster ID.
     Identity,
     /// The highest `OrderNumber` allocated.
-    LastNumber,
-    /// The sequence number of the last log record that the store includes.
-    LogSequence,
+    LastNumber(AccountId),
+    /// The sequence number of the account's last log record that the store includes.
+    LogSequence(AccountId),
     /// The client order ID of an event that has no outcome yet.
     ClientOrderId(AccountId, OrderId),
     /// `OrderState`.
@@ -32,7 +33,7 @@ pub enum Key<'a> {
     /// The index of the last update reported to a client's FIX session.
     FixFeedIndex(AccountId, &'a str, ShardId),
     /// The sequence numbers of a client's FIX session.
-    FixSession(&'a str),
+    FixSession(AccountId, &'a str),
     /// The index of the client's last FIX message pruned.
     PrunedFixIndex(AccountId, &'a str),
     /// `FeedUpdate`.
@@ -54,14 +55,14 @@ impl<'a> Key<'a> {
             Self::Request(account, id) => (0x00, account, no_shard, 0, id),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
-            Self::LastNumber => (0x12, no_account, no_shard, 0, ""),
-            Self::LogSequence => (0x13, no_account, no_shard, 0, ""),
+            Self::LastNumber(account) => (0x12, account, no_shard, 0, ""),
+            Self::LogSequence(account) => (LOG_SEQUENCE_TAG, account, no_shard, 0, ""),
             Self::ClientOrderId(account, id) => (0x14, account, id.shard, id.number.0, ""),
             Self::Order(account, id) => (0x15, account, id.shard, id.number.0, ""),
             Self::FeedIndex(account, shard) => (0x16, account, shard, 0, ""),
             Self::PrunedFeedIndex(account, shard) => (0x17, account, shard, 0, ""),
             Self::FixFeedIndex(account, client, shard) => (0x18, account, shard, 0, client),
-            Self::FixSession(client) => (0x19, no_account, no_shard, 0, client),
+            Self::FixSession(account, client) => (0x19, account, no_shard, 0, client),
             Self::PrunedFixIndex(account, client) => (0x1a, account, no_shard, 0, client),
             Self::Update(account, id) => (0x20, account, id.shard, id.feed_index, ""),
             Self::FixMessage(account, client, index) => (0x21, account, no_shard, index, client),
@@ -74,7 +75,7 @@ impl<'a> Key<'a> {
     }
 
     /// Decodes the variants that are subject to pruning.
-    pub fn decode_prunable(bytes: &'a [u8]) -> Option<Self> {
+    pub fn decode_prunable(bytes: &'a [u8]) -> Option<(AccountId, Self)> {
         let (tag, bytes) = bytes.split_first()?;
         let (account, bytes) = bytes.split_first_chunk()?;
         let (shard, bytes) = bytes.split_first_chunk()?;
@@ -82,13 +83,14 @@ impl<'a> Key<'a> {
         let account = AccountId(u64::from_be_bytes(*account));
         let shard = ShardId(u16::from_be_bytes(*shard));
         let (number, text) = (u64::from_be_bytes(*number), str::from_utf8(text).ok()?);
-        Some(match tag {
+        let key = match tag {
             0x00 => Self::Request(account, text),
             0x15 => Self::Order(account, OrderId { shard, number: OrderNumber(number) }),
             0x20 => Self::Update(account, ReceiptId { shard, feed_index: number }),
             0x21 => Self::FixMessage(account, text, number),
             _ => return None,
-        })
+        };
+        Some((account, key))
     }
 }
 
@@ -109,7 +111,7 @@ mod tests {
         ] {
             let mut bytes = Vec::new();
             key.encode_into(&mut bytes);
-            assert_eq!(Key::decode_prunable(&bytes), is_prunable.then_some(key));
+            assert_eq!(Key::decode_prunable(&bytes), is_prunable.then_some((account, key)));
         }
     }
 }

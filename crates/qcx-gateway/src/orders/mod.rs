@@ -6,6 +6,7 @@
 //! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
 //!    Every answer comes from those reports, so none precedes its receipt.
 
+mod changes;
 mod command;
 mod feed;
 mod keys;
@@ -29,7 +30,7 @@ use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError, StoreError};
 use crate::gateway::{Tasks, iter_shards};
 use crate::values::ReceiptId;
 use feed::ShardFeed;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use pruning::Retention;
 use qcx_client::{Account, CertifiedUpdate, Client, ClientError};
 use qcx_protocol::query::{AccountSummary, QueryError};
@@ -41,23 +42,26 @@ use state::{Admission, PendingEvent, State, describe_unknown_order};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use store::Store;
+use store::Database;
 use tokio::sync::{broadcast, watch};
+use writer::LogQueue;
 
 /// Exceeds the SDK's `expiry_check_timeout`, so that its more precise result normally comes first.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(4);
 const UPDATE_QUEUE_CAPACITY: usize = 256;
 
-struct AccountFeeds {
+struct AccountEntry {
     account: Account,
+    state: Mutex<State>,
     updates: broadcast::Sender<Arc<FeedUpdate>>,
     shards: Vec<ShardFeed>,
 }
 
 pub struct OrderEntry {
     sdk: Client,
-    accounts: BTreeMap<AccountId, AccountFeeds>,
-    state: Mutex<State>,
+    accounts: BTreeMap<AccountId, AccountEntry>,
+    database: Arc<Database>,
+    log_queue: Mutex<LogQueue>,
     writer_signal: Condvar,
     /// The last durable log record.
     logged_sequence: watch::Sender<u64>,
@@ -70,7 +74,7 @@ pub struct OrderEntryGuard(pub Arc<OrderEntry>);
 
 impl Drop for OrderEntryGuard {
     fn drop(&mut self) {
-        self.0.state.lock().is_stopped = true;
+        self.0.log_queue.lock().is_stopped = true;
         self.0.writer_signal.notify_one();
     }
 }
@@ -84,14 +88,16 @@ impl OrderEntry {
     ) -> Result<OrderEntryGuard, GatewayError> {
         let path = config.data_directory.clone();
         let disk = Arc::new(DirectoryDisk::open(&path)?);
-        let load_state = || {
+        let open_store = || {
             let (log, records) = WriteAheadLog::open(disk)?;
-            Ok((log, State::load(Store::open(&path.join("orders"), sdk.cluster_id(), &records)?)?))
+            let database = Database::open(&path.join("orders"), sdk.cluster_id(), &records)?;
+            Ok((log, database.read_last_log_sequence()?, database))
         };
-        let (log, mut state) =
-            load_state().map_err(|cause| GatewayError::OpenStore { path, cause })?;
+        let (log, last_sequence, database) =
+            open_store().map_err(|cause| GatewayError::OpenStore { path, cause })?;
         let mut accounts = BTreeMap::new();
         for (&id, key) in &clients.account_keys {
+            let mut state = State::load(&database, id)?;
             let mut shards = Vec::new();
             for shard in iter_shards(sdk) {
                 let index = state.store.get(Key::FeedIndex(id, shard))?;
@@ -99,12 +105,13 @@ impl OrderEntry {
             }
             let account = sdk.open_account(id, key.clone());
             let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
-            accounts.insert(id, AccountFeeds { account, updates, shards });
+            accounts.insert(id, AccountEntry { account, state: state.into(), updates, shards });
         }
         let entry = Arc::new(Self {
             sdk: sdk.clone(),
             accounts,
-            state: Mutex::new(state),
+            database,
+            log_queue: Mutex::new(LogQueue::new(last_sequence)),
             writer_signal: Condvar::new(),
             logged_sequence: watch::Sender::new(0),
             retention: Retention::new(config),
@@ -127,6 +134,10 @@ impl OrderEntry {
         tasks.spawn_blocking(|| entry.run_log_writer(log));
     }
 
+    fn lock_state(&self, account: AccountId) -> MutexGuard<'_, State> {
+        self.accounts[&account].state.lock()
+    }
+
     fn get_feed(&self, account: AccountId, shard: ShardId) -> &ShardFeed {
         &self.accounts[&account].shards[usize::from(shard.0)]
     }
@@ -138,7 +149,8 @@ impl OrderEntry {
     /// Whether a request has used `client_order_id`.
     pub fn is_bound(&self, account: AccountId, client_order_id: &str) -> ApiResult<bool> {
         check_client_order_id(client_order_id)?;
-        Ok(self.state.lock().store.get_bytes(Key::Request(account, client_order_id))?.is_some())
+        let key = Key::Request(account, client_order_id);
+        Ok(self.lock_state(account).store.read_bytes(key, |_| ())?.is_some())
     }
 
     pub fn is_registered(&self, account: AccountId, shard: ShardId) -> bool {
@@ -165,23 +177,22 @@ impl OrderEntry {
             return reply(Err(ErrorCode::Unavailable.with_message(message)));
         }
         let source = Source { client: principal.name.clone(), protocol };
-        let mut state = self.state.lock();
-        let result = match state.admit_request(&self.sdk, principal.account, source, request) {
+        let mut state = self.lock_state(principal.account);
+        let result = match state.admit_request(&self.sdk, source, request) {
             Ok(Admission::Unsettled(submission)) => {
-                let State { pending, submissions, .. } = &mut *state;
+                let mut new_submission = None;
                 let duplicate = submission.is_duplicate;
-                let pending = pending.entry(submission.to_key()).or_insert_with(|| {
+                let pending = state.pending.entry(submission.to_event_id()).or_insert_with(|| {
                     let (event, client_order_id) =
                         (submission.event.clone(), submission.client_order_id.clone());
                     let deadline = Instant::now() + self.timeout + TIMEOUT_MARGIN;
-                    submissions.push(submission);
+                    new_submission = Some(submission);
                     PendingEvent { client_order_id, event, replies: Vec::new(), deadline }
                 });
                 pending.replies.push(Box::new(move |result| {
                     reply(mark_duplicate(result, duplicate));
                 }));
-                drop(state);
-                self.writer_signal.notify_one();
+                self.queue_log_record(state, new_submission);
                 return;
             }
             Ok(Admission::Executed(original)) => mark_duplicate(*original, true),
@@ -224,7 +235,7 @@ impl OrderEntry {
         account: AccountId,
         reference: &OrderReference,
     ) -> ApiResult<OrderState> {
-        let (id, _) = self.state.lock().resolve_reference(account, reference)?;
+        let (id, _) = self.lock_state(account).resolve_reference(reference)?;
         self.synchronize_shard(account, id.shard).await?;
         self.get_known_order(account, reference)
     }
@@ -235,9 +246,9 @@ impl OrderEntry {
         account: AccountId,
         reference: &OrderReference,
     ) -> ApiResult<OrderState> {
-        let mut state = self.state.lock();
-        let (id, submitted) = state.resolve_reference(account, reference)?;
-        state.find_order(account, id)?.ok_or_else(|| match submitted {
+        let mut state = self.lock_state(account);
+        let (id, submitted) = state.resolve_reference(reference)?;
+        state.find_order(id)?.ok_or_else(|| match submitted {
             Some(_) => writer::describe_unknown_outcome("the order has no receipt yet"),
             None => describe_unknown_order(id),
         })
@@ -245,7 +256,7 @@ impl OrderEntry {
 
     /// Call `synchronize_shard` first.
     pub fn list_open_orders(&self, account: AccountId, shard: ShardId) -> Vec<OrderState> {
-        self.state.lock().iter_open_orders(account, shard).cloned().collect()
+        self.lock_state(account).iter_open_orders(shard).cloned().collect()
     }
 
     fn find_recent_receipt(
@@ -270,7 +281,7 @@ impl OrderEntry {
         Principal { account, name, .. }: &Principal,
     ) -> Result<ReportStream, StoreError> {
         let mut stream = self.subscribe_reports(*account);
-        let store = &mut self.state.lock().store;
+        let store = &mut self.lock_state(*account).store;
         for (shard, last_index) in iter_shards(&self.sdk).zip(&mut stream.last_indexes) {
             let reported_index = store.get(Key::FixFeedIndex(*account, name, shard))?;
             let pruned_index = store.get(Key::PrunedFeedIndex(*account, shard))?;
@@ -280,23 +291,27 @@ impl OrderEntry {
     }
 
     pub fn save_fix_position(&self, Principal { account, name, .. }: &Principal, id: ReceiptId) {
-        self.write_record(Key::FixFeedIndex(*account, name, id.shard), &id.feed_index);
+        self.write_record(*account, Key::FixFeedIndex(*account, name, id.shard), &id.feed_index);
     }
 
-    pub fn read_record<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StoreError> {
-        self.state.lock().store.get(key)
+    pub fn read_record<T: DeserializeOwned>(
+        &self,
+        account: AccountId,
+        key: Key,
+    ) -> Result<Option<T>, StoreError> {
+        self.lock_state(account).store.get(key)
     }
 
     /// The record becomes durable with the next batch, together with all earlier writes.
-    pub fn write_record(&self, key: Key, value: &impl Serialize) {
-        self.state.lock().store.insert(key, value);
+    pub fn write_record(&self, account: AccountId, key: Key, value: &impl Serialize) {
+        self.lock_state(account).store.insert(key, value);
     }
 
     /// Also adds the record to the next group commit. Pass the result to `wait_until_logged`.
-    pub fn log_record(&self, key: Key, value: &impl Serialize) -> u64 {
-        let sequence = self.state.lock().store.insert_logged(key, value);
-        self.writer_signal.notify_one();
-        sequence
+    pub fn log_record(&self, account: AccountId, key: Key, value: &impl Serialize) -> u64 {
+        let mut state = self.lock_state(account);
+        state.store.insert_logged(key, value);
+        self.queue_log_record(state, None)
     }
 
     pub async fn wait_until_logged(&self, sequence: u64) {

@@ -4,12 +4,12 @@
 use super::OrderEntry;
 use super::keys::Key;
 use super::state::{Binding, State};
-use super::store::{compute_age_s, decode_value};
+use super::store::{compute_age_s, split_value};
 use crate::GatewayConfig;
 use crate::error::{GatewayError, StoreError};
 use crate::values::ReceiptId;
 use fjall::{Keyspace, Slice};
-use qcx_protocol::AccountId;
+use qcx_protocol::{AccountId, codec};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use std::time::Duration;
 const SCANS_PER_RETENTION_PERIOD: u32 = 4;
 const CHUNK_KEY_COUNT: usize = 1024;
 const CHUNK_INTERVAL: Duration = Duration::from_millis(1);
-/// Pruning pauses while the next batch has this many changes.
-const MAX_CHANGE_COUNT: usize = 100_000;
+/// Pruning pauses while an account's next batch has this size.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 /// A request without an outcome is kept for longer than its event can be in flight.
 const MIN_UNSETTLED_RETENTION_S: u32 = 3600;
 
@@ -38,31 +38,37 @@ impl Retention {
             fix_clients: fix_clients.map(|client| (client.account, client.name.clone())).collect(),
         }
     }
+
+    fn find_period_s(&self, key: Key, value: &[u8]) -> Result<u32, StoreError> {
+        let Key::Request(..) = key else { return Ok(self.history_s) };
+        Ok(match codec::decode::<Binding>(value)? {
+            Binding::Active(request) if request.feed_index.is_some() => self.history_s,
+            Binding::Active(_) => self.history_s.max(MIN_UNSETTLED_RETENTION_S),
+            Binding::Expired { .. } => self.expired_id_s.unwrap_or(u32::MAX),
+        })
+    }
 }
 
 impl OrderEntry {
     pub(super) async fn prune_store(self: Arc<Self>) -> Result<(), GatewayError> {
-        let keyspaces = self.state.lock().store.keyspaces.clone();
+        let keyspaces = &self.database.keyspaces;
         let period = Duration::from_secs(self.retention.history_s.into());
         loop {
             let next_scan = tokio::time::sleep(period / SCANS_PER_RETENTION_PERIOD);
-            for keyspace in keyspaces.iter() {
+            for keyspace in keyspaces {
                 let mut next_start = Some(Bound::Unbounded);
-                while let Some(start) = next_start.clone() {
+                while let Some(start) = next_start {
                     tokio::time::sleep(CHUNK_INTERVAL).await;
-                    if self.state.lock().store.count_changes() < MAX_CHANGE_COUNT {
-                        let (entry, keyspace) = (self.clone(), keyspace.clone());
-                        let prune = move || entry.prune_chunk(&keyspace, start);
-                        next_start =
-                            tokio::task::spawn_blocking(prune).await??.map(Bound::Excluded);
-                    }
+                    let (entry, keyspace) = (self.clone(), keyspace.clone());
+                    let prune = move || entry.prune_chunk(&keyspace, start);
+                    next_start = tokio::task::spawn_blocking(prune).await??.map(Bound::Included);
                 }
             }
             next_scan.await;
         }
     }
 
-    /// Returns the chunk's last key, or `None` at the end of the keyspace.
+    /// Returns the next chunk's first key, or `None` at the end of the keyspace.
     fn prune_chunk(
         &self,
         keyspace: &Keyspace,
@@ -70,45 +76,34 @@ impl OrderEntry {
     ) -> Result<Option<Slice>, StoreError> {
         for (index, entry) in keyspace.range((start, Bound::Unbounded)).enumerate() {
             let (encoded_key, value) = entry.into_inner()?;
-            if let Some(key) = Key::decode_prunable(&encoded_key) {
-                self.prune_entry(key, &value)?;
-            }
-            if index + 1 == CHUNK_KEY_COUNT {
+            if index == CHUNK_KEY_COUNT {
                 return Ok(Some(encoded_key));
+            }
+            if let Some((account, key)) = Key::decode_prunable(&encoded_key)
+                && self.accounts.contains_key(&account)
+                && let (commit_time, value) = split_value(&value)?
+                && compute_age_s(commit_time) > self.retention.find_period_s(key, value)?
+            {
+                let state = &mut *self.lock_state(account);
+                if state.store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
+                    return Ok(Some(encoded_key));
+                }
+                if state.store.read_bytes(key, |current| current == value)? == Some(true) {
+                    self.prune_entry(state, key, value)?;
+                }
             }
         }
         Ok(None)
     }
 
-    fn prune_entry(&self, key: Key, value: &Slice) -> Result<(), StoreError> {
-        let Retention { history_s, expired_id_s, .. } = self.retention;
-        let is_request = matches!(key, Key::Request(..));
-        let binding = is_request.then(|| decode_value::<Binding>(value)).transpose()?;
-        let retention_s = match &binding {
-            Some(Binding::Expired { .. }) => expired_id_s.unwrap_or(u32::MAX),
-            Some(Binding::Active(request)) if request.feed_index.is_none() => {
-                history_s.max(MIN_UNSETTLED_RETENTION_S)
-            }
-            _ => history_s,
-        };
-        if compute_age_s(value)? <= retention_s {
-            return Ok(());
-        }
-        let state = &mut *self.state.lock();
-        if state.store.get_bytes(key)?.as_ref() != Some(value) {
-            return Ok(());
-        }
-        match (key, binding) {
-            (Key::Request(account, _), Some(binding)) => {
-                self.prune_binding(state, account, key, binding)
-            }
-            (Key::Order(account, id), _) if !state.open_orders.contains_key(&(account, id)) => {
-                state.store.remove(key);
-            }
-            (Key::Update(account, id), _) if self.is_reported(state, account, id)? => {
+    fn prune_entry(&self, state: &mut State, key: Key, value: &[u8]) -> Result<(), StoreError> {
+        match key {
+            Key::Request(..) => self.prune_binding(state, key, codec::decode(value)?),
+            Key::Order(_, id) if !state.open_orders.contains_key(&id) => state.store.remove(key),
+            Key::Update(account, id) if self.is_reported(state, id)? => {
                 prune_indexed(state, key, Key::PrunedFeedIndex(account, id.shard), id.feed_index)?;
             }
-            (Key::FixMessage(account, client, index), _) => {
+            Key::FixMessage(account, client, index) => {
                 prune_indexed(state, key, Key::PrunedFixIndex(account, client), index)?;
             }
             _ => {}
@@ -116,14 +111,14 @@ impl OrderEntry {
         Ok(())
     }
 
-    fn prune_binding(&self, state: &mut State, account: AccountId, key: Key, binding: Binding) {
+    fn prune_binding(&self, state: &mut State, key: Key, binding: Binding) {
+        let account = state.account;
         match binding {
             Binding::Active(request) => {
                 let event_id = request.to_event_id();
                 if request.feed_index.is_none() {
-                    if state.pending.contains_key(&(account, event_id))
-                        || self.accounts.contains_key(&account)
-                            && !self.get_feed(account, request.shard).has_caught_up()
+                    if state.pending.contains_key(&event_id)
+                        || !self.get_feed(account, request.shard).has_caught_up()
                     {
                         return;
                     }
@@ -133,19 +128,15 @@ impl OrderEntry {
                 state.store.insert(key, &Binding::<()>::Expired { order_id, receipt_id });
             }
             Binding::Expired { order_id, .. } => {
-                if order_id.is_none_or(|id| !state.open_orders.contains_key(&(account, id))) {
+                if order_id.is_none_or(|id| !state.open_orders.contains_key(&id)) {
                     state.store.remove(key);
                 }
             }
         }
     }
 
-    fn is_reported(
-        &self,
-        state: &mut State,
-        account: AccountId,
-        id: ReceiptId,
-    ) -> Result<bool, StoreError> {
+    fn is_reported(&self, state: &mut State, id: ReceiptId) -> Result<bool, StoreError> {
+        let account = state.account;
         for (_, client) in self.retention.fix_clients.iter().filter(|(owner, _)| *owner == account)
         {
             if state.store.get(Key::FixFeedIndex(account, client, id.shard))? < Some(id.feed_index)

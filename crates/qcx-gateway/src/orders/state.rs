@@ -1,9 +1,9 @@
-//! The state behind `OrderEntry`'s lock, and the admission of requests.
+//! One account's state, and the admission of its requests.
 
 use super::command::*;
 use super::keys::Key;
 use super::report::{Completion, FeedUpdate, OrderState, Report};
-use super::store::Store;
+use super::store::{Database, Store};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId, scale_step};
 use qcx_client::Client;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 const MAX_PENDING_COUNT: usize = 100_000;
-const MAX_UNCOMMITTED_CHANGES: usize = 2_000_000;
+const MAX_UNCOMMITTED_BYTES: usize = 256 << 20;
 
 /// What a client order ID is bound to.
 #[derive(Serialize, Deserialize)]
@@ -76,8 +76,8 @@ pub struct Submission {
 }
 
 impl Submission {
-    pub fn to_key(&self) -> (AccountId, OrderId) {
-        (self.account, OrderId { shard: self.shard, number: self.event.number })
+    pub fn to_event_id(&self) -> OrderId {
+        OrderId { shard: self.shard, number: self.event.number }
     }
 }
 
@@ -104,80 +104,58 @@ impl PendingEvent {
 }
 
 pub struct State {
+    pub account: AccountId,
     pub store: Store,
-    pub open_orders: BTreeMap<(AccountId, OrderId), OrderState>,
-    pub pending: foldhash::HashMap<(AccountId, OrderId), PendingEvent>,
-    pub submissions: Vec<Submission>,
-    /// Once set, nothing is committed any more.
-    pub is_stopped: bool,
-    pub last_number: OrderNumber,
-    /// The last log record that a committed batch includes.
-    pub committed_log_sequence: u64,
+    pub open_orders: BTreeMap<OrderId, Box<OrderState>>,
+    pub pending: foldhash::HashMap<OrderId, PendingEvent>,
+    /// An update was applied partly, so nothing may be committed any more.
+    pub is_poisoned: bool,
+    last_number: OrderNumber,
 }
 
 impl State {
-    pub fn load(mut store: Store) -> Result<Self, StoreError> {
-        let mut open_orders = BTreeMap::new();
-        for (account, id) in store.list_open_orders()? {
+    pub fn load(database: &Arc<Database>, account: AccountId) -> Result<Self, StoreError> {
+        let (mut store, mut open_orders) = (database.create_store(account), BTreeMap::new());
+        for id in store.list_open_orders()? {
             let order = store.get(Key::Order(account, id))?.ok_or(StoreError::MissingRecord)?;
-            open_orders.insert((account, id), order);
+            open_orders.insert(id, order);
         }
-        let last_number = store.get(Key::LastNumber)?.unwrap_or_default();
-        let (pending, submissions, is_stopped, committed_log_sequence) = Default::default();
-        Ok(Self {
-            store,
-            open_orders,
-            pending,
-            submissions,
-            is_stopped,
-            last_number,
-            committed_log_sequence,
-        })
+        let last_number = store.get(Key::LastNumber(account))?.unwrap_or_default();
+        let (pending, is_poisoned) = Default::default();
+        Ok(Self { account, store, open_orders, pending, is_poisoned, last_number })
     }
 
     /// Returns `None` also for an expired request.
-    pub fn find_request(
-        &mut self,
-        account: AccountId,
-        id: &str,
-    ) -> Result<Option<StoredRequest>, StoreError> {
-        Ok(match self.store.get(Key::Request(account, id))? {
+    pub fn find_request(&mut self, id: &str) -> Result<Option<StoredRequest>, StoreError> {
+        Ok(match self.store.get(Key::Request(self.account, id))? {
             Some(Binding::Active(request)) => Some(request),
             _ => None,
         })
     }
 
-    pub fn save_order(&mut self, account: AccountId, order: &OrderState) {
+    pub fn save_order(&mut self, order: &OrderState) {
         let id = order.order_id;
-        self.store.insert(Key::Order(account, id), order);
+        self.store.insert(Key::Order(self.account, id), order);
         if order.is_open() {
-            if self.open_orders.insert((account, id), order.clone()).is_none() {
-                self.store.insert(Key::OpenOrder(account, id), &(account, id));
+            if self.open_orders.insert(id, Box::new(order.clone())).is_none() {
+                self.store.insert(Key::OpenOrder(self.account, id), &id);
             }
-        } else if self.open_orders.remove(&(account, id)).is_some() {
-            self.store.remove(Key::OpenOrder(account, id));
+        } else if self.open_orders.remove(&id).is_some() {
+            self.store.remove(Key::OpenOrder(self.account, id));
         }
     }
 
-    pub fn iter_open_orders(
-        &self,
-        account: AccountId,
-        shard: ShardId,
-    ) -> impl Iterator<Item = &OrderState> {
+    pub fn iter_open_orders(&self, shard: ShardId) -> impl Iterator<Item = &OrderState> {
         let [first, last] =
-            [0, u64::MAX].map(|number| (account, OrderId { shard, number: OrderNumber(number) }));
-        self.open_orders.range(first..=last).map(|(_, order)| order)
+            [0, u64::MAX].map(|number| OrderId { shard, number: OrderNumber(number) });
+        self.open_orders.range(first..=last).map(|(_, order)| &**order)
     }
 
-    pub fn load_update(
-        &mut self,
-        account: AccountId,
-        id: ReceiptId,
-    ) -> Result<FeedUpdate, StoreError> {
-        if let Some(update) = self.store.get(Key::Update(account, id))? {
+    pub fn load_update(&mut self, id: ReceiptId) -> Result<FeedUpdate, StoreError> {
+        if let Some(update) = self.store.get(Key::Update(self.account, id))? {
             return Ok(update);
         }
-        Err(match self.store.get(Key::PrunedFeedIndex(account, id.shard))? {
+        Err(match self.store.get(Key::PrunedFeedIndex(self.account, id.shard))? {
             Some(feed_index) if id.feed_index <= feed_index => {
                 StoreError::Pruned(ReceiptId { feed_index, ..id })
             }
@@ -188,15 +166,14 @@ impl State {
     pub fn admit_request(
         &mut self,
         sdk: &Client,
-        account: AccountId,
         source: Source,
         Request { client_order_id, command }: Request,
     ) -> ApiResult<Admission> {
         if let Some(id) = &client_order_id {
             check_client_order_id(id)?;
-            match self.store.get(Key::Request(account, id))? {
+            match self.store.get(Key::Request(self.account, id))? {
                 Some(Binding::Active(stored)) => {
-                    return self.admit_duplicate(account, id, stored, &command);
+                    return self.admit_duplicate(id, stored, &command);
                 }
                 Some(Binding::Expired { receipt_id, .. }) => {
                     return Err(describe_expired_request(id, receipt_id));
@@ -204,32 +181,39 @@ impl State {
                 None => {}
             }
         }
-        if self.pending.len().max(self.submissions.len()) >= MAX_PENDING_COUNT
-            || self.store.count_changes() >= MAX_UNCOMMITTED_CHANGES
+        if self.pending.len() >= MAX_PENDING_COUNT
+            || self.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
         {
             let message =
                 "too many requests are waiting for the venue or the disk; nothing was sent";
             return Err(ErrorCode::Overloaded.with_message(message));
         }
-        let (shard, action) = self.create_action(sdk, account, &command)?;
+        let (shard, action) = self.create_action(sdk, &command)?;
         // The clock may have stepped back since the previous run.
         let number = sdk.allocate_number().max(OrderNumber(self.last_number.0 + 1));
         self.last_number = number;
-        self.store.insert(Key::LastNumber, &number);
         let event = Event { number, action };
         if let Some(id) = &client_order_id {
             let request =
                 StoredRequest { command, source, shard, event: event.clone(), feed_index: None };
-            self.store.insert_logged(Key::Request(account, id), &Binding::Active(&request));
-            self.store.insert_logged(Key::ClientOrderId(account, request.to_event_id()), id);
+            self.store.insert_logged(Key::Request(self.account, id), &Binding::Active(&request));
+            self.store.insert_logged(Key::ClientOrderId(self.account, request.to_event_id()), id);
+            self.store.insert_logged(Key::LastNumber(self.account), &number);
+        } else {
+            self.store.insert(Key::LastNumber(self.account), &number);
         }
-        let submission = Submission { account, client_order_id, shard, event, is_duplicate: false };
+        let submission = Submission {
+            account: self.account,
+            client_order_id,
+            shard,
+            event,
+            is_duplicate: false,
+        };
         Ok(Admission::Unsettled(submission))
     }
 
     fn admit_duplicate(
         &mut self,
-        account: AccountId,
         id: &Arc<str>,
         stored: StoredRequest,
         command: &Command,
@@ -240,13 +224,18 @@ impl State {
         }
         let Some(receipt_id) = stored.to_receipt_id() else {
             // Restarts the retention period, because the event is sent again.
-            self.store.insert_logged(Key::Request(account, id), &Binding::Active(&stored));
+            self.store.insert_logged(Key::Request(self.account, id), &Binding::Active(&stored));
             let (StoredRequest { shard, event, .. }, client_order_id) = (stored, Some(id.clone()));
-            let submission =
-                Submission { account, client_order_id, shard, event, is_duplicate: true };
+            let submission = Submission {
+                account: self.account,
+                client_order_id,
+                shard,
+                event,
+                is_duplicate: true,
+            };
             return Ok(Admission::Unsettled(submission));
         };
-        let update = match self.load_update(account, receipt_id) {
+        let update = match self.load_update(receipt_id) {
             Err(StoreError::Pruned(_)) => {
                 return Err(describe_expired_request(id, Some(receipt_id)));
             }
@@ -257,15 +246,10 @@ impl State {
         Ok(Admission::Executed(Box::new(summarize_reports(update.receipt_id, reports))))
     }
 
-    fn create_action(
-        &mut self,
-        sdk: &Client,
-        account: AccountId,
-        command: &Command,
-    ) -> ApiResult<(ShardId, Action)> {
+    fn create_action(&mut self, sdk: &Client, command: &Command) -> ApiResult<(ShardId, Action)> {
         let directory = sdk.get_directory();
         let mut find_target = |reference| -> ApiResult<_> {
-            let (id, order) = self.find_target(&directory, account, reference)?;
+            let (id, order) = self.find_target(&directory, reference)?;
             let message = "the listing of the order's pair has not been read yet";
             let pair = (directory.get_pair(id.shard, order.pair))
                 .ok_or_else(|| ErrorCode::Unavailable.with_message(message))?;
@@ -292,7 +276,7 @@ impl State {
                 let (pair, target, order) = find_target(target)?;
                 let id = OrderId { shard: pair.shard, number: target };
                 let submitted = scale_step(pair.lot_size, order.quantity.0);
-                let (filled, open) = self.find_fill_state(account, id, submitted)?;
+                let (filled, open) = self.find_fill_state(id, submitted)?;
                 let order = terms.to_remainder(pair, order.side, filled)?;
                 let open_quantity = count_lots(pair, open)?;
                 (pair.shard, Action::ConditionalReplace { target, order, open_quantity })
@@ -332,16 +316,17 @@ impl State {
     /// Returns the filled quantity of the order's chain, and the open quantity at which that holds.
     fn find_fill_state(
         &mut self,
-        account: AccountId,
         id: OrderId,
         submitted_quantity: Amount,
     ) -> ApiResult<(Amount, Amount)> {
-        if let Some(order) = self.find_order(account, id)? {
+        if let Some(order) = self.find_order(id)? {
             return Ok((order.sum_chain_fills().0, order.open_quantity));
         }
-        let client_order_id: Arc<str> =
-            self.store.get(Key::ClientOrderId(account, id))?.ok_or(StoreError::MissingRecord)?;
-        let request = self.find_request(account, &client_order_id)?;
+        let client_order_id: Arc<str> = self
+            .store
+            .get(Key::ClientOrderId(self.account, id))?
+            .ok_or(StoreError::MissingRecord)?;
+        let request = self.find_request(&client_order_id)?;
         match request.ok_or(StoreError::MissingRecord)?.command {
             Command::Place(terms) | Command::Amend { terms, .. } => {
                 let filled_quantity = Amount(terms.quantity.0.saturating_sub(submitted_quantity.0));
@@ -356,11 +341,10 @@ impl State {
     fn find_target(
         &mut self,
         directory: &qcx_client::MarketDirectory,
-        account: AccountId,
         reference: &OrderReference,
     ) -> ApiResult<(OrderId, Order)> {
-        let (id, submitted) = self.resolve_reference(account, reference)?;
-        let Some(order) = self.find_order(account, id)? else {
+        let (id, submitted) = self.resolve_reference(reference)?;
+        let Some(order) = self.find_order(id)? else {
             return Ok((id, submitted.ok_or_else(|| describe_unknown_order(id))?));
         };
         let terms = OrderTerms {
@@ -376,14 +360,10 @@ impl State {
         Ok((id, terms.to_order(directory.find_pair(&order.pair)?)?))
     }
 
-    pub fn find_order(
-        &mut self,
-        account: AccountId,
-        id: OrderId,
-    ) -> Result<Option<OrderState>, StoreError> {
-        match self.open_orders.get(&(account, id)) {
-            Some(order) => Ok(Some(order.clone())),
-            None => self.store.get(Key::Order(account, id)),
+    pub fn find_order(&mut self, id: OrderId) -> Result<Option<OrderState>, StoreError> {
+        match self.open_orders.get(&id) {
+            Some(order) => Ok(Some(OrderState::clone(order))),
+            None => self.store.get(Key::Order(self.account, id)),
         }
     }
 
@@ -391,13 +371,12 @@ impl State {
     /// if it has no outcome yet.
     pub fn resolve_reference(
         &mut self,
-        account: AccountId,
         reference: &OrderReference,
     ) -> ApiResult<(OrderId, Option<Order>)> {
         let id: &Arc<str> = &match reference {
             // After a restart, an order that was answered may be known only by its request.
             &OrderReference::OrderId(id) => {
-                match self.store.get(Key::ClientOrderId(account, id))? {
+                match self.store.get(Key::ClientOrderId(self.account, id))? {
                     Some(client_order_id) => client_order_id,
                     None => return Ok((id, None)),
                 }
@@ -405,14 +384,16 @@ impl State {
             OrderReference::ClientOrderId(id) => id.clone(),
         };
         check_client_order_id(id)?;
-        let (order_id, submitted) = match self.store.get::<Binding>(Key::Request(account, id))? {
-            Some(Binding::Active(request)) => {
-                let submitted = request.to_placed_order().filter(|_| request.feed_index.is_none());
-                (request.to_order_id(), submitted)
-            }
-            Some(Binding::Expired { order_id, .. }) => (order_id, None),
-            None => (None, None),
-        };
+        let (order_id, submitted) =
+            match self.store.get::<Binding>(Key::Request(self.account, id))? {
+                Some(Binding::Active(request)) => {
+                    let submitted =
+                        request.to_placed_order().filter(|_| request.feed_index.is_none());
+                    (request.to_order_id(), submitted)
+                }
+                Some(Binding::Expired { order_id, .. }) => (order_id, None),
+                None => (None, None),
+            };
         Ok((
             order_id.ok_or_else(|| describe_unknown_order(format_args!("client:{id}")))?,
             submitted,

@@ -1,14 +1,16 @@
 //! A key-value store whose writes are visible at once and reach the disk in atomic batches.
-//! A write that must be durable before its batch is also queued for the write-ahead log.
+//! A write that must be durable before its batch also goes into a write-ahead log record.
 
-use super::keys::{KEYSPACE_NAMES, Key, OPEN_ORDER_TAG, get_keyspace_index};
+use super::changes::Changes;
+use super::keys::{KEYSPACE_NAMES, Key, LOG_SEQUENCE_TAG, OPEN_ORDER_TAG, get_keyspace_index};
 use crate::error::StoreError;
 use crate::values::OrderId;
 use bytes::Bytes;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use fjall::{Keyspace, KeyspaceCreateOptions, PersistMode};
 use qcx_protocol::{AccountId, Digest, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -16,197 +18,196 @@ use std::time::UNIX_EPOCH;
 const FORMAT_VERSION: u32 = 1;
 const CACHE_BYTES: u64 = 256 << 20;
 
-#[derive(Default)]
-struct Change {
-    /// `None` deletes the key.
-    value: Option<Slice>,
-    /// No earlier batch has the key, so deleting it in this batch needs no tombstone.
-    is_new: bool,
+/// The committed data of all accounts.
+pub struct Database {
+    database: fjall::Database,
+    /// In the order of `KEYSPACE_NAMES`.
+    pub keyspaces: Vec<Keyspace>,
 }
 
-type Changes = foldhash::HashMap<Slice, Change>;
-
+/// One account's view of the database, with its uncommitted changes.
 pub struct Store {
-    database: Database,
-    /// In the order of `KEYSPACE_NAMES`. They lack the uncommitted changes.
-    pub keyspaces: Arc<[Keyspace]>,
+    database: Arc<Database>,
+    account: AccountId,
     changes: Changes,
     /// The changes of the last batch, which the writer may still be committing.
     previous_changes: Arc<Changes>,
-    /// The records that the log writer has not taken yet, with their sequence numbers.
-    pub log_records: Vec<(u64, Slice)>,
-    pub last_log_sequence: u64,
-    buffer: Vec<u8>,
+    /// The encoded entries of the next `LogRecord`.
+    log_entries: Vec<u8>,
+    log_entry_count: usize,
+    key_buffer: Vec<u8>,
+    value_buffer: Vec<u8>,
 }
 
-pub struct Batch {
-    database: Database,
-    keyspaces: Arc<[Keyspace]>,
-    changes: Arc<Changes>,
-    /// Freed with the batch, so that the caller's lock is not held for that.
-    _obsolete_changes: Arc<Changes>,
-}
+/// An account, and keys with their values.
+type LogRecord<'a> = (AccountId, Vec<[&'a [u8]; 2]>);
 
 fn read_unix_time_s() -> u32 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32
 }
 
-/// A stored value starts with the Unix time of its write.
-fn split_value(bytes: &[u8]) -> Result<(u32, &[u8]), StoreError> {
+/// A stored value starts with the Unix time of its commit.
+pub fn split_value(bytes: &[u8]) -> Result<(u32, &[u8]), StoreError> {
     let (time, value) = bytes.split_first_chunk().ok_or(StoreError::MissingRecord)?;
     Ok((u32::from_le_bytes(*time), value))
 }
 
-pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
-    Ok(codec::decode(split_value(bytes)?.1)?)
+pub fn compute_age_s(commit_time: u32) -> u32 {
+    read_unix_time_s().saturating_sub(commit_time)
 }
 
-/// Returns the seconds since a stored value was written.
-pub fn compute_age_s(bytes: &[u8]) -> Result<u32, StoreError> {
-    Ok(read_unix_time_s().saturating_sub(split_value(bytes)?.0))
-}
-
-impl Store {
+impl Database {
     /// Applies those of the write-ahead log's `records` that no batch includes.
     pub fn open(
         path: &Path,
         cluster_id: Digest,
         records: &[(u64, Bytes)],
-    ) -> Result<Self, StoreError> {
-        let database = Database::builder(path).cache_size(CACHE_BYTES).open()?;
+    ) -> Result<Arc<Self>, StoreError> {
+        let database = fjall::Database::builder(path).cache_size(CACHE_BYTES).open()?;
         let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let keyspaces = KEYSPACE_NAMES.into_iter().map(open_keyspace).collect::<Result<_, _>>()?;
-        let (changes, previous_changes, log_records, last_log_sequence, buffer) =
-            Default::default();
-        let mut store = Self {
-            database,
-            keyspaces,
-            changes,
-            previous_changes,
-            log_records,
-            last_log_sequence,
-            buffer,
-        };
+        let database = Arc::new(Self { database, keyspaces });
+        let mut identity_store = database.create_store(AccountId::default());
         let identity = (FORMAT_VERSION, cluster_id);
-        if store.get(Key::Identity)?.unwrap_or(identity) != identity {
+        if identity_store.get(Key::Identity)?.unwrap_or(identity) != identity {
             return Err(StoreError::WrongIdentity);
         }
-        store.insert(Key::Identity, &identity);
-        store.last_log_sequence = store.get(Key::LogSequence)?.unwrap_or(0);
+        identity_store.insert(Key::Identity, &identity);
+        let mut stores = BTreeMap::new();
         for (sequence, record) in records {
-            if *sequence > store.last_log_sequence {
-                let (key, value): (&[u8], &[u8]) = codec::decode(record)?;
-                store.changes.entry(key.into()).or_default().value = Some(value.into());
-                store.last_log_sequence = *sequence;
+            let (account, entries): LogRecord = codec::decode(record)?;
+            let store = stores.entry(account).or_insert_with(|| database.create_store(account));
+            if store.get(Key::LogSequence(account))? < Some(*sequence) {
+                entries.iter().for_each(|[key, value]| store.changes.insert(key, Some(value)));
+                store.insert(Key::LogSequence(account), sequence);
             }
         }
-        store.take_batch().commit()?;
-        Ok(store)
+        let stores = stores.values_mut().chain([&mut identity_store]);
+        database.commit_batch(&stores.filter_map(Store::take_changes).collect::<Vec<_>>())?;
+        Ok(database)
     }
 
-    fn encode_slice(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Slice {
-        self.buffer.clear();
-        encode(&mut self.buffer);
-        Slice::new(&self.buffer)
+    fn list_values<T: DeserializeOwned>(&self, prefix: &[u8]) -> Result<Vec<T>, StoreError> {
+        let entries = self.keyspaces[get_keyspace_index(prefix)].prefix(prefix);
+        entries.map(|entry| Ok(codec::decode(split_value(&entry.value()?)?.1)?)).collect()
     }
 
-    fn encode_key(&mut self, key: Key) -> Slice {
-        self.encode_slice(|buffer| key.encode_into(buffer))
+    pub fn read_last_log_sequence(&self) -> Result<u64, StoreError> {
+        Ok(self.list_values(&[LOG_SEQUENCE_TAG])?.into_iter().max().unwrap_or(0))
     }
 
-    fn encode_value(&mut self, value: &impl Serialize) -> Slice {
-        self.encode_slice(|buffer| {
-            buffer.extend(read_unix_time_s().to_le_bytes());
-            codec::encode_into(value, buffer);
-        })
+    pub fn create_store(self: &Arc<Self>, account: AccountId) -> Store {
+        let (changes, previous_changes, log_entries, key_buffer, value_buffer) = Default::default();
+        Store {
+            database: self.clone(),
+            account,
+            changes,
+            previous_changes,
+            log_entries,
+            log_entry_count: 0,
+            key_buffer,
+            value_buffer,
+        }
     }
 
-    pub fn get_bytes(&mut self, key: Key) -> Result<Option<Slice>, StoreError> {
-        let key = self.encode_key(key);
-        Ok(match self.changes.get(&key).or_else(|| self.previous_changes.get(&key)) {
-            Some(change) => change.value.clone(),
-            None => self.keyspaces[get_keyspace_index(&key)].get(&key)?,
-        })
+    /// Returns once all of `batch` is durable.
+    pub fn commit_batch(&self, batch: &[Arc<Changes>]) -> Result<(), StoreError> {
+        let mut changes: Vec<_> = batch.iter().flat_map(|changes| changes.iter()).collect();
+        changes.sort_unstable_by_key(|&(key, _)| key);
+        let time = read_unix_time_s().to_le_bytes();
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        for (key, value) in changes {
+            let keyspace = &self.keyspaces[get_keyspace_index(key)];
+            match value {
+                Some(value) => batch.insert(keyspace, key, [&time, value].concat()),
+                None => batch.remove(keyspace, key),
+            }
+        }
+        Ok(batch.commit()?)
+    }
+}
+
+impl Store {
+    fn encode_key(&mut self, key: Key) {
+        self.key_buffer.clear();
+        key.encode_into(&mut self.key_buffer);
+    }
+
+    /// Passes the encoded value of `key`, if there is one, to `convert`.
+    pub fn read_bytes<T>(
+        &mut self,
+        key: Key,
+        convert: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, StoreError> {
+        self.encode_key(key);
+        let key = &self.key_buffer;
+        if let Some(change) = self.changes.get(key).or_else(|| self.previous_changes.get(key)) {
+            return Ok(change.map(convert));
+        }
+        let stored = self.database.keyspaces[get_keyspace_index(key)].get(key)?;
+        stored.map(|bytes| Ok(convert(split_value(&bytes)?.1))).transpose()
     }
 
     pub fn get<T: DeserializeOwned>(&mut self, key: Key) -> Result<Option<T>, StoreError> {
-        self.get_bytes(key)?.map(|bytes| decode_value(&bytes)).transpose()
-    }
-
-    fn insert_entry(&mut self, key: Key, value: &impl Serialize) -> (Slice, Slice) {
-        // These keys are inserted once, and most are removed within milliseconds.
-        let is_new = matches!(key, Key::OpenOrder(..) | Key::ClientOrderId(..));
-        let (key, value) = (self.encode_key(key), self.encode_value(value));
-        self.changes.insert(key.clone(), Change { value: Some(value.clone()), is_new });
-        (key, value)
+        Ok(self.read_bytes(key, |bytes| codec::decode(bytes))?.transpose()?)
     }
 
     pub fn insert(&mut self, key: Key, value: &impl Serialize) {
-        self.insert_entry(key, value);
+        self.encode_key(key);
+        self.value_buffer.clear();
+        codec::encode_into(value, &mut self.value_buffer);
+        self.changes.insert(&self.key_buffer, Some(&self.value_buffer));
     }
 
-    /// Also queues a log record, and returns its sequence number.
-    pub fn insert_logged(&mut self, key: Key, value: &impl Serialize) -> u64 {
-        let (key, value) = self.insert_entry(key, value);
-        let record = self.encode_slice(|buffer| {
-            for bytes in [key, value] {
-                codec::encode_into(&bytes.len(), buffer);
-                buffer.extend_from_slice(&bytes);
-            }
-        });
-        self.last_log_sequence += 1;
-        self.log_records.push((self.last_log_sequence, record));
-        self.last_log_sequence
+    /// Call `take_log_record` before the next `take_changes`.
+    pub fn insert_logged(&mut self, key: Key, value: &impl Serialize) {
+        self.insert(key, value);
+        for bytes in [&self.key_buffer, &self.value_buffer] {
+            codec::encode_into(&bytes.len(), &mut self.log_entries);
+            self.log_entries.extend_from_slice(bytes);
+        }
+        self.log_entry_count += 1;
+    }
+
+    /// Appends the logged writes to `buffer` as record `sequence`. Returns false if there are none.
+    pub fn take_log_record(&mut self, sequence: u64, buffer: &mut Vec<u8>) -> bool {
+        let entry_count = std::mem::take(&mut self.log_entry_count);
+        if entry_count > 0 {
+            codec::encode_into(&(self.account, entry_count), buffer);
+            buffer.append(&mut self.log_entries);
+            self.insert(Key::LogSequence(self.account), &sequence);
+        }
+        entry_count > 0
     }
 
     pub fn remove(&mut self, key: Key) {
-        let key = self.encode_key(key);
-        if !self.changes.remove(&key).is_some_and(|change| change.is_new) {
-            self.changes.insert(key, Change::default());
+        self.encode_key(key);
+        // If this batch inserted such a key, no earlier batch has it, so it needs no tombstone.
+        let is_inserted_once = matches!(key, Key::OpenOrder(..) | Key::ClientOrderId(..));
+        if !(is_inserted_once && self.changes.revert(&self.key_buffer)) {
+            self.changes.insert(&self.key_buffer, None);
         }
     }
 
     /// Reads committed keys only, so call it before any order changes.
-    pub fn list_open_orders(&self) -> Result<Vec<(AccountId, OrderId)>, StoreError> {
-        let entries =
-            self.keyspaces[get_keyspace_index(&[OPEN_ORDER_TAG])].prefix([OPEN_ORDER_TAG]);
-        entries.map(|entry| decode_value(&entry.value()?)).collect()
+    pub fn list_open_orders(&self) -> Result<Vec<OrderId>, StoreError> {
+        let prefix = [&[OPEN_ORDER_TAG][..], &self.account.0.to_be_bytes()].concat();
+        self.database.list_values(&prefix)
     }
 
-    pub fn count_changes(&self) -> usize {
-        self.changes.len()
+    pub fn count_uncommitted_bytes(&self) -> usize {
+        self.changes.count_bytes()
     }
 
-    /// The previous batch must have been committed.
-    pub fn take_batch(&mut self) -> Batch {
-        let log_sequence = self.last_log_sequence;
-        self.insert(Key::LogSequence, &log_sequence);
-        let next_changes =
-            Changes::with_capacity_and_hasher(self.changes.len(), Default::default());
-        let changes = Arc::new(std::mem::replace(&mut self.changes, next_changes));
-        Batch {
-            database: self.database.clone(),
-            keyspaces: self.keyspaces.clone(),
-            _obsolete_changes: std::mem::replace(&mut self.previous_changes, changes.clone()),
-            changes,
+    /// Returns `None` if nothing has changed. The previous result must have been committed.
+    pub fn take_changes(&mut self) -> Option<Arc<Changes>> {
+        if self.changes.count_bytes() == 0 {
+            (self.changes, self.previous_changes) = Default::default();
+            return None;
         }
-    }
-}
-
-impl Batch {
-    /// Returns once the batch is durable.
-    pub fn commit(self) -> Result<(), StoreError> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        let mut changes: Vec<_> = self.changes.iter().collect();
-        changes.sort_unstable_by_key(|&(key, _)| &key[..]);
-        for (key, change) in changes {
-            let keyspace = &self.keyspaces[get_keyspace_index(key)];
-            match &change.value {
-                Some(value) => batch.insert(keyspace, key.clone(), value.clone()),
-                None => batch.remove(keyspace, key.clone()),
-            }
-        }
-        Ok(batch.commit()?)
+        let successor = self.changes.create_successor();
+        self.previous_changes = Arc::new(std::mem::replace(&mut self.changes, successor));
+        Some(self.previous_changes.clone())
     }
 }
 
@@ -216,23 +217,28 @@ mod tests {
 
     #[test]
     fn only_log_records_after_the_last_batch_are_replayed() {
-        let directory = tempfile::tempdir().unwrap();
-        let open_store =
-            |records| Store::open(directory.path(), Digest::default(), records).unwrap();
-        let keys = ["overwritten", "logged", "lost"].map(Key::FixSession);
+        let (directory, account) = (tempfile::tempdir().unwrap(), AccountId(7));
+        let open_store = |records: &[_]| {
+            let database = Database::open(directory.path(), Digest([0; 32]), records);
+            database.unwrap().create_store(account)
+        };
+        let log_value = |store: &mut Store, key, sequence: u64| {
+            let mut record = Vec::new();
+            store.insert_logged(key, &sequence);
+            assert!(store.take_log_record(sequence, &mut record));
+            (sequence, Bytes::from(record))
+        };
+        let keys = ["overwritten", "logged", "lost"].map(|name| Key::FixSession(account, name));
         let mut store = open_store(&[]);
-        store.insert_logged(keys[0], &1u8);
-        store.insert(keys[0], &2u8);
-        store.take_batch().commit().unwrap();
-        store.insert_logged(keys[1], &3u8);
-        store.insert(keys[2], &4u8);
-        let records = store.log_records.drain(..);
-        let records: Vec<_> =
-            records.map(|(sequence, bytes)| (sequence, bytes.to_vec().into())).collect();
+        let first_record = log_value(&mut store, keys[0], 1);
+        store.insert(keys[0], &9u64);
+        let changes = store.take_changes().unwrap();
+        store.database.commit_batch(&[changes]).unwrap();
+        let second_record = log_value(&mut store, keys[1], 2);
+        store.insert(keys[2], &3u64);
         drop(store);
 
-        let mut store = open_store(&records);
-        assert_eq!(keys.map(|key| store.get::<u8>(key).unwrap()), [Some(2), Some(3), None]);
-        assert_eq!(store.insert_logged(keys[2], &5u8), 3);
+        let mut store = open_store(&[first_record, second_record]);
+        assert_eq!(keys.map(|key| store.get::<u64>(key).unwrap()), [Some(9), Some(2), None]);
     }
 }

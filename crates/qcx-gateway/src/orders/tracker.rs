@@ -12,7 +12,7 @@ use crate::values::{OrderId, ReceiptId, Time, scale_step};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::outcome::{Outcome, Record, RemovalCause};
-use qcx_protocol::{AccountId, OrderNumber, PairId};
+use qcx_protocol::{OrderNumber, PairId};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -20,7 +20,6 @@ use std::sync::Arc;
 pub struct Tracker<'a> {
     state: &'a mut State,
     directory: &'a MarketDirectory,
-    account: AccountId,
     /// The request of the current record.
     request: Option<RequestInfo>,
     pub update: FeedUpdate,
@@ -32,12 +31,11 @@ impl<'a> Tracker<'a> {
     pub fn new(
         state: &'a mut State,
         directory: &'a MarketDirectory,
-        account: AccountId,
         receipt_id: ReceiptId,
         time: Time,
     ) -> Self {
         let update = FeedUpdate { receipt_id, time, reports: Vec::new() };
-        Self { state, directory, account, request: None, update, completed: VecDeque::new() }
+        Self { state, directory, request: None, update, completed: VecDeque::new() }
     }
 
     fn to_id(&self, number: OrderNumber) -> OrderId {
@@ -83,8 +81,8 @@ impl<'a> Tracker<'a> {
         let event_id = self.to_id(event.number);
         let (client_order_id, target_client_order_id, source) = Default::default();
         let mut info = RequestInfo { event_id, client_order_id, target_client_order_id, source };
-        let (account, id_key) = (self.account, Key::ClientOrderId(self.account, event_id));
-        let id = match self.state.pending.entry((account, event_id)) {
+        let id_key = Key::ClientOrderId(self.state.account, event_id);
+        let id = match self.state.pending.entry(event_id) {
             Entry::Occupied(pending) if pending.get().event == *event => {
                 let id = pending.get().client_order_id.clone();
                 self.completed.push_back((event_id, pending.remove()));
@@ -93,11 +91,13 @@ impl<'a> Tracker<'a> {
             _ => self.state.store.get::<Arc<str>>(id_key)?,
         };
         if let Some(id) = id
-            && let Some(mut stored) = self.state.find_request(account, &id)?
+            && let Some(mut stored) = self.state.find_request(&id)?
             && stored.event == *event
         {
             stored.feed_index = Some(self.update.receipt_id.feed_index);
-            self.state.store.insert(Key::Request(account, &id), &Binding::Active(&stored));
+            self.state
+                .store
+                .insert(Key::Request(self.state.account, &id), &Binding::Active(&stored));
             self.state.store.remove(id_key);
             if let Command::Cancel(target)
             | Command::Replace { target, .. }
@@ -143,7 +143,7 @@ impl<'a> Tracker<'a> {
                 self.add_report(ReportKind::CancelledAll, None).cancelled_count =
                     Some(*order_count);
                 let pair = self.find_pair(*pair).ok_or(StoreError::MissingRecord)?;
-                let orders = self.state.iter_open_orders(self.account, pair.shard);
+                let orders = self.state.iter_open_orders(pair.shard);
                 let orders = orders.filter(|order| *order.pair == pair.name);
                 for number in orders.map(|order| order.order_id.number).collect::<Vec<_>>() {
                     self.close_order(number, OrderStatus::Cancelled, ReportKind::Cancelled)?;
@@ -163,7 +163,7 @@ impl<'a> Tracker<'a> {
                 let mut order = self.create_order(event.number, &order);
                 if let Some(order) = &mut order {
                     order.close(OrderStatus::Rejected);
-                    self.state.save_order(self.account, order);
+                    self.state.save_order(order);
                 }
                 return Ok((ReportKind::Rejected, order));
             }
@@ -176,7 +176,7 @@ impl<'a> Tracker<'a> {
             Action::CancelAll { .. } => return Ok((ReportKind::CancelAllRejected, None)),
             _ => return Ok((ReportKind::Other, None)),
         };
-        let key = Key::Order(self.account, self.to_id(target));
+        let key = Key::Order(self.state.account, self.to_id(target));
         Ok((kind, self.state.store.get(key)?))
     }
 
@@ -212,7 +212,7 @@ impl<'a> Tracker<'a> {
             order.close(OrderStatus::Cancelled);
             self.add_report(ReportKind::Cancelled, Some(order.clone()));
         }
-        self.state.save_order(self.account, &order);
+        self.state.save_order(&order);
     }
 
     fn close_order(
@@ -231,11 +231,11 @@ impl<'a> Tracker<'a> {
         number: OrderNumber,
         apply_change: impl FnOnce(&mut OrderState),
     ) -> Result<OrderState, StoreError> {
-        let order = self.state.open_orders.get(&(self.account, self.to_id(number)));
-        let mut order = order.ok_or(StoreError::MissingRecord)?.clone();
+        let order = self.state.open_orders.get(&self.to_id(number));
+        let mut order = OrderState::clone(order.ok_or(StoreError::MissingRecord)?);
         (order.updated_at, order.receipt_id) = (self.update.time, self.update.receipt_id);
         apply_change(&mut order);
-        self.state.save_order(self.account, &order);
+        self.state.save_order(&order);
         Ok(order)
     }
 

@@ -3,46 +3,90 @@
 
 use super::OrderEntry;
 use super::keys::Key;
-use super::state::Submission;
+use super::state::{State, Submission};
 use crate::error::{ApiError, ErrorCode, GatewayError, StoreError};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use parking_lot::MutexGuard;
 use qcx_client::{ClientError, Execution, SubmissionFailure};
 use qcx_storage::WriteAheadLog;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The input of the log writer. Its lock may be taken while an account's lock is held.
+#[derive(Default)]
+pub struct LogQueue {
+    group: LogGroup,
+    last_sequence: u64,
+    /// A committed batch includes every record up to this one.
+    committed_sequence: u64,
+    pub is_stopped: bool,
+}
+
+/// The records of one fsync, and the events that wait for it.
+#[derive(Default)]
+struct LogGroup {
+    bytes: Vec<u8>,
+    records: Vec<(u64, Range<usize>)>,
+    submissions: Vec<Submission>,
+}
+
+impl LogQueue {
+    pub fn new(last_sequence: u64) -> Self {
+        Self { last_sequence, ..Self::default() }
+    }
+}
+
 impl OrderEntry {
+    /// Queues the logged writes of `state`, and `submission` behind all writes queued so far.
+    /// Returns the sequence number of the last record.
+    pub(super) fn queue_log_record(
+        &self,
+        mut state: MutexGuard<State>,
+        submission: Option<Submission>,
+    ) -> u64 {
+        let mut queue = self.log_queue.lock();
+        let LogQueue { group, last_sequence, .. } = &mut *queue;
+        let start = group.bytes.len();
+        if state.store.take_log_record(*last_sequence + 1, &mut group.bytes) {
+            *last_sequence += 1;
+            group.records.push((*last_sequence, start..group.bytes.len()));
+        }
+        group.submissions.extend(submission);
+        let sequence = *last_sequence;
+        drop((queue, state));
+        self.writer_signal.notify_one();
+        sequence
+    }
+
     pub(super) fn run_log_writer(
         self: Arc<Self>,
         mut log: WriteAheadLog,
     ) -> Result<(), GatewayError> {
+        let mut group = LogGroup::default();
         loop {
-            let mut state = self.state.lock();
-            self.writer_signal.wait_while(&mut state, |state| {
-                state.submissions.is_empty()
-                    && state.store.log_records.is_empty()
-                    && !state.is_stopped
+            let mut queue = self.log_queue.lock();
+            self.writer_signal.wait_while(&mut queue, |LogQueue { group, is_stopped, .. }| {
+                group.records.is_empty() && group.submissions.is_empty() && !*is_stopped
             });
-            if state.is_stopped {
+            if queue.is_stopped {
                 return Ok(());
             }
-            let submissions = std::mem::take(&mut state.submissions);
-            let last_number = state.last_number;
-            if submissions.iter().any(|submission| submission.client_order_id.is_some()) {
-                state.store.insert_logged(Key::LastNumber, &last_number);
+            std::mem::swap(&mut group, &mut queue.group);
+            let LogQueue { last_sequence, committed_sequence, .. } = *queue;
+            drop(queue);
+            log.discard_before(committed_sequence);
+            let records =
+                group.records.drain(..).map(|(sequence, range)| (sequence, &group.bytes[range]));
+            log.write_group(&records.collect::<Vec<_>>()).map_err(StoreError::Log)?;
+            group.bytes.clear();
+            if !group.submissions.is_empty() {
+                self.send_events(group.submissions.drain(..));
             }
-            let (records, last_sequence) =
-                (std::mem::take(&mut state.store.log_records), state.store.last_log_sequence);
-            log.discard_before(state.committed_log_sequence);
-            drop(state);
-            let group: Vec<_> =
-                records.iter().map(|(sequence, bytes)| (*sequence, &bytes[..])).collect();
-            log.write_group(&group).map_err(StoreError::Log)?;
-            self.send_events(submissions);
             self.logged_sequence.send_replace(last_sequence);
         }
     }
@@ -50,20 +94,30 @@ impl OrderEntry {
     pub(super) async fn commit_store(self: Arc<Self>) -> Result<(), GatewayError> {
         loop {
             tokio::time::sleep(COMMIT_INTERVAL).await;
-            let (batch, log_sequence) = {
-                let mut state = self.state.lock();
-                if state.is_stopped || state.store.count_changes() == 0 {
-                    continue;
-                }
-                (state.store.take_batch(), state.store.last_log_sequence)
-            };
-            tokio::task::spawn_blocking(|| batch.commit()).await??;
-            self.state.lock().committed_log_sequence = log_sequence;
+            let entry = self.clone();
+            tokio::task::spawn_blocking(move || entry.commit_changes()).await??;
         }
     }
 
+    fn commit_changes(&self) -> Result<(), StoreError> {
+        let sequence = self.log_queue.lock().last_sequence;
+        let mut batch = Vec::new();
+        for &account in self.accounts.keys() {
+            let mut state = self.lock_state(account);
+            if state.is_poisoned {
+                return Err(StoreError::Poisoned);
+            }
+            batch.extend(state.store.take_changes());
+        }
+        if !batch.is_empty() {
+            self.database.commit_batch(&batch)?;
+        }
+        self.log_queue.lock().committed_sequence = sequence;
+        Ok(())
+    }
+
     /// Outcomes reach clients through the feed. The SDK's results matter only for failures.
-    fn send_events(self: &Arc<Self>, submissions: Vec<Submission>) {
+    fn send_events(self: &Arc<Self>, submissions: impl Iterator<Item = Submission>) {
         let send_event = |submission: Submission| {
             let account = &self.accounts[&submission.account].account;
             let (shard, event) = (submission.shard, submission.event.clone());
@@ -74,12 +128,15 @@ impl OrderEntry {
             };
             async move { (submission, result.await) }
         };
-        let mut results: FuturesUnordered<_> = submissions.into_iter().map(send_event).collect();
+        let mut results: FuturesUnordered<_> = submissions.map(send_event).collect();
         let entry = self.clone();
         tokio::spawn(async move {
             while let Some((submission, result)) = results.next().await {
                 if let Some(error) = entry.find_failure(&submission, result) {
-                    let pending = entry.state.lock().pending.remove(&submission.to_key());
+                    let pending = entry
+                        .lock_state(submission.account)
+                        .pending
+                        .remove(&submission.to_event_id());
                     if let Some(pending) = pending {
                         pending.send_result(Err(error));
                     }
@@ -126,8 +183,9 @@ impl OrderEntry {
     /// The event can never execute, so a repetition of the request must get a new number.
     fn release_client_order_id(&self, submission: &Submission) {
         let Some(id) = &submission.client_order_id else { return };
-        let (mut state, (account, event_id)) = (self.state.lock(), submission.to_key());
-        let stored = state.find_request(account, id);
+        let (account, event_id) = (submission.account, submission.to_event_id());
+        let mut state = self.lock_state(account);
+        let stored = state.find_request(id);
         if matches!(stored, Ok(Some(stored)) if stored.event == submission.event) {
             state.store.remove(Key::Request(account, id));
             state.store.remove(Key::ClientOrderId(account, event_id));
@@ -139,8 +197,11 @@ impl OrderEntry {
         loop {
             tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
             let now = Instant::now();
-            let overdue: Vec<_> =
-                self.state.lock().pending.extract_if(|_, event| event.deadline <= now).collect();
+            let mut overdue = Vec::new();
+            for &account in self.accounts.keys() {
+                let pending = &mut self.lock_state(account).pending;
+                overdue.extend(pending.extract_if(|_, event| event.deadline <= now));
+            }
             for (_, pending) in overdue {
                 pending.send_result(Err(describe_unknown_outcome("no receipt arrived")));
             }

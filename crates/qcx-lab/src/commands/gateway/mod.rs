@@ -36,7 +36,7 @@ pub struct Arguments {
     /// [default: a temporary local cluster]
     #[arg(long = "cluster", value_name = "DIRECTORY")]
     cluster_directory: Option<PathBuf>,
-    /// A setting of gateway.toml, such as thread_count=4; may be repeated
+    /// A setting of gateway.toml, such as thread_count=2; may be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<toml::Table>,
 }
