@@ -137,6 +137,7 @@ impl ClientCore {
         options: SubmitOptions,
     ) -> Result<SubmissionId, InputError> {
         let byte_count = measure_encoding(&event);
+        self.check_pending_reserve(origin, &event)?;
         self.admit_request(origin, 1, byte_count)?;
         Ok(self.enqueue_event(origin, event, byte_count, options, None))
     }
@@ -162,6 +163,17 @@ impl ClientCore {
             self.enqueue_event(origin, event, byte_count, options, Some(approved.clone()))
         });
         Ok(ids.collect())
+    }
+
+    /// Keeps a quarter of `max_pending_count` for cancellations and for origins that are not refused.
+    fn check_pending_reserve(&self, origin: Origin, event: &Event) -> Result<(), InputError> {
+        let (Origin { shard, account, .. }, authorizer) = (origin, event.action.authorizer());
+        let limit =
+            self.context.config.max_pending_count - self.context.config.max_pending_count / 4;
+        let is_refused = self.context.pending_submission_count >= limit
+            && !event.action.is_cancellation()
+            && self.submissions.is_chain_refused(NumberSpace { shard, account, authorizer });
+        if is_refused { Err(InputError::TooManyPending(limit)) } else { Ok(()) }
     }
 
     fn admit_request(

@@ -25,6 +25,10 @@ impl Submissions {
         !self.flush_queue.is_empty()
     }
 
+    pub fn is_chain_refused(&self, space: NumberSpace) -> bool {
+        self.pipelines.get(&space).is_some_and(Pipeline::is_chain_refused)
+    }
+
     pub fn enqueue_submission(&mut self, space: NumberSpace, submission: Submission) {
         let pipeline = self.pipelines.entry(space).or_default();
         pipeline.push(submission);

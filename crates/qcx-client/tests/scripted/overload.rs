@@ -135,3 +135,43 @@ fn large_window_completes_out_of_order_and_after_refusals() {
         }
     }
 }
+
+/// Refuses order 1, queues the orders up to `last_number` behind it, and stops after its retry.
+fn queue_behind_refusal(venue: &mut Venue, last_number: u64) {
+    set_refusal(venue, Some(RefusalCause::Overloaded));
+    let refused = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    (2..=last_number).for_each(|number| _ = venue.submit_event(create_buy(number)));
+    set_refusal(venue, None);
+    while venue.find_result(refused).is_none() {
+        venue.run_milliseconds(5);
+    }
+}
+
+#[test]
+fn successful_retry_releases_the_queue_gradually_and_cancellations_pass_it() {
+    let mut venue =
+        Venue::with_config(ClientConfig { max_events_per_request: 1, ..Default::default() });
+    queue_behind_refusal(&mut venue, 1000);
+    venue.run_milliseconds(15);
+    let request_count = venue.core.statistics().signed_request_count;
+    assert!(request_count < 50, "{request_count} requests");
+    let cancellation = submit_cancellation(&mut venue, 1001, 2);
+    venue.run_milliseconds(5);
+    assert!(venue.get_execution(cancellation).sequence() < 100);
+    venue.run_milliseconds(100);
+    assert_eq!(venue.core.count_pending_submissions(), 0);
+}
+
+#[test]
+fn refused_account_leaves_pending_capacity_for_cancellations_and_other_accounts() {
+    let mut venue = Venue::with_config(ClientConfig { max_pending_count: 8, ..Default::default() });
+    set_refusal(&mut venue, Some(RefusalCause::Overloaded));
+    (1..=6).for_each(|number| _ = venue.submit_event(create_buy(number)));
+    venue.run_milliseconds(5);
+    let result = venue.core.submit_event(venue.origin, create_buy(7), Default::default());
+    assert!(matches!(result, Err(InputError::TooManyPending(6))));
+    submit_cancellation(&mut venue, 7, 1);
+    let origin = Origin { account: COUNTERPARTY, ..venue.origin };
+    venue.core.submit_event(origin, create_buy(1), Default::default()).unwrap();
+}

@@ -99,16 +99,10 @@ impl Worker<'_> {
         let now = self.last_completion_at;
         let state = self.get_origin_mut((shard, account));
         state.last_progress_at = now;
-        let was_delayed = state.first_refused.is_some();
-        if let Some(first_refused) = &mut state.first_refused
-            && sample.is_certified()
-            && !sample.is_expedited
-        {
-            first_refused.0 = first_refused.0.max(row.number.0.saturating_add(1));
-        }
+        let was_delayed = state.was_refused;
         state.pending_row_count -= 1;
         if state.pending_row_count == 0 {
-            state.first_refused = None;
+            state.was_refused = false;
         }
         if was_delayed && self.context.options.is_recording {
             self.result.log.record_delay(shard, (account, Authorizer::Account, row.number));
@@ -126,8 +120,7 @@ impl Worker<'_> {
         if pending.refusers.len() == WEAK_QUORUM {
             pending.sample.is_refused = true;
             let row_index = pending.sample.row_index;
-            let number = self.context.workload.rows[row_index as usize].number;
-            self.get_origin_mut(self.get_row_origin(row_index)).first_refused.get_or_insert(number);
+            self.get_origin_mut(self.get_row_origin(row_index)).was_refused = true;
         }
     }
 

@@ -121,8 +121,6 @@ pub struct EventSample {
     pub is_rejected: bool,
     /// The receipt is that of an earlier submission of the order ID.
     pub is_resubmission: bool,
-    /// A cancellation that was sent past the account's refused orders.
-    pub is_expedited: bool,
 }
 
 pub const INFINITE_LATENCY_US: u32 = u32::MAX;
@@ -138,7 +136,6 @@ impl EventSample {
             is_refused: false,
             is_rejected: false,
             is_resubmission: false,
-            is_expedited: false,
         }
     }
 

@@ -5,7 +5,7 @@ use super::plan::ThreadPlan;
 use super::*;
 use qcx_client::*;
 use qcx_config::FileWatcher;
-use qcx_protocol::event::{Action, Event};
+use qcx_protocol::event::Event;
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_reference::SendInterval;
 use qcx_reference::log::ClientId;
@@ -23,8 +23,8 @@ pub struct OriginState {
     pub public_key: PublicKey,
     pub highest_number: Option<OrderNumber>,
     pub pending_row_count: usize,
-    /// The first pending row that was refused or waits behind a refused one.
-    pub first_refused: Option<OrderNumber>,
+    /// Whether a row was refused since `pending_row_count` was last 0. Later rows wait for it.
+    pub was_refused: bool,
     /// When a row last completed, or became the only pending one.
     pub last_progress_at: Timestamp,
     may_be_queueing: bool,
@@ -44,7 +44,7 @@ impl OriginState {
             (self.last_progress_at, self.may_be_queueing) = (now, false);
         }
         self.may_be_queueing |=
-            self.first_refused.is_some() || now - self.last_progress_at > request_lifetime / 2;
+            self.was_refused || now - self.last_progress_at > request_lifetime / 2;
         self.highest_number = self.highest_number.max(Some(number));
         self.pending_row_count += 1;
         !self.may_be_queueing && self.pending_row_count <= max_requests_in_flight
@@ -144,7 +144,7 @@ impl<'a> Worker<'a> {
                     public_key,
                     highest_number: None,
                     pending_row_count: 0,
-                    first_refused: None,
+                    was_refused: false,
                     last_progress_at: Timestamp::ZERO,
                     may_be_queueing: false,
                 };
@@ -261,19 +261,15 @@ impl<'a> Worker<'a> {
         let max_requests_in_flight = self.context.options.max_requests_in_flight;
         let state = self.get_origin_mut(self.get_row_origin(row_index));
         let is_repeated = state.highest_number >= Some(event.number);
-        let is_expedited = match (&event.action, state.first_refused) {
-            (Action::Cancel { target, .. }, Some(first_refused)) => *target < first_refused,
-            _ => false,
-        };
         let is_sent_at_once = state.add_pending_row(event.number, max_requests_in_flight, now);
         let OriginState { client, origin, .. } = *state;
         let is_sent_at_once = is_sent_at_once
             && self.driver.core(client).list_connected_operators(origin.shard).len() >= QUORUM;
         let send_lag_us = to_latency_us(now - scheduled_at);
-        let sample = EventSample { send_lag_us, is_expedited, ..EventSample::new(row_index) };
+        let sample = EventSample { send_lag_us, ..EventSample::new(row_index) };
         let pending = PendingRow { sample, scheduled_at, refusers: OperatorSet::EMPTY };
-        let is_chained = !is_repeated && !is_expedited;
-        let options = SubmitOptions { is_chained, ..SubmitOptions::default() };
+        let (is_chained, can_overtake) = (!is_repeated, !self.context.options.is_ordered);
+        let options = SubmitOptions { is_chained, can_overtake, ..SubmitOptions::default() };
         match self.driver.core_mut(client).submit_event(origin, event, options) {
             Ok(id) => {
                 self.submissions.insert((client, id), PendingSubmission::Row(pending));

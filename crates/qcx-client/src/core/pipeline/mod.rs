@@ -4,6 +4,7 @@ mod overtaking;
 mod queue;
 mod retries;
 mod table;
+mod window;
 
 use super::context::Context;
 use super::signing::send_requests;
@@ -142,6 +143,9 @@ pub(super) struct Pipeline {
     /// No later than any submission's deadline.
     next_scan_at: Timestamp,
     overtaking: overtaking::Overtaking,
+    window: window::CongestionWindow,
+    /// Whether the last flush left chained events queued.
+    has_deferred_chain: bool,
     pub is_flush_scheduled: bool,
     pub is_in_budget_queue: bool,
 }
@@ -201,21 +205,21 @@ impl Pipeline {
     }
 
     fn take_next_batch(&mut self, context: &Context) -> Option<VecDeque<Submission>> {
-        let limit = context.config.max_requests_in_flight;
+        let (limit, max_event_count) =
+            (context.config.max_requests_in_flight, context.config.max_events_per_request);
         // Until a retry succeeds, further chained requests would only add to the overload.
+        let can_extend_chain = self.requests.len() < self.window.get_size(limit)
+            && self.find_blocking_request().is_none();
+        let end_id = self.overtaking.get_first_pending_id();
+        let batch = can_extend_chain
+            .then(|| self.chained_queue.take_batch(max_event_count, end_id))
+            .flatten();
+        self.has_deferred_chain = !self.chained_queue.is_empty();
         // Unchained requests have a reserve, so that a blocked chain does not block cancellations.
-        let queue = if !self.chained_queue.is_empty()
-            && self.requests.len() < limit
-            && self.find_blocking_request().is_none()
-            && !self.has_overtaking_cancellation()
-        {
-            &mut self.chained_queue
-        } else if self.requests.len() < limit.saturating_mul(2) {
-            &mut self.unchained_queue
-        } else {
-            return None;
-        };
-        queue.take_batch(context.config.max_events_per_request)
+        if batch.is_none() && self.requests.len() < limit.saturating_mul(2) {
+            return self.unchained_queue.take_batch(max_event_count, None);
+        }
+        batch
     }
 
     /// Returns `after` for the request `serial`: the largest pending number of the preceding
@@ -254,6 +258,9 @@ impl Pipeline {
         let (sent, emptied_request) = self.requests.remove_submission(serial, index);
         if let Some(request) = emptied_request {
             digests.remove(&request.signed.digest());
+            if !request.was_retried && self.requests.get_first_blocking().is_none() {
+                self.window.record_completion();
+            }
         }
         self.overtaking.record_removal(&sent.submission);
         sent
@@ -289,7 +296,6 @@ impl Pipeline {
             .chain(self.chained_queue.find_next_deadline())
             .chain(self.unchained_queue.find_next_deadline())
             .fold(now + SCAN_INTERVAL, Ord::min);
-        self.trim_referenced_numbers();
         (unsent, sent)
     }
 }

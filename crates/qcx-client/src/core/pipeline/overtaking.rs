@@ -1,64 +1,76 @@
 //! Lets a cancellation pass the refused events that do not concern its target.
 
 use super::*;
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 
 #[derive(Default)]
 pub(super) struct Overtaking {
-    /// While the chain is refused: the numbers and targets of its events, completed ones included.
-    referenced_numbers: Option<foldhash::HashSet<OrderNumber>>,
-    /// The number of uncompleted overtaking cancellations.
-    pending_count: usize,
+    /// How often the uncompleted events name each number. Built at the first use after a refusal.
+    reference_counts: Option<foldhash::HashMap<OrderNumber, u32>>,
+    /// The uncompleted overtaking cancellations.
+    pending_ids: BTreeSet<SubmissionId>,
 }
 
 impl Overtaking {
-    pub fn record_removal(&mut self, Submission { options, .. }: &Submission) {
-        self.pending_count -= usize::from(options.can_overtake && !options.is_chained);
-    }
-}
-
-fn list_referenced_numbers(submission: &Submission) -> [OrderNumber; 2] {
-    let number = submission.event.number;
-    match submission.event.action {
-        Action::Cancel { target, .. }
-        | Action::Reduce { target, .. }
-        | Action::Replace { target, .. }
-        | Action::ConditionalReplace { target, .. } => [number, target],
-        _ => [number; 2],
-    }
-}
-
-impl Pipeline {
-    /// Takes a new submission out of the chain if it may overtake.
-    pub(super) fn unchain_if_independent(&mut self, submission: &mut Submission) {
-        let is_refused = |request: &InFlightRequest| request.last_refusal.is_some();
-        if !self.find_blocking_request().is_some_and(is_refused) {
-            self.overtaking.referenced_numbers = None;
-            return;
+    pub fn record_removal(&mut self, submission: &Submission) {
+        let Some(counts) = &mut self.reference_counts else { return };
+        self.pending_ids.remove(&submission.id);
+        for number in iter_referenced_numbers(submission) {
+            match counts.entry(number) {
+                Entry::Occupied(mut entry) if *entry.get() > 1 => *entry.get_mut() -= 1,
+                Entry::Occupied(entry) => _ = entry.remove(),
+                Entry::Vacant(_) => {}
+            }
         }
-        let referenced = self.overtaking.referenced_numbers.get_or_insert_with(|| {
-            let sent = self.requests.iter_submissions();
-            sent.chain(self.chained_queue.iter()).flat_map(list_referenced_numbers).collect()
-        });
-        let numbers = list_referenced_numbers(submission);
-        if submission.options.can_overtake
-            && matches!(submission.event.action, Action::Cancel { .. })
-            && !numbers.iter().any(|number| referenced.contains(number))
-        {
-            submission.options.is_chained = false;
-            self.overtaking.pending_count += 1;
-        }
-        referenced.extend(numbers);
     }
 
     /// Later chained events wait for it, because they may need the escrow that it releases.
-    pub(super) fn has_overtaking_cancellation(&self) -> bool {
-        self.overtaking.pending_count > 0
+    pub fn get_first_pending_id(&self) -> Option<SubmissionId> {
+        self.pending_ids.first().copied()
+    }
+}
+
+fn iter_referenced_numbers(submission: &Submission) -> impl Iterator<Item = OrderNumber> {
+    let target = match submission.event.action {
+        Action::Cancel { target, .. }
+        | Action::Reduce { target, .. }
+        | Action::Replace { target, .. }
+        | Action::ConditionalReplace { target, .. } => Some(target),
+        _ => None,
+    };
+    target.into_iter().chain([submission.event.number])
+}
+
+impl Pipeline {
+    /// Whether a new chained event would wait because of a refusal.
+    pub fn is_chain_refused(&self) -> bool {
+        self.find_blocking_request().is_some_and(|request| request.last_refusal.is_some())
+            || (self.window.is_reduced() && self.has_deferred_chain)
     }
 
-    /// Bounds the set during a long overload. The next submission rebuilds it.
-    pub(super) fn trim_referenced_numbers(&mut self) {
-        let sent_count = self.requests.iter_submissions().count();
-        let limit = 4 * (sent_count + self.chained_queue.iter().len());
-        self.overtaking.referenced_numbers.take_if(|numbers| numbers.len() > limit);
+    /// Takes a new submission out of the chain if it may overtake.
+    pub(super) fn unchain_if_independent(&mut self, submission: &mut Submission) {
+        let is_candidate = submission.options.can_overtake
+            && matches!(submission.event.action, Action::Cancel { .. })
+            && self.is_chain_refused();
+        if is_candidate && self.overtaking.reference_counts.is_none() {
+            let counts = self.overtaking.reference_counts.insert(Default::default());
+            let queued = self.chained_queue.iter().chain(self.unchained_queue.iter());
+            for number in
+                queued.chain(self.requests.iter_submissions()).flat_map(iter_referenced_numbers)
+            {
+                *counts.entry(number).or_default() += 1;
+            }
+        }
+        let Some(counts) = &mut self.overtaking.reference_counts else { return };
+        if is_candidate
+            && !iter_referenced_numbers(submission).any(|number| counts.contains_key(&number))
+        {
+            submission.options.is_chained = false;
+            self.overtaking.pending_ids.insert(submission.id);
+        }
+        iter_referenced_numbers(submission)
+            .for_each(|number| *counts.entry(number).or_default() += 1);
     }
 }

@@ -1,6 +1,6 @@
 //! Submissions that have not been sent.
 
-use super::{REQUEST_OVERHEAD_BYTES, Submission};
+use super::{REQUEST_OVERHEAD_BYTES, Submission, SubmissionId};
 use qcx_protocol::Timestamp;
 use qcx_protocol::request::MAX_REQUEST_BYTES;
 use std::collections::VecDeque;
@@ -28,13 +28,18 @@ impl SubmissionQueue {
         self.submissions.push_back(submission);
     }
 
-    /// Removes the longest prefix that fits in one request.
-    pub fn take_batch(&mut self, max_event_count: usize) -> Option<VecDeque<Submission>> {
-        let first = self.submissions.front()?;
+    /// Removes the longest prefix that fits in one request and precedes `end_id`.
+    pub fn take_batch(
+        &mut self,
+        max_event_count: usize,
+        end_id: Option<SubmissionId>,
+    ) -> Option<VecDeque<Submission>> {
+        let precedes_end = |submission: &&Submission| end_id.is_none_or(|id| submission.id < id);
+        let first = self.submissions.front().filter(precedes_end)?;
         let max_count =
             first.approved.as_ref().map_or(max_event_count, |approved| approved.events.len());
         let mut byte_count = REQUEST_OVERHEAD_BYTES;
-        let batch = self.iter().take(max_count).take_while(|submission| {
+        let batch = self.iter().take(max_count).take_while(precedes_end).take_while(|submission| {
             byte_count += submission.event_byte_count;
             byte_count <= MAX_REQUEST_BYTES && submission.can_share_request(first)
         });

@@ -71,7 +71,10 @@ impl Pipeline {
         let holders = (recipients.iter())
             .filter(|&holder| connected.contains(holder) && !request.refusers.contains(holder));
         if holders.count() < WEAK_QUORUM && request.state != RequestState::Throttled {
-            request.was_shed |= cause == RefusalCause::Overloaded;
+            if cause == RefusalCause::Overloaded {
+                request.was_shed = true;
+                self.window.record_shedding(self.requests.len());
+            }
             self.schedule_retry(context, serial);
         }
     }
