@@ -22,7 +22,7 @@ pub struct OverloadReport {
     cancels: ServiceSummary,
     /// One class per power of ten of the offered rate, lightest first.
     account_classes: Vec<AccountClass>,
-    /// From the end of the overload to the last receipt that was not timely.
+    /// From the end of the overload to the last late receipt or uncertified event.
     recovery_seconds: f64,
     receipts_by_second: BTreeMap<i64, u64>,
 }
@@ -129,8 +129,8 @@ impl OverloadReport {
             *receipts_by_second.entry(time_us / MICROSECONDS_PER_SECOND).or_default() += 1;
         }
         let recovery_seconds = (rows.iter().filter(|row| !row.is_timely()))
-            .map(|row| row.get_receipt_time_us().map(|time_us| to_seconds(time_us - end_us)))
-            .fold(0.0, |latest, seconds| seconds.unwrap_or(f64::INFINITY).max(latest));
+            .map(|row| to_seconds(row.get_receipt_time_us().unwrap_or(row.row.time_us) - end_us))
+            .fold(0.0, f64::max);
         rows.retain(|row| row.row.time_us <= end_us);
         let certified = rows.iter().map(|row| row.sample).filter(|sample| sample.is_certified());
         Self {

@@ -3,9 +3,11 @@
 //! A request is charged to its account only if its key belongs to that account and is logged in on
 //! the connection. A forged request or a foreign key therefore costs the named account nothing.
 
+use super::delay_limit::{DelayLimit, DrainSample};
 use super::rate::{RateEstimator, TokenBucket};
 use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
+use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::hash::HashDomain;
@@ -76,6 +78,7 @@ struct ClassUsage {
 
 #[derive(Default)]
 struct GroupAdmission {
+    delay_limit: DelayLimit,
     load: OrderingLoad,
     /// The node's backlog as it affects this group. See `Admission::set_load`.
     effective_backlog: u64,
@@ -110,10 +113,13 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(context: &FrontendContext, config: FrontendConfig) -> Self {
+        let target_delay = Duration::from_millis(config.target_queue_delay_ms.get().into());
+        let create_state =
+            || GroupAdmission { delay_limit: DelayLimit::new(target_delay), ..Default::default() };
         Self {
             config,
             genesis: context.genesis.clone(),
-            groups: context.groups.iter().map(|&group| (group, Default::default())).collect(),
+            groups: context.groups.iter().map(|&group| (group, create_state())).collect(),
             senders: HashMap::default(),
             throughput: RateEstimator::default(),
             next_cleanup: Timestamp::ZERO,
@@ -154,8 +160,13 @@ impl Admission {
         }
     }
 
-    pub fn record_executed_events(&mut self, event_count: u64, now: Timestamp) {
-        self.throughput.record_events(event_count, now);
+    pub fn record_batch(&mut self, group: GroupId, batch: &ExecutedBatch, now: Timestamp) {
+        self.throughput.record_events(batch.event_count, now);
+        if let Some(GroupAdmission { delay_limit, load, .. }) = self.groups.get_mut(&group) {
+            let age = now + load.clock_offset - batch.header.time;
+            let (event_count, backlog) = (batch.event_count, load.backlog_event_count);
+            delay_limit.record_batch(DrainSample { event_count, backlog, age }, now);
+        }
     }
 
     /// Returns the most advanced arrival-log clock of the node's groups.
@@ -243,12 +254,24 @@ impl Admission {
 
         let score = offered_rate * hash_to_unit_interval(request);
         let throughput = self.throughput.get_rate(now);
-        let mut backlog = state.effective_backlog + state.unreported_event_count;
+        let mut unreported_count = state.unreported_event_count;
         if matches!(sender, Sender::Approved(_)) {
-            backlog += state.unreported_approved_event_count;
+            unreported_count += state.unreported_approved_event_count;
         }
-        let thresholds = compute_thresholds(&self.config, backlog, throughput);
-        let threshold = if is_cancellation { thresholds.cancellations } else { thresholds.orders };
+        let thresholds = compute_thresholds(
+            &self.config,
+            state.effective_backlog + unreported_count,
+            throughput,
+        );
+        let delay_threshold = state
+            .delay_limit
+            .compute_threshold(state.load.backlog_event_count + unreported_count, now);
+        let allowance = compute_cancellation_allowance(throughput);
+        let threshold = if is_cancellation {
+            thresholds.cancellations.min(delay_threshold.max(allowance))
+        } else {
+            thresholds.orders.min(delay_threshold)
+        };
         if threshold.is_finite() {
             if score.max(class.admitted.get_rate(now) / MAX_THRESHOLD_EXCESS) > threshold {
                 return Err(RefusalCause::Overloaded);
@@ -258,7 +281,7 @@ impl Admission {
 
         usage.bucket.consume_tokens(cost);
         *state.get_unreported_count_mut(sender) += request.events.len() as u64;
-        let is_order = !is_cancellation || score > compute_cancellation_allowance(throughput);
+        let is_order = !is_cancellation || score > allowance;
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }
 

@@ -1,6 +1,7 @@
 //! The limits of a frontend. `docs/admission.md` gives the reasons for the defaults.
 
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroU32;
 
 /// Every limit applies to each frontend separately.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub struct FrontendConfig {
     pub shedding_backlog_events: u64,
     /// The backlog at which every request is refused.
     pub max_backlog_events: u64,
+    /// Under overload, shedding keeps the time to drain the backlog below about this.
+    pub target_queue_delay_ms: NonZeroU32,
     /// Requests verified in one `poll`. The excess is refused, heaviest senders first.
     pub max_requests_per_poll: usize,
     /// Logged-in keys, summed over connections.
@@ -43,6 +46,7 @@ impl Default for FrontendConfig {
             call_limit: RateLimit { per_second: 20_000, burst: 50_000 },
             shedding_backlog_events: 100_000,
             max_backlog_events: 300_000,
+            target_queue_delay_ms: const { NonZeroU32::new(500).unwrap() },
             max_requests_per_poll: 32_768,
             max_logins: 1_000_000,
             max_invalid_signatures: 8,

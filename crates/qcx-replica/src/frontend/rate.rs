@@ -2,6 +2,9 @@
 
 use super::RateLimit;
 use qcx_protocol::Timestamp;
+use std::time::Duration;
+
+const TIME_CONSTANT_SECONDS: f64 = 0.5;
 
 /// A token bucket, stored as its consumed tokens so that the default value is a full bucket.
 #[derive(Clone, Copy, Default)]
@@ -35,16 +38,19 @@ pub struct RateEstimator {
     updated_at: Timestamp,
 }
 
-impl RateEstimator {
-    const TIME_CONSTANT_SECONDS: f64 = 0.5;
+/// Returns the weight of a sample that is `age` old.
+pub fn compute_decay(age: Duration) -> f64 {
+    (-age.as_secs_f64() / TIME_CONSTANT_SECONDS).exp()
+}
 
+impl RateEstimator {
     pub fn get_rate(&self, now: Timestamp) -> f64 {
-        self.rate * (-(now - self.updated_at).as_secs_f64() / Self::TIME_CONSTANT_SECONDS).exp()
+        self.rate * compute_decay(now - self.updated_at)
     }
 
     /// Returns the rate including these events.
     pub fn record_events(&mut self, event_count: u64, now: Timestamp) -> f64 {
-        self.rate = self.get_rate(now) + event_count as f64 / Self::TIME_CONSTANT_SECONDS;
+        self.rate = self.get_rate(now) + event_count as f64 / TIME_CONSTANT_SECONDS;
         self.updated_at = now;
         self.rate
     }

@@ -131,7 +131,7 @@ impl Frontend {
                 self.admission.apply_key_changes(group, &changes, is_complete);
             }
             FrontendNotice::Batch(batch, signature) => {
-                self.admission.record_executed_events(batch.event_count, now);
+                self.admission.record_batch(group, &batch, now);
                 // A login that arrived before the batch must receive the batch's leaves.
                 self.process_logins(outbox);
                 let leaf_count = deliver_batch(&batch, signature, &self.sessions, outbox);
