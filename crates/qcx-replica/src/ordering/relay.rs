@@ -12,6 +12,8 @@ use std::time::Duration;
 const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
+/// From this pool size on, a request is fetched from one holder at a time.
+const CONGESTED_EVENT_COUNT: u64 = 10_000;
 
 #[derive(Clone, Copy)]
 struct Fetch {
@@ -19,6 +21,8 @@ struct Fetch {
     /// A second peer holds the request too. One of the two is honest and has verified it.
     is_vouched: bool,
     sent_at: Timestamp,
+    /// No fetch is repeated, from any holder, before this time.
+    hedge_at: Timestamp,
 }
 
 impl Fetch {
@@ -145,9 +149,20 @@ impl Ordering {
         }
         keys.sort_unstable();
         keys.truncate(MAX_FETCH_KEYS);
-        let fetch = Fetch { source: self.context.operator, is_vouched: true, sent_at: self.now };
+        let fetch = Fetch {
+            source: self.context.operator,
+            is_vouched: true,
+            sent_at: self.now,
+            hedge_at: self.now,
+        };
         self.relay.fetches.extend(keys.iter().map(|&key| (key, fetch)));
         self.broadcast_message(OrderingMessage::FetchRequests(keys));
+    }
+
+    /// Under overload, fetching every request from all three peers would double the inbound traffic.
+    fn get_hedge_delay(&self) -> Duration {
+        let is_congested = self.pool.event_count() >= CONGESTED_EVENT_COUNT;
+        self.reputation.get_typical_delay().filter(|_| is_congested).unwrap_or_default() / 4
     }
 
     /// The keys to request from `peer`, for its proposal and for its log.
@@ -156,6 +171,7 @@ impl Ordering {
         peer: OperatorId,
         retry_interval: Duration,
     ) -> Vec<RequestKey> {
+        let hedge_at = self.now + self.get_hedge_delay();
         let Self { pool, chain, relay, arrival, view_state, pacemaker, now, .. } = self;
         let is_available = |key: &RequestKey| chain.is_available(pool, key);
         let has_quota = !relay.is_over_quota(peer) && !pool.is_full();
@@ -176,20 +192,27 @@ impl Ordering {
                 break;
             }
             if check.fetch_at <= arrival.intake_watermark {
-                check.fetch_at = *now + retry_interval;
+                let mut retry_at = *now + retry_interval;
                 scanned_count += check.unchecked_entries().len();
                 for entry in
                     check.unchecked_entries().iter().filter(|entry| !is_available(&entry.key))
                 {
-                    let new_fetch = Fetch { source: peer, is_vouched: false, sent_at: *now };
+                    let new_fetch =
+                        Fetch { source: peer, is_vouched: false, sent_at: *now, hedge_at };
+                    let is_new = !relay.fetches.contains_key(&entry.key);
                     let fetch = relay.fetches.entry(entry.key).or_insert(new_fetch);
                     fetch.record_holder(peer, &mut relay.quota);
+                    if !is_new && *now < fetch.hedge_at {
+                        retry_at = retry_at.min(hedge_at);
+                        continue;
+                    }
                     if !fetch.is_vouched {
                         relay.quota.charge_fetch(peer);
                     }
                     fetch.sent_at = *now;
                     keys.push(entry.key);
                 }
+                check.fetch_at = retry_at;
             }
             relay.schedule_scan(check.fetch_at);
         }
