@@ -7,6 +7,7 @@ mod interface;
 mod keys;
 mod lookup;
 mod lookup_queue;
+pub(crate) mod read_ahead;
 mod results_cache;
 mod stage;
 mod store;

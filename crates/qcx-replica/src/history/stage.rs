@@ -3,7 +3,8 @@
 use super::backfill::Backfill;
 use super::lookup::Search;
 use super::lookup_queue::LookupQueue;
-use super::store::BatchStore;
+use super::read_ahead::ReadAhead;
+use super::store::{BatchStore, MAX_READ_BYTES};
 use super::*;
 use crate::checkpoints::CheckpointInput;
 use crate::execution::{CertifiedBatch, ExecutionInput, ExecutionMessage};
@@ -15,7 +16,7 @@ use crate::transfer::RequestQueues;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Height, OperatorId, Timestamp};
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_storage::Disk;
 use std::io;
 use std::ops::Range;
@@ -42,7 +43,8 @@ pub struct HistoryStage {
     lookups: LookupQueue,
     backfill: Backfill,
     local_chain_requests: Vec<Height>,
-    peer_chain_requests: RequestQueues<Height>,
+    peer_chain_requests: RequestQueues<()>,
+    read_aheads: [ReadAhead; OPERATOR_COUNT],
     batch_requests: RequestQueues<Range<Height>>,
     header_requests: RequestQueues<Range<Height>>,
     certificate_requests: RequestQueues<Range<Height>>,
@@ -78,6 +80,7 @@ impl HistoryStage {
             lookups: LookupQueue::default(),
             local_chain_requests: Vec::new(),
             peer_chain_requests: RequestQueues::new(config.chain_bytes_per_second),
+            read_aheads: Default::default(),
             batch_requests: RequestQueues::new(config.backfill_bytes_per_second),
             header_requests: RequestQueues::new(config.backfill_bytes_per_second),
             certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
@@ -135,7 +138,8 @@ impl HistoryStage {
                 if requester == self.context.operator {
                     self.local_chain_requests.push(first_height);
                 } else {
-                    self.peer_chain_requests.push_request(requester, first_height);
+                    self.read_aheads[requester.index()].record_request(first_height);
+                    self.peer_chain_requests.push_request(requester, ());
                 }
             }
             HistoryInput::ReadCertificates { requester, first_height, last_height } => {
@@ -316,14 +320,26 @@ impl HistoryStage {
         }
     }
 
-    fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let group = self.context.group;
-        self.peer_chain_requests.serve_requests(now, |peer, first_height| {
+    fn serve_peer_chains(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.peer_chain_requests.serve_requests(now, |peer, ()| {
+            let read_ahead = &mut self.read_aheads[peer.index()];
+            let Some(first_height) = read_ahead.get_due_height() else { return 0 };
             let (blocks, byte_count) = ignore_read_error(self.store.read_chain(first_height));
-            let message = OrderingMessage::Chain { first_height, blocks };
-            outbox.push(Effect::SendToPeer(group, peer, PeerMessage::Ordering(message)));
+            let heights = first_height..first_height + blocks.len() as Height;
+            read_ahead.record_reply(heights, byte_count >= MAX_READ_BYTES);
+            let message = PeerMessage::Ordering(OrderingMessage::Chain { first_height, blocks });
+            outbox.push(Effect::SendToPeer(self.context.group, peer, message));
             byte_count
         });
+        for peer in self.context.operator.peers() {
+            if self.read_aheads[peer.index()].get_due_height().is_some() {
+                self.peer_chain_requests.push_request(peer, ());
+            }
+        }
+    }
+
+    fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let group = self.context.group;
         self.certificate_requests.serve_requests(now, |peer, heights| {
             let (headers, byte_count) = ignore_read_error(self.store.read_certificates(heights));
             if !headers.is_empty() {
@@ -405,6 +421,7 @@ impl HistoryStage {
             self.sync_batches(outbox)?;
         }
         self.serve_local_chain(outbox);
+        self.serve_peer_chains(now, outbox);
         self.serve_peers(now, outbox);
         // Reads precede backfill and indexing, which repair the damage that the reads find.
         let deadlines = [

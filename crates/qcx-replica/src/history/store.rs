@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// A range read ends with the record that reaches this size.
-const MAX_READ_BYTES: usize = 1 << 20;
+pub const MAX_READ_BYTES: usize = 1 << 20;
 const MAX_READ_RECORD_COUNT: usize = MAX_HEADERS_PER_MESSAGE;
 
 pub struct BatchStore {

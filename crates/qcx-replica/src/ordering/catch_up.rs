@@ -7,14 +7,18 @@ use super::{CertifiedBlock, Ordering, OrderingMessage};
 use crate::ReplicaInput;
 use crate::checkpoints::CheckpointInput;
 use crate::history::HistoryInput;
+use crate::history::read_ahead::MAX_UNREQUESTED_REPLY_COUNT;
 use qcx_consensus::{BlockId, View};
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A gap that lasts this long is not just reordering.
 const GAP_TOLERANCE: Duration = Duration::from_millis(2);
 const SOURCE_RESET_INTERVAL: Duration = Duration::from_secs(1);
+/// Charged even for a reply that came early, so that small early replies do not look fast.
+const MIN_REPLY_COST: Duration = Duration::from_micros(100);
 const CHECKPOINT_FETCH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPLY_BYTES: usize = 2 * 1024 * 1024;
 const MIN_BLOCK_BYTES: usize = 512;
@@ -38,6 +42,10 @@ pub(super) struct CatchUp {
     fetch: Option<ChainFetch>,
     /// The second peer that was asked for the current fetch.
     backup_source: Option<OperatorId>,
+    /// The peer that sent the last useful reply.
+    latest_source: Option<OperatorId>,
+    /// The replies that `latest_source` sent ahead of their requests, by first height.
+    early_replies: BTreeMap<Height, Vec<Arc<CertifiedBlock>>>,
     /// The height after the last reply that connected to the chain.
     cursor: Height,
     /// The highest block that the QCs of such replies commit.
@@ -53,6 +61,23 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn reset_cursor(&mut self) {
         (self.cursor, self.commit_target) = (0, None);
+        self.latest_source = None;
+        self.early_replies.clear();
+    }
+
+    fn store_early_reply(
+        &mut self,
+        sender: OperatorId,
+        first_height: Height,
+        blocks: &[Arc<CertifiedBlock>],
+    ) {
+        self.early_replies.retain(|&height, _| height >= self.cursor);
+        if self.latest_source == Some(sender)
+            && !blocks.is_empty()
+            && self.early_replies.len() < MAX_UNREQUESTED_REPLY_COUNT
+        {
+            self.early_replies.insert(first_height, blocks.to_vec());
+        }
     }
 }
 
@@ -135,6 +160,20 @@ impl Ordering {
             self.catch_up.fetch = Some(ChainFetch { source, first_height, sent_at: self.now });
             self.send_message(source, OrderingMessage::FetchChain { first_height });
             self.check_deadline(self.now + timeout);
+            self.apply_early_reply(source, first_height);
+        }
+    }
+
+    fn apply_early_reply(&mut self, source: OperatorId, first_height: Height) {
+        if self.catch_up.latest_source == Some(source)
+            && let Some(blocks) = self.catch_up.early_replies.remove(&first_height)
+        {
+            if let Err(error) = self.handle_chain(source, first_height, &blocks)
+                && !error.may_be_honest()
+            {
+                self.penalize_peer(source, &error);
+            }
+            self.check_deadline(self.now + Duration::from_nanos(1));
         }
     }
 
@@ -210,6 +249,7 @@ impl Ordering {
         let Some(fetch) = (self.catch_up.fetch).filter(|fetch| {
             fetch.first_height == first_height && (fetch.source == sender || was_asked)
         }) else {
+            self.catch_up.store_early_reply(sender, first_height, blocks);
             return Ok(());
         };
         let (blocks, old_height) =
@@ -233,8 +273,11 @@ impl Ordering {
                 self.catch_up.source_costs[fetch.source.index()] = 2 * (self.now - fetch.sent_at);
             }
             self.catch_up.source_costs[sender.index()] =
-                (self.now - fetch.sent_at) / delivered_count as u32;
+                (self.now - fetch.sent_at + MIN_REPLY_COST) / delivered_count as u32;
             self.catch_up.fetch = None;
+            if self.catch_up.latest_source.replace(sender) != Some(sender) {
+                self.catch_up.early_replies.clear();
+            }
         } else if fetch.source == sender {
             self.catch_up.source_costs[sender.index()] = Duration::MAX;
             (self.catch_up.fetch, self.catch_up.cursor) = (None, 0);
