@@ -5,6 +5,8 @@ use crate::mover::Mover;
 use crate::read_cache::ReadCache;
 use crate::{ObjectDirectory, StorageLocation};
 use qcx_storage::disk::{Disk, FileReader, FileWriter};
+use qcx_storage::listing::Listing;
+use qcx_storage::names::FileName;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::num::NonZeroU64;
@@ -129,6 +131,15 @@ impl Disk for ArchivedDisk {
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.local.remove_file(name)?;
         self.catalog.remove_file(name)
+    }
+
+    /// A read-only disk lists the whole archive instead.
+    fn get_listings(&self) -> Vec<Listing> {
+        if self.mover.is_some() { self.catalog.get_listings() } else { Vec::new() }
+    }
+
+    fn open_listing(&self, listing: &Listing) -> io::Result<Vec<FileName>> {
+        self.catalog.open_listing(listing)
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

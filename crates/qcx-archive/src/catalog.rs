@@ -1,42 +1,114 @@
 //! The local record of what the archive holds, so that a restart does not depend on the archive.
 //!
-//! Each archived file has an empty marker file, named `<file>.archived-<size>`.
+//! Each archived file has an empty marker file, named `<file>.archived-<size>`, until a `Listing`
+//! replaces the markers of consecutive files.
 
 use crate::ObjectDirectory;
 use parking_lot::Mutex;
-use qcx_storage::Disk;
+use qcx_storage::listing::{Listing, ListingKind};
 use qcx_storage::names::FileName;
+use qcx_storage::{Disk, is_data_loss};
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 const MARKER_INFIX: &str = ".archived-";
 /// Exists once the markers include the files that were archived before this disk was created.
 const IMPORTED_MARKER: &str = "archive.imported";
+const FILES_PER_LISTING: usize = 512;
+
+type FileSizes = BTreeMap<String, u64>;
 
 #[derive(Debug)]
 pub struct Catalog {
     local: Arc<dyn Disk>,
-    sizes: Mutex<BTreeMap<String, u64>>,
+    /// Omits the files of the listings that are not opened yet.
+    sizes: Mutex<FileSizes>,
+    listings: Mutex<Vec<Listing>>,
 }
 
 pub fn is_marker(name: &str) -> bool {
-    name == IMPORTED_MARKER || name.contains(MARKER_INFIX)
+    name == IMPORTED_MARKER || name.contains(MARKER_INFIX) || Listing::parse(name).is_some()
 }
 
-fn list_archived_files(archive: &ObjectDirectory) -> io::Result<BTreeMap<String, u64>> {
+fn list_archived_files(archive: &ObjectDirectory) -> io::Result<FileSizes> {
     let mut files = archive.list_files()?;
     files.retain(|name, _| FileName::parse(name).is_some_and(|name| name.is_permanent()));
     Ok(files)
 }
 
+fn parse_markers(names: &[String]) -> FileSizes {
+    let sizes = names.iter().filter_map(|marker| {
+        let (name, size) = marker.split_once(MARKER_INFIX)?;
+        Some((name.to_owned(), size.parse().ok()?))
+    });
+    sizes.collect()
+}
+
 impl Catalog {
     pub fn read_markers(local: Arc<dyn Disk>) -> io::Result<Self> {
-        let sizes = local.list_files()?.into_iter().filter_map(|marker| {
-            let (name, size) = marker.split_once(MARKER_INFIX)?;
-            Some((name.to_owned(), size.parse().ok()?))
-        });
-        Ok(Self { local, sizes: Mutex::new(sizes.collect()) })
+        let names = local.list_files()?;
+        let listings = Mutex::new(names.iter().filter_map(|name| Listing::parse(name)).collect());
+        Ok(Self { local, sizes: Mutex::new(parse_markers(&names)), listings })
+    }
+
+    pub fn get_listings(&self) -> Vec<Listing> {
+        self.listings.lock().clone()
+    }
+
+    /// A damaged listing has no files. The next start then lists the archive again.
+    pub fn open_listing(&self, listing: &Listing) -> io::Result<Vec<FileName>> {
+        let entries = match listing.read_entries(&*self.local) {
+            Err(error) if is_data_loss(&error) => {
+                tracing::warn!(%listing, %error, "removing a damaged listing of archived files");
+                self.local.remove_file(IMPORTED_MARKER)?;
+                self.local.remove_file(&listing.to_string())?;
+                self.listings.lock().retain(|other| other != listing);
+                Vec::new()
+            }
+            result => result?,
+        };
+        let files = entries.iter().filter_map(|(name, _)| FileName::parse(name)).collect();
+        let mut sizes = self.sizes.lock();
+        entries.into_iter().for_each(|(name, size)| _ = sizes.entry(name).or_insert(size));
+        Ok(files)
+    }
+
+    pub fn compact_markers(&self) -> io::Result<()> {
+        for (name, size) in self.write_listings(&parse_markers(&self.local.list_files()?))? {
+            self.local.remove_file(&format!("{name}{MARKER_INFIX}{size}"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the files that the new listings hold. No two listings of one kind overlap.
+    fn write_listings(&self, files: &FileSizes) -> io::Result<FileSizes> {
+        let (old_listings, mut listed_files) = (self.get_listings(), FileSizes::new());
+        for kind in ListingKind::ALL {
+            let (mut listing, mut entries) = (Listing { kind, heights: 0..0 }, Vec::new());
+            for (name, &size) in files {
+                let heights = FileName::parse(name).and_then(|file| kind.get_heights(file));
+                let Some(Range { start, end }) = heights else { continue };
+                let overlaps = |old: &Listing| {
+                    old.kind == kind && old.heights.start < end && start < old.heights.end
+                };
+                if start < listing.heights.end || old_listings.iter().any(overlaps) {
+                    continue;
+                }
+                if entries.is_empty() || start > listing.heights.end {
+                    (listing.heights.start, entries) = (start, Vec::new());
+                }
+                listing.heights.end = end;
+                entries.push((name.clone(), size));
+                if entries.len() == FILES_PER_LISTING {
+                    listing.write_entries(&*self.local, &entries)?;
+                    self.listings.lock().push(listing.clone());
+                    listed_files.extend(entries.drain(..));
+                }
+            }
+        }
+        Ok(listed_files)
     }
 
     /// Writes the markers of a new disk. Does nothing once it has succeeded.
@@ -44,8 +116,14 @@ impl Catalog {
         if self.local.open_reader(IMPORTED_MARKER).is_ok() {
             return Ok(());
         }
-        for (name, size) in list_archived_files(archive)? {
-            self.insert_file(name, size)?;
+        let files = list_archived_files(archive)?;
+        self.get_listings().iter().try_for_each(|listing| self.open_listing(listing).map(drop))?;
+        let listed_files = self.write_listings(&files)?;
+        self.sizes.lock().extend(listed_files);
+        for (name, size) in files {
+            if self.get_size(&name) != Some(size) {
+                self.insert_file(name, size)?;
+            }
         }
         self.local.open_writer(IMPORTED_MARKER).map(drop)
     }

@@ -62,7 +62,7 @@ impl Mover {
             self.catalog.insert_file(name.clone(), size)?;
             self.local.remove_file(&name)?;
         }
-        Ok(())
+        self.catalog.compact_markers()
     }
 
     /// Returns the files beyond `retained_local_bytes` that no restart replays, oldest first.

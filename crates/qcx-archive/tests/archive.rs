@@ -1,7 +1,8 @@
 //! Tests of archives and backups in a temporary directory.
 
 use qcx_archive::*;
-use qcx_storage::{CheckpointStore, Disk, HistoryStore, MemoryDisk, WriteAheadLog};
+use qcx_storage::listing::{Listing, ListingKind};
+use qcx_storage::{CheckpointStore, Disk, HistoryIndex, HistoryStore, MemoryDisk, WriteAheadLog};
 use std::io::ErrorKind;
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -57,11 +58,18 @@ fn start_archive(
     directory: &TempDir,
     retained_local_bytes: u64,
 ) -> HistoryStore {
+    HistoryStore::open(start_disk(local, directory, retained_local_bytes), SEGMENT_BYTES).unwrap()
+}
+
+fn start_disk(
+    local: &Arc<MemoryDisk>,
+    directory: &TempDir,
+    retained_local_bytes: u64,
+) -> Arc<ArchivedDisk> {
     let location = StorageLocation::Directory(directory.path().into());
     let config =
         ArchiveConfig { location, retained_local_bytes, upload_bytes_per_second: NonZeroU64::MAX };
-    let disk = ArchivedDisk::start(local.clone(), open_objects(directory), config, || {}).unwrap();
-    HistoryStore::open(Arc::new(disk), SEGMENT_BYTES).unwrap()
+    Arc::new(ArchivedDisk::start(local.clone(), open_objects(directory), config, || {}).unwrap())
 }
 
 fn count_local_segments(disk: &MemoryDisk) -> usize {
@@ -167,4 +175,57 @@ fn failed_upload_is_reported_and_keeps_the_local_file() {
             .unwrap();
     wait_until(|| failures.try_recv().is_ok());
     assert_eq!(count_local_segments(&local), segment_count);
+}
+
+#[test]
+fn listings_replace_old_markers_and_a_damaged_one_becomes_a_gap() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    let mut history = HistoryStore::open(local.clone(), 1).unwrap();
+    (1..=1100).for_each(|height| history.append_record(height, &height.to_le_bytes()).unwrap());
+    write_replica(&local, 1101..1103);
+    let history = start_archive(&local, &directory, 0);
+    wait_until(|| local.list_files().unwrap().len() < 100);
+    drop(history);
+    for disk in [local, Arc::new(MemoryDisk::new())] {
+        drop(start_archive(&disk, &directory, 0));
+        let mut history = start_archive(&disk, &directory, 0);
+        assert!(disk.list_files().unwrap().len() < 100);
+        assert_eq!(history.stored_heights().gaps(&(1..1101)).next(), None);
+        disk.remove_file("00000000000513-00000000001025.history-listing").unwrap();
+        for height in [1u64, 512, 1025, 1100] {
+            wait_until(|| {
+                history
+                    .read_record(height)
+                    .is_ok_and(|record| record.unwrap() == height.to_le_bytes()[..])
+            });
+        }
+        assert_eq!(history.read_record(600).unwrap(), None);
+        assert_eq!(history.stored_heights().gaps(&(1..1101)).next(), Some(513..1025));
+        drop(history);
+        let history = start_archive(&disk, &directory, 0);
+        assert_eq!(history.stored_heights().gaps(&(1..1101)).next(), None);
+    }
+}
+
+#[test]
+fn index_searches_a_listed_run() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    let mut index = HistoryIndex::open(local.clone(), 1).unwrap();
+    (1..4).for_each(|height| index.insert_keys(height, &[height << 60]).unwrap());
+    std::fs::create_dir(directory.path().join("group")).unwrap();
+    let files = local.list_files().unwrap().into_iter().map(|name| {
+        let contents = local.read_file(&name).unwrap();
+        std::fs::write(directory.path().join("group").join(&name), &contents).unwrap();
+        local.remove_file(&name).unwrap();
+        (name, contents.len() as u64)
+    });
+    let listing = Listing { kind: ListingKind::IndexRuns, heights: 1..4 };
+    listing.write_entries(&*local, &Vec::from_iter(files)).unwrap();
+    local.open_writer("archive.imported").unwrap();
+    let mut index = HistoryIndex::open(start_disk(&local, &directory, 0), 1).unwrap();
+    assert_eq!((index.indexed_heights().first(), index.run_count()), (Some(&(1..4)), 0));
+    wait_until(|| {
+        index.search_key(2 << 60, 2).is_ok_and(|result| result.unwrap().candidates == [2])
+    });
+    assert_eq!((index.indexed_heights().first(), index.run_count()), (Some(&(1..4)), 3));
 }

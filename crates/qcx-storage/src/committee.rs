@@ -1,7 +1,7 @@
 //! One small file per known epoch, which holds the committee changes from genesis to that epoch.
 
-use crate::disk::{Disk, PageBuffer};
-use crate::frame::{append_frame, is_data_loss, parse_frame};
+use crate::disk::Disk;
+use crate::frame::{is_data_loss, parse_frame, write_frame_file};
 use crate::names::FileName;
 use std::io;
 
@@ -9,12 +9,7 @@ const TEMPORARY_NAME: &str = "committee.tmp";
 
 /// The file is durable on return.
 pub fn write_committee_file(disk: &dyn Disk, epoch: u64, payload: &[u8]) -> io::Result<()> {
-    let mut buffer = PageBuffer::default();
-    append_frame(&mut buffer, epoch, payload);
-    buffer.pad_to_page();
-    let mut file = disk.open_writer(TEMPORARY_NAME)?;
-    file.write_pages(0, &buffer)?;
-    file.sync_data()?;
+    write_frame_file(disk, TEMPORARY_NAME, epoch, payload)?;
     disk.rename_file(TEMPORARY_NAME, &FileName::CommitteeChain { epoch }.to_string())
 }
 

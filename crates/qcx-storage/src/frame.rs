@@ -1,6 +1,6 @@
 //! The checksummed unit of history, index and checkpoint files.
 
-use crate::disk::PageBuffer;
+use crate::disk::{Disk, PageBuffer};
 use std::io::{self, ErrorKind};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -67,4 +67,19 @@ pub fn parse_frame(bytes: &[u8], number: u64) -> io::Result<&[u8]> {
 /// Whether a read failed because the data is damaged or missing, so that a retry cannot succeed.
 pub fn is_data_loss(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+}
+
+/// Writes and syncs a file that starts with one frame.
+pub fn write_frame_file(
+    disk: &dyn Disk,
+    name: &str,
+    number: u64,
+    payload: &[u8],
+) -> io::Result<()> {
+    let mut buffer = PageBuffer::default();
+    append_frame(&mut buffer, number, payload);
+    buffer.pad_to_page();
+    let mut file = disk.open_writer(name)?;
+    file.write_pages(0, &buffer)?;
+    file.sync_data()
 }

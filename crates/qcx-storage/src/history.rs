@@ -3,6 +3,7 @@
 //! Heights may arrive in any order. A record that fails its checksum becomes a gap, and storing the
 //! height again repairs it with a new segment. No segment that holds a record is ever deleted.
 
+use crate::listing::{ListingKind, UnreadListings};
 use crate::names::FileName;
 use crate::record_file::{RecordReader, RecordWriter};
 use crate::{Disk, is_data_loss};
@@ -23,6 +24,7 @@ pub struct HistoryStore {
     stored_heights: RangeSet<u64>,
     /// Maps a height to the full range of the sealed segment that holds it.
     sealed_segments: RangeMap<u64, Range<u64>>,
+    unread_listings: UnreadListings,
     /// Least recently used first, as is `cached_readers`.
     writers: Vec<OpenSegment>,
     cached_readers: Vec<RecordReader>,
@@ -73,10 +75,17 @@ impl HistoryStore {
         // A repair is shorter than the segment that it overlaps, and must replace its mapping.
         ranges.sort_by_key(|heights| std::cmp::Reverse(heights.end - heights.start));
         let scanned_ranges = scanned_readers.iter().map(RecordReader::numbers);
+        let unread_listings = UnreadListings::new(&*disk, ListingKind::Segments);
         Ok(Self {
             disk,
             segment_bytes: 0,
-            stored_heights: ranges.iter().cloned().chain(scanned_ranges).collect(),
+            stored_heights: ranges
+                .iter()
+                .cloned()
+                .chain(scanned_ranges)
+                .chain(unread_listings.iter_heights())
+                .collect(),
+            unread_listings,
             sealed_segments: ranges.into_iter().map(|heights| (heights.clone(), heights)).collect(),
             writers: Vec::new(),
             cached_readers: Vec::new(),
@@ -124,6 +133,7 @@ impl HistoryStore {
     /// Returns `None` for a gap, which includes a record that this call finds damaged. After an
     /// error, the record is still considered stored.
     pub fn read_record(&mut self, height: u64) -> io::Result<Option<Bytes>> {
+        self.load_listing(height)?;
         if !self.stored_heights.contains(&height) {
             return Ok(None);
         }
@@ -139,6 +149,22 @@ impl HistoryStore {
             }
             result => result.map(Some),
         }
+    }
+
+    fn load_listing(&mut self, height: u64) -> io::Result<()> {
+        if let Some((listed_heights, files)) =
+            self.unread_listings.take_listing(&*self.disk, height)?
+        {
+            for heights in files.iter().filter_map(FileName::get_heights) {
+                // A repair keeps its precedence.
+                for gap in Vec::from_iter(self.sealed_segments.gaps(heights)) {
+                    self.sealed_segments.insert(gap, heights.clone());
+                }
+            }
+            let lost_heights = self.sealed_segments.gaps(&listed_heights);
+            lost_heights.for_each(|heights| self.stored_heights.remove(heights));
+        }
+        Ok(())
     }
 
     fn read_stored_record(&mut self, height: u64) -> io::Result<Bytes> {

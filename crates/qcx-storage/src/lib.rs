@@ -8,6 +8,7 @@ pub mod disk;
 mod frame;
 pub mod history;
 pub mod index;
+pub mod listing;
 pub mod names;
 mod record_file;
 pub mod wal;

@@ -9,6 +9,8 @@ pub use directory::DirectoryDisk;
 pub use memory::MemoryDisk;
 pub use page_buffer::PageBuffer;
 
+use crate::listing::Listing;
+use crate::names::FileName;
 use std::io;
 
 /// The unit and the alignment of every write.
@@ -32,6 +34,16 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
     fn get_available_bytes(&self) -> io::Result<u64>;
+
+    /// Returns the listings of the archived files that `list_files` may omit.
+    fn get_listings(&self) -> Vec<Listing> {
+        Vec::new()
+    }
+
+    /// Makes the files of one of `get_listings` readable and returns them: none if it is damaged.
+    fn open_listing(&self, _listing: &Listing) -> io::Result<Vec<FileName>> {
+        Ok(Vec::new())
+    }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let reader = self.open_reader(name)?;

@@ -8,6 +8,7 @@ mod merge;
 mod run;
 
 use crate::disk::PAGE_SIZE;
+use crate::listing::{ListingKind, UnreadListings};
 use crate::names::FileName;
 use crate::{Disk, is_data_loss};
 use merge::Merge;
@@ -52,6 +53,7 @@ pub struct HistoryIndex {
     memtables: Vec<Memtable>,
     /// Ordered by height. No run contains another.
     runs: Vec<Run>,
+    unread_listings: UnreadListings,
     damaged_runs: Vec<Run>,
     merge: Option<Merge>,
     is_merge_check_due: bool,
@@ -62,10 +64,12 @@ impl HistoryIndex {
     pub fn open(disk: Arc<dyn Disk>, memtable_entry_count: usize) -> io::Result<Self> {
         disk.remove_file(TEMPORARY_NAME)?;
         disk.remove_file(merge::TEMPORARY_NAME)?;
+        let unread_listings = UnreadListings::new(&*disk, ListingKind::IndexRuns);
         let mut index = Self {
             disk,
             memtable_entry_count,
-            indexed_heights: RangeSet::new(),
+            indexed_heights: unread_listings.iter_heights().collect(),
+            unread_listings,
             memtables: Vec::new(),
             runs: Vec::new(),
             damaged_runs: Vec::new(),
@@ -122,6 +126,7 @@ impl HistoryIndex {
     /// Searches the memtable or run that covers `height`. Returns `None` if `height` is not
     /// indexed, which includes a run that this call finds damaged.
     pub fn search_key(&mut self, key_hash: u64, height: u64) -> io::Result<Option<SearchResult>> {
+        self.load_listing(height)?;
         let fingerprint = run::compute_fingerprint(key_hash);
         if let Some(table) = self.memtables.iter().find(|table| table.heights.contains(&height)) {
             let bucket = &table.buckets[get_bucket_index(fingerprint)];
@@ -136,6 +141,26 @@ impl HistoryIndex {
             Ok(candidates) => Ok(Some(SearchResult { searched_heights: run.heights, candidates })),
             Err(error) => self.handle_read_error(run, error).map(|()| None),
         }
+    }
+
+    /// A listed run that another overlaps was found damaged and rebuilt, or is known already.
+    fn load_listing(&mut self, height: u64) -> io::Result<()> {
+        let Some((listed_heights, files)) =
+            self.unread_listings.take_listing(&*self.disk, height)?
+        else {
+            return Ok(());
+        };
+        self.indexed_heights.remove(listed_heights);
+        self.indexed_heights.extend(self.runs.iter().map(|run| run.heights.clone()));
+        self.indexed_heights.extend(self.memtables.iter().map(|table| table.heights.clone()));
+        for file in files {
+            if let FileName::IndexRun { heights, page_count } = file
+                && !self.indexed_heights.overlaps(&heights)
+            {
+                self.add_run(Run { heights, page_count })?;
+            }
+        }
+        Ok(())
     }
 
     pub fn has_merge_work(&self) -> bool {
