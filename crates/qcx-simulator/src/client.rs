@@ -8,6 +8,7 @@ use qcx_protocol::event::{Action, Event};
 use qcx_protocol::query::{Query, ReadAnswer};
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use qcx_reference::SendInterval;
 use rand::RngExt;
@@ -25,6 +26,8 @@ pub struct SubmissionRecord {
     pub shard: ShardId,
     pub event: Event,
     pub options: SubmitOptions,
+    /// The signer is an API key, or the approvals expire.
+    pub may_be_unauthorized: bool,
     pub submitted_at: Duration,
     pub completed_at: Option<Duration>,
     pub result: Option<Result<Execution, SubmissionFailure>>,
@@ -42,6 +45,7 @@ pub(crate) struct Client {
     pub last_number: u64,
     /// By operator. Replaces the network's `min_delay` on this client's connections.
     pub delays: Option<[Duration; OPERATOR_COUNT]>,
+    pub has_crashed: bool,
     key: KeyId,
     flush_task: Option<TaskId>,
 }
@@ -55,6 +59,14 @@ impl Client {
 impl Simulation {
     /// Connects a client without any state, and returns its index.
     pub(crate) fn add_client(&mut self, account: AccountId) -> usize {
+        self.add_client_with_key(account, derive_test_key("account", account.0))
+    }
+
+    pub(crate) fn add_client_with_key(
+        &mut self,
+        account: AccountId,
+        secret_key: SecretKey,
+    ) -> usize {
         let create_address = |operator| NodeAddress {
             operator,
             groups: vec![GROUP],
@@ -65,7 +77,6 @@ impl Simulation {
         let config = ClientConfig { seed: self.rng.random(), ..ClientConfig::default() };
         let mut core =
             ClientCore::new(self.genesis(), &topology, config).expect("the topology is complete");
-        let secret_key = derive_test_key("account", account.0);
         let client = self.clients.len();
         self.clients.push(Client {
             account,
@@ -77,6 +88,7 @@ impl Simulation {
             answers: BTreeMap::new(),
             last_number: 0,
             delays: None,
+            has_crashed: false,
             flush_task: None,
         });
         for operator in OperatorId::ALL {
@@ -139,6 +151,7 @@ impl Simulation {
             shard,
             event,
             options,
+            may_be_unauthorized: false,
             submitted_at,
             completed_at: None,
             result: None,
@@ -170,6 +183,9 @@ impl Simulation {
     }
 
     pub(crate) fn flush_client(&mut self, client: usize) {
+        if self.clients[client].has_crashed {
+            return;
+        }
         let now = self.now();
         self.clients[client].core.flush(START_TIME + now);
         while let Some(output) = self.clients[client].core.pop_output() {
@@ -213,7 +229,12 @@ impl Simulation {
                 }
                 let record = &mut client.submissions[id.0 as usize];
                 assert!(record.result.is_none(), "client {index} completed {id:?} twice");
+                let transfer = (result.as_ref().ok())
+                    .and_then(|execution| TransferProof::from_receipt(&execution.to_receipt()));
                 (record.completed_at, record.result) = (Some(now), Some(result));
+                if let Some((destination, proof)) = transfer {
+                    self.credit_transfer(index, destination, proof);
+                }
             }
             ClientEvent::AccountUpdate(certified) => record_update(&certified),
             ClientEvent::ReadCompleted(id, result) => {

@@ -20,6 +20,9 @@ pub(crate) struct Connection {
 
 impl Simulation {
     pub(crate) fn open_connection(&mut self, client: usize, node: NodeIndex) {
+        if self.clients[client].has_crashed {
+            return;
+        }
         let now = self.now();
         if self.nodes[node].process.is_none() {
             self.scheduler.schedule_task(now + RECONNECT_INTERVAL, Task::Connect { client, node });
@@ -46,6 +49,16 @@ impl Simulation {
         let connections = self.connections.iter().filter(|(_, connection)| connection.node == node);
         for id in connections.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.close_connection(id, downtime);
+        }
+    }
+
+    /// Stops the client permanently. Its frames in flight are lost.
+    pub(crate) fn crash_client(&mut self, client: usize) {
+        self.clients[client].has_crashed = true;
+        for operator_index in 0..OPERATOR_COUNT {
+            if let Some(id) = self.find_connection(client, operator_index) {
+                self.close_connection(id, Duration::ZERO);
+            }
         }
     }
 

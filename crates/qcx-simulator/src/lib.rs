@@ -18,6 +18,7 @@ mod scenario;
 mod scheduler;
 mod simulation;
 mod twins;
+mod venue_workload;
 mod workload;
 
 pub use checker::{Check, Violation};

@@ -1,15 +1,18 @@
 //! The checks that follow the faults: liveness, convergence, durability and the client record.
 
-use crate::checker::require;
+use crate::checker::{Replay, require};
 use crate::*;
 use qcx_client::{Execution, FeedId, SubmissionFailure};
 use qcx_protocol::query::{AccountQuery, Query, QueryResult};
-use qcx_protocol::{OperatorId, ShardId};
+use qcx_protocol::{Height, OperatorId, ShardId};
 use qcx_reference::checker::ExecutedEvent;
 use qcx_reference::log::get_event_id;
 use qcx_reference::{CheckOptions, check_log};
+use qcx_replica::history::decode_batch;
+use qcx_storage::HistoryStore;
 use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// On a stable network, an order that reached two honest replicas commits within this time.
@@ -85,7 +88,7 @@ impl Simulation {
     /// Requires every submission and read to complete.
     pub fn wait_for_clients(&mut self) -> Result<(), Violation> {
         self.run_until(COMPLETION_TIMEOUT, |simulation| {
-            let mut clients = simulation.clients.iter();
+            let mut clients = simulation.clients.iter().filter(|client| !client.has_crashed);
             clients.all(|client| {
                 client.core.count_pending_submissions() + client.pending_reads.len() == 0
             })
@@ -93,7 +96,7 @@ impl Simulation {
         for (index, client) in self.clients.iter().enumerate() {
             let submission = client.submissions.iter().find(|record| record.result.is_none());
             let reads = &client.pending_reads;
-            let is_idle = submission.is_none() && reads.is_empty();
+            let is_idle = client.has_crashed || (submission.is_none() && reads.is_empty());
             require!(
                 is_idle,
                 Liveness,
@@ -130,7 +133,9 @@ impl Simulation {
     pub fn finish(mut self) -> Result<Statistics, Violation> {
         self.wait_for_clients()?;
         self.audit_accounts()?;
+        let height = self.checker.get_committed_height();
         self.wait_for_convergence()?;
+        self.replay_history(height)?;
         self.checker.check_answer_sequences()?;
         for faulty in OperatorId::ALL {
             if faulty.peers().into_iter().all(|operator| self.checker.is_honest(operator)) {
@@ -148,6 +153,30 @@ impl Simulation {
         self.statistics.add_count("blocks", self.checker.get_committed_height());
         self.statistics.add_count("simulated milliseconds", self.now().as_millis() as u64);
         Ok(self.statistics)
+    }
+
+    /// Replays the batches up to `last_height` from the honest nodes' disks.
+    fn replay_history(&mut self, last_height: Height) -> Result<(), Violation> {
+        let nodes = self.list_running_honest_nodes();
+        let open_store = |&node: &NodeIndex| {
+            HistoryStore::open_read_only(Arc::new(self.get_disk(node).copy_contents())).ok()
+        };
+        let mut stores: Vec<_> = nodes.iter().filter_map(open_store).collect();
+        let context = &self.nodes[nodes[0]].context;
+        let (mut replay, chain) =
+            (Replay::new(&context.genesis, &mut self.statistics), context.committees.get_chain());
+        for height in 1..=last_height {
+            // A node finds a corrupt record only when it reads it.
+            let batch = (stores.iter_mut())
+                .find_map(|store| decode_batch(&store.read_record(height).ok()??).ok());
+            let batch = batch.ok_or_else(|| Violation {
+                check: Check::Durability,
+                description: format!("no honest node has the batch at height {height}"),
+            })?;
+            let committees = chain.list_committees(batch.certificate.header.epoch);
+            replay.check_batch(&batch, committees.expect("the node has converged"))?;
+        }
+        replay.check_transfers_completed()
     }
 
     /// New clients read each account and its whole feed, which must cover every earlier receipt.
@@ -200,7 +229,8 @@ impl Simulation {
         Ok(())
     }
 
-    /// An event that the SDK reported as expired or not sent executes only if it is submitted again.
+    /// An event that the SDK reported as expired, unauthorized or not sent executes only if it is
+    /// submitted again.
     fn check_failures(&mut self, events: &[ExecutedEvent]) -> Result<(), Violation> {
         let mut may_execute = BTreeMap::new();
         for client in &self.clients {
@@ -212,12 +242,16 @@ impl Simulation {
                 );
                 let is_timeout =
                     is_expired || matches!(failure, Some(SubmissionFailure::Unknown { .. }));
-                let is_expected =
-                    failure.is_none() || (is_timeout && record.options.deadline.is_some());
+                let is_unauthorized = failure == Some(&SubmissionFailure::Unauthorized);
+                let is_denied =
+                    is_unauthorized || failure == Some(&SubmissionFailure::OutcomeInaccessible);
+                let is_expected = failure.is_none()
+                    || (is_denied && record.may_be_unauthorized)
+                    || (is_timeout && record.options.deadline.is_some());
                 require!(is_expected, ClientRecord, "unexpected failure of {record:?}");
                 self.statistics.add_count("expired submissions", is_expired.into());
                 let id = (record.shard, get_event_id(client.account, &record.event));
-                *may_execute.entry(id).or_insert(false) |= !is_expired;
+                *may_execute.entry(id).or_insert(false) |= !is_expired && !is_unauthorized;
             }
         }
         for executed in events {
@@ -225,7 +259,7 @@ impl Simulation {
             require!(
                 may_execute.get(&id) != Some(&false),
                 ClientRecord,
-                "{executed:?} was reported as expired"
+                "{executed:?} was reported as not executed"
             );
         }
         Ok(())

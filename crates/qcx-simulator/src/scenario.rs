@@ -22,6 +22,8 @@ pub enum Step {
     Fault(Fault, Duration),
     /// See `Simulation::start_random_operation`.
     Operation,
+    /// See `Simulation::start_venue_operation`.
+    VenueOperation,
 }
 
 #[derive(Clone, Debug)]
@@ -54,7 +56,26 @@ pub(crate) fn catch_panic(
 }
 
 impl Scenario {
+    /// An odd seed adds a second shard and venue operations to the run of `generate_trading`.
     pub fn generate(seed: u64) -> Self {
+        let mut scenario = Self::generate_trading(seed);
+        if seed.is_multiple_of(2) {
+            return scenario;
+        }
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(3);
+        scenario.config.shard_count = 2;
+        let step_times: Vec<_> = scenario.steps.iter().map(|&(time, _)| time).collect();
+        for _ in 0..choose_value(&mut rng, &[10, 40, 120]) {
+            let lead_time = scenario.heal_time.mul_f64(rng.random::<f64>().powi(4));
+            let time = choose_value(&mut rng, &step_times).saturating_sub(lead_time);
+            scenario.steps.push((time, Step::VenueOperation));
+        }
+        scenario.steps.sort_by_key(|&(time, _)| time);
+        scenario
+    }
+
+    pub fn generate_trading(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
         let config = draw_config(seed, &mut rng);
@@ -139,6 +160,7 @@ impl Scenario {
                 match step {
                     Step::Fault(fault, duration) => simulation.inject_fault(fault, duration),
                     Step::Operation => start_operation(&mut simulation),
+                    Step::VenueOperation => simulation.start_venue_operation(),
                 }
             }
             simulation.run_for(start + self.heal_time - simulation.now())?;

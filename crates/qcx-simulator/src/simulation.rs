@@ -6,6 +6,7 @@ use crate::connections::Connection;
 use crate::network::Network;
 use crate::node::Node;
 use crate::scheduler::{Scheduler, Task};
+use crate::venue_workload::VenueClients;
 use crate::*;
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
 use qcx_protocol::*;
@@ -50,6 +51,7 @@ pub struct Simulation {
     pub(crate) message_filter: MessageFilter,
     pub(crate) nodes: Vec<Node>,
     pub(crate) clients: Vec<Client>,
+    pub(crate) venue_clients: VenueClients,
     pub(crate) connections: BTreeMap<ConnectionId, Connection>,
     pub(crate) connection_count: u64,
     pub(crate) checker: Checker,
@@ -81,6 +83,7 @@ impl Simulation {
             message_filter: Box::new(|_, _, _| true),
             nodes: operators.into_iter().map(create_node).collect(),
             clients: Vec::new(),
+            venue_clients: VenueClients::default(),
             connections: BTreeMap::new(),
             connection_count: 0,
             checker: Checker::new(

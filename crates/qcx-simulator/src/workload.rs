@@ -21,7 +21,7 @@ pub(crate) fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
     values[rng.random_range(0..values.len())]
 }
 
-fn draw_order(rng: &mut ChaCha8Rng, shard: ShardId) -> Order {
+pub(crate) fn draw_order(rng: &mut ChaCha8Rng, shard: ShardId) -> Order {
     use {SelfTradePrevention::*, TimeInForce::*};
     Order {
         pair: PairId(shard.0.into()),
@@ -80,21 +80,34 @@ impl Simulation {
             .zip(actions)
             .map(|(number, action)| Event { number, action })
             .collect();
+        self.submit_approved(client, shard, events, Timestamp::MAX);
+    }
+
+    /// Submits `events` with the approvals of the first one's authority.
+    pub(crate) fn submit_approved(
+        &mut self,
+        client: usize,
+        shard: ShardId,
+        events: Vec<Event>,
+        expires_at: Timestamp,
+    ) {
+        let role = match events[0].action.authorizer() {
+            Authorizer::Custodians => "custodian",
+            _ => "administrator",
+        };
         let (origin, options) = (self.clients[client].get_origin(shard), SubmitOptions::default());
         let core = &mut self.clients[client].core;
-        let statement = ApprovalStatement {
-            shard,
-            account: origin.account,
-            events: &events,
-            expires_at: Timestamp::MAX,
-        };
+        let statement =
+            ApprovalStatement { shard, account: origin.account, events: &events, expires_at };
         let cluster_id = core.committee().cluster_id;
         let approvals =
-            [0, 1].map(|index| statement.sign(&cluster_id, &derive_test_key("custodian", index)));
+            [0, 1].map(|index| statement.sign(&cluster_id, &derive_test_key(role, index)));
         core.submit_approved(origin, events.clone(), approvals.into(), options)
             .expect("the events are valid");
         for event in events {
-            self.record_submission(client, shard, event, options);
+            let Submission { index, .. } = self.record_submission(client, shard, event, options);
+            self.clients[client].submissions[index].may_be_unauthorized =
+                expires_at < Timestamp::MAX;
         }
     }
 
@@ -202,14 +215,13 @@ impl Simulation {
         after: Option<OrderNumber>,
         key: &SecretKey,
     ) -> SignedRequest {
-        let (now, sender) = (START_TIME + self.now(), &self.clients[client]);
+        let sender = &self.clients[client];
         let request = Request {
             shard,
             account: sender.account,
             key: sender.public_key,
             after,
-            expires_at: sender.core.estimate_shard_time(now, shard).unwrap_or(now)
-                + Duration::from_secs(3),
+            expires_at: self.estimate_shard_time(client, shard) + Duration::from_secs(3),
             events: vec![event],
             approvals: Vec::new(),
         };

@@ -1,6 +1,7 @@
 //! A plain matcher for one shard. Authorization is the caller's concern: every event that reaches
 //! [`ReferenceShard::execute_event`] is taken to be authorized.
 
+mod authorization;
 mod book;
 mod ledger;
 mod listing;

@@ -100,6 +100,17 @@ impl ReferenceShard {
         self.accounts.contains_key(&account)
     }
 
+    /// The sum of all balances and accrued fees of each listed asset.
+    pub fn sum_holdings(&self) -> Vec<(AssetId, Amount)> {
+        let sum_asset = |&asset| {
+            let balances = self.accounts.keys().flat_map(|&account| self.list_balances(account));
+            let amounts = (balances.filter(|balance| balance.asset == asset))
+                .map(|balance| balance.available.0 + balance.reserved.0);
+            (asset, Amount(amounts.sum::<u128>() + self.ledger.get_fees(asset)))
+        };
+        self.assets.keys().map(sum_asset).collect()
+    }
+
     pub fn count_resting_orders(&self) -> usize {
         self.book.count_orders()
     }

@@ -1,7 +1,10 @@
 //! Checks the invariants against everything that the honest nodes' stages emit.
 
 mod fair_order;
+mod replay;
 mod signing;
+
+pub(crate) use replay::Replay;
 
 use fair_order::FairOrder;
 use qcx_consensus::{BlockId, View, VoteStatement};
@@ -42,6 +45,9 @@ pub enum Check {
     Durability,
     UncommittedRead,
     ClientRecord,
+    Matching,
+    Authorization,
+    Conservation,
     Liveness,
     Convergence,
     FalseAccusation,

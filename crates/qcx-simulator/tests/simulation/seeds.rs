@@ -25,6 +25,23 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
         "relayed requests",
         "resubmissions",
         "view timeouts",
+        // Venue features.
+        "credited transfers",
+        "dead-man removals",
+        "expired orders",
+        "fee collections",
+        "interrupted transfers",
+        "invalid transfer proofs",
+        "listed pairs",
+        "rejections by minimum notional",
+        "rejections by open-order limit",
+        "rejections by price band",
+        "rejections while cancel-only",
+        "rejections while halted",
+        "replayed transfer proofs",
+        "revoked keys",
+        "unauthorized events",
+        "withdrawals",
     ] {
         assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "no run has {name}");
     }
@@ -47,5 +64,7 @@ fn equal_seeds_give_equal_traffic() {
 /// See journal/simulator-findings.md.
 #[test]
 fn seeds_that_found_bugs_pass() {
-    check_seeds([639, 712, 26657, 35702, 36886, 97862], run_seed);
+    check_seeds([639, 712, 26657, 35702, 36886, 97862], |seed| {
+        Scenario::generate_trading(seed).run(None)
+    });
 }

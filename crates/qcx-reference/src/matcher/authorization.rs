@@ -1,0 +1,39 @@
+//! Which requests may carry an action.
+
+use super::ReferenceShard;
+use qcx_protocol::event::{Action, Authorizer};
+use qcx_protocol::genesis::Authority;
+use qcx_protocol::request::{ApprovalStatement, Request};
+use qcx_protocol::*;
+
+impl ReferenceShard {
+    /// Whether the key or the approvals of `request` authorize `action` now. The request's own
+    /// signature is taken to be valid.
+    pub fn is_authorized(&self, genesis: &Genesis, request: &Request, action: &Action) -> bool {
+        let keys = self.accounts.get(&request.account);
+        let is_owner = keys.is_some_and(|keys| keys.owner_key == request.key);
+        let scopes =
+            keys.and_then(|keys| keys.api_keys.get(&request.key).copied()).unwrap_or_default();
+        match (action.authorizer(), action) {
+            (Authorizer::Custodians, _) => self.is_approved(&genesis.custodians, request),
+            (Authorizer::Administrators, _) => self.is_approved(&genesis.administrators, request),
+            (_, Action::SetKey(_) | Action::RevokeKey { .. }) => is_owner,
+            (Authorizer::AccountManagement, _) => is_owner || scopes.withdraw,
+            (Authorizer::Account, _) => is_owner || scopes.trade,
+        }
+    }
+
+    fn is_approved(&self, authority: &Authority, request: &Request) -> bool {
+        let Request { shard, account, ref events, .. } = *request;
+        let approvers = authority.keys.iter().filter(|&key| {
+            request.approvals.iter().any(|approval| {
+                let statement =
+                    ApprovalStatement { shard, account, events, expires_at: approval.expires_at };
+                approval.key == *key
+                    && approval.expires_at >= self.time
+                    && key.verify(&self.committees[0].cluster_id, &statement, &approval.signature)
+            })
+        });
+        approvers.count() >= authority.threshold.into()
+    }
+}

@@ -1,0 +1,210 @@
+//! Replays the certified history in the reference matcher. Unlike the clients' record, history has
+//! every batch's time and requests, so timers and authorization are checked exactly.
+
+use super::{Violation, require};
+use crate::Statistics;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::outcome::*;
+use qcx_protocol::*;
+use qcx_reference::ReferenceShard;
+use qcx_reference::log::{EventId, get_event_id};
+use qcx_replica::execution::CertifiedBatch;
+use std::collections::BTreeMap;
+
+type AccountRecord = (AccountId, Record);
+
+pub(crate) struct Replay<'a> {
+    genesis: &'a Genesis,
+    statistics: &'a mut Statistics,
+    shards: Vec<ReferenceShard>,
+    /// The released requests that carry each event number.
+    requests: BTreeMap<(ShardId, EventId), Vec<SignedRequest>>,
+    /// Deposits minus withdrawals. The workload gives an asset the same ID in every shard.
+    supplies: BTreeMap<AssetId, i128>,
+    /// The debits without a credit, by source, destination and index.
+    open_transfers: BTreeMap<(ShardId, ShardId, u64), (AssetId, Amount)>,
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(genesis: &'a Genesis, statistics: &'a mut Statistics) -> Self {
+        let shards = genesis.list_shards(crate::GROUP).into_iter();
+        let shards = shards.map(|shard| ReferenceShard::new(genesis, shard)).collect();
+        let (requests, supplies, open_transfers) = Default::default();
+        Self { genesis, statistics, shards, requests, supplies, open_transfers }
+    }
+
+    pub fn check_batch(
+        &mut self,
+        batch: &CertifiedBatch,
+        committees: &[Committee],
+    ) -> Result<(), Violation> {
+        for request in &batch.block.requests {
+            for event in &request.events {
+                let id = (request.shard, get_event_id(request.account, event));
+                self.requests.entry(id).or_default().push(request.clone());
+            }
+        }
+        let mut shard_records = vec![Vec::new(); self.shards.len()];
+        for leaf in &batch.leaves {
+            if let Ok(Leaf::Account(AccountUpdate { shard, account, records, .. })) =
+                codec::decode(leaf)
+            {
+                shard_records[usize::from(shard.0)]
+                    .extend(records.into_iter().map(|record| (account, record)));
+            }
+        }
+        for (shard, records) in (0..).map(ShardId).zip(shard_records) {
+            self.shards[usize::from(shard.0)].set_committees(committees);
+            self.check_records(shard, batch.certificate.header.time, records)?;
+        }
+        self.check_conservation()
+    }
+
+    fn check_records(
+        &mut self,
+        shard: ShardId,
+        time: Timestamp,
+        records: Vec<AccountRecord>,
+    ) -> Result<(), Violation> {
+        let (mut executions, mut denials, mut notifications) =
+            (BTreeMap::new(), Vec::new(), Vec::new());
+        for (account, record) in records {
+            if let Some(name) = get_counter_name(&record) {
+                self.statistics.add_count(name, 1);
+            }
+            match record {
+                Record::Executed { sequence, event, outcome } => {
+                    executions.insert(sequence, (account, event, outcome));
+                }
+                Record::Skipped { request, event, cause: SkipCause::Unauthorized } => {
+                    denials.push((account, event, request))
+                }
+                Record::Skipped { .. } => {}
+                _ => notifications.push((account, record)),
+            }
+        }
+        let mut expected = self.shards[usize::from(shard.0)].advance_time(time);
+        // A skipped record has no sequence number, so any state of the batch can justify it.
+        loop {
+            denials.retain(|(account, event, digest)| {
+                self.list_authorized_requests(shard, *account, event).any(|other| other == *digest)
+            });
+            let Some((sequence, (account, event, outcome))) = executions.pop_first() else { break };
+            let is_authorized =
+                self.list_authorized_requests(shard, account, &event).next().is_some();
+            require!(is_authorized, Authorization, "account {account} executed {event:?}");
+            let execution = self.shards[usize::from(shard.0)].execute_event(account, &event);
+            let result =
+                execution.as_ref().map(|execution| (execution.sequence, &execution.outcome));
+            require!(
+                result == Some((sequence, &outcome)),
+                Matching,
+                "{event:?} has {outcome:?}; expected {result:?}"
+            );
+            expected.extend(execution.into_iter().flat_map(|execution| execution.notifications));
+            self.record_funds(shard, &event.action, &outcome)?;
+        }
+        require!(denials.is_empty(), Authorization, "authorized events were skipped: {denials:?}");
+        expected.sort_by_key(|(account, _)| *account);
+        notifications.sort_by_key(|(account, _)| *account);
+        require!(notifications == expected, Matching, "{notifications:?}; expected {expected:?}");
+        Ok(())
+    }
+
+    fn list_authorized_requests(
+        &self,
+        shard: ShardId,
+        account: AccountId,
+        event: &Event,
+    ) -> impl Iterator<Item = Digest> {
+        let reference = &self.shards[usize::from(shard.0)];
+        (self.requests.get(&(shard, get_event_id(account, event))).into_iter().flatten())
+            .filter(|request| request.events.contains(event))
+            .filter(|request| reference.is_authorized(self.genesis, request, &event.action))
+            .map(SignedRequest::digest)
+    }
+
+    fn record_funds(
+        &mut self,
+        shard: ShardId,
+        action: &Action,
+        outcome: &Outcome,
+    ) -> Result<(), Violation> {
+        match (action, outcome) {
+            (&Action::Deposit { asset, amount }, Outcome::Applied) => {
+                *self.supplies.entry(asset).or_default() += amount.0 as i128
+            }
+            (&Action::Withdraw { asset, amount, .. }, Outcome::Applied) => {
+                *self.supplies.entry(asset).or_default() -= amount.0 as i128
+            }
+            (
+                &Action::TransferOut { destination, asset, amount },
+                &Outcome::TransferredOut { transfer_index, .. },
+            ) => {
+                self.open_transfers.insert((shard, destination, transfer_index), (asset, amount));
+            }
+            (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof), Outcome::Applied) => {
+                let debit =
+                    self.open_transfers.remove(&(proof.source, shard, proof.transfer_index));
+                require!(debit.is_some(), Conservation, "{proof:?} is credited without a debit");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_conservation(&self) -> Result<(), Violation> {
+        let mut deficits = self.supplies.clone();
+        let holdings = self.shards.iter().flat_map(ReferenceShard::sum_holdings);
+        for (asset, amount) in holdings.chain(self.open_transfers.values().copied()) {
+            *deficits.entry(asset).or_default() -= amount.0 as i128;
+        }
+        require!(
+            deficits.values().all(|&deficit| deficit == 0),
+            Conservation,
+            "deficits: {deficits:?}"
+        );
+        Ok(())
+    }
+
+    /// Only an asset that was listed after genesis can be unknown in the destination.
+    pub fn check_transfers_completed(&self) -> Result<(), Violation> {
+        for transfer @ (_, (asset, _)) in &self.open_transfers {
+            require!(
+                asset.0 as usize >= self.genesis.assets.len(),
+                Conservation,
+                "{transfer:?} was never credited"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The statistic that shows that a run reached the venue feature behind `record`.
+fn get_counter_name(record: &Record) -> Option<&'static str> {
+    use RejectReason::*;
+    Some(match record {
+        Record::Executed { outcome: Outcome::Rejected(reason), .. } => match reason {
+            MarketHalted => "rejections while halted",
+            CancelOnly => "rejections while cancel-only",
+            OutsidePriceBand => "rejections by price band",
+            BelowMinNotional => "rejections by minimum notional",
+            TooManyOpenOrders => "rejections by open-order limit",
+            TransferAlreadyCredited => "replayed transfer proofs",
+            InvalidTransferProof => "invalid transfer proofs",
+            _ => return None,
+        },
+        Record::Executed { event, outcome, .. } => match (&event.action, outcome) {
+            (Action::Withdraw { .. }, _) => "withdrawals",
+            (Action::TransferIn(_) | Action::ApprovedTransferIn(_), _) => "credited transfers",
+            (Action::RevokeKey { .. }, _) => "revoked keys",
+            (Action::ListPair { .. }, _) => "listed pairs",
+            (_, Outcome::FeesCollected { amount: Amount(1..) }) => "fee collections",
+            _ => return None,
+        },
+        Record::OrderRemoved { cause: RemovalCause::Expired, .. } => "expired orders",
+        Record::OrderRemoved { cause: RemovalCause::DeadManSwitch, .. } => "dead-man removals",
+        Record::Skipped { cause: SkipCause::Unauthorized, .. } => "unauthorized events",
+        _ => return None,
+    })
+}
