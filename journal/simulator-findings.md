@@ -13,9 +13,14 @@ with the code and the generator of its time, so most bugs also have a scripted t
 | 6 | An admitted order expired silently in such a step, and missed the 2 s limit. 3 of 12,000. | No refusal told the SDK. | It samples the clocks every 500 ms while submissions are pending. | seed 712 |
 | 7 | After all nodes restarted with earlier clocks, reads and expiry checks hung. 2 of 4,000. | A read's `min_time` never decreased, and the expiry check's timeout grew with the step. | `min_time` follows the estimate down, and the timeout is capped. | `read_completes_after_shard_time_steps_back` (reads only) |
 | 8 | With one node dead and one clock far ahead, every request was refused as `TooFarAhead`. Seed 26657. | The dead node's last sample stayed in the SDK's median forever. | The median uses connected nodes when there are three. | seeds 26657, 36886 |
+| 9 | A dead-man switch of 0 ms cancelled a later order only if the SDK packed both into one request. 21 of 223 seeds. | Timers fired between requests, not between events. | The switch is checked right after it is set. | `dead_man_switch_of_0_ms_spares_a_later_order_of_the_same_request` |
+| 10 | A submission failed as unknown before its deadline. 4 of 3,000. | After a retry was skipped as unauthorized, the expiry check used its own, shorter timeout. | It lasts until the caller's deadline. | seeds 1099, 1961, 2391, 2669 |
 
 ## Mistakes in the checks
 
+- After fix 10, 5 of 10,000 seeds missed the 20 s limit for calls. Shard time had stepped back, by up to an
+  hour, so an earlier request could still execute and no denial was final. Such a submission may now wait
+  until 2 s after that expiry, and all five completed by then. Every other call keeps the limit.
 - The first finality check knew a header only if a replica had delivered its batch to a frontend. A
   batch that executes during a restart is not delivered, so a valid receipt was reported. The check
   now also records the headers that replicas send to peers and to history.

@@ -33,6 +33,31 @@ BUGS = {
         "phase: Phase::Rejoining { rejoin_view: None },",
         "phase: Phase::Restarting,",
     ),
+    "skipped-views-not-durable": (
+        "qcx-replica/src/ordering/persistence.rs",
+        "let last_skipped_view = self.recovery.last_skipped_view;",
+        "let last_skipped_view = 0;",
+    ),
+    "retired-qc-accepted": (
+        "qcx-replica/src/ordering/epochs.rs",
+        "self.check_epoch_is_trusted(qc.statement.epoch)?;",
+        "",
+    ),
+    "transfer-credited-twice": (
+        "qcx-engine/src/engine/custody.rs",
+        "reject_if(is_credited,",
+        "reject_if(false,",
+    ),
+    "trade-scope-withdraws": (
+        "qcx-engine/src/engine/requests.rs",
+        "account.get_scopes(&request.key).withdraw",
+        "account.get_scopes(&request.key).trade",
+    ),
+    "late-dead-man-switch": (
+        "qcx-engine/src/engine/deadlines.rs",
+        "Duration::from_millis(timeout.into())",
+        "2 * Duration::from_millis(timeout.into())",
+    ),
     "answer-before-recommit": (
         "qcx-replica/src/ordering/recovery.rs",
         "ready_view = Some(high_block.view);",

@@ -9,6 +9,8 @@ from mock_cluster import MockCluster, MockNode
 
 import qcx
 from qcx import wire
+from qcx._certifier import Certifier
+from qcx.receipts import CommitteeHistory
 
 PAIR = "BTC-USD"
 EVENT = wire.Event(7, wire.ActionCancelAll(0))
@@ -248,16 +250,32 @@ async def test_committee_change_with_an_event_in_flight(cluster, client, submiss
     assert qcx.verify_receipt(cluster.venue, receipt).records == (RECORD,)
 
 
+def build_certified_batch(nodes, record):
+    batches = [node.build_batch(record) for node in nodes[:3]]
+    signatures = tuple(batch.header.signatures[0] for batch in batches)
+    return replace(batches[0], header=replace(batches[0].header, signatures=signatures))
+
+
+async def test_header_of_a_retired_committee_needs_two_operators(cluster):
+    genuine = build_certified_batch(cluster.nodes, RECORD)
+    forged = build_certified_batch(cluster.nodes, FORGED_RECORD)
+    committees = CommitteeHistory(cluster.venue)
+    for seat in (0, 1):
+        await cluster.replace_operator(seat)
+        committees.apply_change(cluster.changes[-1])
+    certifier = Certifier(committees)
+    for operator, batch in [(3, forged), (3, forged), (0, genuine)]:
+        assert certifier.verify_batch(operator, batch) == []
+    assert certifier.verify_batch(1, genuine)[0].update.records == (RECORD,)
+
+
 @pytest.mark.parametrize("signing_epoch", [0, 1])
 async def test_lookup_of_an_old_header_after_a_change(cluster, client, submission, signing_epoch):
     committees = [list(cluster.nodes), cluster.nodes]
     await cluster.replace_operator(0)
     cluster.nodes[1].send_message(wire.NodeMessageCommitteeChanged(cluster.changes))
     await committees[0][0].is_disconnected.wait()
-    batches = [node.build_batch(RECORD) for node in committees[signing_epoch][:3]]
-    signatures = tuple(batch.header.signatures[0] for batch in batches)
-    certificate = replace(batches[0].header, signatures=signatures)
-    cluster.nodes[1].lookup_batches = (replace(batches[0], header=certificate),)
+    cluster.nodes[1].lookup_batches = (build_certified_batch(committees[signing_epoch], RECORD),)
     certify_record(cluster, wire.RecordSkipped(bytes(32), EVENT, wire.SkipCause.DUPLICATE))
     receipt = (await submission).receipt
     assert len(receipt.committee_changes) == signing_epoch

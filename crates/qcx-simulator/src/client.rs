@@ -5,6 +5,7 @@ use crate::scheduler::{Task, TaskId};
 use crate::{Check, GROUP, Simulation};
 use qcx_client::*;
 use qcx_protocol::event::{Action, Event};
+use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::{Query, ReadAnswer};
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::topology::{NodeAddress, Topology};
@@ -46,6 +47,8 @@ pub(crate) struct Client {
     /// By operator. Replaces the network's `min_delay` on this client's connections.
     pub delays: Option<[Duration; OPERATOR_COUNT]>,
     pub has_crashed: bool,
+    /// The highest `expires_at` that the SDK has signed.
+    pub max_expiry: Timestamp,
     key: KeyId,
     flush_task: Option<TaskId>,
 }
@@ -89,6 +92,7 @@ impl Simulation {
             last_number: 0,
             delays: None,
             has_crashed: false,
+            max_expiry: Timestamp::ZERO,
             flush_task: None,
         });
         for operator in OperatorId::ALL {
@@ -163,6 +167,11 @@ impl Simulation {
         &self.clients[submission.client].submissions[submission.index]
     }
 
+    /// The highest index in the feed of the client's account for which a receipt has arrived.
+    pub fn get_confirmed_index(&self, client: usize, shard: ShardId) -> u64 {
+        self.checker.get_confirmed_index(shard, self.clients[client].account)
+    }
+
     pub fn start_read(&mut self, client: usize, shard: ShardId, query: Query) -> ReadId {
         self.schedule_flush(client);
         let (now, client) = (self.now(), &mut self.clients[client]);
@@ -192,6 +201,10 @@ impl Simulation {
             tracing::debug!("client {client}: {output:?}");
             match output {
                 ClientOutput::Send(node, message) => {
+                    if let ClientMessage::Submit(request) = &message {
+                        let max_expiry = &mut self.clients[client].max_expiry;
+                        *max_expiry = request.expires_at.max(*max_expiry);
+                    }
                     self.send_client_message(client, node, &message)
                 }
                 ClientOutput::Reconnect(node) => {

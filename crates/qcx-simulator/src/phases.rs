@@ -85,14 +85,39 @@ impl Simulation {
         Ok(())
     }
 
+    /// The denial of a retried event is final only when all its requests have expired, which takes
+    /// long after shard time has stepped back. Returns zero if any other call is pending.
+    fn compute_denial_timeout(&self) -> Duration {
+        let mut timeout = Duration::ZERO;
+        for (index, client) in
+            self.clients.iter().enumerate().filter(|(_, client)| !client.has_crashed)
+        {
+            let pending: Vec<_> =
+                client.submissions.iter().filter(|record| record.result.is_none()).collect();
+            if !client.pending_reads.is_empty()
+                || pending.iter().any(|record| !record.may_be_unauthorized)
+            {
+                return Duration::ZERO;
+            }
+            if let Some(record) = pending.first() {
+                let time = self.estimate_shard_time(index, record.shard);
+                timeout = timeout.max(client.max_expiry + LIVENESS_LIMIT - time);
+            }
+        }
+        timeout
+    }
+
     /// Requires every submission and read to complete.
     pub fn wait_for_clients(&mut self) -> Result<(), Violation> {
-        self.run_until(COMPLETION_TIMEOUT, |simulation| {
+        let is_idle = |simulation: &Self| {
             let mut clients = simulation.clients.iter().filter(|client| !client.has_crashed);
             clients.all(|client| {
                 client.core.count_pending_submissions() + client.pending_reads.len() == 0
             })
-        })?;
+        };
+        if !self.run_until(COMPLETION_TIMEOUT, is_idle)? {
+            self.run_until(self.compute_denial_timeout(), is_idle)?;
+        }
         for (index, client) in self.clients.iter().enumerate() {
             let submission = client.submissions.iter().find(|record| record.result.is_none());
             let reads = &client.pending_reads;
@@ -188,7 +213,7 @@ impl Simulation {
         for (client, shard) in self.list_feeds() {
             let (account, key) = (self.clients[client].account, self.clients[client].public_key);
             let query = Query::Account { account, key, query: AccountQuery::Summary };
-            let confirmed = self.checker.get_confirmed_index(shard, account);
+            let confirmed = self.get_confirmed_index(client, shard);
             let read = self.start_read(auditors[client], shard, query);
             reads.push((auditors[client], shard, read, confirmed));
         }

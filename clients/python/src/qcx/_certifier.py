@@ -45,6 +45,7 @@ class Certifier:
         self._votes = [OrderedDict[wire.Header, _Vote]() for _ in range(OPERATOR_COUNT)]
         self._pending_byte_counts = [0] * OPERATOR_COUNT
         self._certified = OrderedDict[wire.Header, _CertifiedHeader]()
+        self._retired_headers = [set[wire.Header]() for _ in range(OPERATOR_COUNT)]
 
     def discard_votes(self, operator: int) -> None:
         """Drops the votes of a replaced operator, which cannot join its successors' quorum."""
@@ -70,9 +71,18 @@ class Certifier:
         leaves = (leaf for vote in quorum for leaf in vote.leaves)
         return self._verify_leaves(self._certified[header], leaves)
 
-    def verify_batch(self, batch: wire.ProvenLeaves) -> list[CertifiedLeaf]:
-        """Returns the leaves in a batch of a lookup reply, which carries its own quorum."""
-        epoch = self._committees.find_signing_epoch(batch.header)
+    def verify_batch(self, operator: int, batch: wire.ProvenLeaves) -> list[CertifiedLeaf]:
+        """Returns the leaves in a batch of a lookup reply, which carries its own quorum.
+
+        Leaked keys can forge a retired committee's quorum, so its header needs a second operator.
+        """
+        header, epoch = batch.header.header, self._committees.find_signing_epoch(batch.header)
+        if self._committees.is_retired(header.epoch):
+            if len(self._retired_headers[operator]) == _MAX_HEADER_COUNT:
+                self._retired_headers[operator].clear()
+            self._retired_headers[operator].add(header)
+            if sum(header in headers for headers in self._retired_headers) == 1:
+                return []
         return self._verify_leaves(_CertifiedHeader(batch.header, epoch), batch.leaves)
 
     def _add_vote(self, operator: int, batch: wire.ProvenLeaves, byte_count: int) -> None:

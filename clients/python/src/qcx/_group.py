@@ -250,6 +250,6 @@ class Group:
     def _publish_batches(self, operator: int, batches: tuple[wire.ProvenLeaves, ...]) -> None:
         try:
             for batch in batches:
-                self._publish_leaves(self._certifier.verify_batch(batch))
+                self._publish_leaves(self._certifier.verify_batch(operator, batch))
         except VerificationError as error:
             self._reject_reply(operator, error)

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Sequence
 from contextlib import suppress
+from operator import eq
 from os import PathLike
 from pathlib import Path
 
@@ -37,6 +38,13 @@ class CommitteeHistory:
     def check_epoch(self, epoch: int) -> None:
         if epoch > self.epoch:
             raise VerificationError(f"epoch {epoch} is above the latest known epoch {self.epoch}")
+
+    def is_retired(self, epoch: int) -> bool:
+        """Whether two seats differ between the latest committee and one from `epoch` on."""
+        return any(
+            sum(map(eq, operators, self.operators)) < QUORUM
+            for operators in self._committees[epoch:]
+        )
 
     def apply_change(self, certified: wire.CertifiedCommitteeChange) -> None:
         change, operators = certified.change, list(self.operators)

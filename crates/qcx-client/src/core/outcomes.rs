@@ -202,6 +202,8 @@ impl ClientCore {
             (min_time - shard_time.unwrap_or(min_time)).min(self.context.config.request_lifetime);
         let timeout = self.context.config.expiry_check_timeout;
         let timeout_at = if timeout.is_zero() { now } else { now + remaining_lifetime + timeout };
+        // After `DetachCause::Unauthorized`, the caller's deadline can be later.
+        let timeout_at = timeout_at.max(sent.submission.options.deadline.unwrap_or(Timestamp::MAX));
         self.start_status_read(id, DetachedSubmission::new(sent, cause, timeout_at), min_time);
     }
 

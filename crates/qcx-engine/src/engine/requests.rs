@@ -170,6 +170,10 @@ impl ShardEngine {
             is_standalone: event.action.authorizer() == Authorizer::AccountManagement,
         };
         self.output.push_executed(routing, self.sequence, event, &outcome);
+        // A timeout of 0 fires before the next event, whether or not that is in the same request.
+        if matches!(event.action, Action::SetDeadManSwitch { .. }) {
+            self.advance_time(self.time);
+        }
     }
 
     fn apply_action(&mut self, account: AccountIndex, event: &Event) -> ActionResult {

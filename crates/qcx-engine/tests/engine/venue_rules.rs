@@ -176,3 +176,13 @@ fn dead_man_switch_fires_unless_renewed_or_disarmed() {
     }
     assert_eq!(shard.engine.next_deadline(), None);
 }
+
+#[test]
+fn dead_man_switch_of_0_ms_spares_a_later_order_of_the_same_request() {
+    let mut shard = TestShard::with_escrow(1_000);
+    let [earlier, later] = [1, 2].map(|quantity| Action::Place(create_buy(quantity, 100)));
+    let switch = Action::SetDeadManSwitch { timeout_ms: Some(0) };
+    let request = shard.create_request(A, [earlier, switch, later]);
+    shard.execute_block(&[request]);
+    assert_eq!(shard.get_balance(A, QUOTE), (800, 200));
+}

@@ -83,9 +83,10 @@ impl<'a> Replay<'a> {
                 _ => notifications.push((account, record)),
             }
         }
-        let mut expected = self.shards[usize::from(shard.0)].advance_time(time);
+        let mut expected = Vec::new();
         // A skipped record has no sequence number, so any state of the batch can justify it.
         loop {
+            expected.extend(self.shards[usize::from(shard.0)].advance_time(time));
             denials.retain(|(account, event, digest)| {
                 self.list_authorized_requests(shard, *account, event).any(|other| other == *digest)
             });

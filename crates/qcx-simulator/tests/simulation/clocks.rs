@@ -1,8 +1,9 @@
 //! Steps of shard time that the clients have not sampled yet.
 
 use crate::*;
-use qcx_protocol::ShardId;
+use qcx_protocol::event::{Action, Order, Side, TimeInForce};
 use qcx_protocol::query::Query;
+use qcx_protocol::{PairId, Price, Quantity, ShardId};
 
 fn advance_clocks(simulation: &mut Simulation) {
     for node in 0..4 {
@@ -42,5 +43,34 @@ fn log_with_an_expiry_that_the_peers_no_longer_accept_is_reopened() -> TestResul
     simulation.run_for(2 * SECOND)?;
     simulation.inject_fault(Fault::Kill(3), 100 * SECOND);
     commit_orders(&mut simulation, 3)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn timers_fire_on_an_idle_shard_after_a_power_loss() -> TestResult {
+    let (mut simulation, shard) = (start_simulation(1)?, ShardId(0));
+    let expiry = simulation.estimate_shard_time(0, shard) + 3 * SECOND;
+    let [expiring, resting] =
+        [TimeInForce::GoodTillTime(expiry), TimeInForce::Gtc].map(|time_in_force| {
+            let (pair, side, price, quantity) = (PairId(0), Side::Buy, Some(Price(1)), Quantity(1));
+            Action::Place(Order {
+                pair,
+                side,
+                price,
+                quantity,
+                time_in_force,
+                self_trade: Default::default(),
+            })
+        });
+    for action in [expiring, resting, Action::SetDeadManSwitch { timeout_ms: Some(6000) }] {
+        simulation.submit_action(0, shard, action, Default::default());
+    }
+    simulation.wait_for_clients()?;
+    let feed_index = simulation.get_confirmed_index(0, shard);
+    simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), SECOND);
+    for (seconds, removal_count) in [(2, 0), (2, 1), (1, 1), (2, 2)] {
+        simulation.run_for(seconds * SECOND)?;
+        assert_eq!(simulation.get_confirmed_index(0, shard), feed_index + removal_count);
+    }
     simulation.finish().map(drop)
 }

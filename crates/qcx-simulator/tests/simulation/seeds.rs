@@ -68,3 +68,8 @@ fn seeds_that_found_bugs_pass() {
         Scenario::generate_trading(seed).run(None)
     });
 }
+
+#[test]
+fn seeds_whose_venue_operations_found_bugs_pass() {
+    check_seeds([303, 1099, 1961, 2391, 2669], run_seed);
+}
