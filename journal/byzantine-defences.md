@@ -54,6 +54,57 @@ reading; the simulator does not charge for bandwidth.
 One wrong result: `reorder` first had no effect, because its wrapper dropped its own false log while
 counting the lies. The tests therefore also require that it wins most simultaneous pairs.
 
+## A restart gave the liar five timeouts
+
+Seed 920 of `withhold-proposal` at `33209ef` missed the 2 s bound on 15 ms links. We guessed that the
+complaint came too late. The trace showed honest leaders committing blocks that released nothing:
+
+- Two restarted replicas had reopened their logs on the *committed* tip, while their old segments were
+  already *certified*. No leader could extend those logs, so the horizon lacked them until the fork
+  committed. A later block then certified more old segments, which cost a third commit.
+- A complaint travels in a segment, and a replica with nothing to log sealed none. So a restarted honest
+  replica stayed excluded, and the liar led every third view.
+
+Time from the heal to the receipt, in 4,000 seeds of `withhold-proposal`:
+
+| Change | Over 1 s | Over 1.5 s | Over 2 s |
+| --- | --- | --- | --- |
+| None | 63 | 5 | 1 |
+| Complain at a leader's second consecutive timeout (dropped) | 60 | 4 | 1 |
+| Seal a segment when the complaint changes | 35 | 0 | 0 |
+| Reopen on the certified tip | 11 | 1 | 0 |
+| Both (chosen) | 5 | 0 | 0 |
+
+A replica now also complains about the peer that offended last, not the one whose period ends last.
+That changed nothing above. Without it, a recovered honest peer's 320 s period would shield a liar.
+
+Each fix exposed another weakness in an existing test:
+
+- `frame-leader` became stronger, since its own log reopens earlier too: p99 19.6 ms instead of 16.3
+  (healthy: 8.3). Its requests take two relay hops, and each waited for the relay delay. A segment that
+  names a request with an unanswered fetch is now fetched at once: p99 15.9 ms, p50 9.5 instead of 12.2.
+- After a 60 s clock step, the extra segment advanced the horizon before an admitted request was logged,
+  so it expired without a refusal. The SDK now samples the clocks every 250 ms instead of 500.
+
+## Large requests of the leader's own
+
+`inflate-blocks` logs and proposes 256,000 events/s. Events that one honest replica fetched:
+
+| Relay quota | In the second second |
+| --- | --- |
+| Proposals exempt; a body is charged only after it is accepted | 235,520 |
+| Proposals limited and debt draws a complaint; what one peer spends is credited to the others, as before | 0, and 234,368 after an unrelated change of timing |
+| The same, but only admitted requests earn credit, and a request that two peers hold is free (chosen) | 65,536 |
+
+The 0 nearly passed for a fix. The credit was an amplifier: one honest replica pays for a request, and the
+other two fetch it from that replica and credit the liar twice. Over 3 s, including the initial debt, the
+count fell from 697,600 to 301,568.
+
+Refusing a proposal beyond the quota was rejected by reasoning. An honest replica that a client floods
+looks the same to its peers, so its views would fail. If the liar then withholds its watermark, the horizon
+needs that replica's log. So the quota gives way when the horizon stalls. A block above 256 MiB was not
+reproduced; the pool's byte limit is argued, not measured.
+
 ## Narrowing the race window
 
 We emulated an SDK that delays its copies, by changing the trader's link delays. The honest operators

@@ -101,9 +101,6 @@ before every fault was rejected: no crash or partition would occur during a back
 - Approvals do not cover `after`, so whoever holds two can submit them in either order.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.
-- A leader's proposal bypasses the relay quota. A lying leader can make the others fetch and execute
-  its own large requests until it is excluded. A block above about 256 MiB cannot be fetched in
-  catch-up, and needs a checkpoint. Found by reading, not reproduced.
 - A peer's largest frame is still decoded, and freed on the receiving stage's thread.
 - A rejected `fok` or `too_many_fills` order reads the resting orders that it crosses, and can be repeated.
 - A cancellation that was sent before the refusal arrived still waits for its predecessor.

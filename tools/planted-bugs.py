@@ -97,6 +97,12 @@ BUGS = {
         "select_second_smallest(self.watermarks)",
         "self.watermarks.into_iter().max().unwrap()",
     ),
+    "fair-time-from-one-log": (
+        "qcx-sequencer/src/merge.rs",
+        "select_second_smallest(*timestamps)",
+        "*timestamps.iter().min().unwrap()",
+    ),
+    "no-tombstones": ("qcx-sequencer/src/merge.rs", "|| self.tombstones.contains(key)", ""),
     "quorum-of-2": (
         "qcx-protocol/src/ids.rs",
         "const QUORUM: usize = 3;",
