@@ -164,6 +164,16 @@ fn relay_quota_does_not_hold_back_a_log_that_the_horizon_needs() -> TestResult {
 }
 
 #[test]
+fn clock_forged_only_to_clients_does_not_exploit_a_skewed_honest_clock() -> TestResult {
+    let mut experiment = start_attack(Strategy::ForgeHeights, create_config())?;
+    let simulation = &mut experiment.simulation;
+    simulation.set_message_filter(|sender, _, _| sender != BYZANTINE_OPERATOR.index());
+    simulation.inject_fault(Fault::AdvanceClock(0, Duration::from_secs(60)), Duration::ZERO);
+    simulation.run_for(Duration::from_secs(3))?;
+    simulation.check_liveness()
+}
+
+#[test]
 fn reordering_wins_most_simultaneous_pairs() -> TestResult {
     let load = PairLoad { pair_count: 1000, pairs_per_second: 5000.0, gap: Duration::ZERO };
     let mut experiment = Experiment::start(Strategy::Reorder, create_config())?;

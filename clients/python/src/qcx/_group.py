@@ -68,12 +68,12 @@ class Group:
         return ", ".join([summary, *(f"operator {index}: {error}" for index, error in errors)])
 
     async def get_shard_time(self) -> int:
-        """Waits for three connections, and returns the second largest of the nodes' clocks."""
+        """Waits for three connections, and returns the second smallest of the nodes' clocks."""
         while len(self._connections) < QUORUM:
             self._has_quorum.clear()
             await self._has_quorum.wait()
         offsets = sorted(connection.clock_offset_ns for connection in self._connections.values())
-        return time.monotonic_ns() + offsets[-2]
+        return time.monotonic_ns() + offsets[1]
 
     def broadcast_message(self, message: wire.ClientMessage) -> set[int]:
         """Sends `message` to the connected operators, and returns their indexes."""

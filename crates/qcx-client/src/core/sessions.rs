@@ -5,6 +5,7 @@ use foldhash::{HashMap, HashSet};
 use qcx_protocol::message::{CallId, ClientMessage, LoginStatement, RefusalCause};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -359,7 +360,8 @@ impl Sessions {
         }
     }
 
-    /// The median of at least three replicas' clocks, which lies between two honest clocks.
+    /// The median of at least three replicas' clocks, which lies between two honest clocks. Of
+    /// four it is the lower one, so that two honest replicas accept the expiry whatever a liar says.
     pub fn estimate_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
         // A disconnected node's sample is never corrected, so it counts only when it is needed.
         let connected = self.iter_nodes(shard).filter(|node| node.session.is_some());
@@ -379,14 +381,14 @@ impl Sessions {
     }
 
     pub fn estimate_round_trip(&self, shard: ShardId) -> Duration {
-        let median = find_median(self.iter_nodes(shard).map(|node| node.round_trip));
-        median.unwrap_or_default().min(MAX_SAMPLE_ROUND_TRIP)
+        let median = find_median(self.iter_nodes(shard).map(|node| Reverse(node.round_trip)));
+        median.unwrap_or_default().0.min(MAX_SAMPLE_ROUND_TRIP)
     }
 }
 
-/// Returns the second largest of three or four samples.
+/// Returns the second smallest of three or four samples.
 fn find_median<T: Ord + Copy>(mut samples: impl Iterator<Item = T>) -> Option<T> {
     let mut sorted: [Option<T>; OPERATOR_COUNT] = std::array::from_fn(|_| samples.next());
     sorted.sort_unstable();
-    sorted[1].and(sorted[2])
+    sorted[0].and(sorted[1]).or(sorted[1].and(sorted[2]))
 }
