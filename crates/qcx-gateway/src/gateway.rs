@@ -6,7 +6,6 @@ use crate::listener::{Listener, load_tls_acceptor};
 use crate::market_data::MarketData;
 use crate::orders::{OrderEntry, OrderEntryGuard, Receipts};
 use crate::{GatewayConfig, GatewayError, fix, http};
-use axum::serve::Listener as _;
 use qcx_client::{Client, ClientConfig};
 use qcx_config::FileWatcher;
 use qcx_protocol::topology::Topology;
@@ -85,11 +84,11 @@ impl Gateway {
         let mut fix_address = None;
         if let Some(section) = &config.fix {
             let listener = Listener::bind(section.listen_address, tls)?;
-            fix_address = Some(listener.local_addr()?);
+            fix_address = Some(listener.address);
             let start = fix::start_acceptor(&services, section, listener, &mut tasks);
             runtime.block_on(start)?;
         }
-        let http_address = http_listener.local_addr()?;
+        let http_address = http_listener.address;
         tasks.spawn(http::serve_requests(services, http_listener));
         Ok(Self {
             http_address,

@@ -1,14 +1,17 @@
-//! Accepts TCP connections, with or without TLS.
+//! Accepts a bounded number of TCP connections, with or without TLS.
 
 use crate::{GatewayError, TlsSection};
 use qcx_config::ConfigError;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::JoinSet;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -16,12 +19,44 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 
 const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONNECTION_COUNT: u64 = 65_536;
 
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
-pub type Socket = Box<dyn ByteStream>;
+pub struct Socket {
+    stream: Box<dyn ByteStream>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
 
 pub fn load_tls_acceptor(section: &TlsSection) -> Result<TlsAcceptor, ConfigError> {
     let TlsSection { certificate_file, key_file } = section;
@@ -53,10 +88,18 @@ pub fn load_tls_acceptor(section: &TlsSection) -> Result<TlsAcceptor, ConfigErro
 }
 
 pub struct Listener {
+    pub address: SocketAddr,
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
-    /// Handshakes run concurrently, so that a silent client does not block the others.
-    handshakes: JoinSet<Option<(Socket, SocketAddr)>>,
+    connection_permits: Arc<Semaphore>,
+}
+
+/// Raises the open file limit to its hard limit, and returns one listener's share. The store must
+/// never lack a descriptor, so the two listeners get half of them.
+fn reserve_descriptors() -> io::Result<usize> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok((maximum.unwrap_or(u64::MAX) / 4).min(MAX_CONNECTION_COUNT) as usize)
 }
 
 impl Listener {
@@ -70,42 +113,37 @@ impl Listener {
             socket.listen(LISTEN_BACKLOG)
         };
         let listener = listen().map_err(|cause| GatewayError::Listen { address, cause })?;
-        Ok(Self { listener, tls, handshakes: JoinSet::new() })
+        let connection_permits = Arc::new(Semaphore::new(reserve_descriptors()?));
+        Ok(Self { address: listener.local_addr()?, listener, tls, connection_permits })
+    }
+
+    /// Runs the TLS handshake and `serve` in a task for each connection.
+    pub async fn serve_connections<F: Future<Output = ()> + Send>(
+        mut self,
+        serve: impl FnOnce(Socket, SocketAddr) -> F + Clone + Send + 'static,
+    ) -> ! {
+        loop {
+            let permit = self.connection_permits.clone().acquire_owned().await;
+            let permit = permit.expect("the semaphore is never closed");
+            // This method retries after errors such as an aborted connection.
+            let (socket, address) = axum::serve::Listener::accept(&mut self.listener).await;
+            let (tls, serve) = (self.tls.clone(), serve.clone());
+            tokio::spawn(async move {
+                match complete_handshake(tls, socket).await {
+                    Ok(stream) => serve(Socket { stream, _permit: permit }, address).await,
+                    Err(error) => tracing::info!(%address, %error, "a TLS handshake failed"),
+                }
+            });
+        }
     }
 }
 
 async fn complete_handshake(
-    tls: TlsAcceptor,
+    tls: Option<TlsAcceptor>,
     socket: TcpStream,
-    address: SocketAddr,
-) -> Option<(Socket, SocketAddr)> {
-    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await;
-    let socket = (result.unwrap_or_else(|elapsed| Err(elapsed.into())))
-        .inspect_err(|error| tracing::info!(%address, %error, "a TLS handshake failed"));
-    Some((Box::new(socket.ok()?), address))
-}
-
-impl axum::serve::Listener for Listener {
-    type Io = Socket;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Socket, SocketAddr) {
-        loop {
-            // The trait's method retries after errors such as a lack of file descriptors.
-            let accept = axum::serve::Listener::accept(&mut self.listener);
-            tokio::select! {
-                (socket, address) = accept => match self.tls.clone() {
-                    Some(tls) => drop(self.handshakes.spawn(complete_handshake(tls, socket, address))),
-                    None => return (Box::new(socket), address),
-                },
-                Some(result) = self.handshakes.join_next() => if let Ok(Some(connection)) = result {
-                    return connection;
-                },
-            }
-        }
-    }
-
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
-    }
+) -> io::Result<Box<dyn ByteStream>> {
+    Ok(match tls {
+        Some(tls) => Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??),
+        None => Box::new(socket),
+    })
 }

@@ -36,7 +36,8 @@ export class AccountView {
       for (const shard in after) after[shard] = Math.max(0, after[shard] - INITIAL_UPDATE_COUNT);
       this.#positions = after;
     }
-    await stream.callMethod("subscribe", { channel: "account", after: this.#positions });
+    const params = { channel: "account", after: this.#positions, skip_pruned: true };
+    await stream.callMethod("subscribe", params);
   }
 
   /** @param {AccountUpdate} update */

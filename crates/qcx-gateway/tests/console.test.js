@@ -6,7 +6,15 @@ import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { ChildProcess, EXECUTABLE, FREE_PORTS, SELLER, TIMEOUT_MS, Venue } from "./harness.js";
+import {
+  ChildProcess,
+  EXECUTABLE,
+  FREE_PORTS,
+  SELLER,
+  TIMEOUT_MS,
+  Venue,
+  waitUntil,
+} from "./harness.js";
 
 const screenshotDirectory = process.env.QCX_SCREENSHOT_DIRECTORY;
 const CHART_DURATION_MS = 60_000;
@@ -119,4 +127,18 @@ test("the console requires a token, keeps text as text, and retries safely", asy
   await page.click("#cancel-all");
   await waitForText("#ticket-result", "Orders cancelled: 1");
   assert.deepEqual(errors, []);
+});
+
+test("the console follows an account whose updates were pruned", async (context) => {
+  const venue = await Venue.start(context, (config) => config.replace("= 259200", "= 1"));
+  const stream = await venue.openStream(SELLER);
+  const params = { channel: "account", after: { 0: 0 } };
+  await waitUntil(async () => (await stream.callMethod("subscribe", params)).error);
+  const { page } = await openPage(context);
+  await page.goto(`http://${venue.addresses.http_address}/#token=${venue.getToken(SELLER)}`);
+  let orderCount = 0;
+  await waitUntil(async () => {
+    await venue.placeOrder(`${++orderCount}`, "sell", "100", "1", { time_in_force: "ioc" });
+    return page.locator("#activity", { hasText: "Accepted" }).count();
+  });
 });

@@ -121,6 +121,23 @@ test("missed fills are delivered after a sequence reset", async (context) => {
   await new Initiator(context, venue, SELLER, first, "Y").assertExchange(null, "150=F|11=a|14=2");
 });
 
+test("pruning keeps the reports of a client that is logged out", async (context) => {
+  const venue = await Venue.start(context, (config) => config.replace("= 259200", "= 1"));
+  const first = await new Initiator(context, venue, SELLER).waitForLogon();
+  const order = `35=D|11=a|${ASK}|44=100|38=10`;
+  await first.assertExchange(order, "150=0");
+  first.child.stdin.end();
+  await first.exit;
+  for (const id of ["first", "second"]) {
+    await waitUntil(async () => (await venue.placeOrder(id, "buy", "100", "1")).httpStatus === 410);
+  }
+  await venue.gateway.sendSignal("SIGKILL");
+  await venue.startGateway();
+  const second = new Initiator(context, venue, SELLER, first);
+  await second.assertExchange(null, "150=F|11=a|14=1", "150=F|11=a|14=2");
+  await second.assertExchange(order, "150=8|103=6|39=1|14=2");
+});
+
 test("sequence numbers and sent messages survive a kill, but not a reset", async (context) => {
   const venue = await Venue.start(context);
   let socket, received;

@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import fs from "node:fs";
 import { test } from "node:test";
 import { BUYER, SELLER, Venue, assertIncludes } from "./harness.js";
 
@@ -11,6 +13,21 @@ async function listAvailableAmounts(venue) {
   const { balances } = await venue.sendRequest(BUYER, "GET", "balances");
   return balances.map(({ available }) => available);
 }
+
+test("the manual's curl commands withdraw and transfer", async (context) => {
+  const venue = await Venue.start(context, permitWithdrawals);
+  venue.runCommand(`deposit 1 USD --pair SOL-USD -a ${BUYER}`);
+  const manual = fs.readFileSync(`${import.meta.dirname}/../../../docs/gateway.md`, "utf8");
+  const env = {
+    API: `http://${venue.addresses.http_address}/v1`,
+    BUYER: `Authorization: Bearer ${venue.getToken(BUYER)}`,
+    PATH: process.env.PATH,
+  };
+  execFileSync("bash", ["--norc", "-euc", manual.match(/curl -s \$API\/withdrawals[^`]+/)[0]], {
+    env,
+  });
+  assert.deepEqual(await listAvailableAmounts(venue), ["994500", "5001"]);
+});
 
 test("a withdrawal needs permission and executes once across a kill", async (context) => {
   const venue = await Venue.start(context, permitWithdrawals);

@@ -113,12 +113,10 @@ export class Venue {
     return JSON.parse(execFileSync(EXECUTABLE, args, { cwd: this.directory, encoding: "utf8" }));
   }
 
-  async startGateway() {
-    this.gateway = new ChildProcess(
-      EXECUTABLE,
-      ["gateway", "-C", "qcx-local", "--json"],
-      this.directory,
-    );
+  /** `wrapper` is a command that executes the gateway. */
+  async startGateway(...wrapper) {
+    const [executable, ...args] = [...wrapper, EXECUTABLE, "gateway", "-C", "qcx-local", "--json"];
+    this.gateway = new ChildProcess(executable, args, this.directory);
     this.addresses = await this.gateway.readReport();
   }
 

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
+import { once } from "node:events";
+import net from "node:net";
 import path from "node:path";
 import { test } from "node:test";
 import {
@@ -201,4 +203,29 @@ test("killing the gateway and a node under load duplicates and loses nothing", a
     client_order_id: null,
     source: null,
   });
+});
+
+test("more connections than the open file limit leave descriptors free", async (context) => {
+  const FILE_LIMIT = 128;
+  const venue = await Venue.start(context);
+  await venue.gateway.sendSignal("SIGTERM");
+  await venue.startGateway("prlimit", `--nofile=${FILE_LIMIT}`);
+  const stream = await venue.openStream(SELLER);
+  const port = venue.addresses.http_address.split(":")[1];
+  const sockets = Array.from({ length: 2 * FILE_LIMIT }, () => net.connect(port, "127.0.0.1"));
+  await Promise.all(sockets.map((socket) => once(socket, "connect")));
+  assert((await stream.callMethod("place_order", createOrder("a", "sell", "100", "1"))).result);
+  assert(fs.readdirSync(`/proc/${venue.gateway.child.pid}/fd`).length < 0.75 * FILE_LIMIT);
+  sockets.forEach((socket) => socket.destroy());
+  assertIncludes(await venue.placeOrder("a", "sell", "100", "1"), { duplicate: true });
+});
+
+test("the OpenAPI document lists every reject reason of the protocol", () => {
+  const readFile = (name) => fs.readFileSync(`${import.meta.dirname}/${name}`, "utf8");
+  const [, variants] = readFile("../../../docs/protocol.md").match(
+    /enum RejectReason\n((?: .*\n)+)/,
+  );
+  const { error } = JSON.parse(readFile("../static/openapi.json")).components.schemas.Error
+    .properties;
+  assert.deepEqual(error.properties.reason.enum.sort(), variants.match(/\w+/g).sort());
 });

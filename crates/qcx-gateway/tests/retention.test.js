@@ -27,11 +27,11 @@ test("a pruned request is refused, and its open order and receipt remain", async
   await venue.verifyReceipt(BUYER, receipt_id);
 
   const stream = await venue.openStream(BUYER);
-  const { error } = await waitUntil(async () => {
-    await stream.callMethod("subscribe", { channel: "account", after: { 0: 0 } });
-    return stream.messages.find((message) => message.error);
-  });
+  const params = { channel: "account", after: { 0: 0 } };
+  const error = await waitUntil(async () => (await stream.callMethod("subscribe", params)).error);
   assert.match(error.message, /pruned the updates of shard 0/);
+  const { result } = await stream.callMethod("subscribe", { ...params, skip_pruned: true });
+  assert(result.after[0] > 0);
   assertIncludes(await venue.sendRequest(SELLER, "DELETE", "orders/client:ask"), {
     order: { status: "cancelled", filled_quantity: "1" },
   });

@@ -9,7 +9,6 @@ use super::session::{QUEUE_CAPACITY, Session};
 use super::{Sessions, tags};
 use crate::gateway::Services;
 use crate::listener::{Listener, Socket};
-use axum::serve::Listener as _;
 use bytes::{Bytes, BytesMut};
 use fixer::message::Message;
 use fixer::session::FixIn;
@@ -48,19 +47,16 @@ impl MessageReader {
 }
 
 pub(super) async fn accept_connections(
-    mut listener: Listener,
+    listener: Listener,
     services: Arc<Services>,
     sessions: Arc<Sessions>,
 ) -> ! {
-    loop {
-        let (socket, address) = listener.accept().await;
-        let (services, sessions) = (services.clone(), sessions.clone());
-        tokio::spawn(async move {
-            if let Err(error) = serve_connection(socket, &services, &sessions).await {
-                tracing::warn!(%address, %error, "closed a FIX connection");
-            }
-        });
-    }
+    let serve = |socket, address| async move {
+        if let Err(error) = serve_connection(socket, &services, &sessions).await {
+            tracing::warn!(%address, %error, "closed a FIX connection");
+        }
+    };
+    listener.serve_connections(serve).await
 }
 
 async fn serve_connection(

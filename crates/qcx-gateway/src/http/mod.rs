@@ -19,12 +19,17 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The limit on a request body and on a WebSocket message.
 const MAX_REQUEST_BYTES: usize = 64 * 1024;
+/// Also closes an idle connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const TYPICAL_RESPONSE_BYTES: usize = 1024;
 
 type SharedServices = extract::State<Arc<Services>>;
@@ -56,8 +61,16 @@ pub async fn serve_requests(
             (StatusCode::METHOD_NOT_ALLOWED, describe_unknown_route(method, uri).await)
         })
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES));
-    // A plain `Router` would rebuild its routes for every connection.
-    Ok(axum::serve(listener, router.with_state(services).into_make_service()).await?)
+    let service = TowerToHyperService::new(router.with_state(services));
+    let serve = |socket, address| async move {
+        let mut builder = hyper::server::conn::http1::Builder::new();
+        builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+        let connection = builder.serve_connection(TokioIo::new(socket), service).with_upgrades();
+        if let Err(error) = connection.await {
+            tracing::debug!(%address, %error, "closed an HTTP connection");
+        }
+    };
+    listener.serve_connections(serve).await
 }
 
 async fn describe_unknown_route(method: Method, uri: Uri) -> ApiError {

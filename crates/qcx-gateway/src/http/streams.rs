@@ -39,12 +39,16 @@ pub async fn stream_account(
     services: Arc<Services>,
     account: AccountId,
     after: BTreeMap<ShardId, u64>,
+    skip_pruned: bool,
     responder: Responder,
     queue: mpsc::Sender<String>,
 ) -> Option<()> {
     let mut stream = services.orders.subscribe_reports(account);
     for (shard, index) in after {
-        stream.last_indexes[usize::from(shard.0)] = index;
+        if let Err(error) = stream.resume_after(shard, index, skip_pruned) {
+            responder.send_error(error.into());
+            return None;
+        }
     }
     let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
     responder.send_result(Ok(json!({"after": positions})));

@@ -77,6 +77,9 @@ struct Subscription {
     /// For the account channel: the last `feed_index` that the client has, by shard.
     #[serde(default)]
     after: BTreeMap<ShardId, u64>,
+    /// Raises `after` past the pruned updates, instead of failing.
+    #[serde(default)]
+    skip_pruned: bool,
 }
 
 #[derive(Serialize)]
@@ -219,7 +222,7 @@ impl Connection {
                     (&self.services.orders, |result| responder.send_result(result));
                 orders.submit_request(&principal, Protocol::WebSocket, *request, reply);
             }
-            Ok(Step::Subscribe(principal, Subscription { channel, pair, after })) => {
+            Ok(Step::Subscribe(principal, Subscription { channel, pair, after, skip_pruned })) => {
                 let (services, queue) = (self.services.clone(), self.stream_queue.clone());
                 let mut task = JoinSet::new();
                 match pair.clone() {
@@ -230,6 +233,7 @@ impl Connection {
                         services,
                         principal.account,
                         after,
+                        skip_pruned,
                         responder,
                         queue,
                     )),
@@ -288,9 +292,10 @@ impl Connection {
         let (sdk, mut subscription) = (&self.services.sdk, call.decode_params::<Subscription>()?);
         let is_account = subscription.channel == Channel::Account;
         if is_account == subscription.pair.is_some()
-            || !(is_account || subscription.after.is_empty())
+            || !(is_account || subscription.after.is_empty() && !subscription.skip_pruned)
         {
-            let message = "the account channel takes only `after`; all others require only `pair`";
+            let message = "the account channel takes only `after` and `skip_pruned`; \
+                           all others require only `pair`";
             return Err(to_invalid_request(message));
         }
         let mut shards = subscription.after.keys();

@@ -139,7 +139,7 @@ impl OrderEntry {
         Ok(())
     }
 
-    /// Delivers the updates after the latest ones. Lower `last_indexes` to resume earlier.
+    /// Delivers the updates after the latest ones. See also `ReportStream::resume_after`.
     pub fn subscribe_reports(self: &Arc<Self>, account: AccountId) -> ReportStream {
         let (entry, receiver) = (self.clone(), self.accounts[&account].updates.subscribe());
         let stream =
@@ -162,6 +162,22 @@ impl ReportStream {
     /// The index of the last update applied, by shard.
     pub fn list_latest_indexes(&self) -> Vec<u64> {
         self.entry.accounts[&self.account].shards.iter().map(|feed| *feed.index.borrow()).collect()
+    }
+
+    /// Continues `shard` after `last_index`. With `skip_pruned`, pruned updates are not an error.
+    pub fn resume_after(
+        &mut self,
+        shard: ShardId,
+        last_index: u64,
+        skip_pruned: bool,
+    ) -> Result<(), StoreError> {
+        let key = Key::PrunedFeedIndex(self.account, shard);
+        let feed_index = self.entry.read_record(self.account, key)?.unwrap_or(0);
+        if last_index < feed_index && !skip_pruned {
+            return Err(StoreError::Pruned(ReceiptId { shard, feed_index }));
+        }
+        self.last_indexes[usize::from(shard.0)] = last_index.max(feed_index);
+        Ok(())
     }
 
     /// The future may be dropped without losing an update.

@@ -281,11 +281,9 @@ impl OrderEntry {
         Principal { account, name, .. }: &Principal,
     ) -> Result<ReportStream, StoreError> {
         let mut stream = self.subscribe_reports(*account);
-        let store = &mut self.lock_state(*account).store;
-        for (shard, last_index) in iter_shards(&self.sdk).zip(&mut stream.last_indexes) {
-            let reported_index = store.get(Key::FixFeedIndex(*account, name, shard))?;
-            let pruned_index = store.get(Key::PrunedFeedIndex(*account, shard))?;
-            *last_index = reported_index.max(pruned_index).unwrap_or(0);
+        for shard in iter_shards(&self.sdk) {
+            let index = self.read_record(*account, Key::FixFeedIndex(*account, name, shard))?;
+            stream.resume_after(shard, index.unwrap_or(0), true)?;
         }
         Ok(stream)
     }

@@ -6,7 +6,8 @@ use super::keys::{KEYSPACE_NAMES, Key, LOG_SEQUENCE_TAG, OPEN_ORDER_TAG, get_key
 use crate::error::StoreError;
 use crate::values::OrderId;
 use bytes::Bytes;
-use fjall::{Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, PersistMode};
+use parking_lot::Mutex;
 use qcx_protocol::{AccountId, Digest, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +24,7 @@ pub struct Database {
     database: fjall::Database,
     /// In the order of `KEYSPACE_NAMES`.
     pub keyspaces: Vec<Keyspace>,
+    memtables: Mutex<Vec<Arc<dyn Send + Sync>>>,
 }
 
 /// One account's view of the database, with its uncommitted changes.
@@ -66,7 +68,7 @@ impl Database {
         let database = fjall::Database::builder(path).cache_size(CACHE_BYTES).open()?;
         let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let keyspaces = KEYSPACE_NAMES.into_iter().map(open_keyspace).collect::<Result<_, _>>()?;
-        let database = Arc::new(Self { database, keyspaces });
+        let database = Arc::new(Self { database, keyspaces, memtables: Mutex::default() });
         let mut identity_store = database.create_store(AccountId::default());
         let identity = (FORMAT_VERSION, cluster_id);
         if identity_store.get(Key::Identity)?.unwrap_or(identity) != identity {
@@ -123,7 +125,22 @@ impl Database {
                 None => batch.remove(keyspace, key),
             }
         }
-        Ok(batch.commit()?)
+        batch.commit()?;
+        self.retain_memtables();
+        Ok(())
+    }
+
+    /// Holds the last reference to each memtable, and frees it here. Otherwise fjall frees it under
+    /// a lock that every read needs, for about 100 ms.
+    fn retain_memtables(&self) {
+        let mut memtables = self.memtables.lock();
+        for keyspace in &self.keyspaces {
+            let active: Arc<dyn Send + Sync> = keyspace.tree.active_memtable();
+            if !memtables.iter().any(|memtable| Arc::ptr_eq(memtable, &active)) {
+                memtables.push(active);
+            }
+        }
+        memtables.retain(|memtable| Arc::strong_count(memtable) > 1);
     }
 }
 
