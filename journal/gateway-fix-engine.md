@@ -21,6 +21,25 @@ authentication, and attaches connections to the engine's sessions through channe
 can run sessions. At first that acceptor got a loopback port whose validator refused every session, but
 the parser runs before the validator. Now its listener callback fails, after the sessions have started.
 
-Its stores are a closed enum, so the gateway cannot supply a faster one; see
-[gateway-latency.md](gateway-latency.md). Interoperability is tested with QuickFIX/C++ and the FIX 4.4
-data dictionary.
+Interoperability is tested with QuickFIX/C++ and the FIX 4.4 data dictionary.
+
+## The message store
+
+The engine's stores are a closed enum, and `Session::run` is private, so the gateway cannot supply one.
+
+| Option | Result |
+| --- | --- |
+| The engine's file store | 2,600 to 3,300 events/s, at about 950 µs of CPU per event. Each message makes several `tokio::fs` calls. |
+| The engine's memory store | Five to six times as fast, but a restart reset every session, and memory grew without bound. It was the switch `fix.in_memory_sessions` up to commit 33209ef. |
+| Fork the engine | Not built: the gateway would have to maintain it. |
+| `PersistMessages=N`, with numbers and messages in the order store | Chosen. It sustains 20,000 events/s at about 125 µs per event. |
+
+The engine's callbacks assign outbound numbers. Its inbound number is restored by a Logon and a
+SequenceReset on a connection without a socket. Without stored messages, it answers a ResendRequest with
+one gap fill, which the socket writer expands.
+
+An fsync before every ExecutionReport would be the second on an order's path. Reports can be derived
+again from the feed, so only their sequence numbers are made durable first, 10,000 at a time. A crash
+loses a report and its feed position together, and the report returns with PossResend. Any other message
+waits for a group commit that includes the inbound number. Otherwise an order that the gateway had
+rejected could be resent after a crash, and then execute.

@@ -11,8 +11,8 @@ killed between sending an order and answering must give the repeated request the
 | --- | --- |
 | Hash the string into the number | Not built. It needs no disk, but the venue keeps only a window of the highest numbers, so most hashes would fall below its floor. |
 | Carry the string in the event | Not built. Every replica would index strings on its critical path. |
-| Remember IDs for a fixed time | Not built. A repetition after that time executes twice. |
-| Fsync the binding before sending, and keep it | Implemented. It costs one group fsync and a directory that only grows. |
+| Remember IDs for a fixed time | A repetition after that time executes twice. It is the only hard bound on the disk, so `expired_id_retention_s` offers it. |
+| Fsync the binding before sending, and keep it | Implemented. It costs one group fsync. After `history_retention_s` only the ID and its receipt ID remain, and a repetition is refused. |
 
 Answers are derived from the account's certified feed, not from the SDK's result for the submission.
 One path then serves first answers, repetitions, maker fills, the WebSocket drop copy and FIX, and only
@@ -21,6 +21,11 @@ the bindings need to be durable: everything else is recomputed, with the same Ex
 `tests/rest.test.js` kills the gateway eight times, and one node, under 32 concurrent senders. In three
 runs of about 1,050 orders, 28 to 54 were stored but unanswered; none was duplicated or lost. A power
 loss was not tested.
+
+Pruning scans the store four times per retention period and deletes under the account's lock. A
+compaction filter would need no scan, but it cannot see whether an order is open or a FIX client has had
+a report. The first version broke the console, which asks for an account's latest updates by index and
+would have reconnected forever on an idle account; hence `skip_pruned`.
 
 ## Mistakes found by rereading the first version
 

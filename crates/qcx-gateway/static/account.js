@@ -37,7 +37,7 @@ export class AccountView {
       this.#positions = after;
     }
     const params = { channel: "account", after: this.#positions, skip_pruned: true };
-    await stream.callMethod("subscribe", params);
+    this.#positions = (await stream.callMethod("subscribe", params)).after;
   }
 
   /** @param {AccountUpdate} update */
