@@ -32,6 +32,8 @@ pub(crate) struct FairOrder {
     requests: BTreeMap<RequestKey, RequestRecord>,
     released: Vec<RequestKey>,
     logs: [LogState; OPERATOR_COUNT],
+    /// After the clocks step back, a replica that lags can log a request that this has expired.
+    committed_horizon: Timestamp,
 }
 
 impl FairOrder {
@@ -63,7 +65,8 @@ impl FairOrder {
             let record = self.requests.entry(entry.key).or_default();
             record.earliest[index] =
                 Some(record.earliest[index].unwrap_or(Timestamp::MAX).min(entry.timestamp));
-            if !log.is_restarting && record.release_index.is_none() {
+            let is_live = entry.key.expires_at >= self.committed_horizon;
+            if is_live && !log.is_restarting && record.release_index.is_none() {
                 record.retained[index].get_or_insert(entry.timestamp);
             }
         }
@@ -71,7 +74,8 @@ impl FairOrder {
         Ok(())
     }
 
-    pub fn record_commit(&mut self, certified: &CertifiedBlock) {
+    pub fn record_commit(&mut self, certified: &CertifiedBlock, horizon: Timestamp) {
+        self.committed_horizon = horizon;
         for (log, segments) in self.logs.iter_mut().zip(&certified.block.extensions) {
             if let Some(segment) = segments.last() {
                 log.is_restarting = log.incarnation != Some(segment.incarnation());

@@ -249,7 +249,7 @@ impl Checker {
                     request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id);
                 require!(is_valid, Authenticity, "height {height} releases {request:?}");
             }
-            self.fair_order.record_commit(certified);
+            self.fair_order.record_commit(certified, *time);
         }
         let summary =
             (certified.block.compute_id(), *time, compute_requests_digest(&certified.requests));
