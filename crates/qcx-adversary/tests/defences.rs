@@ -168,7 +168,7 @@ fn clock_forged_only_to_clients_does_not_exploit_a_skewed_honest_clock() -> Test
     let mut experiment = start_attack(Strategy::ForgeHeights, create_config())?;
     let simulation = &mut experiment.simulation;
     simulation.set_message_filter(|sender, _, _| sender != BYZANTINE_OPERATOR.index());
-    simulation.inject_fault(Fault::AdvanceClock(0, Duration::from_secs(60)), Duration::ZERO);
+    simulation.inject_fault(Fault::AdvanceClock(0, Duration::from_secs(3600)), Duration::ZERO);
     simulation.run_for(Duration::from_secs(3))?;
     simulation.check_liveness()
 }

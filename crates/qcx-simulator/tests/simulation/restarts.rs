@@ -60,6 +60,26 @@ fn last_receipt_survives_power_loss_on_all_replicas() -> TestResult {
 }
 
 #[test]
+fn history_that_ends_with_empty_blocks_is_served_after_a_power_loss() -> TestResult {
+    for seed in 0..5 {
+        let mut simulation = start_simulation(seed)?;
+        // The others commit empty blocks for a replica that rejoins. It never gets to log a segment.
+        simulation.set_message_filter(|sender, _, message| {
+            sender != 3 || matches!(message, PeerMessage::Ordering(OrderingMessage::Heartbeat(_)))
+        });
+        for _ in 0..2 {
+            simulation.inject_fault(Fault::DamageDisk(3, DiskDamage::Wipe), Duration::ZERO);
+            simulation.run_for(SECOND)?;
+        }
+        simulation.inject_fault(Fault::Kill(3), 10 * SECOND);
+        simulation.inject_fault(Fault::LosePower(vec![0, 1, 2]), Duration::ZERO);
+        simulation.run_for(SECOND)?;
+        assert!((0..3).all(|node| get_status(&simulation, node).execution.is_ready), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn old_ids_return_their_outcomes_after_each_replica_is_restored_from_a_snapshot() -> TestResult {
     let mut simulation = start_simulation(3)?;
     let submissions = commit_orders(&mut simulation, 100)?;
