@@ -6,7 +6,7 @@ with the code and the generator of its time, so most bugs also have a scripted t
 | # | symptom and rate | cause | fix | regression test |
 | --- | --- | --- | --- | --- |
 | 1 | After a power loss on all four nodes, three replicas denied an account for whose registration the client held a receipt. 8 of 600 seeds. | The QC that commits a block becomes durable only with the next vote. The replicas restarted one block short and answered lookups before committing it again. | A restarted replica votes at once, but answers only when its highest certified block has committed or no block with segments is uncommitted. | `last_receipt_survives_power_loss_on_all_replicas` |
-| 2 | After a power loss, an idle replica never served clients again. 6 of 12,000. | History ended with an empty block whose commit QC was lost. Execution waited to replay it, and nothing commits an empty block on an idle shard. | Blocks from local history count as committed. | `history_that_ends_with_empty_blocks_is_served_after_a_power_loss` |
+| 2 | After a power loss, an idle replica never served clients again. 6 of 12,000. | History ended with an empty block whose commit QC was lost. Execution waited to replay it, and nothing commits an empty block on an idle shard. | Blocks from local history count as committed. | `history_is_committed_after_a_restart_without_any_peer` |
 | 3 | With one node down, 4,000 views committed nothing. Seed 35702. | A replica's root was ahead of its commit QC, which fix 2 makes possible. It saw no work and proposed only after its peers had timed out, so no two consecutive views had a QC. | A leader proposes while no known QC commits its root. | seed 35702 |
 | 4 | A replica sent a timeout after it had detected the rollback of its disk. Seed 39845. | The third peer's proof arrived while the statement waited for its fsync. A queued vote would have left in the same way. | Detection discards the queued statements. | `late_detection_of_a_rollback_discards_the_queued_timeout` |
 | 5 | After shard time stepped forward, orders were refused for 2 s. 2 of 600. | The SDK signed each retry with the same stale clock estimate. | An `Expired` or `TooFarAhead` refusal resamples the clocks. | `order_commits_promptly_after_shard_time_steps_forward` |

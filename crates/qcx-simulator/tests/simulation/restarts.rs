@@ -60,22 +60,14 @@ fn last_receipt_survives_power_loss_on_all_replicas() -> TestResult {
 }
 
 #[test]
-fn history_that_ends_with_empty_blocks_is_served_after_a_power_loss() -> TestResult {
-    for seed in 0..5 {
-        let mut simulation = start_simulation(seed)?;
-        // The others commit empty blocks for a replica that rejoins. It never gets to log a segment.
-        simulation.set_message_filter(|sender, _, message| {
-            sender != 3 || matches!(message, PeerMessage::Ordering(OrderingMessage::Heartbeat(_)))
-        });
-        for _ in 0..2 {
-            simulation.inject_fault(Fault::DamageDisk(3, DiskDamage::Wipe), Duration::ZERO);
-            simulation.run_for(SECOND)?;
-        }
-        simulation.inject_fault(Fault::Kill(3), 10 * SECOND);
-        simulation.inject_fault(Fault::LosePower(vec![0, 1, 2]), Duration::ZERO);
-        simulation.run_for(SECOND)?;
-        assert!((0..3).all(|node| get_status(&simulation, node).execution.is_ready), "seed {seed}");
-    }
+fn history_is_committed_after_a_restart_without_any_peer() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    simulation.run_for(SECOND)?;
+    let expected_height = get_status(&simulation, 0).history.archived_height;
+    simulation.set_message_filter(|_, _, _| false);
+    simulation.inject_fault(Fault::LosePower(vec![0]), Duration::ZERO);
+    simulation.run_for(SECOND)?;
+    assert_eq!(get_status(&simulation, 0).ordering.committed_height, expected_height);
     Ok(())
 }
 
