@@ -24,7 +24,7 @@ fn write_replica(disk: &Arc<MemoryDisk>, heights: Range<u64>) {
         .for_each(|height| history.append_record(height, &create_record(height)).unwrap());
     history.sync_data().unwrap();
     let mut checkpoints = CheckpointStore::open(disk.clone()).unwrap();
-    let mut writer = checkpoints.create_checkpoint().unwrap();
+    let mut writer = checkpoints.create_checkpoint(0).unwrap();
     writer.append_record(&vec![1; 9 << 20]).unwrap();
     checkpoints.publish_checkpoint(writer, heights.start.midpoint(heights.end)).unwrap();
 }

@@ -11,6 +11,7 @@ pub mod index;
 pub mod listing;
 pub mod names;
 mod record_file;
+mod spare_files;
 pub mod wal;
 
 pub use checkpoint::CheckpointStore;

@@ -11,7 +11,7 @@ use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Larger writes would occupy the device long enough to delay the write-ahead log.
-pub const WRITE_SIZE: usize = 512 * 1024;
+pub const WRITE_SIZE: usize = 256 * 1024;
 
 /// Needs no checksum: a wrong location yields a frame that does not verify.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -114,6 +114,12 @@ impl RecordWriter {
         Ok(Self { name: name.to_owned(), file, reader, buffer, buffer_offset })
     }
 
+    /// Writes records from number 0 over the contents of `file`, which must never be scanned.
+    pub fn overwrite(disk: &dyn Disk, name: &str, file: Box<dyn FileWriter>) -> io::Result<Self> {
+        let (reader, buffer) = (RecordReader::open(disk, name, 0..0)?, PageBuffer::default());
+        Ok(Self { name: name.to_owned(), file, reader, buffer, buffer_offset: 0 })
+    }
+
     pub fn numbers(&self) -> Range<u64> {
         self.reader.numbers()
     }
@@ -146,10 +152,13 @@ impl RecordWriter {
         self.file.sync_data()
     }
 
-    /// Appends the table, makes the file durable and renames it.
+    /// Writes the table at the end of the file, makes the file durable and renames it.
     pub fn seal_file(mut self, disk: &dyn Disk, sealed_name: &str) -> io::Result<()> {
-        self.buffer.pad_to_page();
+        self.write_buffer()?;
         self.buffer.append_bytes(self.reader.scanned_locations.as_bytes());
+        self.buffer.pad_to_page();
+        let file_size = self.reader.file.get_size()?.next_multiple_of(PAGE_SIZE as u64);
+        self.buffer_offset += file_size.saturating_sub(self.size());
         self.sync_data()?;
         disk.rename_file(&self.name, sealed_name)
     }

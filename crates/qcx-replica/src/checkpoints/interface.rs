@@ -52,7 +52,7 @@ pub enum CheckpointMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CheckpointConfig {
-    /// Paces the encoding and writing of this replica's own checkpoints.
+    /// Paces the writing of this replica's own checkpoints.
     pub write_bytes_per_second: NonZeroU64,
     /// Limits the chunks that one peer receives.
     pub serve_bytes_per_second: NonZeroU64,
@@ -63,7 +63,7 @@ pub struct CheckpointConfig {
 impl Default for CheckpointConfig {
     fn default() -> Self {
         Self {
-            write_bytes_per_second: convert_mebibytes(100),
+            write_bytes_per_second: convert_mebibytes(32),
             serve_bytes_per_second: convert_mebibytes(64),
             min_free_bytes: 512 << 20,
         }

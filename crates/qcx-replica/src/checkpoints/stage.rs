@@ -112,8 +112,8 @@ impl CheckpointStage {
             && let Some(snapshot) = self.queued_snapshot.take()
             && snapshot.ordering.height > newest_height
         {
-            let file = self.published.store.create_checkpoint()?;
-            self.writer = Some(SnapshotWriter::new(&self.context, *snapshot, file));
+            let store = &mut self.published.store;
+            self.writer = Some(SnapshotWriter::create(&self.context, *snapshot, store)?);
         }
         let Some(mut writer) = self.writer.take() else { return Ok(None) };
         if !writer.is_complete() && now >= self.write_limiter.ready_at() {
@@ -158,14 +158,14 @@ impl CheckpointStage {
     /// Writes without pacing, because the replica does not vote until it has installed the state.
     fn install_checkpoint(&mut self, download: Download, outbox: &mut Outbox) -> io::Result<()> {
         let Download { manifest, chunks, .. } = download;
-        let height = manifest.height;
-        if !self.has_space(manifest.part_sizes.iter().sum())? {
+        let (height, size) = (manifest.height, manifest.part_sizes.iter().sum());
+        if !self.has_space(size)? {
             tracing::warn!(height, "the disk has no space for the downloaded checkpoint");
             self.status.skipped_count += 1;
             return Ok(());
         }
         (self.writer, self.queued_snapshot) = (None, None);
-        let mut file = self.published.store.create_checkpoint()?;
+        let mut file = self.published.store.create_checkpoint(size)?;
         chunks.iter().try_for_each(|chunk| file.append_record(chunk))?;
         let Snapshot { ordering, execution } = manifest.decode_snapshot(&self.context, chunks)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;

@@ -4,7 +4,7 @@ use super::manifest::{CHUNK_DOMAIN, CHUNK_SIZE};
 use super::{Manifest, Snapshot};
 use crate::ReplicaContext;
 use bytes::Bytes;
-use qcx_storage::checkpoint::CheckpointWriter;
+use qcx_storage::checkpoint::{CheckpointStore, CheckpointWriter};
 use std::collections::VecDeque;
 use std::io;
 
@@ -17,7 +17,11 @@ pub struct SnapshotWriter {
 impl SnapshotWriter {
     /// Encodes and drops `snapshot` at once: while it exists, execution copies each page that it
     /// changes. Only the writes are paced.
-    pub fn new(context: &ReplicaContext, snapshot: Snapshot, file: CheckpointWriter) -> Self {
+    pub fn create(
+        context: &ReplicaContext,
+        snapshot: Snapshot,
+        store: &mut CheckpointStore,
+    ) -> io::Result<Self> {
         let height = snapshot.ordering.height;
         let parts = snapshot.into_encoded_parts();
         let manifest = Manifest {
@@ -30,7 +34,8 @@ impl SnapshotWriter {
         let chunks = parts
             .iter()
             .flat_map(|part| part.chunks(CHUNK_SIZE).map(|chunk| part.slice_ref(chunk)));
-        Self { manifest, file, unwritten_chunks: chunks.collect() }
+        let file = store.create_checkpoint(manifest.part_sizes.iter().sum())?;
+        Ok(Self { manifest, file, unwritten_chunks: chunks.collect() })
     }
 
     pub fn is_complete(&self) -> bool {

@@ -73,6 +73,8 @@ impl Disk for DirectoryDisk {
         let path = self.path.join(name);
         let file = File::open(&path).map_err(add_context("open", &path))?;
         lock_contents(&file).map_err(add_context("open", &path))?;
+        // `rename_unread_file` may have run between the two calls above.
+        fs::metadata(&path).map_err(add_context("open", &path))?;
         Ok(Box::new(OpenFile { file, path }))
     }
 
@@ -92,6 +94,15 @@ impl Disk for DirectoryDisk {
         let path = self.path.join(old_name);
         fs::rename(&path, self.path.join(new_name)).map_err(add_context("rename", &path))?;
         self.sync_directory()
+    }
+
+    fn rename_unread_file(&self, old_name: &str, new_name: &str) -> io::Result<bool> {
+        match File::open(self.path.join(old_name)) {
+            Ok(file) if file.try_lock().is_ok() => {
+                self.rename_file(old_name, new_name).map(|()| true)
+            }
+            _ => Ok(false),
+        }
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {

@@ -3,10 +3,11 @@
 use super::run::{self, Entry, Run, RunWriter};
 use crate::disk::{Disk, FileReader};
 use crate::names::FINAL_RUN_PAGE_COUNT;
+use crate::spare_files::SpareFiles;
 use std::io;
 
 pub const TEMPORARY_NAME: &str = "index-merge.tmp";
-const INPUT_COUNT: usize = 16;
+pub const INPUT_COUNT: usize = 16;
 /// The output is at least this many times larger than any input, which bounds write amplification.
 const MIN_GROWTH_FACTOR: u64 = 8;
 const PAGES_PER_READ: u64 = 16;
@@ -48,7 +49,7 @@ impl MergeInput {
             None => self.file.insert(disk.open_reader(&self.run.to_file_name())?),
         };
         let end = self.run.page_count.min(self.next_page + PAGES_PER_READ);
-        self.entries.extend(run::read_pages(&**file, self.next_page..end)?);
+        self.entries.extend(self.run.read_pages(&**file, self.next_page..end)?);
         self.next_page = end;
         Ok(())
     }
@@ -61,14 +62,15 @@ pub struct Merge {
 }
 
 impl Merge {
-    pub fn new(disk: &dyn Disk, runs: &[Run]) -> io::Result<Self> {
+    pub fn new(disk: &dyn Disk, spares: &mut SpareFiles, runs: &[Run]) -> io::Result<Self> {
         let inputs = (runs.iter().cloned()).map(|run| MergeInput {
             run,
             file: None,
             next_page: 0,
             entries: Vec::new(),
         });
-        let output = RunWriter::create(disk, TEMPORARY_NAME)?;
+        let heights = runs[0].heights.start..runs[INPUT_COUNT - 1].heights.end;
+        let output = RunWriter::create(disk, spares, TEMPORARY_NAME, heights, count_pages(runs))?;
         Ok(Self { inputs: inputs.collect(), output, merged_entries: Vec::new() })
     }
 
@@ -95,7 +97,6 @@ impl Merge {
     }
 
     pub fn publish_run(self, disk: &dyn Disk) -> io::Result<Run> {
-        let (first, last) = (&self.inputs[0].run, &self.inputs[INPUT_COUNT - 1].run);
-        self.output.publish_run(disk, first.heights.start..last.heights.end)
+        self.output.publish_run(disk)
     }
 }

@@ -4,6 +4,7 @@ use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
 use crate::frame::{self, FRAME_HEADER_SIZE};
 use crate::names::FileName;
 use crate::record_file::WRITE_SIZE;
+use crate::spare_files::SpareFiles;
 use std::io;
 use std::ops::Range;
 
@@ -65,7 +66,7 @@ impl Run {
             };
             probe_count += 1;
             let index = pages.start + distance as u64;
-            let entries = read_pages(&*file, index..index + 1)?;
+            let entries = self.read_pages(&*file, index..index + 1)?;
             let (first, last) =
                 (entries[0].fingerprint(), entries[entries.len() - 1].fingerprint());
             if last < fingerprint {
@@ -80,7 +81,7 @@ impl Run {
         }
         let mut heights = Vec::new();
         for index in pages.start..self.page_count {
-            let entries = read_pages(&*file, index..index + 1)?;
+            let entries = self.read_pages(&*file, index..index + 1)?;
             heights.extend(filter_heights(&entries, fingerprint));
             if entries[entries.len() - 1].fingerprint() > fingerprint {
                 break;
@@ -88,37 +89,52 @@ impl Run {
         }
         Ok(heights)
     }
+
+    /// Every page has at least one entry.
+    pub fn read_pages(&self, file: &dyn FileReader, pages: Range<u64>) -> io::Result<Vec<Entry>> {
+        let page_count = (pages.end - pages.start) as usize;
+        let bytes = file.read_range(pages.start * PAGE_SIZE as u64, page_count * PAGE_SIZE)?;
+        let mut entries = Vec::with_capacity(page_count * ENTRIES_PER_PAGE);
+        for (index, page) in pages.zip(bytes.chunks(PAGE_SIZE)) {
+            let (encoded_entries, _) =
+                frame::parse_frame(page, get_frame_number(&self.heights, index))?
+                    .as_chunks::<ENTRY_SIZE>();
+            entries.extend(encoded_entries.iter().map(|encoded| {
+                let mut bytes = [0; size_of::<u128>()];
+                bytes[..ENTRY_SIZE].copy_from_slice(encoded);
+                Entry(u128::from_le_bytes(bytes))
+            }));
+        }
+        Ok(entries)
+    }
 }
 
-/// Every page has at least one entry.
-pub fn read_pages(file: &dyn FileReader, pages: Range<u64>) -> io::Result<Vec<Entry>> {
-    let page_count = (pages.end - pages.start) as usize;
-    let bytes = file.read_range(pages.start * PAGE_SIZE as u64, page_count * PAGE_SIZE)?;
-    let mut entries = Vec::with_capacity(page_count * ENTRIES_PER_PAGE);
-    for (index, page) in pages.zip(bytes.chunks(PAGE_SIZE)) {
-        let (encoded_entries, _) = frame::parse_frame(page, index)?.as_chunks::<ENTRY_SIZE>();
-        entries.extend(encoded_entries.iter().map(|encoded| {
-            let mut bytes = [0; size_of::<u128>()];
-            bytes[..ENTRY_SIZE].copy_from_slice(encoded);
-            Entry(u128::from_le_bytes(bytes))
-        }));
-    }
-    Ok(entries)
+/// Differs between runs, so that a page of an overwritten run does not verify.
+fn get_frame_number(heights: &Range<u64>, page_index: u64) -> u64 {
+    heights.end.rotate_left(32) ^ page_index
 }
 
 pub struct RunWriter {
     temporary_name: &'static str,
     file: Box<dyn FileWriter>,
+    heights: Range<u64>,
     payload: Vec<u8>,
     buffer: PageBuffer,
     page_count: u64,
 }
 
 impl RunWriter {
-    pub fn create(disk: &dyn Disk, temporary_name: &'static str) -> io::Result<Self> {
-        let file = disk.open_writer(temporary_name)?;
+    pub fn create(
+        disk: &dyn Disk,
+        spares: &mut SpareFiles,
+        temporary_name: &'static str,
+        heights: Range<u64>,
+        expected_page_count: u64,
+    ) -> io::Result<Self> {
+        let expected_size = expected_page_count * PAGE_SIZE as u64;
+        let file = spares.create_file(disk, temporary_name, expected_size)?;
         let (payload, buffer) = Default::default();
-        Ok(Self { temporary_name, file, payload, buffer, page_count: 0 })
+        Ok(Self { temporary_name, file, heights, payload, buffer, page_count: 0 })
     }
 
     /// The entries of all calls must be in ascending order.
@@ -135,19 +151,20 @@ impl RunWriter {
         Ok(())
     }
 
-    pub fn publish_run(mut self, disk: &dyn Disk, heights: Range<u64>) -> io::Result<Run> {
+    pub fn publish_run(mut self, disk: &dyn Disk) -> io::Result<Run> {
         if !self.payload.is_empty() {
             self.finish_page();
         }
         self.write_buffer()?;
         self.file.sync_data()?;
-        let run = Run { heights, page_count: self.page_count };
+        let run = Run { heights: self.heights, page_count: self.page_count };
         disk.rename_file(self.temporary_name, &run.to_file_name())?;
         Ok(run)
     }
 
     fn finish_page(&mut self) {
-        frame::append_frame(&mut self.buffer, self.page_count, &self.payload);
+        let number = get_frame_number(&self.heights, self.page_count);
+        frame::append_frame(&mut self.buffer, number, &self.payload);
         self.buffer.pad_to_page();
         self.payload.clear();
         self.page_count += 1;
