@@ -4,7 +4,8 @@ use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId};
 use qcx_sequencer::{
-    Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, RequestKey, Segment, Sequencer,
+    Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, PreparedRelease, RequestKey, Segment,
+    Sequencer,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -49,10 +50,15 @@ impl Block {
 
     /// Commits the block to `sequencer`, and returns the released requests in execution order.
     pub fn apply_to_sequencer(&self, sequencer: &mut Sequencer) -> Vec<RequestKey> {
-        for (author, segments) in OperatorId::ALL.into_iter().zip(&self.extensions) {
-            segments.iter().for_each(|segment| sequencer.apply_segment(author, segment));
-        }
-        sequencer.release_requests()
+        sequencer.commit_release(self.prepare_release(sequencer))
+    }
+
+    /// `sequencer` must have applied exactly this block's ancestors.
+    pub fn prepare_release(&self, sequencer: &Sequencer) -> PreparedRelease {
+        let extensions = OperatorId::ALL.into_iter().zip(&self.extensions);
+        sequencer.prepare_release(extensions.flat_map(|(author, segments)| {
+            segments.iter().map(move |segment| (author, &**segment))
+        }))
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {

@@ -7,7 +7,7 @@ mod peer_log;
 mod segment;
 mod tombstones;
 
-pub use merge::Sequencer;
+pub use merge::{PreparedRelease, Sequencer};
 pub use own_log::OwnLog;
 pub use peer_log::{AvailabilityCheck, PeerLog};
 pub use segment::*;

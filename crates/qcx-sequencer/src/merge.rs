@@ -7,7 +7,7 @@
 
 use crate::tombstones::Tombstones;
 use crate::{RequestKey, Segment};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize, Serializer};
 use std::collections::BTreeMap;
@@ -21,12 +21,24 @@ const LATEST: Timestamp = Timestamp(ABSENT.0 - 1);
 /// Replicated state: equal committed logs give an equal order and an equal encoding.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sequencer {
+    merge: MergeState,
+    tombstones: Tombstones,
+}
+
+/// The effect of one block on the sequencer that prepared it.
+#[derive(Debug)]
+pub struct PreparedRelease {
+    merge: MergeState,
+    released: Vec<RequestKey>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct MergeState {
     watermarks: PerOperator,
     horizon: Timestamp,
     next_deadline: Option<Timestamp>,
     #[serde(serialize_with = "serialize_sorted")]
     pending: HashMap<RequestKey, PerOperator>,
-    tombstones: Tombstones,
 }
 
 fn serialize_sorted<S: Serializer>(
@@ -43,35 +55,79 @@ fn select_second_smallest([a, b, c, d]: PerOperator) -> Timestamp {
 
 impl Sequencer {
     pub fn horizon(&self) -> Timestamp {
-        self.horizon
+        self.merge.horizon
     }
 
     /// The smallest horizon at which a pending request is released or expires.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.next_deadline
+        self.merge.next_deadline
     }
 
     /// Whether the request was released or has expired, so that further entries have no effect.
     /// A settled key stays settled.
     pub fn is_settled(&self, key: &RequestKey) -> bool {
-        key.expires_at < self.horizon || self.tombstones.contains(key)
+        self.merge.is_settled(key, &self.tombstones)
     }
 
     /// The requests that two committed logs hold, and whose fair time is above the horizon.
     pub fn iter_scheduled_keys(&self) -> impl Iterator<Item = RequestKey> {
-        let pending = self.pending.iter();
+        let pending = self.merge.pending.iter();
         pending.filter(|(_, times)| select_second_smallest(**times) != ABSENT).map(|(&key, _)| key)
     }
 
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.
     pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
+        self.merge.apply_segment(author, segment, &self.tombstones);
+    }
+
+    /// Ends a block: advances the horizon and returns the released requests in execution order.
+    pub fn release_requests(&mut self) -> Vec<RequestKey> {
+        let released = self.merge.release_requests();
+        self.add_tombstones(&released);
+        released
+    }
+
+    /// Does the work of `apply_segment` and `release_requests` for a block that may never commit.
+    pub fn prepare_release<'a>(
+        &self,
+        segments: impl Iterator<Item = (OperatorId, &'a Segment)> + Clone,
+    ) -> PreparedRelease {
+        let entry_count: usize = segments.clone().map(|(_, segment)| segment.entries().len()).sum();
+        let mut pending = HashMap::with_capacity(self.merge.pending.len() + entry_count / 3);
+        pending.extend(&self.merge.pending);
+        let mut merge = MergeState { pending, ..self.merge };
+        segments
+            .for_each(|(author, segment)| merge.apply_segment(author, segment, &self.tombstones));
+        PreparedRelease { released: merge.release_requests(), merge }
+    }
+
+    /// Returns the released requests. The sequencer must be unchanged since `prepare_release`.
+    pub fn commit_release(&mut self, prepared: PreparedRelease) -> Vec<RequestKey> {
+        self.merge = prepared.merge;
+        self.add_tombstones(&prepared.released);
+        prepared.released
+    }
+
+    fn add_tombstones(&mut self, released: &[RequestKey]) {
+        let horizon = self.horizon();
+        self.tombstones.remove_expired(horizon);
+        self.tombstones.insert_keys(released.iter().filter(|key| key.expires_at >= horizon));
+    }
+}
+
+impl MergeState {
+    fn is_settled(&self, key: &RequestKey, tombstones: &Tombstones) -> bool {
+        key.expires_at < self.horizon || tombstones.contains(key)
+    }
+
+    fn apply_segment(&mut self, author: OperatorId, segment: &Segment, tombstones: &Tombstones) {
         for entry in segment.entries() {
             let timestamp = entry.timestamp.min(LATEST);
             if let Some(timestamps) = self.pending.get_mut(&entry.key) {
                 if timestamps[author.index()] == ABSENT {
                     timestamps[author.index()] = timestamp;
                 }
-            } else if !self.is_settled(&entry.key) {
+            } else if !self.is_settled(&entry.key, tombstones) {
                 let mut timestamps = [ABSENT; OPERATOR_COUNT];
                 timestamps[author.index()] = timestamp;
                 self.pending.insert(entry.key, timestamps);
@@ -81,14 +137,11 @@ impl Sequencer {
         self.watermarks[author.index()] = segment.watermark().min(LATEST);
     }
 
-    /// Ends a block: advances the horizon and returns the released requests in execution order.
-    pub fn release_requests(&mut self) -> Vec<RequestKey> {
+    fn release_requests(&mut self) -> Vec<RequestKey> {
         let horizon = self.horizon.max(select_second_smallest(self.watermarks));
-        self.tombstones.remove_expired(horizon);
         self.horizon = horizon;
         let mut released = Vec::new();
         let mut next_deadline = Timestamp::MAX;
-        let pending_count = self.pending.len();
         self.pending.retain(|key, timestamps| {
             let fair_time = select_second_smallest(*timestamps);
             if fair_time <= horizon {
@@ -102,15 +155,8 @@ impl Sequencer {
             }
             is_live
         });
-        // The scan above costs the table's capacity, which would otherwise stay at its maximum.
-        if self.pending.capacity() > 16 * pending_count.max(1024) {
-            self.pending.shrink_to(4 * pending_count);
-        }
         self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
         released.sort_unstable();
-        for (_, key) in released.iter().filter(|(_, key)| key.expires_at >= horizon) {
-            self.tombstones.insert(key);
-        }
         released.into_iter().map(|(_, key)| key).collect()
     }
 }

@@ -36,15 +36,17 @@ impl Tombstones {
         self.buckets.get(&bucket_number).is_some_and(|bucket| bucket.contains(&fingerprint))
     }
 
-    pub fn insert(&mut self, key: &RequestKey) {
-        let (bucket_number, fingerprint) = locate_key(key);
-        let bucket = Arc::make_mut(self.buckets.entry(bucket_number).or_default());
-        bucket.insert(fingerprint);
-        if bucket.len() == RESERVATION_THRESHOLD {
-            let mut latest = self.buckets.range_mut(..=bucket_number).rev();
-            if let (Some((_, bucket)), Some((_, previous))) = (latest.next(), latest.next()) {
-                Arc::make_mut(bucket).reserve(previous.len().saturating_sub(RESERVATION_THRESHOLD));
+    pub fn insert_keys<'a>(&mut self, keys: impl Iterator<Item = &'a RequestKey>) {
+        let locations: Vec<_> = keys.map(locate_key).collect();
+        for run in locations.chunk_by(|left, right| left.0 == right.0) {
+            let bucket_number = run[0].0;
+            let previous = self.buckets.range(..bucket_number).next_back();
+            let previous_size = previous.map_or(0, |(_, bucket)| bucket.len());
+            let bucket = Arc::make_mut(self.buckets.entry(bucket_number).or_default());
+            if (bucket.len()..bucket.len() + run.len()).contains(&RESERVATION_THRESHOLD) {
+                bucket.reserve(previous_size.saturating_sub(bucket.len()));
             }
+            bucket.extend(run.iter().map(|&(_, fingerprint)| fingerprint));
         }
     }
 

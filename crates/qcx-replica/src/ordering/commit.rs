@@ -6,9 +6,9 @@ use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
 use foldhash::HashMap;
-use qcx_consensus::{Block, QuorumCertificate, StoredBlock};
+use qcx_consensus::{Block, BlockId, QuorumCertificate, StoredBlock};
 use qcx_protocol::{Epoch, Height, SignedRequest, Timestamp};
-use qcx_sequencer::{RequestKey, Sequencer};
+use qcx_sequencer::{PreparedRelease, RequestKey, Sequencer};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +49,8 @@ pub(super) struct CommittedChain {
     incomplete: Option<IncompleteBlock>,
     /// The latest blocks up to `height`, including all that are not archived or not certified.
     recent: VecDeque<RecentBlock>,
+    /// The sequencer's result for the block that is expected to commit next.
+    prepared: Option<(BlockId, PreparedRelease)>,
     delivered_event_count: u64,
     cost_since_checkpoint: u64,
     checkpoint_time: Timestamp,
@@ -146,8 +148,24 @@ impl Ordering {
         }
     }
 
+    /// Merges the logs of a certified block while the vote that can commit it is being synced.
+    pub(super) fn prepare_commit(&mut self) {
+        let id = self.pacemaker.high_qc().block();
+        if self.safety.last_voted_view() > id.view
+            && self.chain.prepared.as_ref().is_none_or(|(prepared_id, _)| *prepared_id != id)
+            && let Some(StoredBlock { block, .. }) = self.tree.get_block(id)
+            && block.parent == self.tree.root()
+        {
+            self.chain.prepared = Some((id, block.prepare_release(&self.chain.sequencer)));
+        }
+    }
+
     fn apply_block(&mut self, stored: StoredBlock, certificate: QuorumCertificate) {
-        let keys = stored.block.apply_to_sequencer(&mut self.chain.sequencer);
+        let prepared = match self.chain.prepared.take() {
+            Some((id, prepared)) if id == certificate.block() => prepared,
+            _ => stored.block.prepare_release(&self.chain.sequencer),
+        };
+        let keys = self.chain.sequencer.commit_release(prepared);
         self.log_quota.credit_requests(keys.len());
         let mut incomplete = IncompleteBlock {
             block: stored.block,

@@ -216,6 +216,8 @@ impl Stage for Ordering {
             // The steps above can add a segment or settle a request that a block was waiting for.
             if self.try_propose() || self.try_vote() {
                 self.wake_time = now;
+            } else if outbox.is_empty() && self.effects.is_empty() {
+                self.prepare_commit();
             }
         }
         self.poll_heartbeat();
