@@ -35,8 +35,16 @@ pub struct Block {
 
 impl Block {
     pub fn compute_id(&self) -> BlockId {
-        let segment_digests = (self.extensions.each_ref())
-            .map(|segments| segments.iter().map(|segment| segment.digest()).collect::<Vec<_>>());
+        self.compute_id_with(&self.list_segment_digests())
+    }
+
+    pub fn list_segment_digests(&self) -> [Vec<Digest>; OPERATOR_COUNT] {
+        (self.extensions.each_ref())
+            .map(|segments| segments.iter().map(|segment| segment.digest()).collect())
+    }
+
+    /// The ID that this block would have with the segments of `segment_digests`.
+    pub fn compute_id_with(&self, segment_digests: &[Vec<Digest>; OPERATOR_COUNT]) -> BlockId {
         let content = (self.view, self.author, self.parent, segment_digests);
         BlockId { view: self.view, digest: BLOCK_DOMAIN.hash_value(&content) }
     }
@@ -63,6 +71,10 @@ impl Block {
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.extensions.iter().flatten()
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.segments().map(|segment| segment.entries().len()).sum()
     }
 
     pub fn is_within_limits(&self) -> bool {

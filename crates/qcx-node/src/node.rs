@@ -16,6 +16,7 @@ use crate::stage_thread::spawn_stage_thread;
 use crate::{NodeConfig, NodeError};
 use qcx_protocol::topology::Topology;
 use qcx_replica::frontend::{Frontend, FrontendContext, FrontendInput};
+use qcx_replica::ordering::ProposalCompactor;
 use qcx_replica::{Replica, ReplicaContext, Stage};
 use qcx_storage::DirectoryDisk;
 use std::io;
@@ -76,7 +77,11 @@ impl Node {
         for group in groups {
             let replica = open_replica(&shared.config, &shared.identity, &shared.metrics, group)?;
             let context = shared.identity.create_replica_context(group);
-            replicas.push((wrapper.wrap_replica(&context, replica), shared.add_group(group)?));
+            let mut replica = wrapper.wrap_replica(&context, replica);
+            let min_entry_count = shared.config.replica.ordering.min_compact_entry_count;
+            replica.ordering =
+                Box::new(ProposalCompactor::new(replica.ordering, &context, min_entry_count));
+            replicas.push((replica, shared.add_group(group)?));
         }
 
         let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };

@@ -6,6 +6,7 @@ use crate::*;
 use qcx_protocol::{OperatorId, Timestamp, codec};
 use qcx_replica::frontend::{Frontend, FrontendConfig, FrontendContext, FrontendInput};
 use qcx_replica::ordering::OrderingInput;
+use qcx_replica::ordering::ProposalCompactor;
 use qcx_replica::stage::StageReport;
 use qcx_replica::{Effect, Outbox, PeerMessage, Replica, ReplicaInput, SharedCommittees};
 use rand::RngExt;
@@ -50,6 +51,12 @@ impl Simulation {
         {
             stages = wrap_stages(&node.context, stages);
         }
+        let min_entry_count = self.config.replica.ordering.min_compact_entry_count;
+        stages.replica.ordering = Box::new(ProposalCompactor::new(
+            stages.replica.ordering,
+            &node.context,
+            min_entry_count,
+        ));
         node.process = Some(Process::new(stages));
         for stage in StageKind::ALL {
             self.schedule_stage(index, stage, now);

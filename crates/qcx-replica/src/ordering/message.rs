@@ -1,6 +1,6 @@
 //! Messages between the ordering stages of a group's replicas.
 
-use super::CertifiedBlock;
+use super::{CertifiedBlock, CompactProposal};
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, Signature, SignedRequest, Timestamp};
@@ -33,6 +33,9 @@ pub enum OrderingMessage {
     FetchBlock(BlockId),
     /// With its author's latest proposal to the sender, which may prove an equivocation.
     Block(Arc<Block>, Option<Signed<ProposalStatement>>),
+    CompactProposal(Box<CompactProposal>),
+    /// Asks for the whole form of a `CompactProposal`.
+    FetchProposal(View),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 mod arrival;
 mod catch_up;
 mod commit;
+mod compaction;
 mod config;
 mod epochs;
 mod expiry_limit;
@@ -26,6 +27,7 @@ mod reporting;
 mod view_change;
 mod voting;
 
+pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::OrderingConfig;
 pub use interface::*;
 pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
@@ -138,6 +140,8 @@ impl Ordering {
             OrderingMessage::FetchRequests(keys) => self.serve_requests(sender, &keys),
             OrderingMessage::Requests(requests) => self.handle_fetched_requests(sender, requests),
             OrderingMessage::FetchChain { first_height } => self.serve_chain(sender, first_height),
+            // `ProposalCompactor` consumes these.
+            OrderingMessage::CompactProposal(_) | OrderingMessage::FetchProposal(_) => Ok(()),
             OrderingMessage::Chain { first_height, blocks } => {
                 self.handle_chain(sender, first_height, &blocks)
             }

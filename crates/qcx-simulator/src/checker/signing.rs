@@ -94,13 +94,19 @@ impl Signer {
                 self.check_durable(disk, "timeout", timeout.view, get_voted_view)
             }
             OrderingMessage::Proposal(proposal) => {
-                let id = proposal.block.compute_id();
-                let first = *self.proposals.entry(id.view).or_insert(id);
-                require!(first == id, Equivocation, "proposed {first:?} and {id:?}");
-                self.check_durable(disk, "proposal", id.view, |state| state.max_proposal_view)
+                self.check_proposal(disk, proposal.block.compute_id())
+            }
+            OrderingMessage::CompactProposal(compact) => {
+                self.check_proposal(disk, compact.compute_block_id())
             }
             _ => Ok(()),
         }
+    }
+
+    fn check_proposal(&mut self, disk: &MemoryDisk, id: BlockId) -> Result<(), Violation> {
+        let first = *self.proposals.entry(id.view).or_insert(id);
+        require!(first == id, Equivocation, "proposed {first:?} and {id:?}");
+        self.check_durable(disk, "proposal", id.view, |state| state.max_proposal_view)
     }
 
     fn check_durable(
