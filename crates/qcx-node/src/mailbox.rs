@@ -10,11 +10,11 @@ use qcx_protocol::Timestamp;
 use qcx_transport::{Clock, Poller};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
 pub(crate) struct Mailbox<T> {
     state: Mutex<MailboxState<T>>,
-    waker: Arc<Waker>,
     metrics: ThreadMetrics,
 }
 
@@ -22,17 +22,27 @@ struct MailboxState<T> {
     items: Vec<T>,
     /// When the receiver was first notified since it last drained the mailbox.
     notified_at: Option<Instant>,
-    is_sleeping: bool,
+    sleeper: Option<Sleeper>,
+}
+
+enum Sleeper {
+    Polling(Arc<Waker>),
+    Parked(Thread),
 }
 
 /// Wake-ups that are deferred until a whole batch has been pushed. Dropping performs them.
 #[derive(Default)]
-pub(crate) struct WakeList(Vec<Arc<Waker>>);
+pub(crate) struct WakeList(Vec<Sleeper>);
 
 impl Drop for WakeList {
     fn drop(&mut self) {
-        for waker in &self.0 {
-            waker.wake().expect("writing to an open eventfd succeeds");
+        for sleeper in &self.0 {
+            match sleeper {
+                Sleeper::Polling(waker) => {
+                    waker.wake().expect("writing to an open eventfd succeeds")
+                }
+                Sleeper::Parked(thread) => thread.unpark(),
+            }
         }
     }
 }
@@ -61,10 +71,7 @@ impl<T> Mailbox<T> {
 
     fn notify_locked(&self, mut state: MutexGuard<MailboxState<T>>, wake_list: &mut WakeList) {
         state.notified_at.get_or_insert_with(Instant::now);
-        if std::mem::take(&mut state.is_sleeping) {
-            drop(state);
-            wake_list.0.push(self.waker.clone());
-        }
+        wake_list.0.extend(state.sleeper.take());
     }
 
     fn lock_state(&self) -> MutexGuard<'_, MailboxState<T>> {
@@ -83,8 +90,8 @@ pub(crate) struct Inbox<T> {
 impl<T> Inbox<T> {
     pub fn new(clock: Clock, metrics: ThreadMetrics) -> io::Result<Self> {
         let poller = Poller::new(clock)?;
-        let state = MailboxState { items: Vec::new(), notified_at: None, is_sleeping: false };
-        let mailbox = Arc::new(Mailbox { state: state.into(), waker: poller.waker(), metrics });
+        let state = MailboxState { items: Vec::new(), notified_at: None, sleeper: None };
+        let mailbox = Arc::new(Mailbox { state: state.into(), metrics });
         Ok(Self { poller, mailbox, drained_items: Vec::new(), woken_at: None })
     }
 
@@ -93,17 +100,35 @@ impl<T> Inbox<T> {
     }
 
     pub fn wait(&mut self, deadline: Option<Timestamp>) -> io::Result<()> {
+        let sleeper =
+            (deadline != Some(Timestamp::ZERO)).then(|| Sleeper::Polling(self.poller.waker()));
+        let may_sleep = self.begin_wait(sleeper);
+        self.poller.wait(if may_sleep { deadline } else { Some(Timestamp::ZERO) })?;
+        self.end_wait();
+        Ok(())
+    }
+
+    /// Waits for the mailbox only, so that socket events wake nobody.
+    pub fn wait_for_items(&mut self, timeout: Duration) {
+        if self.begin_wait(Some(Sleeper::Parked(thread::current()))) {
+            thread::park_timeout(timeout);
+        }
+        self.end_wait();
+    }
+
+    /// Returns whether the thread may sleep.
+    fn begin_wait(&mut self, sleeper: Option<Sleeper>) -> bool {
         if let Some(woken_at) = self.woken_at {
             self.mailbox.metrics.iteration_seconds.observe(woken_at.elapsed().as_secs_f64());
         }
         let mut state = self.mailbox.lock_state();
-        state.is_sleeping = state.notified_at.is_none() && deadline != Some(Timestamp::ZERO);
-        let deadline = if state.is_sleeping { deadline } else { Some(Timestamp::ZERO) };
-        drop(state);
-        self.poller.wait(deadline)?;
-        self.mailbox.lock_state().is_sleeping = false;
+        state.sleeper = sleeper.filter(|_| state.notified_at.is_none());
+        state.sleeper.is_some()
+    }
+
+    fn end_wait(&mut self) {
+        self.mailbox.lock_state().sleeper = None;
         self.woken_at = Some(Instant::now());
-        Ok(())
     }
 
     /// Removes every queued item, in order.

@@ -48,20 +48,12 @@ pub(crate) fn run_frontend_thread(
     let mut pacer =
         ReadPacer::new(Duration::from_micros(shared.config.network.client_read_interval_us));
     while !shared.lifecycle.is_stopped() {
-        // Results leave before new requests are read, so they wait for no signature verification,
-        // and writing them does not hold back the intake watermark.
-        inbox.drain().for_each(|command| thread.handle_command(command));
-        if thread.stage_deadline <= shared.clock.now() || !thread.clients.disconnected.is_empty() {
-            thread.poll_stage()?;
+        thread.send_results(&mut inbox)?;
+        let read_delay = pacer.next_read_at() - shared.clock.now();
+        if !read_delay.is_zero() {
+            inbox.wait_for_items(read_delay);
+            continue;
         }
-        thread.clients.flush();
-        let read_at = shared.clock.now();
-        if thread.clients.has_input() {
-            thread.admit_requests()?;
-            thread.clients.flush();
-            pacer.record_read(read_at);
-        }
-        std::thread::sleep(pacer.next_read_at() - shared.clock.now());
         let now = shared.clock.now();
         if now >= next_eviction_at {
             next_eviction_at = now + EVICTION_INTERVAL;
@@ -71,11 +63,27 @@ pub(crate) fn run_frontend_thread(
         let deadline = thread.stage_deadline.min(next_eviction_at);
         inbox.wait(Some(if has_work { Timestamp::ZERO } else { deadline }))?;
         inbox.poller.events().for_each(|event| thread.clients.handle_event(event));
+        // Results leave before new requests are read, so they wait for no signature verification,
+        // and writing them does not hold back the intake watermark.
+        thread.send_results(&mut inbox)?;
+        if thread.clients.has_input() {
+            pacer.record_read(shared.clock.now());
+            thread.admit_requests()?;
+        }
     }
     Ok(())
 }
 
 impl<'a> FrontendThread<'a> {
+    fn send_results(&mut self, inbox: &mut Inbox<FrontendCommand>) -> Result<(), NodeError> {
+        inbox.drain().for_each(|command| self.handle_command(command));
+        if self.stage_deadline <= self.shared.clock.now() || !self.clients.disconnected.is_empty() {
+            self.poll_stage()?;
+        }
+        self.clients.flush();
+        Ok(())
+    }
+
     fn handle_command(&mut self, command: FrontendCommand) {
         let input = match command {
             FrontendCommand::Adopt(connection, permit) => {
