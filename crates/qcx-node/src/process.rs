@@ -23,7 +23,7 @@ pub fn run_with_wrapper(
     wrapper: &mut dyn StageWrapper,
 ) -> Result<(), NodeError> {
     let _log_guard = install_logger(config.log_format)?;
-    retain_freed_memory();
+    crate::start_heap_reserve()?;
     let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let node = Node::start_with_wrapper(config, wrapper)?;
     let (identity, config) = (&node.shared.identity, &node.shared.config);
@@ -72,12 +72,4 @@ fn install_logger(format: LogFormat) -> Result<WorkerGuard, NodeError> {
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
     Ok(guard)
-}
-
-/// Keeps mimalloc from returning pages to the kernel, because faulting them in again stalls the
-/// commit path. `MIMALLOC_PURGE_DELAY` takes precedence.
-fn retain_freed_memory() {
-    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    }
 }

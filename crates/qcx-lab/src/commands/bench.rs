@@ -27,6 +27,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    qcx_node::start_heap_reserve()?;
     let Arguments { ordered: is_ordered, source, cluster, fault, driver, output } = arguments;
     let round_trip = cluster.get_conditions()?.round_trip;
     output.create_files()?;

@@ -90,6 +90,9 @@ fn measure_thread_cpu_time() -> Duration {
 
 impl<'a> Worker<'a> {
     pub fn new(context: &'a RunContext, plan: ThreadPlan) -> Result<Self, LoadError> {
+        // Writing the buffer once takes its page faults out of the timed phase.
+        let mut samples = Vec::from_iter(plan.timed_rows.iter().copied().map(EventSample::new));
+        samples.clear();
         Ok(Self {
             context,
             driver: Driver::with_clock(context.clock)?,
@@ -104,7 +107,7 @@ impl<'a> Worker<'a> {
             last_completion_at: Timestamp::ZERO,
             last_error: None,
             result: LoadResult {
-                samples: Vec::with_capacity(plan.timed_rows.len()),
+                samples,
                 client_count: plan.client_count as u64,
                 ..LoadResult::default()
             },
