@@ -198,12 +198,17 @@ impl<'a> Worker<'a> {
             ReadPacer::new(if options.is_ordered { Duration::ZERO } else { options.send_interval });
         let (mut is_finished, mut last_idle_at) = (false, clock.now());
         while state.unfinished_thread_count.load(Relaxed) > 0 && !state.is_cancelled.load(Relaxed) {
-            std::thread::sleep(pacer.next_read_at() - clock.now());
             let now = clock.now();
-            pacer.record_read(now);
             self.update_topology()?;
             let was_idle = self.count_pending() == 0;
-            let wake_at = if is_finished { None } else { source.start_tasks(self, now)? };
+            let wake_at = if is_finished {
+                None
+            } else if now < pacer.next_read_at() {
+                Some(pacer.next_read_at())
+            } else {
+                pacer.record_read(now);
+                source.start_tasks(self, now)?.map(|due_at| due_at.max(pacer.next_read_at()))
+            };
             if !is_finished && wake_at.is_none() && self.count_pending() == 0 {
                 is_finished = true;
                 state.unfinished_thread_count.fetch_sub(1, Relaxed);
