@@ -3,9 +3,10 @@
 //! Callers pass verified certificates, and make the changed state durable before they send the
 //! statement that it permits.
 //!
-//! Why it is safe: if B commits, the honest voters of its child have `one_chain_view >= B.view`.
-//! Every TC from the child's view on contains one of them, reporting at least `B.view`. So every
-//! later certified block extends B.
+//! Why it is safe: if B commits, two honest replicas voted for its child or sent an order vote for
+//! it, and so have `one_chain_view >= B.view`. Every TC that can justify a sibling of that child or
+//! a later block contains one of them, reporting at least `B.view`. So every later certified block
+//! extends B.
 
 use crate::{BlockId, TimeoutCertificate, TimeoutStatement, View, VoteStatement};
 use serde::{Deserialize, Serialize};
@@ -14,8 +15,9 @@ use serde::{Deserialize, Serialize};
 pub struct SafetyState {
     /// The highest view in which this replica voted or timed out.
     last_voted_view: View,
-    /// The highest parent view among the blocks that it voted for.
+    /// The highest QC that it extended by a vote or confirmed by an order vote.
     one_chain_view: View,
+    last_timeout_view: View,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,11 +37,25 @@ fn is_successor(view: View, previous: View) -> bool {
 impl SafetyState {
     /// The state of a replica that may have signed anything up to `qc_view`, and holds that QC.
     pub fn after_rejoin(qc_view: View) -> Self {
-        Self { last_voted_view: qc_view, one_chain_view: qc_view }
+        Self { last_voted_view: qc_view, one_chain_view: qc_view, last_timeout_view: qc_view }
     }
 
     pub fn last_voted_view(&self) -> View {
         self.last_voted_view
+    }
+
+    pub fn one_chain_view(&self) -> View {
+        self.one_chain_view
+    }
+
+    /// Permits an order vote for a certified block, if the replica has timed out neither in the
+    /// block's view nor in a later one. A repeated one is refused because it is useless.
+    pub fn record_order_vote(&mut self, view: View) -> Result<(), SafetyError> {
+        if view <= self.last_timeout_view || view <= self.one_chain_view {
+            return Err(SafetyError::ViewClosed { view, last_voted_view: self.last_voted_view });
+        }
+        self.one_chain_view = view;
+        Ok(())
     }
 
     /// Permits a vote for a block whose parent is certified, if:
@@ -85,7 +101,7 @@ impl SafetyState {
         if view < self.last_voted_view {
             return Err(SafetyError::ViewClosed { view, last_voted_view: self.last_voted_view });
         }
-        self.last_voted_view = view;
+        (self.last_voted_view, self.last_timeout_view) = (view, view);
         Ok(())
     }
 }

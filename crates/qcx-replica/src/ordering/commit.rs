@@ -135,8 +135,9 @@ impl CommittedChain {
 impl Ordering {
     pub(super) fn commit_blocks(&mut self) {
         let old_root = self.tree.root();
-        let mut path =
-            self.tree.find_path(self.get_commit_target()).unwrap_or_default().into_iter();
+        let targets = [Some(self.get_commit_target()), self.order_votes.commit_target];
+        let paths = targets.into_iter().filter_map(|target| self.tree.find_path(target?));
+        let mut path = paths.max_by_key(Vec::len).unwrap_or_default().into_iter();
         while self.deliver_block()
             && let Some((stored, certificate)) =
                 path.next().and_then(|id| self.tree.commit_child(id))
@@ -151,7 +152,7 @@ impl Ordering {
     /// Merges the logs of a certified block while the vote that can commit it is being synced.
     pub(super) fn prepare_commit(&mut self) {
         let id = self.pacemaker.high_qc().block();
-        if self.safety.last_voted_view() > id.view
+        if self.safety.one_chain_view() == id.view
             && self.chain.prepared.as_ref().is_none_or(|(prepared_id, _)| *prepared_id != id)
             && let Some(StoredBlock { block, .. }) = self.tree.get_block(id)
             && block.parent == self.tree.root()

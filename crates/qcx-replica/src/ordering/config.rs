@@ -16,6 +16,8 @@ pub struct OrderingConfig {
     /// How long a request that a peer has logged may take to arrive from its client, before this
     /// replica fetches it from the peer. A quarter of the typical leader delay applies if shorter.
     pub relay_delay_us: u64,
+    /// Whether to commit a block without waiting for its child; see journal/commit-path.md.
+    pub order_votes: bool,
     /// Lower bound of the adaptive view timeout.
     pub min_view_timeout_ms: u64,
     /// Whether to complain about slow, dead and equivocating leaders. Disable it only to measure
@@ -43,6 +45,7 @@ impl Default for OrderingConfig {
             block_interval_us: 1500,
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
+            order_votes: true,
             min_view_timeout_ms: 40,
             leader_reputation: true,
             lost_peer: None,

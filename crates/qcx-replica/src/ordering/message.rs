@@ -36,6 +36,10 @@ pub enum OrderingMessage {
     CompactProposal(Box<CompactProposal>),
     /// Asks for the whole form of a `CompactProposal`.
     FetchProposal(View),
+    OrderVote {
+        epoch: Epoch,
+        block: BlockId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

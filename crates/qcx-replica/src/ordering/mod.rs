@@ -15,6 +15,7 @@ mod expiry_limit;
 mod interface;
 mod log_quota;
 mod message;
+mod order_votes;
 mod peers;
 mod persistence;
 mod pool;
@@ -62,6 +63,7 @@ pub struct Ordering {
     pacemaker: Pacemaker,
     tree: BlockTree,
     view_state: view_change::ViewState,
+    order_votes: order_votes::OrderVotes,
     last_proposed_view: View,
     /// When the latest proposal by any leader arrived.
     last_proposal_at: Timestamp,
@@ -101,6 +103,7 @@ impl Ordering {
             pacemaker: Pacemaker::new(group, operator, Certificates::genesis(group)),
             tree: BlockTree::new(snapshot.block, snapshot.cut),
             view_state: Default::default(),
+            order_votes: Default::default(),
             last_proposed_view: 0,
             last_proposal_at: Timestamp::ZERO,
             reputation: Reputation::default(),
@@ -129,6 +132,9 @@ impl Ordering {
             OrderingMessage::Segment(segment) => self.handle_segment(sender, *segment),
             OrderingMessage::Proposal(proposal) => self.handle_proposal(sender, *proposal),
             OrderingMessage::Vote(vote) => self.handle_vote(sender, vote),
+            OrderingMessage::OrderVote { epoch, block } => {
+                self.handle_order_vote(sender, epoch, block)
+            }
             OrderingMessage::Timeout(timeout, certificates) => {
                 self.handle_timeout(sender, timeout, &certificates)
             }
@@ -205,7 +211,7 @@ impl Stage for Ordering {
         (self.now, self.wake_time) = (now, Timestamp::MAX);
         self.update_committees();
         // A proposal or vote is on every request's path, so it leaves before the other steps run.
-        if self.is_voting() && (self.try_propose() || self.try_vote()) {
+        if self.is_voting() && (self.try_order_vote() || self.try_propose() || self.try_vote()) {
             outbox.append(&mut self.effects);
             return Some(now);
         }
