@@ -229,6 +229,13 @@ impl Checker {
                 }
                 Ok(())
             }
+            Effect::Broadcast(
+                _,
+                PeerMessage::Ordering(OrderingMessage::OrderVote { block, .. }),
+            ) => {
+                self.commit_voters.entry((*block, *block)).or_default().insert(operator);
+                Ok(())
+            }
             Effect::Report(_, report) => self.check_report(report),
             _ => Ok(()),
         }
@@ -259,8 +266,8 @@ impl Checker {
     fn check_commit_rule(&self, id: BlockId) -> Result<(), Violation> {
         let required_count = QUORUM_SIZE - usize::from(self.adversary.is_some());
         let mut chains = self.commit_voters.range((id, BlockId::GENESIS)..);
-        let has_two_chain = chains.any(|(_, voters)| voters.len() >= required_count);
-        require!(has_two_chain, CommitRule, "executes {id:?} without QCs in consecutive views");
+        let has_quorum = chains.any(|(_, voters)| voters.len() >= required_count);
+        require!(has_quorum, CommitRule, "executes {id:?} without order votes or a two-chain");
         Ok(())
     }
 

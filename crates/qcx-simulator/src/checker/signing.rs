@@ -23,6 +23,7 @@ pub(super) struct Signer {
     votes: BTreeMap<View, VoteStatement>,
     proposals: BTreeMap<View, BlockId>,
     timeout_view: View,
+    order_vote_view: View,
     unsynced: BTreeMap<u64, Option<VotingState>>,
     durable: Option<VotingState>,
     statement_count: u64,
@@ -83,8 +84,12 @@ impl Signer {
             }
             OrderingMessage::Timeout(timeout, _) => {
                 let timeout = timeout.statement;
-                let locked_view =
-                    self.votes.range(..=timeout.view).map(|(_, vote)| vote.parent.view).max();
+                let locked_view = self
+                    .votes
+                    .range(..=timeout.view)
+                    .map(|(_, vote)| vote.parent.view)
+                    .max()
+                    .max(Some(self.order_vote_view));
                 require!(
                     Some(timeout.high_qc_view) >= locked_view,
                     Equivocation,
@@ -92,6 +97,18 @@ impl Signer {
                 );
                 self.timeout_view = self.timeout_view.max(timeout.view);
                 self.check_durable(disk, "timeout", timeout.view, get_voted_view)
+            }
+            OrderingMessage::OrderVote { block, .. } => {
+                require!(
+                    block.view > self.timeout_view,
+                    Equivocation,
+                    "an order vote for {block:?} follows a timeout of view {}",
+                    self.timeout_view
+                );
+                self.order_vote_view = self.order_vote_view.max(block.view);
+                self.check_durable(disk, "order vote", block.view, |state| {
+                    state.safety.one_chain_view()
+                })
             }
             OrderingMessage::Proposal(proposal) => {
                 self.check_proposal(disk, proposal.block.compute_id())
