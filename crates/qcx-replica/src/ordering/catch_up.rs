@@ -42,10 +42,9 @@ pub(super) struct CatchUp {
     fetch: Option<ChainFetch>,
     /// The second peer that was asked for the current fetch.
     backup_source: Option<OperatorId>,
-    /// The peer that sent the last useful reply.
-    latest_source: Option<OperatorId>,
-    /// The replies that `latest_source` sent ahead of their requests, by first height.
-    early_replies: BTreeMap<Height, Vec<Arc<CertifiedBlock>>>,
+    /// Each peer's replies that came ahead of their requests, by first height. The peer does not
+    /// send them again, so they are kept across a change of source.
+    early_replies: [BTreeMap<Height, Vec<Arc<CertifiedBlock>>>; OPERATOR_COUNT],
     /// The height after the last reply that connected to the chain.
     cursor: Height,
     /// The highest block that the QCs of such replies commit.
@@ -61,8 +60,7 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn reset_cursor(&mut self) {
         (self.cursor, self.commit_target) = (0, None);
-        self.latest_source = None;
-        self.early_replies.clear();
+        self.early_replies.iter_mut().for_each(BTreeMap::clear);
     }
 
     fn store_early_reply(
@@ -71,12 +69,10 @@ impl CatchUp {
         first_height: Height,
         blocks: &[Arc<CertifiedBlock>],
     ) {
-        self.early_replies.retain(|&height, _| height >= self.cursor);
-        if self.latest_source == Some(sender)
-            && !blocks.is_empty()
-            && self.early_replies.len() < MAX_UNREQUESTED_REPLY_COUNT
-        {
-            self.early_replies.insert(first_height, blocks.to_vec());
+        let replies = &mut self.early_replies[sender.index()];
+        replies.retain(|&height, _| height >= self.cursor);
+        if self.cursor > 0 && !blocks.is_empty() && replies.len() < MAX_UNREQUESTED_REPLY_COUNT {
+            replies.insert(first_height, blocks.to_vec());
         }
     }
 }
@@ -165,9 +161,7 @@ impl Ordering {
     }
 
     fn apply_early_reply(&mut self, source: OperatorId, first_height: Height) {
-        if self.catch_up.latest_source == Some(source)
-            && let Some(blocks) = self.catch_up.early_replies.remove(&first_height)
-        {
+        if let Some(blocks) = self.catch_up.early_replies[source.index()].remove(&first_height) {
             if let Err(error) = self.handle_chain(source, first_height, &blocks)
                 && !error.may_be_honest()
             {
@@ -275,9 +269,6 @@ impl Ordering {
             self.catch_up.source_costs[sender.index()] =
                 (self.now - fetch.sent_at + MIN_REPLY_COST) / delivered_count as u32;
             self.catch_up.fetch = None;
-            if self.catch_up.latest_source.replace(sender) != Some(sender) {
-                self.catch_up.early_replies.clear();
-            }
         } else if fetch.source == sender {
             self.catch_up.source_costs[sender.index()] = Duration::MAX;
             (self.catch_up.fetch, self.catch_up.cursor) = (None, 0);
