@@ -46,7 +46,7 @@ impl Default for FrontendConfig {
             call_limit: RateLimit { per_second: 20_000, burst: 50_000 },
             shedding_backlog_events: 100_000,
             max_backlog_events: 300_000,
-            target_queue_delay_ms: const { NonZeroU32::new(500).unwrap() },
+            target_queue_delay_ms: const { NonZeroU32::new(350).unwrap() },
             max_requests_per_poll: 32_768,
             max_logins: 1_000_000,
             max_invalid_signatures: 8,

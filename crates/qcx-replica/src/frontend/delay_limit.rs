@@ -8,20 +8,21 @@ use qcx_protocol::Timestamp;
 use std::time::Duration;
 
 /// The queue delay, as a fraction of the target, at which one sender may use the whole drain rate.
-const SHEDDING_DELAY: f64 = 0.3;
+/// A lower value keeps refusing a load just below capacity after an overload.
+const SHEDDING_DELAY: f64 = 0.55;
 /// The further delay that divides the threshold by 10. Whole blocks leave the backlog at once, so a
 /// steeper slope would alternate between admitting and refusing every sender.
-const DELAY_PER_DECADE: f64 = 0.26;
+const DELAY_PER_DECADE: f64 = 0.17;
 /// The threshold stays above this fraction of the drain rate when an overload starts.
 const INITIAL_FLOOR: f64 = 0.002;
 /// The floor falls this fast while the delay exceeds the target, and rises as fast otherwise.
 const FLOOR_DECADES_PER_SECOND: f64 = 0.7;
 const MAX_FLOOR_DECADES: f64 = 4.0;
 /// An overload starts when the relative delay has exceeded this for `ENTRY_DURATION`.
-const OVERLOAD_DELAY: f64 = 0.7;
+const OVERLOAD_DELAY: f64 = 0.8;
 const ENTRY_DURATION: Duration = Duration::from_millis(100);
-/// An overload ends after this time without a queue, which exceeds the SDK's longest backoff.
-const EXIT_DURATION: Duration = Duration::from_secs(2);
+/// An overload ends after this time without a queue, which is the SDK's longest backoff.
+const EXIT_DURATION: Duration = Duration::from_secs(1);
 /// A smaller backlog is never shed.
 const MIN_BACKLOG_EVENTS: u64 = 2_000;
 const MAX_BASE_DELAY: Duration = Duration::from_secs(1);
@@ -83,18 +84,19 @@ impl DelayLimit {
         let step = elapsed.min(self.target_delay).as_secs_f64() * FLOOR_DECADES_PER_SECOND;
         let step = if is_overloaded && delay > 1.0 { step } else { -step };
         self.floor_decades = (self.floor_decades + step).clamp(0.0, MAX_FLOOR_DECADES);
-        let is_late = sample.age > self.base_delay + self.target_delay.mul_f64(SHEDDING_DELAY);
+        // On a slow network, the latency under ordinary load is up to twice the base delay.
+        let margin = self.base_delay.div_duration_f64(self.target_delay);
+        let is_excessive = delay > OVERLOAD_DELAY + margin
+            && sample.age > self.base_delay + self.target_delay.mul_f64(SHEDDING_DELAY);
         self.state = match self.state {
-            LoadState::Overloaded { last_queued_at } if now >= last_queued_at + EXIT_DURATION => {
-                LoadState::Normal
-            }
             LoadState::Overloaded { .. } if delay > SHEDDING_DELAY => {
                 LoadState::Overloaded { last_queued_at: now }
             }
-            LoadState::Normal if is_late && delay > OVERLOAD_DELAY => {
-                LoadState::Excessive { since: now }
+            LoadState::Overloaded { last_queued_at } if now >= last_queued_at + EXIT_DURATION => {
+                LoadState::Normal
             }
-            LoadState::Excessive { .. } if !is_late || delay <= OVERLOAD_DELAY => LoadState::Normal,
+            LoadState::Normal if is_excessive => LoadState::Excessive { since: now },
+            LoadState::Excessive { .. } if !is_excessive => LoadState::Normal,
             LoadState::Excessive { since } if now >= since + ENTRY_DURATION => {
                 LoadState::Overloaded { last_queued_at: now }
             }
@@ -119,8 +121,13 @@ impl DelayLimit {
 
     /// Returns the largest admitted score of an order.
     pub fn compute_threshold(&self, backlog: u64, now: Timestamp) -> f64 {
-        if let LoadState::Overloaded { last_queued_at } = self.state
-            && now < last_queued_at + EXIT_DURATION
+        let is_active = match self.state {
+            LoadState::Normal => false,
+            LoadState::Excessive { since } => now >= since + ENTRY_DURATION,
+            LoadState::Overloaded { .. } => true,
+        };
+        if is_active
+            && now < self.last_batch_at + EXIT_DURATION
             && let delay @ SHEDDING_DELAY.. = self.compute_relative_delay(backlog)
         {
             let fraction = 0.1f64.powf((delay - SHEDDING_DELAY) / DELAY_PER_DECADE);
@@ -147,7 +154,7 @@ mod tests {
 
     impl QueueModel {
         fn new(capacity: f64) -> Self {
-            let limit = DelayLimit::new(Duration::from_millis(500));
+            let limit = DelayLimit::new(Duration::from_millis(350));
             Self { limit, capacity, backlog: 0.0, now: Timestamp::ZERO }
         }
 
@@ -177,7 +184,7 @@ mod tests {
             let mut model = QueueModel::new(capacity);
             model.run_senders(&[(sender_count, 2.0 * capacity / sender_count)], 1000);
             let seconds = model.backlog / capacity;
-            assert!((0.1..0.7).contains(&seconds), "{seconds} s with {sender_count} senders");
+            assert!((0.1..0.5).contains(&seconds), "{seconds} s with {sender_count} senders");
             model.run_senders(&[(1.0, capacity / 2.0)], 200);
             assert!(matches!(model.limit.state, LoadState::Normal));
         }
