@@ -26,5 +26,12 @@ archived read therefore fails with `WouldBlock` while a background task fetches 
 resumable. Empty local marker files list what is archived, so a restart needs no request to the archive.
 Without them, an outage at start would look like a gap of the whole history.
 
+One name per segment made restarts grow with history. The stores took 0.8 ms, 75 ms and 2.1 to 3.0 s to open
+a directory of 100, 10,000 and 300,000 segments; the peak seals about 10,000 a day. One shared directory
+listing would only divide that by five, and loading it in the background would still delay readiness. A
+listing file now replaces 512 consecutive markers. Its name gives its heights, so it is read only at the
+first lookup there. The same counts, archived, take 1, 2 and 8 ms. A new disk still lists the whole
+archive once, in 5 s for 300,000 files.
+
 Backup and restore were run once against moto's S3 server, and gave identical files. The archive uses the
 same upload and read code, but has been run only against a directory.
