@@ -3,7 +3,7 @@
 ## Problem
 
 The target is less than 1 ms added at p99 at 20,000 events/s. In the first `qcx-lab gateway` run, FIX
-delivered 2,200 events/s and REST 17,700. All runs shared a 32-vCPU machine with other jobs, at load
+delivered 2,200 events/s and REST 17,700. The first runs shared a 32-vCPU machine with other jobs, at load
 averages of 12 to 62. The SDK's own p99 ranged from 6 to 948 ms, so each run has a concurrent SDK probe.
 The target is still missed; [gateway.md](../docs/gateway.md) has the current figures.
 
@@ -11,9 +11,9 @@ The target is still missed; [gateway.md](../docs/gateway.md) has the current fig
 
 | Change | Measured alone | Kept |
 | --- | --- | --- |
-| FIX sessions in memory. The engine's file store makes several `tokio::fs` calls per message, each through the blocking pool. | From 2,600–3,200 to 16,400–17,100 events/s, and from 960 to 58–77 µs of CPU per event, in three runs each. | As `fix.in_memory_sessions`; off, because a restart resets the sessions. |
+| FIX sessions in memory. The engine's file store makes several `tokio::fs` calls per message, each through the blocking pool. | From 2,600–3,200 to 16,400–17,100 events/s, and from 960 to 58–77 µs of CPU per event, in three runs each. | Replaced by [a durable store](gateway-fix-engine.md#the-message-store). |
 | Fsync only the ID bindings, in a write-ahead log. Commit the fjall store every 100 ms, with sorted big-endian keys. Skip lists had been 13% of the profile, mostly before the send. | WebSocket p50 above the probe: from 3.6–3.9 ms (two runs with an undisturbed probe median) to 1.5–1.9 ms (seven runs). | Yes |
-| 2 runtime threads instead of 4 | 118 instead of 147 µs per event, and 1.7 instead of 2.6 ms above the probe at p50. With 1 thread: 93 µs and 2.1 ms. One run each. | Yes |
+| 2 runtime threads instead of 4 | 118 instead of 147 µs per event, and 1.7 instead of 2.6 ms above the probe at p50. With 1 thread: 93 µs and 2.1 ms. One run each. | Until the lock was divided; see below. |
 | 4 MiB memtables instead of the default | WebSocket p99 of 77, 44 and 40 ms against 11, 17 and 12 ms, alternating. | No |
 | `MIMALLOC_PURGE_DELAY=-1` | No gain in one run. | No |
 | No fsync, in the first design (commit 26f7074) | Not distinguishable from noise in one run. | No |
@@ -21,13 +21,41 @@ The target is still missed; [gateway.md](../docs/gateway.md) has the current fig
 The memtable guess came from fjall's source, which frees a flushed memtable and fsyncs its manifest under
 a lock that reads need. Smaller memtables made the tail worse, probably because they fsync more often.
 
+## On separate machines
+
+With the nodes on their own machines and the gateway on a slower one, REST and FIX fell behind at 20,000
+events/s although no thread was saturated. The profile was flat: no function had over 7%, apart from two
+of the scheduler's. Timers showed the cause. The one order lock was held for about 70% of the time, and
+admission held it twice as long with three threads as with one.
+
+Latencies are p50 / p99 in ms, from single runs of 5 s unless stated. The probe had about 17 / 27.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| The FIX store, separate keyspaces for requests, orders and history, and no tombstone for a key that one batch inserts and removes (not measured separately) | WebSocket 34 / 125; FIX 3,300 events/s | 24 / 45; 19,400 events/s | Yes |
+| Fewer allocations in FIX and JSON, market data on its own thread, and routes built once instead of per connection (not measured separately) | WebSocket 24 / 45; FIX 74 / 305 | 19 / 41; 170 / 358, with the same CPU per event | Yes, but no gain was shown |
+| 4 threads instead of 2, with one lock | FIX 19,600 events/s | 15,100 events/s | No |
+| A lock and a change buffer per account, 4 threads | WebSocket 31 / 92; REST 512 / 914; FIX 13,800 events/s | 22 / 36; 29 / 67; 23 / 95 | Yes |
+| Then 4 threads instead of 2 | WebSocket 20 / 31; REST 39 / 226; FIX 23 / 156 | 22 / 36; 29 / 67; 23 / 95 | Yes |
+| Free memtables outside fjall's lock, after a timer showed a stall of 128 ms. Three alternating FIX runs of 35 s. | p99 above the probe's by 55, 91 and 48 | by 28, 17 and 17 | Yes |
+| Nice 19 for the commit, compaction and market data threads. Three alternating WebSocket runs of 15 s. | p99 above the probe's by 88, 19 and 20 | by 14, 17 and 18 | No; within noise, as the probe itself had 183 in the first run |
+
 ## What remains
 
-- Each new ID is looked up in the store under the order lock, so a store stall stops all clients. A Bloom
-  filter for IDs and an index of open orders by client order ID would take the store off that path. That
-  this causes the tail is a hypothesis.
-- About half of the CPU time is in the kernel, mostly for waking threads: a request passes a runtime
-  thread, the log writer, the SDK's thread and a runtime thread again. One thread that drives `ClientCore`
-  and the sockets would remove most of these.
-- REST needs one connection per request in flight, and the benchmark opens them during a stall. The
-  reasons for the longer tails of REST and FIX were not isolated.
+Time from a request's admission until it is passed to the SDK, over WebSocket at 20,000 events/s, in
+three windows of 3 s:
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| With the fsync | 1.3 to 1.5 | 5.9 to 10.6 |
+| One fsync in that run | 0.5 | 3.1 to 3.9 |
+| Without the fsync, in an experimental build | 0.07 to 0.12 | 2.9 to 3.1 |
+| One fsync on the idle machine | 0.15 | 0.31 |
+
+- The fsync of the client order ID is the largest single cost: a request waits for the rest of the
+  previous group and then for its own. Sending before it would let a repetition execute twice, so there is no
+  switch. An event that carried a hash of the ID would let the gateway rebuild lost bindings from the
+  feed, and take the fsync off the path. That needs a protocol change and was not built.
+- Without the fsync, one handoff between threads still took 3 ms at p99, and a request has four. These
+  machines cannot resolve 1 ms. One thread for the sockets and `ClientCore` would avoid the handoffs, but
+  one runtime thread carried only 14,600 FIX events/s.

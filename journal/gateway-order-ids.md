@@ -19,13 +19,20 @@ One path then serves first answers, repetitions, maker fills, the WebSocket drop
 the bindings need to be durable: everything else is recomputed, with the same ExecIDs.
 
 `tests/rest.test.js` kills the gateway eight times, and one node, under 32 concurrent senders. In three
-runs of about 1,050 orders, 28 to 54 were stored but unanswered; none was duplicated or lost. A power
-loss was not tested.
+runs of about 1,050 orders, 28 to 54 were stored but unanswered; none was duplicated or lost. A one-off test cut
+the gateway machine's power three times under a FIX client, which repeated its unanswered orders and its
+last 500 each time. All 48,018 orders were acknowledged, the venue held exactly that many, and every Logon
+had a higher sequence number than any earlier message.
 
 Pruning scans the store four times per retention period and deletes under the account's lock. A
 compaction filter would need no scan, but it cannot see whether an order is open or a FIX client has had
 a report. The first version broke the console, which asks for an account's latest updates by index and
 would have reconnected forever on an idle account; hence `skip_pruned`.
+
+In one run of 255 s at 20,000 FIX events/s, with 50 s of history and no retention of expired IDs, the
+directory grew by 16 MB/s for two minutes and then varied between 1.7 and 2.4 GB. p99 was 89 ms against the
+probe's 33. An earlier run with 20 s ended when the benchmark cancelled a filled order that had been
+pruned, and got `unknown_order` as designed.
 
 ## Mistakes found by rereading the first version
 
