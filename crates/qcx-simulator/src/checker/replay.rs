@@ -18,7 +18,7 @@ pub(crate) struct Replay<'a> {
     statistics: &'a mut Statistics,
     shards: Vec<ReferenceShard>,
     /// The released requests that carry each event number.
-    requests: BTreeMap<(ShardId, EventId), Vec<SignedRequest>>,
+    requests: BTreeMap<(ShardId, EventId), BTreeMap<Digest, SignedRequest>>,
     /// Deposits minus withdrawals. The workload gives an asset the same ID in every shard.
     supplies: BTreeMap<AssetId, i128>,
     /// The debits without a credit, by source, destination and index.
@@ -41,7 +41,7 @@ impl<'a> Replay<'a> {
         for request in &batch.block.requests {
             for event in &request.events {
                 let id = (request.shard, get_event_id(request.account, event));
-                self.requests.entry(id).or_default().push(request.clone());
+                self.requests.entry(id).or_default().insert(request.digest(), request.clone());
             }
         }
         let mut shard_records = vec![Vec::new(); self.shards.len()];
@@ -87,12 +87,21 @@ impl<'a> Replay<'a> {
         // A skipped record has no sequence number, so any state of the batch can justify it.
         loop {
             expected.extend(self.shards[usize::from(shard.0)].advance_time(time));
+            let reference = &self.shards[usize::from(shard.0)];
+            let get_requests =
+                |account, event: &Event| self.requests.get(&(shard, get_event_id(account, event)));
             denials.retain(|(account, event, digest)| {
-                self.list_authorized_requests(shard, *account, event).any(|other| other == *digest)
+                (get_requests(*account, event).and_then(|requests| requests.get(digest)))
+                    .is_none_or(|request| {
+                        reference.is_authorized(self.genesis, request, &event.action)
+                    })
             });
             let Some((sequence, (account, event, outcome))) = executions.pop_first() else { break };
             let is_authorized =
-                self.list_authorized_requests(shard, account, &event).next().is_some();
+                get_requests(account, &event).into_iter().flatten().any(|(_, request)| {
+                    request.events.contains(&event)
+                        && reference.is_authorized(self.genesis, request, &event.action)
+                });
             require!(is_authorized, Authorization, "account {account} executed {event:?}");
             let execution = self.shards[usize::from(shard.0)].execute_event(account, &event);
             let result =
@@ -110,19 +119,6 @@ impl<'a> Replay<'a> {
         notifications.sort_by_key(|(account, _)| *account);
         require!(notifications == expected, Matching, "{notifications:?}; expected {expected:?}");
         Ok(())
-    }
-
-    fn list_authorized_requests(
-        &self,
-        shard: ShardId,
-        account: AccountId,
-        event: &Event,
-    ) -> impl Iterator<Item = Digest> {
-        let reference = &self.shards[usize::from(shard.0)];
-        (self.requests.get(&(shard, get_event_id(account, event))).into_iter().flatten())
-            .filter(|request| request.events.contains(event))
-            .filter(|request| reference.is_authorized(self.genesis, request, &event.action))
-            .map(SignedRequest::digest)
     }
 
     fn record_funds(
