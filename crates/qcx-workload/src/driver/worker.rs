@@ -5,7 +5,7 @@ use super::plan::ThreadPlan;
 use super::*;
 use qcx_client::*;
 use qcx_config::FileWatcher;
-use qcx_protocol::event::Event;
+use qcx_protocol::event::{Action, Event};
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_reference::SendInterval;
 use qcx_reference::log::ClientId;
@@ -28,6 +28,8 @@ pub struct OriginState {
     /// When a row last completed, or became the only pending one.
     pub last_progress_at: Timestamp,
     may_be_queueing: bool,
+    /// The rows that the SDK did not accept.
+    unsent_numbers: foldhash::HashSet<OrderNumber>,
 }
 
 impl OriginState {
@@ -150,6 +152,7 @@ impl<'a> Worker<'a> {
                     was_refused: false,
                     last_progress_at: Timestamp::ZERO,
                     may_be_queueing: false,
+                    unsent_numbers: Default::default(),
                 };
                 self.origins.insert((shard, plan.account), state);
             }
@@ -271,10 +274,17 @@ impl<'a> Worker<'a> {
         let is_repeated = state.highest_number >= Some(event.number);
         let is_sent_at_once = state.add_pending_row(event.number, max_requests_in_flight, now);
         let OriginState { client, origin, .. } = *state;
+        let number = event.number;
+        let has_unsent_target = matches!(event.action, Action::Cancel { target, .. } if state.unsent_numbers.remove(&target));
         let is_sent_at_once = is_sent_at_once
             && self.driver.core(client).list_connected_operators(origin.shard).len() >= QUORUM;
         let send_lag_us = to_latency_us(now - scheduled_at);
         let sample = EventSample { send_lag_us, ..EventSample::new(row_index) };
+        // No trader cancels an order that it could not submit.
+        if has_unsent_target {
+            self.count_refusal("TargetNotSent");
+            return self.complete_row(EventSample { is_refused: true, ..sample });
+        }
         let pending = PendingRow { sample, scheduled_at, refusers: OperatorSet::EMPTY };
         let (is_chained, can_overtake) = (!is_repeated, !self.context.options.is_ordered);
         let options = SubmitOptions { is_chained, can_overtake, ..SubmitOptions::default() };
@@ -287,6 +297,7 @@ impl<'a> Worker<'a> {
             }
             Err(InputError::TooManyPending(_)) => {
                 self.count_refusal("TooManyPending");
+                self.get_origin_mut((origin.shard, origin.account)).unsent_numbers.insert(number);
                 self.complete_row(EventSample { is_refused: true, ..sample });
             }
             Err(error) => {
