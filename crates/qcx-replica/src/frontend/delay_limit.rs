@@ -3,21 +3,24 @@
 //! The drain rate equals the capacity only under a standing queue. So the threshold applies once
 //! batches are late, and a burst after an idle period or during a stall is not refused.
 
-use super::rate::RateEstimator;
+use super::rate::{RateEstimator, compute_decay};
 use qcx_protocol::Timestamp;
 use std::time::Duration;
 
 /// The queue delay, as a fraction of the target, at which one sender may use the whole drain rate.
 /// A lower value keeps refusing a load just below capacity after an overload.
 const SHEDDING_DELAY: f64 = 0.55;
-/// The further delay that divides the threshold by 10. Whole blocks leave the backlog at once, so a
-/// steeper slope would alternate between admitting and refusing every sender.
+/// The further delay that divides the threshold by 10.
 const DELAY_PER_DECADE: f64 = 0.17;
-/// The threshold stays above this fraction of the drain rate when an overload starts.
-const INITIAL_FLOOR: f64 = 0.002;
-/// The floor falls this fast while the delay exceeds the target, and rises as fast otherwise.
+/// The threshold is at most this far below the drain rate when an overload starts.
+const INITIAL_FLOOR_DECADES: f64 = 2.7;
+/// The floor falls this fast while the delay exceeds `FLOOR_DELAY`, and rises as fast otherwise.
 const FLOOR_DECADES_PER_SECOND: f64 = 0.7;
+const FLOOR_DELAY: f64 = 1.15;
 const MAX_FLOOR_DECADES: f64 = 4.0;
+/// The threshold exceeds its recent mean by at most this. Otherwise heavy senders would empty their
+/// queues whenever a block leaves the backlog.
+const MAX_RISE_DECADES: f64 = 0.5;
 /// An overload starts when the relative delay has exceeded this for `ENTRY_DURATION`.
 const OVERLOAD_DELAY: f64 = 0.8;
 const ENTRY_DURATION: Duration = Duration::from_millis(100);
@@ -50,8 +53,10 @@ pub struct DelayLimit {
     /// The least age of recent batches, which is the commit latency without a queue.
     base_delay: Duration,
     last_batch_at: Timestamp,
-    /// How far the floor is below `INITIAL_FLOOR`. It shields light senders from brief slowdowns.
+    /// How far the floor is below its initial value. It shields light senders from brief slowdowns.
     floor_decades: f64,
+    /// The moving average of `compute_decades`.
+    mean_decades: f64,
     state: LoadState,
 }
 
@@ -82,8 +87,10 @@ impl DelayLimit {
         self.busy_rate.record_events(busy_time.min(self.target_delay).as_micros() as u64 + 1, now);
         let delay = self.compute_relative_delay(sample.backlog);
         let step = elapsed.min(self.target_delay).as_secs_f64() * FLOOR_DECADES_PER_SECOND;
-        let step = if is_overloaded && delay > 1.0 { step } else { -step };
+        let step = if is_overloaded && delay > FLOOR_DELAY { step } else { -step };
         self.floor_decades = (self.floor_decades + step).clamp(0.0, MAX_FLOOR_DECADES);
+        let decades = self.compute_decades(delay);
+        self.mean_decades = decades + (self.mean_decades - decades) * compute_decay(elapsed);
         // On a slow network, the latency under ordinary load is up to twice the base delay.
         let margin = self.base_delay.div_duration_f64(self.target_delay);
         let is_excessive = delay > OVERLOAD_DELAY + margin
@@ -119,6 +126,12 @@ impl DelayLimit {
         seconds / self.target_delay.as_secs_f64()
     }
 
+    /// Returns how far the threshold is below the drain rate, in powers of ten.
+    fn compute_decades(&self, delay: f64) -> f64 {
+        ((delay - SHEDDING_DELAY) / DELAY_PER_DECADE)
+            .clamp(0.0, INITIAL_FLOOR_DECADES + self.floor_decades)
+    }
+
     /// Returns the largest admitted score of an order.
     pub fn compute_threshold(&self, backlog: u64, now: Timestamp) -> f64 {
         let is_active = match self.state {
@@ -126,15 +139,12 @@ impl DelayLimit {
             LoadState::Excessive { since } => now >= since + ENTRY_DURATION,
             LoadState::Overloaded { .. } => true,
         };
-        if is_active
-            && now < self.last_batch_at + EXIT_DURATION
-            && let delay @ SHEDDING_DELAY.. = self.compute_relative_delay(backlog)
-        {
-            let fraction = 0.1f64.powf((delay - SHEDDING_DELAY) / DELAY_PER_DECADE);
-            return self.get_drain_rate()
-                * fraction.max(INITIAL_FLOOR * 0.1f64.powf(self.floor_decades));
+        if !is_active || now >= self.last_batch_at + EXIT_DURATION {
+            return f64::INFINITY;
         }
-        f64::INFINITY
+        let decades = self.compute_decades(self.compute_relative_delay(backlog));
+        let decades = decades.max(self.mean_decades - MAX_RISE_DECADES);
+        if decades > 0.0 { self.get_drain_rate() * 0.1f64.powf(decades) } else { f64::INFINITY }
     }
 }
 
