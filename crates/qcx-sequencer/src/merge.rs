@@ -138,13 +138,15 @@ impl MergeState {
     }
 
     fn release_requests(&mut self) -> Vec<RequestKey> {
-        let horizon = self.horizon.max(select_second_smallest(self.watermarks));
+        // After the clocks step back, the logs are incomplete between this time and the horizon.
+        let complete_until = select_second_smallest(self.watermarks);
+        let horizon = self.horizon.max(complete_until);
         self.horizon = horizon;
         let mut released = Vec::new();
         let mut next_deadline = Timestamp::MAX;
         self.pending.retain(|key, timestamps| {
             let fair_time = select_second_smallest(*timestamps);
-            if fair_time <= horizon {
+            if fair_time <= complete_until {
                 released.push((fair_time, *key));
                 return false;
             }

@@ -112,3 +112,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn timestamps_below_the_horizon_wait_for_three_logs_after_the_clocks_step_back() {
+    let [first, second] =
+        [1, 2].map(|byte| RequestKey { digest: Digest([byte; 32]), expires_at: Timestamp(900) });
+    let mut sequencer = Sequencer::default();
+    let mut commit_segment = |author: usize, entries: &[(RequestKey, u64)], watermark| {
+        let entries = entries.iter().map(|&(key, time)| Entry { key, timestamp: Timestamp(time) });
+        let segment = Segment::new(0, entries.collect(), Timestamp(watermark), None);
+        sequencer.apply_segment(OperatorId::ALL[author], &segment);
+        sequencer.release_requests()
+    };
+    for (author, watermark) in [500, 10].into_iter().flat_map(|time| (0..4).zip([time; 4])) {
+        commit_segment(author, &[], watermark);
+    }
+    let honest_entries = [(first, 11), (second, 12)];
+    commit_segment(0, &[(second, 12)], 12);
+    assert_eq!(commit_segment(1, &honest_entries, 12), []);
+    assert_eq!(commit_segment(2, &honest_entries, 12), [first, second]);
+}

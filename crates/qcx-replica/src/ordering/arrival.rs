@@ -171,11 +171,10 @@ impl Ordering {
             return own_log.can_seal();
         }
         let (watermark, clock_offset) = (own_log.watermark(), *clock_offset);
-        let deadlines = [self.chain.sequencer.next_deadline(), self.arrival.execution_deadline];
         let horizon = self.chain.sequencer.horizon();
-        let deadline = (deadlines.into_iter().flatten())
-            .filter(|&deadline| deadline > watermark.max(horizon))
-            .min();
+        let execution_deadline = self.arrival.execution_deadline.filter(|&time| time > horizon);
+        let deadlines = [self.chain.sequencer.next_deadline(), execution_deadline];
+        let deadline = deadlines.into_iter().flatten().filter(|&time| time > watermark).min();
         let Some(local_deadline) = deadline.map(|deadline| deadline - clock_offset) else {
             return false;
         };

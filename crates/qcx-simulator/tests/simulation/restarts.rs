@@ -185,7 +185,7 @@ fn late_detection_of_a_rollback_discards_the_queued_timeout() -> TestResult {
     simulation.finish().map(drop)
 }
 
-/// Only odd views get a QC, so node 0's old segments are certified and do not commit.
+/// Only odd views get a QC, and no order vote arrives. So node 0's old segments do not commit.
 #[test]
 fn restarted_log_continues_from_certified_segments_before_they_commit() -> TestResult {
     let mut simulation = start_simulation(9)?;
@@ -194,7 +194,7 @@ fn restarted_log_continues_from_certified_segments_before_they_commit() -> TestR
     let incarnations = proposed_incarnations.clone();
     simulation.set_message_filter(move |_, _, message| {
         let PeerMessage::Ordering(OrderingMessage::Proposal(proposal)) = message else {
-            return true;
+            return !matches!(message, PeerMessage::Ordering(OrderingMessage::OrderVote { .. }));
         };
         let segments = proposal.block.extensions[0].iter();
         incarnations.borrow_mut().extend(segments.map(|segment| segment.incarnation()));
