@@ -105,6 +105,21 @@ looks the same to its peers, so its views would fail. If the liar then withholds
 needs that replica's log. So the quota gives way when the horizon stalls. A block above 256 MiB was not
 reproduced; the pool's byte limit is argued, not measured.
 
+The quota has a cost. On real processes at 10,000 events/s, one run each, p99 was 12 ms healthy, 16 ms
+under attack without the quota, and 63 ms with it. Disk use was 236, 341 and 283 bytes per event. The likely
+cause is the burst at the end of each debt. A smaller overdraft for logs has not been measured.
+
+## Thirty thousand seeds
+
+Each seed ran under all 30 strategies. The build skipped the verification of signatures that the same
+thread had made, which left the step counts of four compared seeds unchanged.
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 7, `forge` | Every request was `TooFarAhead`. | The SDK took the upper median of four clocks: an honest one that was an hour ahead, beside the liar's. A liar that misled only clients could make this permanent. | The lower median. |
+| 27560, `censor` | **B executed before A**, although every honest log had A first. | All clocks stepped back in a restart, so new timestamps were below the horizon. The liar's log and one honest log then released B. | A release needs three *current* watermarks. |
+| 6292, 14150 | A was reported as overtaken and never executed. | The check was wrong: the committed horizon had expired A before it was logged. | The check exempts exactly those entries. |
+
 ## Narrowing the race window
 
 We emulated an SDK that delays its copies, by changing the trader's link delays. The honest operators
