@@ -120,6 +120,9 @@ thread had made, which left the step counts of four compared seeds unchanged.
 | 27560, `censor` | **B executed before A**, although every honest log had A first. | All clocks stepped back in a restart, so new timestamps were below the horizon. The liar's log and one honest log then released B. | A release needs three *current* watermarks. |
 | 6292, 14150 | A was reported as overtaken and never executed. | The check was wrong: the committed horizon had expired A before it was logged. | The check exempts exactly those entries. |
 
+The sequencer's model check required a release as soon as the highest past horizon reached a request. A liar
+that lowers its watermark looks like an honest log that stepped back, so it now uses the current watermarks.
+
 ## Narrowing the race window
 
 We emulated an SDK that delays its copies, by changing the trader's link delays. The honest operators

@@ -20,6 +20,7 @@ const KEYS: [RequestKey; 2] = [
 struct State {
     sequencer: Sequencer,
     clocks: [Timestamp; HONEST_COUNT],
+    liar_watermark: Timestamp,
     /// Indexed by request, then by honest replica.
     arrivals: [[Option<Timestamp>; HONEST_COUNT]; 2],
     released: Vec<RequestKey>,
@@ -35,6 +36,8 @@ impl State {
             for &request in requests {
                 next.arrivals[request][author.index()].get_or_insert(timestamp);
             }
+        } else {
+            next.liar_watermark = timestamp;
         }
         next
     }
@@ -46,11 +49,14 @@ impl State {
         let is_in_range = self.clocks.iter().any(|&clock| clock <= horizon)
             && self.clocks.iter().any(|&clock| clock >= horizon);
         assert!(is_in_range, "the horizon is outside the honest clocks in {next:?}");
+        // A liar that lowers its watermark can delay a release only until every honest log reaches it.
+        let slowest_clock = self.clocks.into_iter().fold(Timestamp::MAX, Timestamp::min);
+        let complete_until = horizon.min(slowest_clock.max(self.liar_watermark));
         for (key, arrivals) in KEYS.iter().zip(self.arrivals) {
             let due_count = arrivals
                 .iter()
                 .flatten()
-                .filter(|&&time| time <= horizon.min(key.expires_at))
+                .filter(|&&time| time <= complete_until.min(key.expires_at))
                 .count();
             let is_due = due_count >= 2 && key.expires_at >= self.sequencer.horizon();
             assert!(!is_due || next.released.contains(key), "{key:?} is withheld in {next:?}");
@@ -103,7 +109,7 @@ fn releases_are_fair_unique_authentic_and_prompt() {
     while let Some(state) = stack.pop() {
         state.check_releases();
         stack.extend(state.list_successors().into_iter().filter(
-            |State { sequencer, clocks, arrivals, released }| {
+            |State { sequencer, clocks, arrivals, released, .. }| {
                 visited.insert(codec::encode(&(sequencer, clocks, arrivals, released)))
             },
         ));
