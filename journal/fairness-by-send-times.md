@@ -25,6 +25,10 @@ Overtakes beyond 2 ms under `reorder`, in alternating runs. The last three rows 
   its core just after `epoll_wait`. The fifth row had none.
 - TCP sometimes merges queued packets and keeps the last one's time, so a busy connection can still be late.
 
+The product has the fifth row's design, but only for a read that is over 1 ms late. A prompt frontend then
+holds no watermark back and reads with one system call. Each sleep costs one more. A record gets the time of
+its last byte, or a client could reserve a position with a header. This version has not been timed.
+
 ## Chaos runs
 
 A 30-minute run reported 169,169 overtakes. In 200 s of the same seed there were 29,576:

@@ -87,6 +87,9 @@ pub struct NetworkConfig {
     /// A busy frontend reads its clients at most this often, so that signature batches fill and
     /// senders need not wake it. An idle one reads at once.
     pub client_read_interval_us: u64,
+    /// Whether a request that is read over 1 ms late gets the kernel's receive time as its
+    /// timestamp; see journal/fairness-by-send-times.md.
+    pub kernel_timestamps: bool,
     /// A client with this much unsent data is disconnected.
     pub max_client_unsent_bytes: usize,
     /// Above this sum over all clients, those with the most unsent data are disconnected.
@@ -105,6 +108,7 @@ impl Default for NetworkConfig {
             client_handshake_timeout_ms: 10_000,
             client_idle_timeout_ms: 60_000,
             client_read_interval_us: 500,
+            kernel_timestamps: true,
             max_client_unsent_bytes: 128 << 20,
             max_total_client_unsent_bytes: 1 << 30,
             peer_timeout_ms: 1_000,

@@ -13,6 +13,7 @@
 //! All accesses are sequentially consistent, so of two concurrent steps 2, at least one sees the
 //! other side's step 1. The argument does not depend on how clock reads are ordered across cores.
 
+use crate::read_progress::ReadProgress;
 use qcx_protocol::Timestamp;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -39,6 +40,8 @@ impl SharedTime {
 }
 
 pub(crate) struct Intake {
+    /// Per frontend.
+    pub read_progress: Box<[ReadProgress]>,
     /// No watermark exceeds this time.
     promised: SharedTime,
     /// Per frontend: undelivered requests have later timestamps. `Timestamp::MAX` if it has none.
@@ -51,6 +54,7 @@ impl Intake {
     pub fn new(frontend_count: usize, group_count: usize) -> Self {
         let create_slots = |count| (0..count).map(|_| SharedTime::new(Timestamp::MAX)).collect();
         Self {
+            read_progress: (0..frontend_count).map(|_| ReadProgress::default()).collect(),
             promised: SharedTime::new(Timestamp::ZERO),
             lower_bounds: create_slots(frontend_count),
             stalled_watermarks: create_slots(group_count),
@@ -59,8 +63,9 @@ impl Intake {
 
     /// Returns the smallest timestamp that the frontend may assign until `finish_batch`.
     pub fn begin_batch(&self, frontend_index: usize, now: Timestamp) -> Timestamp {
-        self.lower_bounds[frontend_index].store(now);
-        self.promised.load().max(now) + TICK
+        let lower_bound = now.min(self.read_progress[frontend_index].get_deadline());
+        self.lower_bounds[frontend_index].store(lower_bound);
+        self.promised.load().max(lower_bound) + TICK
     }
 
     /// Call after pushing the batch. Returns the indexes of the groups whose thread to wake.
@@ -74,15 +79,22 @@ impl Intake {
     /// The result holds once the caller has drained its mailbox after this call. It may be below
     /// an earlier result, which stays valid.
     pub fn compute_watermark(&self, now: Timestamp) -> Timestamp {
-        self.promised.0.fetch_max(now.0, SeqCst);
-        self.load_lower_bound().min(now)
+        let watermark = self.limit_watermark(now);
+        self.promised.0.fetch_max(watermark.0, SeqCst);
+        self.load_lower_bound().min(watermark)
     }
 
     /// Requests a wake-up for when the watermark can exceed `watermark`; `None` cancels the
     /// request. Returns whether it already can, in which case the caller must not sleep.
     pub fn watch_watermark(&self, group_index: usize, watermark: Option<Timestamp>) -> bool {
         self.stalled_watermarks[group_index].store(watermark.unwrap_or(Timestamp::MAX));
-        watermark.is_some_and(|watermark| watermark < self.load_lower_bound())
+        watermark.is_some_and(|watermark| {
+            watermark < self.load_lower_bound().min(self.limit_watermark(watermark + TICK))
+        })
+    }
+
+    fn limit_watermark(&self, watermark: Timestamp) -> Timestamp {
+        self.read_progress.iter().fold(watermark, |limit, progress| progress.limit_watermark(limit))
     }
 
     fn load_lower_bound(&self) -> Timestamp {

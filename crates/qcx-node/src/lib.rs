@@ -26,6 +26,7 @@ mod node;
 mod ordering_thread;
 mod peers;
 mod process;
+mod read_progress;
 mod router;
 mod shared;
 mod stage_thread;

@@ -108,6 +108,22 @@ impl<T> Inbox<T> {
         Ok(())
     }
 
+    /// Like `wait`, and calls `on_wake` before it consumes any socket event.
+    pub fn wait_and_notify(
+        &mut self,
+        deadline: Timestamp,
+        on_wake: impl FnOnce(),
+    ) -> io::Result<()> {
+        let sleeper = (deadline != Timestamp::ZERO).then(|| Sleeper::Polling(self.poller.waker()));
+        if self.begin_wait(sleeper) {
+            self.poller.wait_for_readiness(deadline)?;
+        }
+        on_wake();
+        self.poller.wait(Some(Timestamp::ZERO))?;
+        self.end_wait();
+        Ok(())
+    }
+
     /// Waits for the mailbox only, so that socket events wake nobody.
     pub fn wait_for_items(&mut self, timeout: Duration) {
         if self.begin_wait(Some(Sleeper::Parked(thread::current()))) {

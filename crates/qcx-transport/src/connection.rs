@@ -5,16 +5,22 @@ use crate::{TlsAcceptor, TlsConnector, TransportError};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use nix::sys::socket::{self, ControlMessageOwned, MsgFlags};
+use nix::sys::time::TimeSpec;
 use qcx_protocol::{PublicKey, codec};
 use rustix::net::sockopt;
 use serde::Serialize;
 use std::cell::RefCell;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSliceMut, Read, Write};
 use std::net::{Shutdown, SocketAddr};
-use std::time::Duration;
+use std::os::fd::AsRawFd;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// The most bytes that one system call transfers.
 const IO_CHUNK_BYTES: usize = 256 * 1024;
+/// Its last two bytes are the size of the record's payload.
+const RECORD_HEADER_BYTES: usize = 5;
+const PEEK_BYTES: usize = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
@@ -151,6 +157,44 @@ impl Connection {
                 }
             }
             Ok(total_size)
+        })
+    }
+
+    /// Makes the kernel timestamp incoming packets, for `receive_record`.
+    pub fn enable_timestamps(&self) -> io::Result<()> {
+        Ok(socket::setsockopt(&self.socket, socket::sockopt::ReceiveTimestampns, &true)?)
+    }
+
+    /// Like `receive`, for one TLS record. Also returns how long ago the last byte that it read
+    /// arrived, or zero if that is unknown.
+    pub fn receive_record(&mut self) -> Result<(usize, Duration), TransportError> {
+        let mut prefix = [0; PEEK_BYTES];
+        let Ok(peeked_size @ RECORD_HEADER_BYTES..) = self.socket.peek(&mut prefix) else {
+            return Ok((self.receive(PEEK_BYTES)?, Duration::ZERO));
+        };
+        let record_size =
+            RECORD_HEADER_BYTES + usize::from(u16::from_be_bytes([prefix[3], prefix[4]]));
+        CIPHERTEXT.with_borrow_mut(|ciphertext| {
+            let mut slices = [IoSliceMut::new(&mut ciphertext[..record_size])];
+            let (descriptor, mut control) = (self.socket.as_raw_fd(), nix::cmsg_space!(TimeSpec));
+            let message = socket::recvmsg::<()>(
+                descriptor,
+                &mut slices,
+                Some(&mut control),
+                MsgFlags::empty(),
+            )
+            .map_err(io::Error::from)?;
+            let age = match message.cmsgs().into_iter().flatten().next() {
+                Some(ControlMessageOwned::ScmTimestampns(time)) => {
+                    (UNIX_EPOCH + Duration::from(time)).elapsed().unwrap_or_default()
+                }
+                _ => Duration::ZERO,
+            };
+            let size = message.bytes;
+            self.is_readable =
+                peeked_size > size || peeked_size == PEEK_BYTES || self.is_read_closed;
+            self.decrypt_records(&ciphertext[..size])?;
+            Ok((size, age))
         })
     }
 

@@ -25,5 +25,5 @@ pub use connection::{Connection, ConnectionLimits};
 pub use dialer::Dialer;
 pub use error::TransportError;
 pub use pacer::ReadPacer;
-pub use poller::Poller;
+pub use poller::{Poller, has_pending_events};
 pub use tls::{TlsAcceptor, TlsConnector, TlsIdentity};

@@ -6,6 +6,7 @@ use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use qcx_protocol::Timestamp;
+use rustix::event::{self, PollFd, PollFlags};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -15,6 +16,11 @@ use std::time::Duration;
 const TIMER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 const EVENT_CAPACITY: usize = 4096;
+
+/// Whether a `wait` of the registry's poller would return at once. Any thread may call this.
+pub fn has_pending_events(registry: &Registry) -> bool {
+    event::poll(&mut [PollFd::new(registry, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
+}
 
 /// The two largest token values are reserved.
 pub struct Poller {
@@ -50,6 +56,24 @@ impl Poller {
     /// Blocks until a socket event, a wake-up or `deadline`; it may also return earlier. A past
     /// deadline, such as `Timestamp::ZERO`, only collects the pending events.
     pub fn wait(&mut self, deadline: Option<Timestamp>) -> io::Result<()> {
+        let timeout = self.set_deadline(deadline)?;
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Like `wait`, but leaves the events pending.
+    pub fn wait_for_readiness(&mut self, deadline: Timestamp) -> io::Result<()> {
+        if self.set_deadline(Some(deadline))?.is_none() {
+            let mut descriptors = [PollFd::new(self.registry(), PollFlags::IN)];
+            rustix::io::retry_on_intr(|| event::poll(&mut descriptors, None))?;
+        }
+        Ok(())
+    }
+
+    /// Returns a zero timeout if `deadline` has passed, and otherwise arms the timer.
+    fn set_deadline(&mut self, deadline: Option<Timestamp>) -> io::Result<Option<Duration>> {
         let now = self.clock.now();
         let mut timeout = None;
         match deadline {
@@ -63,10 +87,7 @@ impl Poller {
             }
             _ => {}
         }
-        match self.poll.poll(&mut self.events, timeout) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
-            result => result,
-        }
+        Ok(timeout)
     }
 
     /// The socket events of the last `wait`.

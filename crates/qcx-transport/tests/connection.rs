@@ -176,3 +176,33 @@ fn poller_reaches_deadlines_before_and_after_its_armed_timer() {
         assert_eq!(poller.events().count(), 0);
     }
 }
+
+#[test]
+fn records_that_are_read_late_have_an_age_and_arrive_intact() {
+    let (mut loopback, delay) = (Loopback::new_anonymous(), Duration::from_millis(5));
+    loopback.ends[SERVER].enable_timestamps().unwrap();
+    loopback.ends[CLIENT].queue_frame(b"first").unwrap();
+    loopback.receive_frame(usize::MAX).unwrap();
+    let Loopback { poller, clock, ends: [client, server] } = &mut loopback;
+    let (deadline, mut max_age) = (clock.now() + Duration::from_secs(60), Duration::ZERO);
+    // The kernel enables its timestamps asynchronously.
+    while max_age < delay {
+        let frames = [1, 20_000, 3].map(|size| vec![7; size]);
+        for frame in &frames {
+            client.queue_frame(frame).and_then(|()| client.flush()).unwrap();
+        }
+        std::thread::sleep(delay);
+        let mut received = Vec::new();
+        while received.len() < frames.len() {
+            assert!(clock.now() < deadline, "max_age is {max_age:?}");
+            poller.wait(Some(Timestamp::ZERO)).unwrap();
+            let events = poller.events().filter(|event| event.token().0 == SERVER);
+            events.for_each(|event| server.handle_event(event));
+            if server.is_readable() {
+                max_age = max_age.max(server.receive_record().unwrap().1);
+                received.extend(server.next_frame().unwrap().map(<[u8]>::to_vec));
+            }
+        }
+        assert!(received == frames);
+    }
+}

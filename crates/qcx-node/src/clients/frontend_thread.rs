@@ -47,6 +47,10 @@ pub(crate) fn run_frontend_thread(
     let mut next_eviction_at = Timestamp::ZERO;
     let mut pacer =
         ReadPacer::new(Duration::from_micros(shared.config.network.client_read_interval_us));
+    let progress = &shared.intake.read_progress[usize::from(index)];
+    if shared.config.network.kernel_timestamps {
+        progress.enable_tracking(inbox.poller.registry().try_clone()?);
+    }
     while !shared.lifecycle.is_stopped() {
         thread.send_results(&mut inbox)?;
         let read_delay = pacer.next_read_at() - shared.clock.now();
@@ -59,10 +63,7 @@ pub(crate) fn run_frontend_thread(
             next_eviction_at = now + EVICTION_INTERVAL;
             thread.clients.evict_clients(now);
         }
-        let has_work = thread.clients.has_input() || !thread.clients.disconnected.is_empty();
-        let deadline = thread.stage_deadline.min(next_eviction_at);
-        inbox.wait(Some(if has_work { Timestamp::ZERO } else { deadline }))?;
-        inbox.poller.events().for_each(|event| thread.clients.handle_event(event));
+        let polled_at = thread.wait_for_events(&mut inbox, next_eviction_at)?;
         // Results leave before new requests are read, so they wait for no signature verification,
         // and writing them does not hold back the intake watermark.
         thread.send_results(&mut inbox)?;
@@ -70,11 +71,37 @@ pub(crate) fn run_frontend_thread(
             pacer.record_read(shared.clock.now());
             thread.admit_requests()?;
         }
+        progress.record_read(polled_at);
+        Router::new(shared, Lane::Consensus).finish_intake_batch(index.into());
     }
     Ok(())
 }
 
 impl<'a> FrontendThread<'a> {
+    /// Returns a time before which every arrival has been reported.
+    fn wait_for_events(
+        &mut self,
+        inbox: &mut Inbox<FrontendCommand>,
+        deadline: Timestamp,
+    ) -> Result<Timestamp, NodeError> {
+        let has_work = self.clients.has_input() || !self.clients.disconnected.is_empty();
+        let deadline = if has_work { Timestamp::ZERO } else { deadline.min(self.stage_deadline) };
+        let mut polled_at = Timestamp::ZERO;
+        if self.shared.config.network.kernel_timestamps {
+            let progress = &self.shared.intake.read_progress[usize::from(self.index)];
+            progress.set_idle(!has_work);
+            Router::new(self.shared, Lane::Consensus).finish_intake_batch(self.index.into());
+            inbox.wait_and_notify(deadline, || {
+                progress.set_idle(false);
+                polled_at = self.shared.clock.now();
+            })?;
+        } else {
+            inbox.wait(Some(deadline))?;
+        }
+        inbox.poller.events().for_each(|event| self.clients.handle_event(event));
+        Ok(polled_at)
+    }
+
     fn send_results(&mut self, inbox: &mut Inbox<FrontendCommand>) -> Result<(), NodeError> {
         inbox.drain().for_each(|command| self.handle_command(command));
         if self.stage_deadline <= self.shared.clock.now() || !self.clients.disconnected.is_empty() {

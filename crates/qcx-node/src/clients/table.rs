@@ -18,6 +18,8 @@ use std::time::Duration;
 /// Large enough that the frontend stage sees its own overload and refuses requests explicitly.
 const MAX_READ_BYTES_PER_ITERATION: usize = 16 << 20;
 const MAX_READ_BYTES_PER_CLIENT: usize = 512 << 10;
+/// A late read takes this many records one by one, and the rest together.
+const MAX_TIMED_RECORD_COUNT: usize = 64;
 /// How long a closing connection has to receive its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -71,7 +73,10 @@ impl<'a> ClientTable<'a> {
     ) -> ConnectionId {
         let serial = self.next_serial;
         self.next_serial += 1;
-        let registration = connection.register(&self.registry, Token(serial as usize));
+        let mut registration = connection.register(&self.registry, Token(serial as usize));
+        if self.shared.config.network.kernel_timestamps {
+            registration = registration.and_then(|()| connection.enable_timestamps());
+        }
         let client = Client {
             connection,
             address_permit,
@@ -138,7 +143,7 @@ impl<'a> ClientTable<'a> {
         !self.read_queue.is_empty() && !self.shared.lifecycle.is_draining()
     }
 
-    /// Reads each readable client at most once, and passes each message with the time of its read.
+    /// Reads each readable client at most once, and passes each message with its receive time.
     pub fn receive_messages(
         &mut self,
         mut handle_message: impl FnMut(ConnectionId, ClientMessage, Timestamp),
@@ -165,30 +170,44 @@ impl<'a> ClientTable<'a> {
         else {
             return 0;
         };
-        let read_result = client.connection.receive(MAX_READ_BYTES_PER_CLIENT);
-        let read_at = self.shared.clock.now();
-        client.last_read_at = read_at;
+        let progress = &self.shared.intake.read_progress[usize::from(self.frontend_index)];
+        client.last_read_at = self.shared.clock.now();
+        let is_late = client.last_read_at > progress.get_deadline();
+        let (mut total_size, mut frame_error, mut read_result) = (0, None, Ok(()));
+        for record_index in 0..=MAX_TIMED_RECORD_COUNT {
+            let is_timed = is_late && record_index < MAX_TIMED_RECORD_COUNT;
+            let result = if is_timed {
+                client.connection.receive_record()
+            } else {
+                client
+                    .connection
+                    .receive(MAX_READ_BYTES_PER_CLIENT)
+                    .map(|size| (size, Duration::ZERO))
+            };
+            let (size, age) = result.as_ref().copied().unwrap_or_default();
+            let received_at = self.shared.clock.now() - age;
+            frame_error = client
+                .decode_messages(|message| handle_message(connection_id, message, received_at))
+                .err();
+            (total_size, read_result) = (total_size + size, result.map(drop));
+            let has_more = is_timed
+                && client.connection.is_readable()
+                && total_size < MAX_READ_BYTES_PER_CLIENT;
+            if !has_more || frame_error.is_some() || read_result.is_err() {
+                break;
+            }
+        }
         client.is_in_read_queue = client.connection.is_readable();
         if client.is_in_read_queue {
             self.read_queue.push_back(serial);
         }
-        let frame_error = loop {
-            match client.connection.next_frame().map(|frame| frame.map(codec::decode)) {
-                Ok(Some(Ok(message))) => handle_message(connection_id, message, read_at),
-                Ok(None) => break None,
-                Ok(Some(Err(error))) => {
-                    break Some(format!("frame is not a valid message: {error}"));
-                }
-                Err(error) => break Some(error.to_string()),
-            }
-        };
         if let Some(description) = frame_error {
             self.shared.client_metrics.invalid_frame_count.inc();
             self.close_with_error(serial, description);
         } else if let Err(error) = &read_result {
             self.remove_client(serial, error);
         }
-        read_result.unwrap_or(0)
+        total_size
     }
 
     /// Lets `queue_frames` write to the client's buffer, unless the connection has ended.
@@ -254,6 +273,19 @@ impl<'a> ClientTable<'a> {
 }
 
 impl Client {
+    fn decode_messages(
+        &mut self,
+        mut handle_message: impl FnMut(ClientMessage),
+    ) -> Result<(), String> {
+        while let Some(frame) = self.connection.next_frame().map_err(|error| error.to_string())? {
+            let message = codec::decode(frame);
+            handle_message(
+                message.map_err(|error| format!("frame is not a valid message: {error}"))?,
+            );
+        }
+        Ok(())
+    }
+
     fn flush(&mut self) -> Result<(), TransportError> {
         self.is_in_flush_queue = false;
         self.connection.flush()?;
