@@ -10,6 +10,9 @@ const FLOOD_CHAIN_BYTES_PER_SECOND: NonZeroU64 = NonZeroU64::new(16 << 20).unwra
 
 pub(crate) fn adjust_config(config: &mut SimulationConfig, strategy: Strategy) {
     config.client_count = config.client_count.max(COLLUDING_CLIENT + 1);
+    if strategy == Strategy::WithholdOrderVotes {
+        config.replica.ordering.min_compact_entry_count = 0;
+    }
     if strategy == Strategy::Flood {
         // Serving old blocks takes no simulated time, but at the default limit most of the real time.
         config.replica.history.chain_bytes_per_second = FLOOD_CHAIN_BYTES_PER_SECOND;

@@ -37,6 +37,8 @@ pub enum Strategy {
     WithholdProposal,
     /// Lets every replica but the next leader form its view's QC, and serves and certifies nothing
     WithholdQuorum,
+    /// Sends order votes and segments to one peer only, so the others fetch its compact proposals
+    WithholdOrderVotes,
     /// Complains about one honest leader, and gives only that leader requests and no proposals
     FrameLeader,
     /// Sends validly signed segments, votes, timeouts, fetches and requests that serve no purpose
@@ -125,6 +127,9 @@ impl Strategy {
             Self::ForkTail => box_all![TailFork::default()],
             Self::WithholdProposal => box_all![PartialDelivery::new(Withheld::Proposal)],
             Self::WithholdQuorum => box_all![PartialDelivery::new(Withheld::Quorum)],
+            Self::WithholdOrderVotes => {
+                box_all![PartialDelivery::new(Withheld::OrderVotesAndSegments)]
+            }
             Self::FrameLeader => box_all![
                 FalseLog::new(accuse_victim),
                 Injection::Periodic { request_count: 1, event_count: 1 },

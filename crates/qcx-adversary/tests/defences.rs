@@ -80,6 +80,7 @@ mod order_and_latency_hold_under {
         fork_tail: ForkTail ["premature timeouts", "forking proposals"];
         withhold_proposal: WithholdProposal ["withheld messages", "withheld receipts"];
         withhold_quorum: WithholdQuorum ["withheld messages", "withheld receipts"];
+        withhold_order_votes: WithholdOrderVotes ["withheld messages"];
         frame_leader: FrameLeader ["false complaints", "injected requests", "withheld messages"];
         flood: Flood ["padded segments", "injected requests", "flood messages"];
         inflate_blocks: InflateBlocks ["injected requests"];

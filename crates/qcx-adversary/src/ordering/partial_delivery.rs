@@ -13,6 +13,8 @@ pub enum Withheld {
     Quorum,
     /// Like `Proposal`. Also, only the victim can fetch requests, so its voters must fetch from it.
     ProposalAndRequests,
+    /// Only the victim gets order votes and segments, so the others must fetch a compact proposal.
+    OrderVotesAndSegments,
 }
 
 pub struct PartialDelivery {
@@ -33,6 +35,10 @@ impl PartialDelivery {
         context: &AttackContext,
     ) -> bool {
         match message {
+            _ if self.withheld == Withheld::OrderVotesAndSegments => {
+                matches!(message, OrderingMessage::OrderVote { .. } | OrderingMessage::Segment(_))
+                    && recipient != context.get_victim()
+            }
             OrderingMessage::Proposal(proposal) => {
                 let block = proposal.block.compute_id();
                 let statement = VoteStatement { block, ..proposal.parent_qc.statement };

@@ -6,4 +6,5 @@ mod monitoring;
 mod peers;
 mod raw_connection;
 mod startup;
+mod timestamps;
 mod trading;
