@@ -17,8 +17,8 @@ Only the last was built. The others were rejected by analysis.
 | Offered rate × hash of the request digest | Fair and consistent, but it breaks `after` chains at random, and every successor of a refused request is wasted. |
 | Offered rate × hash of account, shard and the 20 ms window of `expires_at` | Chosen. Runs of requests share a verdict, and no replica's clock is an input of the hash. |
 
-The threshold is a function of the current backlog alone. A controller with state would drift apart between
-replicas and frontends. Because a client chooses `expires_at`, it can reuse a favourable window, so the
+The threshold depends only on the backlog and the drain rate, which replicas and frontends see
+alike. Because a client chooses `expires_at`, it can reuse a favourable window, so the
 admitted rate is also capped at twice the threshold.
 
 The login attributes a request before verification. It has already proved that the connection holds the key,
@@ -35,6 +35,36 @@ model queue that drains 1,000,000. In the second second:
 
 The fair share of a heavy account is 180,000, and the backlog peaked at 132,151 events. This is a model in
 simulated time, not a cluster measurement.
+
+## Real processes
+
+The model hid three things. A fixed backlog limit is seconds of delay on a small machine. Whole blocks leave
+the backlog at once, about 100 ms of it under overload, so the threshold swung over several powers of ten. And
+a refused sender has a queue, which it emptied whenever the threshold was high.
+
+`--profile overload --threads 8` on 8 vCPUs at 340,000 events/s, or 400,000 where marked †. Each row adds to
+the one above, and the changes within a row were not timed separately. The hosts were shared, and one
+machine's capacity varied from 175,000 to 250,000. "Light" is below 10 events/s.
+
+| version | runs | goodput in 1,000/s | admitted p50, p99 in ms | timely cancels | light events refused |
+| --- | --- | --- | --- | --- | --- |
+| fixed limits | 7 | 128 to 215 | 707 to 1,062; 1,958 to 2,901 | 30 to 78% | 13 to 40% |
+| SDK window; the same curve scaled to 200 to 500 ms of drain rate † | 1 | 174 | 548; 1,560 | 64% | 31% |
+| a slope of 130 ms per decade from the drain rate, with a slowly falling floor | 1 | 176 | 466; 1,488 | 87% | 3.9% |
+| earlier start; one relay fetch at a time | 1 | 182 | 358; 1,416 | 92% | 4.1% |
+| the same with a target of 250 ms instead of 500 (rejected) | 1 | 153 | 201; 531 | 99.6% | 0 |
+| target of 350 ms | 3 | 179 to 191 | 274 to 303; 598 to 920 | 98.1 to 99.8% | 0 to 0.2% |
+| shedding from 55% of the target instead of 30% | 3 | 179 to 218 | 308 to 350; 710 to 1,174 | 96.2 to 99.6% | 0 to 0.9% |
+| bounded rise of the threshold | 3 | 161 to 229 | 287 to 300; 787 to 939 | 99.4 to 99.8% | 0 |
+
+- Shedding from 30% refused 1.6% of a load below capacity, probably because the preload had started an overload
+  that never ended.
+- The steeper curve that replaced it refused 18% of the light events on one hot shard, and 40% in a 30 s
+  overload. With the bounded rise it was 1 to 5% and none. The generator changed at the same time: it had been
+  cancelling orders that the SDK's full queue had refused, and those cancels had precedence.
+- A moving average of executed events underestimates the capacity after an idle period, and a unit test showed
+  a refused burst. The rate is now per busy time.
+- With two generator threads, the generator lagged by seconds and the nodes refused nothing.
 
 ## Wrong guesses
 

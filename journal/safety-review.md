@@ -42,7 +42,7 @@ Each has a test that failed before the fix.
 | The retry of an unchained event held back the account's chained events. | Only a retry within the chain does. |
 | A silent client connection was replaced after 6 to 8 s. | 1 to 1.5 s while a submission is pending. Doing the same for reads broke reads over slow links. |
 | A new client sent nothing with two reachable nodes. | Two clocks that agree within 500 ms suffice. |
-| 2,000 refused accounts caused 19,042 retries in 5 s, and 200 refused requests of one account caused 1,400 in 3 s. | A retry budget, and merged retries: under 400 and under 10, against scripted replicas. Not measured on a real overloaded cluster. |
+| 2,000 refused accounts caused 19,042 retries in 5 s, and 200 refused requests of one account caused 1,400 in 3 s. | A retry budget, and merged retries: under 400 and under 10, against scripted replicas. [admission-control.md](admission-control.md) has runs on real processes. |
 | A frame decoded to up to 32 times its size. | Decoding stops at an estimated 256 MiB for a peer and 64 MiB for a client, besides byte strings. |
 | A node could repeat a valid leaf or batch, and the client decoded every copy. | Repeated leaves are skipped, and a lookup reply is read only up to its honest size. |
 

@@ -31,12 +31,44 @@ kernel. Latency was still 7 to 10 loaded round trips. The first guess was TCP or
 A server sends about 450 bytes per event. By the message sizes, a third of that is log entries that the
 leader repeats in its proposal, on the critical path. Proposals that refer to segments were not tried.
 
-## Not fixed
+## Overload
 
-- The SDK searches and removes a pipeline's requests linearly. With a window of 16,384, a thread that
-  fell behind spent over 75% of its time there and did not recover: an 800,000/s run stalled.
-- Overload is metastable. In one 500,000/s run, a server's inbound traffic doubled to 123 MB/s, and
-  events were refused from the 16th second to the end. The cause was not confirmed.
+- The SDK searched and removed a pipeline's requests linearly. With a window of 16,384, a thread that
+  fell behind spent over 75% of its time there and did not recover: an 800,000/s run stalled. The requests
+  are now indexed. That run was not repeated.
+- Overload was metastable. In one 500,000/s run, a server's inbound traffic doubled to 123 MB/s, and
+  events were refused from the 16th second to the end. On smaller cells, the extra traffic was relay:
+  a node that shed more than its peers fetched the difference from all three. See
+  [admission-control.md](admission-control.md#real-processes).
+
+## Catch-up
+
+A wiped node fetched one reply of about 1.6 MB at a time. At 70,000 events/s it replayed only 1.5 times as
+fast as the group committed, and at 125,000 it did not vote within 30 s. A peer now sends three replies ahead
+of a sequential reader. Seconds until the node voted, with `--profile catch-up --fault wipe` on 8 vCPUs:
+
+| version | no added delay | `--rtt-ms 30` |
+| --- | --- | --- |
+| one reply at a time | 6.5, 6.2, 7.6 | 11.6, 13.4, 12.4, 12.3, 11.6 |
+| read-ahead, with early replies dropped at a change of source | 13.7 | 12.0, 12.1 |
+| read-ahead, with early replies kept per peer | 4.9, 6.4 | 6.4, 5.7 |
+
+The reader probes the other peers every second. In the second version it then requested a reply that it had
+dropped, the peer took that for an acknowledgement, and the fetch timed out.
+
+Four eight-core servers and one generator, `peak` with 1,000,000 resting orders and `--send-interval-us 4000`,
+one run each. The latencies are the slowest event, in ms.
+
+| fault | events/s | before | during | voted after |
+| --- | --- | --- | --- | --- |
+| wipe | 70,000 | 105 | 130 | 3 s |
+| wipe | 125,000 | 281 | 286 | 12 s |
+| one server cut off | 70,000 | 128 | 180 in that second, 186 later | |
+| one server cut off | 125,000 | 475 | 169 | |
+
+So the earlier 1,037 ms did not recur, and its cause is unknown. With a send interval of 1 ms, two of three
+runs degraded to seconds before any fault: the generator's streams to the servers lagged by different
+amounts, and most requests were relayed. Some receipts then took over 20 s, through history lookups.
 
 ## Bugs found
 
