@@ -16,8 +16,8 @@ trials on each of three 8-vCPU virtual machines:
 
 On a loop device without `discard`, the unlink had no visible effect.
 
-Recycling files was not built. Overwriting is hardly cheaper than writing a new file, merged index files
-have no successor of their size, and a recycled file would hold old frames with valid checksums.
+Checkpoints and index runs are now overwritten where a spare file of a similar size exists. Gradual truncation
+frees the rest, and archived segments.
 
 A peer's download or a backup may still read a removed file. Readers therefore hold a shared `flock`, and
 the last one frees such a file at once when it closes it.

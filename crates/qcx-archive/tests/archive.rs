@@ -83,7 +83,7 @@ fn old_history_moves_to_the_archive_and_stays_readable() {
     let auditor = ArchivedDisk::open_read_only(local.clone(), open_objects(&directory)).unwrap();
     let mut audited_history = HistoryStore::open_read_only(Arc::new(auditor)).unwrap();
     // The ten segments above the checkpoint stay local whatever the limit is.
-    for (retained_bytes, expected_count) in [(17_000_000, 14), (0, 10)] {
+    for (retained_bytes, expected_count) in [(16_500_000, 14), (0, 10)] {
         let mut history = start_archive(&local, &directory, retained_bytes);
         wait_until(|| count_local_segments(&local) == expected_count);
         assert_eq!(history.read_record(1).unwrap_err().kind(), ErrorKind::WouldBlock);
@@ -139,6 +139,7 @@ fn a_backup_is_incremental_and_restores_without_a_log() {
     restored.lose_power(1);
     restore_backup(&backup, &*restored).unwrap();
     let mut expected_names = source.list_files().unwrap();
+    assert_eq!(expected_names.remove(0), "0.checkpoint-spare");
     assert_eq!(expected_names.pop().unwrap(), qcx_storage::wal::LOG_FILE_NAME);
     assert_eq!(restored.list_files().unwrap(), expected_names);
     for name in expected_names {
