@@ -63,9 +63,9 @@ impl ThreadConfig {
         self.core_count.map_or_else(available_count, |count| count.get().into())
     }
 
-    /// Signature verification is about half of a node's work.
+    /// Client sockets are about a third of a node's work.
     pub(crate) fn get_frontend_count(&self) -> usize {
-        let derived_count = || (self.get_core_count() / 2).clamp(1, 16);
+        let derived_count = || self.get_core_count().div_ceil(3).min(16);
         self.frontend_count.map_or_else(derived_count, |count| count.get().into())
     }
 

@@ -118,6 +118,12 @@ impl Node {
         inboxes: GroupInboxes,
     ) -> Result<(), NodeError> {
         spawn_stage_thread(&self.shared, replica.log, inboxes.log, Lane::Consensus)?;
+        spawn_stage_thread(
+            &self.shared,
+            replica.verification,
+            inboxes.verification,
+            Lane::Consensus,
+        )?;
         spawn_stage_thread(&self.shared, replica.execution, inboxes.execution, Lane::Consensus)?;
         spawn_stage_thread(&self.shared, replica.history, inboxes.history, Lane::Bulk)?;
         spawn_stage_thread(&self.shared, replica.checkpoints, inboxes.checkpoints, Lane::Bulk)?;

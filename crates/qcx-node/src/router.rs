@@ -7,7 +7,7 @@ use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand, QuotaPermit, Recipients};
 use crate::shared::{GroupHandle, Shared};
 use qcx_protocol::{GroupId, codec};
-use qcx_replica::execution::ExecutionInput;
+use qcx_replica::execution::{ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput};
 
@@ -66,6 +66,13 @@ impl<'a> Router<'a> {
                 handle.ordering.push(OrderingCommand::Input(Delivery { input, permit }), wake_list);
             }
             ReplicaInput::Log(input) => handle.log.push(Delivery { input, permit }, wake_list),
+            ReplicaInput::Verification(input) => {
+                handle.verification.push(Delivery { input, permit }, wake_list)
+            }
+            // Only the next block needs them.
+            ReplicaInput::Execution(
+                input @ ExecutionInput::Peer(_, ExecutionMessage::Attestations(_)),
+            ) => handle.execution.push_deferred(Delivery { input, permit }),
             ReplicaInput::Execution(input) => {
                 if let ExecutionInput::Execute(block) = &input {
                     handle

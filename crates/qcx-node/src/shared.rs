@@ -12,7 +12,7 @@ use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand};
 use crate::router::Delivery;
 use prometheus::Histogram;
-use qcx_protocol::GroupId;
+use qcx_protocol::{GroupId, SignedRequest};
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendStatus;
@@ -42,6 +42,7 @@ pub(crate) struct GroupHandle {
     pub ordering: Arc<Mailbox<OrderingCommand>>,
     pub bulk: Arc<Mailbox<LinkCommand>>,
     pub log: Arc<Mailbox<Delivery<LogInput>>>,
+    pub verification: Arc<Mailbox<Delivery<Vec<SignedRequest>>>>,
     pub execution: Arc<Mailbox<Delivery<ExecutionInput>>>,
     pub history: Arc<Mailbox<Delivery<HistoryInput>>>,
     pub checkpoints: Arc<Mailbox<Delivery<CheckpointInput>>>,
@@ -56,6 +57,7 @@ pub(crate) struct GroupInboxes {
     pub ordering: Inbox<OrderingCommand>,
     pub bulk: Inbox<LinkCommand>,
     pub log: Inbox<Delivery<LogInput>>,
+    pub verification: Inbox<Delivery<Vec<SignedRequest>>>,
     pub execution: Inbox<Delivery<ExecutionInput>>,
     pub history: Inbox<Delivery<HistoryInput>>,
     pub checkpoints: Inbox<Delivery<CheckpointInput>>,
@@ -91,6 +93,7 @@ impl Shared {
             ordering: self.create_inbox("ordering", index)?,
             bulk: self.create_inbox("bulk", index)?,
             log: self.create_inbox("log", index)?,
+            verification: self.create_inbox("verification", index)?,
             execution: self.create_inbox("execution", index)?,
             history: self.create_inbox("history", index)?,
             checkpoints: self.create_inbox("checkpoint", index)?,
@@ -101,6 +104,7 @@ impl Shared {
             ordering: inboxes.ordering.mailbox.clone(),
             bulk: inboxes.bulk.mailbox.clone(),
             log: inboxes.log.mailbox.clone(),
+            verification: inboxes.verification.mailbox.clone(),
             execution: inboxes.execution.mailbox.clone(),
             history: inboxes.history.mailbox.clone(),
             checkpoints: inboxes.checkpoints.mailbox.clone(),

@@ -8,6 +8,8 @@ use crate::signature::{SignatureDomain, SignedBytes, Statement};
 use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub const MAX_EVENTS_PER_REQUEST: usize = 256;
@@ -97,13 +99,26 @@ pub enum RequestError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedRequest(Arc<ParsedRequest>);
 
-#[derive(Debug, PartialEq, Eq)]
+/// The fields that every stage reads share a cache line with the reference count.
+#[derive(Debug)]
+#[repr(C)]
 struct ParsedRequest {
+    /// 0 if unknown, 1 if the signature is invalid and 2 if it is valid.
+    verdict: AtomicU8,
+    first_signature_byte: u8,
     digest: Digest,
     request: Request,
     bytes: Box<[u8]>,
     shared_root: Option<Digest>,
 }
+
+impl PartialEq for ParsedRequest {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for ParsedRequest {}
 
 impl SignedRequest {
     pub fn sign(
@@ -166,11 +181,34 @@ impl SignedRequest {
         }
         check_size(&bytes)?;
         let digest = REQUEST_DOMAIN.hash_bytes(&bytes);
-        Ok(Self(Arc::new(ParsedRequest { digest, request, bytes, shared_root })))
+        let (verdict, first_signature_byte) = (AtomicU8::new(0), bytes[0]);
+        Ok(Self(Arc::new(ParsedRequest {
+            verdict,
+            first_signature_byte,
+            digest,
+            request,
+            bytes,
+            shared_root,
+        })))
     }
 
     pub fn digest(&self) -> Digest {
         self.0.digest
+    }
+
+    pub fn first_signature_byte(&self) -> u8 {
+        self.0.first_signature_byte
+    }
+
+    /// Whether the signature is valid, if that is known. Clones share it, and it is never encoded.
+    #[inline]
+    pub fn verdict(&self) -> Option<bool> {
+        self.0.verdict.load(Relaxed).checked_sub(1).map(|is_valid| is_valid == 1)
+    }
+
+    #[inline]
+    pub fn set_verdict(&self, is_valid: bool) {
+        self.0.verdict.store(1 + u8::from(is_valid), Relaxed);
     }
 
     pub fn as_bytes(&self) -> &[u8] {

@@ -1,6 +1,8 @@
 //! One operator's replica of a shard group, as a pipeline of sans-IO stages.
 //!
 //! ```text
+//!                   verification → peers' execution
+//!                        ↑
 //! client → frontend → ordering → execution → frontend → client
 //!                        ↕           ↓    ↘
 //!                   log_writer    history  checkpoints
@@ -22,6 +24,8 @@ pub mod replica;
 pub mod stage;
 mod status_reporter;
 mod transfer;
+pub mod verification;
+mod workers;
 
 pub use committees::SharedCommittees;
 pub use context::ReplicaContext;

@@ -6,8 +6,10 @@ use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInpu
 use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
 use crate::log_writer::{LogInput, LogRecord, LogWriter, VotingState};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
+use crate::verification::Verification;
 use crate::{ReplicaContext, Stage};
 use qcx_consensus::Certificates;
+use qcx_protocol::SignedRequest;
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_storage::{Disk, LogError, WriteAheadLog};
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,7 @@ pub enum ReplicaError {
 pub struct Replica {
     pub ordering: Box<dyn Stage<Input = OrderingInput>>,
     pub log: Box<dyn Stage<Input = LogInput>>,
+    pub verification: Box<dyn Stage<Input = Vec<SignedRequest>>>,
     pub execution: Box<dyn Stage<Input = ExecutionInput>>,
     pub history: Box<dyn Stage<Input = HistoryInput>>,
     pub checkpoints: Box<dyn Stage<Input = CheckpointInput>>,
@@ -92,6 +95,8 @@ impl Replica {
         let ordering_state = ordering_state.unwrap_or_default();
         let header = execution_state.as_ref().map(|state| state.header);
         let history = HistoryStage::open(context.clone(), config.history, disk, header)?;
+        let verification = Verification::new(&context, config.execution.worker_thread_count)
+            .map_err(ExecutionError::from)?;
         let execution = Execution::new(context.clone(), config.execution, execution_state)?;
         Ok(Self {
             ordering: Box::new(Ordering::new(
@@ -102,6 +107,7 @@ impl Replica {
                 seed,
             )),
             log: Box::new(log),
+            verification: Box::new(verification),
             execution: Box::new(execution),
             history: Box::new(history),
             checkpoints: Box::new(checkpoints),

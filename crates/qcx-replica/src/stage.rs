@@ -13,7 +13,7 @@ use crate::history::{HistoryInput, HistoryMessage};
 use crate::log_writer::LogInput;
 use crate::ordering::{OrderingInput, OrderingMessage};
 use qcx_protocol::message::NodeMessage;
-use qcx_protocol::{GroupId, OperatorId, Timestamp};
+use qcx_protocol::{GroupId, OperatorId, SignedRequest, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_PEER_FRAME_BYTES: usize = 256 * 1024 * 1024;
@@ -62,6 +62,7 @@ pub enum StageReport {
 pub enum ReplicaInput {
     Ordering(OrderingInput),
     Log(LogInput),
+    Verification(Vec<SignedRequest>),
     Execution(ExecutionInput),
     History(HistoryInput),
     Checkpoint(CheckpointInput),

@@ -30,16 +30,18 @@ pub enum StageKind {
     Execution,
     History,
     Checkpoints,
+    Verification,
 }
 
 impl StageKind {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Frontend,
         Self::Ordering,
         Self::Log,
         Self::Execution,
         Self::History,
         Self::Checkpoints,
+        Self::Verification,
     ];
 }
 
@@ -65,6 +67,7 @@ impl Input {
             Self::Frontend(..) => StageKind::Frontend,
             Self::Replica(ReplicaInput::Ordering(_)) => StageKind::Ordering,
             Self::Replica(ReplicaInput::Log(_)) => StageKind::Log,
+            Self::Replica(ReplicaInput::Verification(_)) => StageKind::Verification,
             Self::Replica(ReplicaInput::Execution(_)) => StageKind::Execution,
             Self::Replica(ReplicaInput::History(_)) => StageKind::History,
             Self::Replica(ReplicaInput::Checkpoint(_)) => StageKind::Checkpoints,
@@ -113,6 +116,7 @@ impl Process {
                 replica.ordering.handle(OrderingInput::IntakeWatermark(watermark), now, outbox);
                 replica.ordering.poll(now, outbox)
             }
+            StageKind::Verification => replica.verification.poll(now, outbox),
             StageKind::Log => replica.log.poll(now, outbox),
             StageKind::Execution => replica.execution.poll(now, outbox),
             StageKind::History => replica.history.poll(now, outbox),
@@ -128,6 +132,9 @@ impl Process {
             }
             Input::Replica(input) => match input {
                 ReplicaInput::Ordering(input) => replica.ordering.handle(input, now, outbox),
+                ReplicaInput::Verification(input) => {
+                    replica.verification.handle(input, now, outbox)
+                }
                 ReplicaInput::Log(input) => replica.log.handle(input, now, outbox),
                 ReplicaInput::Execution(input) => replica.execution.handle(input, now, outbox),
                 ReplicaInput::History(input) => replica.history.handle(input, now, outbox),

@@ -11,7 +11,7 @@ use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Larger writes would occupy the device long enough to delay the write-ahead log.
-pub const WRITE_SIZE: usize = 256 * 1024;
+pub const WRITE_SIZE: usize = 512 * 1024;
 
 /// Needs no checksum: a wrong location yields a frame that does not verify.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]

@@ -1,5 +1,6 @@
 //! Compares the index with an in-memory map.
 
+use qcx_storage::names::FileName;
 use qcx_storage::{Disk, HistoryIndex, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,7 +52,7 @@ fn merges_keep_every_key_and_bound_the_run_count() {
     let interleaved_heights = (1..1500).flat_map(|height| [height + 1500, height]);
     insert_heights(&mut index, interleaved_heights.chain([1500])).unwrap();
     assert_matches_model(&mut index);
-    assert!(disk.list_files().unwrap().len() < 50, "{disk:?}");
+    assert!(FileName::list_files(&*disk).unwrap().len() < 50, "{disk:?}");
 }
 
 #[test]
@@ -68,7 +69,7 @@ fn power_loss_and_corruption_only_shrink_the_indexed_heights() {
         };
         disk.clear_faults();
         assert_matches_model(&mut index);
-        disk.corrupt_byte(&disk.list_files().unwrap()[0], 20);
+        disk.corrupt_byte(&FileName::list_files(&*disk).unwrap()[0].to_string(), 20);
         assert_eq!(index.search_key(0, 1).unwrap(), None);
         insert_heights(&mut index, 1..END_HEIGHT).unwrap();
         assert_matches_model(&mut index);

@@ -8,9 +8,9 @@ mod replay;
 use crate::committees::read_stored_changes;
 use crate::execution::CertifiedBatch;
 use crate::history::{BatchError, decode_batch, verify_batch};
+use crate::verification::verify_requests;
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::signature::{SignatureDomain, verify_each};
 use qcx_protocol::{Amount, AssetId, CommitteeChain, Digest, Genesis, GroupId, Height, ShardId};
 use qcx_storage::names::FileName;
 use qcx_storage::{Disk, HistoryStore};
@@ -61,8 +61,6 @@ pub enum AuditError {
 pub enum Violation {
     #[error(transparent)]
     Batch(#[from] BatchError),
-    #[error("request {0} has an invalid signature")]
-    RequestSignature(Digest),
     #[error("the block does not extend the preceding block")]
     BrokenChain,
     #[error("the executed requests differ from the fair order of the arrival logs")]
@@ -142,25 +140,9 @@ fn verify_window(
     // Collected in two steps, so that the reported error is the one at the lowest height.
     let results: Vec<_> = records.into_par_iter().enumerate().map(verify_record).collect();
     let batches = results.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let requests: Vec<_> = (batches.iter().zip(first_height..))
-        .flat_map(|(batch, height)| {
-            batch.block.requests.iter().map(move |request| (height, request))
-        })
-        .collect();
-    let forgery = requests.par_chunks(SIGNATURE_BATCH_SIZE).find_map_first(|chunk| {
-        let items: Vec<_> = chunk.iter().map(|(_, request)| request.as_signed_bytes()).collect();
-        let verdicts = verify_each(
-            SignatureDomain::Request,
-            &committees.latest().cluster_id,
-            &items,
-            &mut rand::rng(),
-        );
-        verdicts.iter().position(|is_valid| !is_valid).map(|index| chunk[index])
-    });
-    match forgery {
-        Some((height, request)) => {
-            Err(Violation::RequestSignature(request.digest()).into_error(height))
-        }
-        None => Ok(batches),
-    }
+    // The replay would verify them too, but on fewer threads.
+    let requests: Vec<_> = batches.iter().flat_map(|batch| &batch.block.requests).collect();
+    let cluster_id = &committees.latest().cluster_id;
+    requests.par_chunks(SIGNATURE_BATCH_SIZE).for_each(|chunk| verify_requests(cluster_id, chunk));
+    Ok(batches)
 }

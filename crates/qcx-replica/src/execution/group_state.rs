@@ -4,6 +4,8 @@ use super::partition::{Partition, PartitionOutput, Scratch, ShardWork, split_sha
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
 use crate::ordering::CertifiedBlock;
+use crate::verification::RequestVerifier;
+use crate::workers::start_workers;
 use qcx_engine::{ShardEngine, Venue};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::MerkleTree;
@@ -12,12 +14,13 @@ use qcx_protocol::{
     Committee, Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp,
 };
 use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuildError};
 use std::sync::Arc;
 
 /// The engines of a group's shards and the latest header. It has no key, clock or I/O.
 pub struct GroupState {
     venue: Arc<Venue>,
+    cluster_id: Digest,
     group: GroupId,
     /// `None` at genesis.
     header: Option<Header>,
@@ -41,6 +44,7 @@ impl GroupState {
         let (venue, shards) = (Venue::new(genesis), genesis.list_shards(group));
         let venue_shards = (0..genesis.shard_groups.len() as u16).map(ShardId);
         Self {
+            cluster_id: genesis.compute_cluster_id(),
             group,
             header: None,
             engine_epoch: 0,
@@ -65,15 +69,9 @@ impl GroupState {
         thread_count: usize,
         min_events_per_thread: usize,
     ) -> Result<(), ThreadPoolBuildError> {
-        let thread_count = thread_count.min(self.engines.len().saturating_sub(1));
-        if thread_count > 0 {
-            let group = self.group;
-            let builder = ThreadPoolBuilder::new().num_threads(thread_count);
-            let builder = builder.thread_name(move |index| format!("execute-{group}-{index}"));
-            self.workers = Some(builder.build()?);
-            self.scratches.resize_with(thread_count + 1, Scratch::default);
-            self.min_events_per_thread = min_events_per_thread.max(1);
-        }
+        self.workers = start_workers("execute", self.group, thread_count)?;
+        self.scratches.resize_with(thread_count + 1, Scratch::default);
+        self.min_events_per_thread = min_events_per_thread.max(1);
         Ok(())
     }
 
@@ -90,6 +88,8 @@ impl GroupState {
             let committees: Arc<[Committee]> = committees.into();
             self.engines.iter_mut().for_each(|engine| engine.set_committees(committees.clone()));
         }
+        RequestVerifier { cluster_id: self.cluster_id, workers: self.workers.as_ref() }
+            .complete_verdicts(&block.requests);
         let event_count = self.distribute_requests(&block.requests);
         let thread_count =
             (event_count / self.min_events_per_thread).clamp(1, self.scratches.len());
@@ -114,15 +114,17 @@ impl GroupState {
         ExecutedBatch { header, tree, leaves, recipients, market_leaves, key_changes, event_count }
     }
 
-    /// Fills `work` and returns the number of events. A request for a shard of another group has no
-    /// effect here.
+    /// Fills `work` and returns the number of events. A request with an invalid signature, or for
+    /// a shard of another group, has no effect.
     fn distribute_requests(&mut self, requests: &[SignedRequest]) -> usize {
         for work in &mut self.work {
             work.request_indices.clear();
             work.event_count = 0;
         }
         for (request, request_index) in requests.iter().zip(0..) {
-            if let Some(engine_index) = self.find_engine_index(request.shard) {
+            if let Some(engine_index) = self.find_engine_index(request.shard)
+                && request.verdict() == Some(true)
+            {
                 let work = &mut self.work[engine_index];
                 work.request_indices.push(request_index);
                 work.event_count += request.events.len();

@@ -48,6 +48,8 @@ pub enum ExecutionMessage {
     Headers(Vec<SignedHeader>),
     /// Asks for `Headers` in this inclusive range, which the sender has executed.
     RequestHeaders { first_height: Height, last_height: Height },
+    /// Digests of requests whose signatures the sender knows to be valid.
+    Attestations(Vec<Digest>),
 }
 
 /// The results of one block. Honest replicas compute equal values.
@@ -80,7 +82,8 @@ pub struct CertifiedBatch {
 #[serde(default, deny_unknown_fields)]
 pub struct ExecutionConfig {
     /// Threads that execute the shards of a large block beside the stage's own thread. With 0, the
-    /// stage starts no thread. Results do not depend on this value.
+    /// stage starts no thread. The verification stage has as many.
+    /// Results do not depend on this value.
     pub worker_thread_count: usize,
     /// A block uses one thread for this many events, because a wake-up has a fixed cost.
     pub min_events_per_thread: usize,
@@ -110,6 +113,10 @@ pub struct ExecutionStatus {
     /// The group's state root at `executed_height`.
     pub state_root: Option<Digest>,
     pub executed_event_count: u64,
+    /// Requests that two peers verified instead of this replica.
+    pub attested_request_count: u64,
+    /// Requests that execution had to verify, because they had no verdict at commit.
+    pub late_verification_count: u64,
     pub answered_read_count: u64,
     /// Gauge.
     pub waiting_read_count: u64,

@@ -10,6 +10,7 @@ use crate::history::HistoryInput;
 use crate::ordering::{CertifiedBlock, CommittedBlock, OrderingInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
+use crate::verification::Attestations;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
@@ -40,7 +41,7 @@ pub enum ExecutionError {
     Committee(#[from] CertificateError),
     #[error("cannot restore the checkpoint: {0}")]
     Snapshot(#[from] SnapshotError),
-    #[error("cannot start the execution worker threads: {0}")]
+    #[error("cannot start the worker threads: {0}")]
     Workers(#[from] rayon::ThreadPoolBuildError),
 }
 
@@ -68,6 +69,7 @@ pub struct Execution {
     context: ReplicaContext,
     config: ExecutionConfig,
     state: GroupState,
+    attestations: Attestations,
     replay: Option<Replay>,
     certifier: Certifier,
     /// One for each pending header of `certifier`.
@@ -98,6 +100,7 @@ impl Execution {
             state.install_snapshot(snapshot)?;
         }
         Ok(Self {
+            attestations: Attestations::default(),
             replay: None,
             certifier: Certifier::new(context.clone(), state.height()),
             uncertified: VecDeque::new(),
@@ -170,6 +173,9 @@ impl Execution {
                 ExecutionMessage::Headers(headers) => {
                     self.certifier.add_peer_headers(sender, headers, now)?;
                 }
+                ExecutionMessage::Attestations(digests) => {
+                    self.attestations.insert_digests(sender, &digests)
+                }
                 ExecutionMessage::RequestHeaders { first_height, last_height } => {
                     self.retransmission.queue_request(sender, first_height, last_height);
                 }
@@ -207,6 +213,7 @@ impl Execution {
         if block.height > expected {
             return Err(ExecutionError::MissingBlock { expected, actual: block.height });
         }
+        self.apply_attestations(&block.certified);
         let chain = self.context.committees.get_chain();
         let committees = chain.list_committees(block.certified.certificate.statement.epoch)?;
         let batch = self.state.execute_block(&block.certified, committees, block.time);
@@ -236,6 +243,16 @@ impl Execution {
         self.uncertified.push_back(UncertifiedBatch { block: block.certified, batch, snapshot });
         self.compute_read_answers(outbox);
         Ok(())
+    }
+
+    fn apply_attestations(&mut self, block: &CertifiedBlock) {
+        for request in &block.requests {
+            if self.attestations.take_digest(&request.digest()) && request.verdict().is_none() {
+                request.set_verdict(true);
+                self.status.attested_request_count += 1;
+            }
+            self.status.late_verification_count += u64::from(request.verdict().is_none());
+        }
     }
 
     fn advance_replay(

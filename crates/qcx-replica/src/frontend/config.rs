@@ -27,6 +27,9 @@ pub struct FrontendConfig {
     pub max_logins: usize,
     /// The number of invalid request signatures at which a connection is closed.
     pub max_invalid_signatures: u32,
+    /// Requests of one frontend that may be in consensus before their signatures are verified.
+    /// With 0, every replica verifies every signature at intake.
+    pub max_deferred_requests: usize,
 }
 
 /// The parameters of a token bucket.
@@ -49,6 +52,7 @@ impl Default for FrontendConfig {
             target_queue_delay_ms: const { NonZeroU32::new(350).unwrap() },
             max_requests_per_poll: 32_768,
             max_logins: 1_000_000,
+            max_deferred_requests: 16_384,
             max_invalid_signatures: 8,
         }
     }

@@ -3,6 +3,7 @@
 
 mod admission;
 mod config;
+mod deferral;
 mod delay_limit;
 mod delivery;
 mod interface;

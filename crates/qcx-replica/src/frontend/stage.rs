@@ -2,6 +2,7 @@
 //! first, so that a login takes effect before the later messages of its connection.
 
 use super::admission::{Admission, Rank, Sender};
+use super::deferral::Deferral;
 use super::delivery::deliver_batch;
 use super::sessions::Sessions;
 use super::verifier::Verifier;
@@ -29,6 +30,7 @@ pub struct Frontend {
     sessions: Sessions,
     admission: Admission,
     verifier: Verifier,
+    deferral: Deferral,
     challenge_rng: ChaCha20Rng,
     /// The epoch that every open connection has been sent.
     announced_epoch: Epoch,
@@ -63,6 +65,7 @@ impl Frontend {
                 max_invalid_signatures: config.max_invalid_signatures,
                 rng,
             },
+            deferral: Deferral::default(),
             queued_logins: Vec::new(),
             queued_messages: Vec::new(),
             closed_connections: Vec::new(),
@@ -333,15 +336,42 @@ impl Frontend {
         }
     }
 
-    fn verify_and_forward(&mut self, submissions: Vec<Submission>, outbox: &mut Outbox) {
-        let items: Vec<_> = (submissions.iter())
+    /// Gives a verdict to each request that is not deferred.
+    fn verify_or_defer(&mut self, submissions: &[Submission], now: Timestamp) {
+        let max_count = self.config.max_deferred_requests;
+        let immediate: Vec<_> = submissions
+            .iter()
+            .filter(|Submission { connection, request, sender, .. }| {
+                !matches!(sender, Sender::Account(_))
+                    || !self.deferral.defer_request(*connection, request, max_count, now)
+            })
+            .collect();
+        let items: Vec<_> = (immediate.iter())
             .map(|submission| (submission.connection, submission.request.as_signed_bytes()))
             .collect();
         let verdicts =
             self.verifier.verify_signatures(SignatureDomain::Request, &items, &mut self.sessions);
+        for (submission, is_valid) in immediate.into_iter().zip(verdicts) {
+            submission.request.set_verdict(is_valid);
+            if let Sender::Account(account) = submission.sender {
+                self.deferral.record_verdict(account, is_valid);
+            }
+        }
+    }
+
+    fn refuse_deferred_failures(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        for (connection, request) in self.deferral.collect_failures(now) {
+            if let Some(session) = self.sessions.get_mut(connection) {
+                session.invalid_signature_count += 1;
+            }
+            self.refuse_request(connection, &request, RefusalCause::InvalidSignature, outbox);
+        }
+    }
+
+    fn forward_requests(&mut self, submissions: Vec<Submission>, outbox: &mut Outbox) {
         let mut admitted: BTreeMap<GroupId, Vec<AdmittedRequest>> = BTreeMap::new();
-        for (submission, is_valid) in submissions.into_iter().zip(verdicts) {
-            if !is_valid {
+        for submission in submissions {
+            if submission.request.verdict() == Some(false) {
                 self.revoke_admission(&submission, RefusalCause::InvalidSignature, outbox);
                 continue;
             }
@@ -409,10 +439,12 @@ impl Stage for Frontend {
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.admission.remove_idle_senders(now);
         self.process_logins(outbox);
+        self.refuse_deferred_failures(now, outbox);
         let mut submissions = self.process_messages(now, outbox);
         self.shed_load(&mut submissions, now, outbox);
         self.verify_approvals(&mut submissions, outbox);
-        self.verify_and_forward(submissions, outbox);
+        self.verify_or_defer(&submissions, now);
+        self.forward_requests(submissions, outbox);
         for connection in self.closed_connections.drain(..) {
             self.sessions.close(connection);
         }

@@ -55,7 +55,7 @@ impl Ordering {
         }
     }
 
-    /// Adds a verified request to the pool and to the arrival log, unless it is known.
+    /// Adds a request to the pool and to the arrival log, unless it is known.
     pub(super) fn log_request(&mut self, request: SignedRequest, received_at: Timestamp) {
         let key = RequestKey::from(&request);
         if self.chain.sequencer.is_settled(&key) {
@@ -65,6 +65,7 @@ impl Ordering {
         {
             self.arrival.own_log.append_entry(key, received_at + self.arrival.clock_offset);
             self.log_quota.credit_requests(1);
+            self.queue_for_verification(&request);
             self.queue_for_persistence(request);
         }
     }

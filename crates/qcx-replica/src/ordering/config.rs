@@ -11,6 +11,8 @@ pub struct OrderingConfig {
     /// Minimum time between two proposals while requests keep arriving. Each block costs every
     /// node a write to each of its active clients, so faster views only take CPU from orders.
     pub block_interval_us: u64,
+    /// Minimum time between two batches of the verification stage.
+    pub verification_interval_us: u64,
     /// A proposal with this many log entries names its segments by digest.
     pub min_compact_entry_count: usize,
     /// How long a request that a peer has logged may take to arrive from its client, before this
@@ -43,6 +45,7 @@ impl Default for OrderingConfig {
         Self {
             segment_interval_us: 500,
             block_interval_us: 1500,
+            verification_interval_us: 1000,
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
             order_votes: true,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 #[derive(Debug)]
 pub enum OrderingInput {
-    /// From a frontend: requests whose signatures it verified.
+    /// From a frontend: requests whose signatures it has verified or deferred.
     Admit(Vec<AdmittedRequest>),
     /// From the driver, before each `poll`: every admitted request with a `received_at` up to this
     /// time has been delivered. With idle frontends, it is the current time.

@@ -25,6 +25,7 @@ mod relay;
 mod relay_quota;
 mod repair;
 mod reporting;
+mod verification;
 mod view_change;
 mod voting;
 
@@ -55,6 +56,7 @@ pub struct Ordering {
     effects: Outbox,
 
     pool: pool::RequestPool,
+    verification: verification::VerificationQueue,
     arrival: arrival::Arrival,
     log_quota: log_quota::LogQuota,
     relay: relay::Relay,
@@ -95,6 +97,7 @@ impl Ordering {
             wake_time: Timestamp::MAX,
             effects: Outbox::new(),
             pool: Default::default(),
+            verification: Default::default(),
             arrival: arrival::Arrival::new(rng.next_u64(), snapshot.cut[operator.index()]),
             log_quota: Default::default(),
             relay: Default::default(),
@@ -230,6 +233,7 @@ impl Stage for Ordering {
                 self.prepare_commit();
             }
         }
+        self.poll_verification();
         self.poll_heartbeat();
         self.poll_reports();
         outbox.append(&mut self.effects);

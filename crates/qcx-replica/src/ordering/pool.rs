@@ -1,4 +1,4 @@
-//! The unreleased requests that this replica holds. An honest replica verified each of them.
+//! The unreleased requests that this replica holds.
 
 use foldhash::HashMap;
 use qcx_protocol::SignedRequest;

@@ -3,14 +3,15 @@
 use super::message::PeerError;
 use super::relay_quota::RelayQuota;
 use super::{Ordering, OrderingMessage};
+use crate::verification::verify_requests;
 use foldhash::{HashMap, HashSet};
-use qcx_protocol::signature::{SignatureDomain, verify_batch};
-use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{Digest, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
 use std::time::Duration;
 
 const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
+const MAX_INVALID_PER_REPLY: usize = 256;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
 /// From this pool size on, a request is fetched from one holder at a time.
 const CONGESTED_EVENT_COUNT: u64 = 10_000;
@@ -18,7 +19,7 @@ const CONGESTED_EVENT_COUNT: u64 = 10_000;
 #[derive(Clone, Copy)]
 struct Fetch {
     source: OperatorId,
-    /// A second peer holds the request too. One of the two is honest and has verified it.
+    /// A second peer holds the request too. One of the two is honest and has admitted it.
     is_vouched: bool,
     sent_at: Timestamp,
     /// No fetch is repeated, from any holder, before this time.
@@ -243,20 +244,38 @@ impl Ordering {
         if self.relay.quota.has_debt(sender) {
             self.relay.schedule_scan(self.now);
         }
-        let items: Vec<_> = unverified.iter().map(SignedRequest::as_signed_bytes).collect();
-        let cluster_id = &self.context.cluster_id;
-        if !verify_batch(SignatureDomain::Request, cluster_id, &items, &mut self.rng) {
-            return Err(PeerError::Malformed("logged request has an invalid signature"));
-        }
         let group = Some(self.context.group);
         if unverified.iter().any(|request| self.context.genesis.get_group(request.shard) != group) {
             return Err(PeerError::Malformed("logged request is for a shard of another group"));
         }
+        let skipped = self.verify_fetched_requests(sender, &unverified);
+        requests.retain(|request| !skipped.contains(&request.digest()));
         self.relay.relayed_count += requests.len() as u64;
         for (index, request) in (0..).zip(requests) {
             self.log_request(request, self.now + Duration::from_nanos(index));
         }
         Ok(())
+    }
+
+    /// An honest peer may have deferred an invalid signature, so such a request is logged too, at a
+    /// higher cost. Returns the requests that were skipped because too many others were invalid.
+    fn verify_fetched_requests(
+        &mut self,
+        sender: OperatorId,
+        requests: &[SignedRequest],
+    ) -> HashSet<Digest> {
+        let (mut batches, mut invalid_count) = (requests.chunks(MAX_INVALID_PER_REPLY), 0);
+        while invalid_count < MAX_INVALID_PER_REPLY
+            && let Some(batch) = batches.next()
+        {
+            verify_requests(&self.context.cluster_id, &Vec::from_iter(batch));
+            invalid_count +=
+                batch.iter().filter(|request| request.verdict() == Some(false)).count();
+        }
+        if invalid_count > 0 && self.relay.quota.charge_invalid_signatures(sender, invalid_count) {
+            self.reputation.start_complaint(sender, self.now);
+        }
+        batches.flatten().map(SignedRequest::digest).collect()
     }
 
     pub(super) fn serve_requests(

@@ -11,6 +11,8 @@ use std::time::Duration;
 /// In units, like the other constants. A unit is one event, or `BYTES_PER_UNIT` of a large request.
 const UNITS_PER_SECOND: f64 = 20_000.0;
 const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
+const UNITS_PER_INVALID_SIGNATURE: f64 = 16.0;
+const MAX_INVALID_REPLIES: f64 = 32.0;
 /// Bounds both the balance and the debt.
 const MAX_BALANCE: f64 = 100_000.0;
 const OVERDRAFT: f64 = 32_768.0;
@@ -22,6 +24,8 @@ struct PeerQuota {
     /// The units of bodies that are still accepted from the peer.
     body_allowance: f64,
     proposal_view: View,
+    /// Replies with an invalid signature. One is forgiven each second.
+    invalid_reply_count: f64,
 }
 
 impl PeerQuota {
@@ -42,7 +46,11 @@ impl RelayQuota {
 
     pub fn credit_time(&mut self, elapsed: Duration) {
         let unit_count = elapsed.as_secs_f64() * UNITS_PER_SECOND;
-        self.peers.iter_mut().for_each(|quota| quota.add_units(unit_count));
+        for quota in &mut self.peers {
+            quota.add_units(unit_count);
+            quota.invalid_reply_count =
+                (quota.invalid_reply_count - elapsed.as_secs_f64()).max(0.0);
+        }
     }
 
     /// Under load, the replicas admit different requests. Relays earn no credit, because a liar's
@@ -54,6 +62,14 @@ impl RelayQuota {
 
     pub fn charge_fetch(&mut self, peer: OperatorId) {
         self.peers[peer.index()].add_units(-1.0);
+    }
+
+    /// Returns whether `peer` has sent more such replies than a few cheating accounts explain.
+    pub fn charge_invalid_signatures(&mut self, peer: OperatorId, request_count: usize) -> bool {
+        let quota = &mut self.peers[peer.index()];
+        quota.add_units(-UNITS_PER_INVALID_SIGNATURE * request_count as f64);
+        quota.invalid_reply_count = (quota.invalid_reply_count + 1.0).min(MAX_INVALID_REPLIES);
+        quota.invalid_reply_count == MAX_INVALID_REPLIES
     }
 
     pub fn refund_fetch(&mut self, peer: OperatorId) {

@@ -38,7 +38,7 @@ fn a_complete_history_passes_and_one_with_a_gap_fails() {
 }
 
 #[test]
-fn reordering_is_detected_even_if_a_quorum_certified_it() {
+fn reordering_is_detected_even_if_a_quorum_executed_it() {
     let violation = find_violation(|chain, requests| {
         chain.append_block_with_arrivals(&requests, requests.iter().rev().cloned().collect());
     });
@@ -50,9 +50,11 @@ fn a_forged_request_is_detected_even_if_a_quorum_certified_it() {
     let violation = find_violation(|chain, requests| {
         let mut bytes = requests[0].as_bytes().to_vec();
         bytes[0] ^= 1;
-        chain.append_block(vec![SignedRequest::from_bytes(&bytes).unwrap()]);
+        let forged = SignedRequest::from_bytes(&bytes).unwrap();
+        forged.set_verdict(true);
+        chain.append_block(vec![forged]);
     });
-    assert!(matches!(violation, Violation::RequestSignature(_)));
+    assert!(matches!(violation, Violation::WrongHeader { .. }));
 }
 
 #[test]

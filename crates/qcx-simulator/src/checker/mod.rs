@@ -79,7 +79,10 @@ pub(crate) struct Checker {
     adversary: Option<OperatorId>,
     signers: [Signer; OPERATOR_COUNT],
     /// The honest voters of each block whose view directly follows its parent's, by parent.
+    /// Order votes are under a pair of equal blocks.
     commit_voters: BTreeMap<(BlockId, BlockId), BTreeSet<OperatorId>>,
+    /// The encoded events of the released requests whose signatures are valid.
+    signed_events: BTreeSet<(ShardId, AccountId, Vec<u8>)>,
     /// The ID, time and requests digest of each committed block.
     blocks: BTreeMap<Height, (BlockId, Timestamp, Digest)>,
     headers: BTreeMap<Height, Header>,
@@ -111,6 +114,7 @@ impl Checker {
             fair_order: FairOrder::default(),
             signers: Default::default(),
             commit_voters: BTreeMap::new(),
+            signed_events: BTreeSet::new(),
             blocks: BTreeMap::new(),
             headers: BTreeMap::new(),
             snapshot_hashes: BTreeMap::new(),
@@ -254,7 +258,13 @@ impl Checker {
             for request in &certified.requests {
                 let is_valid =
                     request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id);
-                require!(is_valid, Authenticity, "height {height} releases {request:?}");
+                for event in request.events.iter().filter(|_| is_valid) {
+                    self.signed_events.insert((
+                        request.shard,
+                        request.account,
+                        codec::encode(event),
+                    ));
+                }
             }
             self.fair_order.record_commit(certified, *time);
         }
@@ -297,7 +307,17 @@ impl Checker {
         for leaf in &batch.leaves {
             let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
             for record in update.records {
-                if let Record::Executed { sequence, .. } = record {
+                if let Record::Executed { sequence, event, .. } = record {
+                    let is_signed = self.signed_events.contains(&(
+                        update.shard,
+                        update.account,
+                        codec::encode(&event),
+                    ));
+                    require!(
+                        is_signed,
+                        Authenticity,
+                        "executes {event:?} without a valid signature"
+                    );
                     let last = self.sequences.entry((update.shard, header.height)).or_default();
                     *last = sequence.max(*last);
                 }

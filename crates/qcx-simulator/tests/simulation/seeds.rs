@@ -13,7 +13,7 @@ fn check_seeds(
 
 #[test]
 fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
-    let runs = check_seeds(0..60, run_seed);
+    let runs = check_seeds(0..120, run_seed);
     for name in [
         "backfilled batches",
         "damaged disks",

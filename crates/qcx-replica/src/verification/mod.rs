@@ -1,0 +1,22 @@
+//! Verifies requests' signatures while consensus orders them, each at two of the four replicas.
+//!
+//! A released request executes only if its signature is valid. A replica learns that from its own
+//! verification, or from the attestations of two peers, of which one is honest. Execution verifies
+//! whatever is still unknown, so a late, dead or lying verifier costs only time.
+
+mod attestations;
+mod batch;
+mod stage;
+
+pub(crate) use attestations::Attestations;
+pub(crate) use batch::{RequestVerifier, verify_requests};
+pub use stage::Verification;
+
+use qcx_protocol::{OperatorId, SignedRequest};
+
+/// The two operators that verify and attest `request`. They are equal for a shared signature.
+pub(crate) fn select_verifiers(request: &SignedRequest) -> [OperatorId; 2] {
+    const PAIRS: [[usize; 2]; 6] = [[0, 1], [2, 3], [0, 2], [1, 3], [0, 3], [1, 2]];
+    PAIRS[usize::from(request.first_signature_byte()) % PAIRS.len()]
+        .map(|index| OperatorId::ALL[index])
+}
