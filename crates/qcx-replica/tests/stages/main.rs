@@ -8,3 +8,4 @@ mod fixture;
 mod frontend;
 mod frontend_harness;
 mod overload;
+mod verification;

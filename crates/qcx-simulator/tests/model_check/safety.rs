@@ -3,6 +3,8 @@
 //! The adversary leads every view and controls the network: it may show any replica any existing
 //! certificate and any block. A statement depends only on certificates of lower views, so every
 //! execution can be sorted by view, and the search advances one view at a time.
+//!
+//! An order vote only restricts its sender, so each search allows order votes for a single view.
 
 use crate::HONEST_COUNT;
 use qcx_consensus::*;
@@ -20,6 +22,8 @@ struct State {
     parents: BTreeMap<BlockId, BlockId>,
     /// For each view with a TC, the lowest `max_high_qc_view` that the adversary can assemble.
     timeouts: BTreeMap<View, View>,
+    order_vote_view: View,
+    order_vote_count: usize,
 }
 
 /// What one replica signed in the current view.
@@ -29,6 +33,7 @@ struct ViewOutcome {
     /// Blocks with their parents.
     votes: BTreeSet<(BlockId, BlockId)>,
     min_high_qc_view: Option<View>,
+    has_order_vote: bool,
 }
 
 fn create_vote((block, parent): (BlockId, BlockId)) -> VoteStatement {
@@ -38,6 +43,10 @@ fn create_vote((block, parent): (BlockId, BlockId)) -> VoteStatement {
 impl State {
     fn list_certified(&self) -> impl Iterator<Item = BlockId> {
         self.parents.keys().copied().chain([BlockId::GENESIS])
+    }
+
+    fn list_order_vote_targets(&self) -> impl Iterator<Item = BlockId> {
+        self.list_certified().filter(|block| block.view == self.order_vote_view)
     }
 
     fn list_timeout_certificates(&self) -> impl Iterator<Item = Option<TimeoutCertificate>> {
@@ -56,6 +65,12 @@ impl State {
     /// The results of each further vote or timeout that the safety rules permit.
     fn list_successors(&self, outcome: &ViewOutcome, view: View) -> Vec<ViewOutcome> {
         let mut successors = Vec::new();
+        let mut safety = outcome.safety;
+        if self.list_order_vote_targets().next().is_some()
+            && safety.record_order_vote(self.order_vote_view).is_ok()
+        {
+            successors.push(ViewOutcome { safety, has_order_vote: true, ..outcome.clone() });
+        }
         for tc in self.list_timeout_certificates() {
             for (index, parent) in (0..).zip(self.list_certified()) {
                 for variant in 0..2 {
@@ -95,6 +110,7 @@ impl State {
         let mut next = Self { replicas: outcomes.map(|outcome| outcome.safety), ..self.clone() };
         // The replicas are interchangeable.
         next.replicas.sort_by_cached_key(qcx_protocol::codec::encode);
+        next.order_vote_count += outcomes.iter().filter(|outcome| outcome.has_order_vote).count();
         let votes = || outcomes.iter().flat_map(|outcome| &outcome.votes).copied();
         next.parents
             .extend(votes().filter(|vote| {
@@ -107,11 +123,15 @@ impl State {
         next
     }
 
-    /// Returns the number of committed blocks.
+    /// Returns the number of blocks that two-chains commit.
     fn check_commits(&self) -> usize {
         let votes = self.parents.iter().map(|(&block, &parent)| create_vote((block, parent)));
         let committed: Vec<_> = votes.filter_map(|vote| vote.get_committed_block()).collect();
-        for committed in &committed {
+        let ordered: Vec<_> = self
+            .list_order_vote_targets()
+            .filter(|_| self.order_vote_count >= HONEST_SHARE_COUNT)
+            .collect();
+        for committed in committed.iter().chain(&ordered) {
             for block in self.list_certified().filter(|block| block.view >= committed.view) {
                 let mut ancestors = std::iter::successors(Some(&block), |id| self.parents.get(id));
                 assert!(
@@ -125,7 +145,9 @@ impl State {
 }
 
 fn search_states(view_count: View) {
-    let mut states = HashSet::from([State::default()]);
+    let mut states = HashSet::<_>::from_iter(
+        (1..view_count).map(|order_vote_view| State { order_vote_view, ..State::default() }),
+    );
     for view in 1..=view_count {
         for state in std::mem::take(&mut states) {
             let outcomes = state.replicas.map(|safety| state.list_outcomes(safety, view));

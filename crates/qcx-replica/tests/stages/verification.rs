@@ -1,0 +1,81 @@
+//! Signatures that are verified after intake.
+
+use crate::execution_harness::*;
+use crate::fixture::*;
+use crate::frontend_harness::*;
+use qcx_protocol::message::RefusalCause;
+use qcx_protocol::*;
+use qcx_replica::execution::{ExecutionInput, ExecutionMessage};
+use qcx_replica::frontend::FrontendConfig;
+use qcx_replica::verification::Verification;
+use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
+use std::time::Duration;
+
+#[test]
+fn deferral_is_earned_limited_and_ended_by_an_invalid_signature() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let submit_orders = |harness: &mut FrontendHarness, request_count| {
+        let mut requests = harness.sign_orders(1, request_count);
+        assert!(harness.submit_requests(connection, &requests).iter().all(Result::is_ok));
+        requests.retain(|request| request.verdict().is_none());
+        requests
+    };
+    assert_eq!(submit_orders(&mut harness, 1), []);
+    let deferred = submit_orders(&mut harness, 100);
+    assert_eq!(deferred.len(), 16);
+
+    deferred[3].set_verdict(false);
+    harness.now = harness.now + Duration::from_millis(10);
+    let refusals = collect_verdicts(&harness.poll_effects());
+    assert_eq!(refusals, [(deferred[3].digest(), Err(RefusalCause::InvalidSignature))].into());
+    assert_eq!(submit_orders(&mut harness, 1), []);
+}
+
+#[test]
+fn forgery_from_another_connection_does_not_end_an_accounts_deferral() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let (owner, (forger, _)) = (harness.connect_registered_account(1), harness.open_connection());
+    let requests = harness.sign_orders(1, 2);
+    harness.submit_requests(owner, &requests[..1]);
+    let verdicts = harness.submit_requests(forger, &[corrupt_signature(&requests[1])]);
+    assert_eq!(verdicts, [Err(RefusalCause::InvalidSignature)]);
+    harness.submit_requests(owner, &requests[1..]);
+    assert_eq!(requests[1].verdict(), None);
+}
+
+#[test]
+fn only_valid_signatures_are_attested() {
+    for worker_count in [0, 3] {
+        let mut harness = FrontendHarness::new(FrontendConfig::default());
+        let mut requests = harness.sign_orders(1, 600);
+        let expected: Vec<_> = requests.iter().map(SignedRequest::digest).collect();
+        for index in [0, 299, 601] {
+            requests.insert(index, corrupt_signature(&requests[index]));
+        }
+        let context = harness.venue.create_replica_context(0);
+        let (mut stage, mut outbox) =
+            (Verification::new(&context, worker_count).unwrap(), Outbox::new());
+        stage.handle(requests, START_TIME, &mut outbox);
+        assert_eq!(stage.poll(START_TIME, &mut outbox), None);
+        let [Effect::Broadcast(_, PeerMessage::Execution(message))] = &outbox[..] else {
+            panic!("{outbox:?}")
+        };
+        assert!(matches!(message, ExecutionMessage::Attestations(digests) if *digests == expected));
+    }
+}
+
+#[test]
+fn two_attestations_replace_verification_and_one_does_not() {
+    let mut harness = ExecutionHarness::new();
+    let valid = harness.venue.sign_registration(0, 1);
+    let forged = corrupt_signature(&harness.venue.sign_registration(0, 2));
+    for (sender, request) in [(1, &valid), (2, &valid), (3, &forged), (3, &forged)] {
+        let message = ExecutionMessage::Attestations(vec![request.digest(); 28_000]);
+        harness.handle_input(0, ExecutionInput::Peer(OperatorId::ALL[sender], message));
+    }
+    harness.execute_block(&[0], &create_block(1, vec![valid.clone(), forged]));
+    let status = harness.replicas[0].stage.get_status();
+    assert_eq!((status.attested_request_count, status.late_verification_count), (1, 1));
+    assert_eq!(status.executed_event_count, valid.events.len() as u64);
+}
