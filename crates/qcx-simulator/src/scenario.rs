@@ -203,8 +203,8 @@ fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> SimulationConfig {
         ..SimulationConfig::new(seed)
     };
     config.network.is_reordering = rng.random_bool(0.3);
-    config.replica.ordering.min_compact_entry_count =
-        [0, 128][usize::from(config.seed.is_multiple_of(3))];
+    config.replica.ordering.min_compact_entry_count = [0, 0, 128][(config.seed % 3) as usize];
+    config.replica.ordering.order_votes = !config.seed.is_multiple_of(5);
     config.replica.history.segment_bytes = choose_value(rng, &[32 << 10, 128 << 10, 1 << 20]);
     config.replica.history.memtable_entry_count = choose_value(rng, &[8, 64, 4096]);
     config

@@ -1,7 +1,7 @@
 //! Compares the index with an in-memory map.
 
 use qcx_storage::names::FileName;
-use qcx_storage::{Disk, HistoryIndex, MemoryDisk};
+use qcx_storage::{HistoryIndex, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
