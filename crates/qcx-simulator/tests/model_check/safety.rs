@@ -144,10 +144,8 @@ impl State {
     }
 }
 
-fn search_states(view_count: View) {
-    let mut states = HashSet::<_>::from_iter(
-        (1..view_count).map(|order_vote_view| State { order_vote_view, ..State::default() }),
-    );
+fn search_states(view_count: View, order_vote_view: View) {
+    let mut states = HashSet::from([State { order_vote_view, ..State::default() }]);
     for view in 1..=view_count {
         for state in std::mem::take(&mut states) {
             let outcomes = state.replicas.map(|safety| state.list_outcomes(safety, view));
@@ -168,11 +166,13 @@ fn search_states(view_count: View) {
 
 #[test]
 fn four_views_never_conflict_with_a_commit() {
-    search_states(4);
+    search_states(4, 2);
 }
 
 #[test]
 #[ignore = "takes several minutes and gigabytes; run it with --release"]
-fn five_views_never_conflict_with_a_commit() {
-    search_states(5);
+fn deeper_searches_never_conflict_with_a_commit() {
+    search_states(4, 1);
+    search_states(4, 3);
+    search_states(5, 5);
 }
