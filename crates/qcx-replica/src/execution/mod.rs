@@ -1,5 +1,6 @@
 //! Executes committed blocks, signs and certifies their headers, and answers reads.
 
+mod block_queue;
 mod certifier;
 mod group_state;
 mod interface;

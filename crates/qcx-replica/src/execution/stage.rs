@@ -1,5 +1,6 @@
 //! The execution stage.
 
+use super::block_queue::BlockQueue;
 use super::certifier::{Certifier, Divergence};
 use super::reads::{Caller, ReadQueue};
 use super::retransmission::Retransmission;
@@ -10,7 +11,6 @@ use crate::history::HistoryInput;
 use crate::ordering::{CertifiedBlock, CommittedBlock, OrderingInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
-use crate::verification::Attestations;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
@@ -69,7 +69,7 @@ pub struct Execution {
     context: ReplicaContext,
     config: ExecutionConfig,
     state: GroupState,
-    attestations: Attestations,
+    queue: BlockQueue,
     replay: Option<Replay>,
     certifier: Certifier,
     /// One for each pending header of `certifier`.
@@ -100,7 +100,7 @@ impl Execution {
             state.install_snapshot(snapshot)?;
         }
         Ok(Self {
-            attestations: Attestations::default(),
+            queue: BlockQueue::default(),
             replay: None,
             certifier: Certifier::new(context.clone(), state.height()),
             uncertified: VecDeque::new(),
@@ -127,6 +127,8 @@ impl Execution {
             executed_height: self.state.height(),
             certified_height: self.certifier.certified_height(),
             state_root: self.state.header().map(|header| header.state_root),
+            attested_request_count: self.queue.attested_count,
+            late_verification_count: self.queue.late_count,
             waiting_read_count: self.reads.waiting_count() as u64,
             early_header_count: self.certifier.early_header_count() as u64,
             invalid_signature_counts: self.certifier.invalid_signature_counts(),
@@ -159,6 +161,9 @@ impl Execution {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<(), ExecutionError> {
+        if let ExecutionInput::SetReady(_) | ExecutionInput::Install(_) = input {
+            while !self.is_halted && self.execute_next_block(Timestamp::MAX, now, outbox)? {}
+        }
         match input {
             ExecutionInput::Read { connection, call, .. }
             | ExecutionInput::Lookup { connection, call, .. }
@@ -167,14 +172,17 @@ impl Execution {
                 Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox);
             }
             _ if self.is_halted => {}
-            ExecutionInput::Execute(block) => self.execute_block(block, now, outbox)?,
+            ExecutionInput::Execute(block) => {
+                self.queue.push_block(block, now);
+                self.execute_next_block(now, now, outbox)?;
+            }
             ExecutionInput::SetReady(is_ready) => self.is_ready = is_ready,
             ExecutionInput::Peer(sender, message) => match message {
                 ExecutionMessage::Headers(headers) => {
                     self.certifier.add_peer_headers(sender, headers, now)?;
                 }
                 ExecutionMessage::Attestations(digests) => {
-                    self.attestations.insert_digests(sender, &digests)
+                    self.queue.attestations.insert_digests(sender, &digests)
                 }
                 ExecutionMessage::RequestHeaders { first_height, last_height } => {
                     self.retransmission.queue_request(sender, first_height, last_height);
@@ -213,7 +221,6 @@ impl Execution {
         if block.height > expected {
             return Err(ExecutionError::MissingBlock { expected, actual: block.height });
         }
-        self.apply_attestations(&block.certified);
         let chain = self.context.committees.get_chain();
         let committees = chain.list_committees(block.certified.certificate.statement.epoch)?;
         let batch = self.state.execute_block(&block.certified, committees, block.time);
@@ -245,14 +252,16 @@ impl Execution {
         Ok(())
     }
 
-    fn apply_attestations(&mut self, block: &CertifiedBlock) {
-        for request in &block.requests {
-            if self.attestations.take_digest(&request.digest()) && request.verdict().is_none() {
-                request.set_verdict(true);
-                self.status.attested_request_count += 1;
-            }
-            self.status.late_verification_count += u64::from(request.verdict().is_none());
-        }
+    /// Returns whether a block was due at `deadline`.
+    fn execute_next_block(
+        &mut self,
+        deadline: Timestamp,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Result<bool, ExecutionError> {
+        // No attestation will come for the blocks of a catch-up.
+        let block = self.queue.pop_block(if self.is_serving() { deadline } else { Timestamp::MAX });
+        block.map_or(Ok(false), |block| self.execute_block(block, now, outbox).map(|()| true))
     }
 
     fn advance_replay(
@@ -407,6 +416,14 @@ impl Stage for Execution {
         if self.is_halted {
             return None;
         }
+        let queue_deadline = match self.execute_next_block(now, now, outbox) {
+            Ok(true) => Some(now),
+            Ok(false) => self.queue.get_deadline(now),
+            Err(error) => {
+                self.halt_replica(&error, outbox);
+                return None;
+            }
+        };
         if !std::mem::replace(&mut self.has_published_keys, true) {
             let changes = self.state.list_account_keys().into();
             self.notify_frontends(FrontendNotice::Keys { changes, is_complete: true }, outbox);
@@ -416,6 +433,7 @@ impl Stage for Execution {
         self.status.answered_read_count += self.reads.send_answers(&self.context, outbox) as u64;
         let group = self.context.group;
         let deadlines = [
+            queue_deadline,
             self.reads.get_poll_deadline(now),
             self.broadcast_signatures(now, outbox),
             self.certify_batches(now, outbox),

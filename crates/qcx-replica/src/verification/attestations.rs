@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use qcx_protocol::{Digest, OPERATOR_COUNT, OperatorId, WEAK_QUORUM};
 
 /// A peer's attestation is kept until it has sent between one and two times this many more.
-const GENERATION_SIZE: usize = 28_000;
+const GENERATION_SIZE: usize = 14_000;
 
 /// Each peer has its own two generations, so a liar displaces no honest attestation.
 #[derive(Default)]
@@ -21,12 +21,14 @@ impl Attestations {
         current.extend(digests);
     }
 
-    /// Removes the attestations of `digest`, and returns whether one of them is an honest peer's.
-    pub fn take_digest(&mut self, digest: &Digest) -> bool {
-        let removals = self
-            .0
-            .iter_mut()
-            .map(|sets| sets.iter_mut().any(|set| !set.is_empty() && set.remove(digest)));
-        removals.filter(|&is_removed| is_removed).count() >= WEAK_QUORUM
+    /// Whether two peers, and so an honest one, have attested `digest`.
+    pub fn is_attested(&self, digest: &Digest) -> bool {
+        let count_attesters = |generation_count| {
+            self.0
+                .iter()
+                .filter(|sets| sets[..generation_count].iter().any(|set| set.contains(digest)))
+                .count()
+        };
+        count_attesters(1) >= WEAK_QUORUM || count_attesters(2) >= WEAK_QUORUM
     }
 }
