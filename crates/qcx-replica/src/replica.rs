@@ -95,8 +95,7 @@ impl Replica {
         let ordering_state = ordering_state.unwrap_or_default();
         let header = execution_state.as_ref().map(|state| state.header);
         let history = HistoryStage::open(context.clone(), config.history, disk, header)?;
-        let verification = Verification::new(&context, config.execution.worker_thread_count)
-            .map_err(ExecutionError::from)?;
+        let verification = Verification::new(&context, config.execution.worker_thread_count)?;
         let execution = Execution::new(context.clone(), config.execution, execution_state)?;
         Ok(Self {
             ordering: Box::new(Ordering::new(

@@ -29,8 +29,7 @@ pub struct Replay {
 impl Replay {
     pub fn new(genesis: &Genesis, group: GroupId) -> io::Result<Self> {
         let (mut state, config) = (GroupState::new(genesis, group), ExecutionConfig::default());
-        (state.start_workers(config.worker_thread_count, config.min_events_per_thread))
-            .map_err(io::Error::other)?;
+        state.start_workers(config.worker_thread_count, config.min_events_per_thread)?;
         Ok(Self {
             venue: Venue::new(genesis),
             last_block: BlockId::GENESIS,

@@ -1,11 +1,11 @@
 //! The deterministic state machine of a group: blocks in, headers and leaves out.
 
-use super::partition::{Partition, PartitionOutput, Scratch, ShardWork, split_shards};
+use super::partition::{PartitionOutput, Scratch, ShardWork, split_shards};
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
 use crate::ordering::CertifiedBlock;
-use crate::verification::RequestVerifier;
-use crate::workers::start_workers;
+use crate::verification::complete_verdicts;
+use crate::workers::Workers;
 use qcx_engine::{ShardEngine, Venue};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::MerkleTree;
@@ -13,8 +13,6 @@ use qcx_protocol::message::{Lookup, RefusalCause};
 use qcx_protocol::{
     Committee, Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp,
 };
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuildError};
 use std::sync::Arc;
 
 /// The engines of a group's shards and the latest header. It has no key, clock or I/O.
@@ -32,9 +30,8 @@ pub struct GroupState {
     engine_indices: Vec<Option<usize>>,
     /// One for each engine.
     work: Vec<ShardWork>,
-    /// One for each thread, including the caller's.
     scratches: Vec<Scratch>,
-    workers: Option<ThreadPool>,
+    workers: Workers,
     min_events_per_thread: usize,
 }
 
@@ -51,8 +48,8 @@ impl GroupState {
             engines: shards.iter().map(|&shard| ShardEngine::new(&venue, shard)).collect(),
             engine_indices: venue_shards.map(|shard| shards.binary_search(&shard).ok()).collect(),
             work: vec![ShardWork::default(); shards.len()],
-            scratches: vec![Scratch::default()],
-            workers: None,
+            scratches: Vec::new(),
+            workers: Workers::default(),
             min_events_per_thread: 1,
             venue,
         }
@@ -68,9 +65,8 @@ impl GroupState {
         &mut self,
         thread_count: usize,
         min_events_per_thread: usize,
-    ) -> Result<(), ThreadPoolBuildError> {
-        self.workers = start_workers("execute", self.group, thread_count)?;
-        self.scratches.resize_with(thread_count + 1, Scratch::default);
+    ) -> std::io::Result<()> {
+        self.workers = Workers::start("execute", self.group, thread_count)?;
         self.min_events_per_thread = min_events_per_thread.max(1);
         Ok(())
     }
@@ -79,7 +75,7 @@ impl GroupState {
     /// the block's QC, and `time` is the sequencer's horizon after the block.
     pub fn execute_block(
         &mut self,
-        block: &CertifiedBlock,
+        block: &Arc<CertifiedBlock>,
         committees: &[Committee],
         time: Timestamp,
     ) -> ExecutedBatch {
@@ -88,15 +84,10 @@ impl GroupState {
             let committees: Arc<[Committee]> = committees.into();
             self.engines.iter_mut().for_each(|engine| engine.set_committees(committees.clone()));
         }
-        RequestVerifier { cluster_id: self.cluster_id, workers: self.workers.as_ref() }
-            .complete_verdicts(&block.requests);
+        complete_verdicts(self.cluster_id, &block.requests, &self.workers);
         let event_count = self.distribute_requests(&block.requests);
-        let thread_count =
-            (event_count / self.min_events_per_thread).clamp(1, self.scratches.len());
-        let scratches = &mut self.scratches[..thread_count];
-        let partitions = split_shards(&mut self.engines, &self.work, scratches);
         let PartitionOutput { leaves, leaf_hashes, recipients, market_leaves, key_changes } =
-            execute_partitions(partitions, self.workers.as_ref(), &block.requests, time);
+            self.execute_partitions(block, event_count, time);
         let tree = MerkleTree::new(leaf_hashes);
         let header = Header {
             epoch,
@@ -112,6 +103,30 @@ impl GroupState {
         self.header = Some(header);
         let event_count = event_count as u64;
         ExecutedBatch { header, tree, leaves, recipients, market_leaves, key_changes, event_count }
+    }
+
+    fn execute_partitions(
+        &mut self,
+        block: &Arc<CertifiedBlock>,
+        event_count: usize,
+        time: Timestamp,
+    ) -> PartitionOutput {
+        let Self { engines, work, scratches, workers, .. } = self;
+        let thread_count =
+            (event_count / self.min_events_per_thread).clamp(1, workers.thread_count());
+        let jobs = split_shards(engines, work, scratches, thread_count).into_iter().map(
+            |mut partition| {
+                let block = block.clone();
+                move || (partition.execute_requests(&block.requests, time), partition)
+            },
+        );
+        let outputs = workers.run_jobs(jobs.collect()).into_iter().map(|(output, partition)| {
+            engines.extend(partition.engines);
+            work.extend(partition.work);
+            scratches.push(partition.scratch);
+            output
+        });
+        outputs.reduce(PartitionOutput::append_output).unwrap_or_default()
     }
 
     /// Fills `work` and returns the number of events. A request with an invalid signature, or for
@@ -145,13 +160,11 @@ impl GroupState {
     pub fn install_snapshot(&mut self, snapshot: ExecutionSnapshot) -> Result<(), SnapshotError> {
         snapshot.check_shards(self.group, self.engines.iter().map(ShardEngine::shard))?;
         let ExecutionSnapshot { header, shards, .. } = snapshot;
-        let restore_engine = |shard| ShardEngine::restore(&self.venue, shard);
-        let engines: Vec<_> = match &self.workers {
-            Some(workers) => {
-                workers.install(|| shards.into_par_iter().map(restore_engine).collect())
-            }
-            None => shards.into_iter().map(restore_engine).collect(),
-        };
+        let jobs = shards.into_iter().map(|shard| {
+            let venue = self.venue.clone();
+            move || ShardEngine::restore(&venue, shard)
+        });
+        let engines = self.workers.run_jobs(jobs.collect());
         let (expected, actual) = (header.state_root, compute_state_root(&engines));
         if actual != expected {
             return Err(SnapshotError::WrongStateRoot { expected, actual });
@@ -223,27 +236,6 @@ impl GroupState {
         };
         is_authorized.then_some(()).ok_or(RefusalCause::Unauthorized)
     }
-}
-
-/// Executes the first partition on this thread and the others on `workers`.
-fn execute_partitions(
-    partitions: Vec<Partition<'_>>,
-    workers: Option<&ThreadPool>,
-    requests: &[SignedRequest],
-    time: Timestamp,
-) -> PartitionOutput {
-    let mut outputs: Vec<_> = partitions.iter().map(|_| PartitionOutput::default()).collect();
-    let mut jobs = (partitions.into_iter().zip(&mut outputs))
-        .map(|(partition, output)| move || *output = partition.execute_requests(requests, time));
-    match workers.filter(|_| jobs.len() > 1) {
-        Some(workers) => workers.in_place_scope(|scope| {
-            let first_job = jobs.next();
-            jobs.for_each(|job| scope.spawn(|_| job()));
-            first_job.into_iter().for_each(|job| job());
-        }),
-        None => jobs.for_each(|job| job()),
-    }
-    outputs.into_iter().reduce(PartitionOutput::append_output).unwrap_or_default()
 }
 
 /// Shard roots are the tree's leaf hashes. Their hash domain differs from that of its nodes.

@@ -52,26 +52,31 @@ impl PartitionOutput {
     }
 }
 
-pub struct Partition<'a> {
-    engines: &'a mut [ShardEngine],
-    work: &'a [ShardWork],
-    scratch: &'a mut Scratch,
+/// Owns its part of the group's state while it executes.
+pub struct Partition {
+    pub engines: Vec<ShardEngine>,
+    pub work: Vec<ShardWork>,
+    pub scratch: Scratch,
 }
 
-impl Partition<'_> {
-    pub fn execute_requests(self, requests: &[SignedRequest], time: Timestamp) -> PartitionOutput {
+impl Partition {
+    pub fn execute_requests(
+        &mut self,
+        requests: &[SignedRequest],
+        time: Timestamp,
+    ) -> PartitionOutput {
         let routed_requests = self.work.iter().enumerate().flat_map(|(engine_index, work)| {
             work.request_indices.iter().map(move |&index| (engine_index, &requests[index as usize]))
         });
-        qcx_engine::execute_requests(self.engines, routed_requests, time);
+        qcx_engine::execute_requests(&mut self.engines, routed_requests, time);
         for engine in self.engines.iter_mut() {
             // Also for a shard without requests, because one of its deadlines may be due.
             engine.finish_batch(time, &mut self.scratch.leaves);
         }
-        self.scratch.hasher.update_roots(self.engines);
+        self.scratch.hasher.update_roots(&mut self.engines);
         let output = collect_output(&self.scratch.leaves);
         if self.scratch.leaves.as_bytes().len() > MAX_RETAINED_LEAF_BYTES {
-            *self.scratch = Scratch::default();
+            self.scratch = Scratch::default();
         }
         self.scratch.leaves.clear();
         output
@@ -100,23 +105,24 @@ fn collect_output(buffer: &LeafBuffer) -> PartitionOutput {
     output
 }
 
-/// Returns at most one partition per element of `scratches`, with similar event counts. Together
-/// they cover all of `engines`, in order.
-pub fn split_shards<'a>(
-    mut engines: &'a mut [ShardEngine],
-    mut work: &'a [ShardWork],
-    scratches: &'a mut [Scratch],
-) -> Vec<Partition<'a>> {
-    let mut partitions = Vec::with_capacity(scratches.len());
-    for (remaining_count, scratch) in (1..=scratches.len()).rev().zip(scratches) {
-        let shard_count = count_first_partition_shards(work, remaining_count);
-        let (first_engines, first_work);
-        (first_engines, engines) = engines.split_at_mut(shard_count);
-        (first_work, work) = work.split_at(shard_count);
-        partitions.push(Partition { engines: first_engines, work: first_work, scratch });
-        if work.is_empty() {
-            break;
-        }
+/// Moves all of `engines` and `work`, in order, to at most `max_count` partitions with similar event
+/// counts.
+pub fn split_shards(
+    engines: &mut Vec<ShardEngine>,
+    work: &mut Vec<ShardWork>,
+    scratches: &mut Vec<Scratch>,
+    max_count: usize,
+) -> Vec<Partition> {
+    let (mut engines, mut work) = (engines.drain(..), work.drain(..));
+    let mut partitions = Vec::with_capacity(max_count);
+    while work.len() > 0 {
+        let shard_count =
+            count_first_partition_shards(work.as_slice(), max_count - partitions.len());
+        partitions.push(Partition {
+            engines: engines.by_ref().take(shard_count).collect(),
+            work: work.by_ref().take(shard_count).collect(),
+            scratch: scratches.pop().unwrap_or_default(),
+        });
     }
     partitions
 }

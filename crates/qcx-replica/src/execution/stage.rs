@@ -42,7 +42,7 @@ pub enum ExecutionError {
     #[error("cannot restore the checkpoint: {0}")]
     Snapshot(#[from] SnapshotError),
     #[error("cannot start the worker threads: {0}")]
-    Workers(#[from] rayon::ThreadPoolBuildError),
+    Workers(#[from] std::io::Error),
 }
 
 impl From<Box<Divergence>> for ExecutionError {

@@ -1,11 +1,11 @@
 //! Gives requests their verdicts, in batches and on several threads.
 
+use crate::workers::Workers;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, verify_batch};
 use qcx_protocol::{Digest, SignedRequest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use rayon::ThreadPool;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
 const MIN_REQUESTS_PER_THREAD: usize = 64;
@@ -32,27 +32,18 @@ pub fn verify_requests(cluster_id: &Digest, requests: &[&SignedRequest]) {
     }
 }
 
-pub struct RequestVerifier<'a> {
-    pub cluster_id: Digest,
-    pub workers: Option<&'a ThreadPool>,
-}
-
-impl RequestVerifier<'_> {
-    /// Verifies the requests that have no verdict.
-    pub fn complete_verdicts(&self, requests: &[SignedRequest]) {
-        let unverified: Vec<_> =
-            requests.iter().filter(|request| request.verdict().is_none()).collect();
-        let max_thread_count = unverified.len() / MIN_REQUESTS_PER_THREAD;
-        let Some(workers) = self.workers.filter(|_| max_thread_count > 1) else {
-            return verify_requests(&self.cluster_id, &unverified);
-        };
-        let thread_count = max_thread_count.min(workers.current_num_threads() + 1);
-        let (first, others) = unverified.split_at(unverified.len().div_ceil(thread_count));
-        workers.in_place_scope(|scope| {
-            for part in others.chunks(first.len()) {
-                scope.spawn(|_| verify_requests(&self.cluster_id, part));
-            }
-            verify_requests(&self.cluster_id, first);
-        });
+/// Verifies the requests that have no verdict.
+pub fn complete_verdicts(cluster_id: Digest, requests: &[SignedRequest], workers: &Workers) {
+    let unverified: Vec<_> =
+        requests.iter().filter(|request| request.verdict().is_none()).collect();
+    let thread_count =
+        (unverified.len() / MIN_REQUESTS_PER_THREAD).clamp(1, workers.thread_count());
+    if thread_count == 1 {
+        return verify_requests(&cluster_id, &unverified);
     }
+    let jobs = unverified.chunks(unverified.len().div_ceil(thread_count)).map(|part| {
+        let part: Vec<_> = part.iter().copied().cloned().collect();
+        move || verify_requests(&cluster_id, &Vec::from_iter(&part))
+    });
+    workers.run_jobs(jobs.collect());
 }

@@ -9,7 +9,7 @@ mod batch;
 mod stage;
 
 pub(crate) use attestations::Attestations;
-pub(crate) use batch::{RequestVerifier, verify_requests};
+pub(crate) use batch::{complete_verdicts, verify_requests};
 pub use stage::Verification;
 
 use qcx_protocol::{OperatorId, SignedRequest};

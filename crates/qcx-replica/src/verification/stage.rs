@@ -1,11 +1,10 @@
 //! The verification stage. Ordering sends it the requests that this replica attests.
 
-use super::RequestVerifier;
+use super::complete_verdicts;
 use crate::execution::ExecutionMessage;
-use crate::workers::start_workers;
+use crate::workers::Workers;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, Stage};
 use qcx_protocol::{Digest, GroupId, SignedRequest, Timestamp};
-use rayon::{ThreadPool, ThreadPoolBuildError};
 use std::collections::VecDeque;
 
 /// A backlog is attested in steps, so that the peers' oldest blocks need not wait for all of it.
@@ -14,17 +13,14 @@ const MAX_REQUESTS_PER_POLL: usize = 1024;
 pub struct Verification {
     cluster_id: Digest,
     group: GroupId,
-    workers: Option<ThreadPool>,
+    workers: Workers,
     queue: VecDeque<SignedRequest>,
 }
 
 impl Verification {
-    pub fn new(
-        context: &ReplicaContext,
-        worker_count: usize,
-    ) -> Result<Self, ThreadPoolBuildError> {
+    pub fn new(context: &ReplicaContext, worker_count: usize) -> std::io::Result<Self> {
         let ReplicaContext { cluster_id, group, .. } = *context;
-        let workers = start_workers("verify", group, worker_count)?;
+        let workers = Workers::start("verify", group, worker_count)?;
         Ok(Self { cluster_id, group, workers, queue: VecDeque::new() })
     }
 }
@@ -39,8 +35,7 @@ impl Stage for Verification {
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         let requests: Vec<_> =
             self.queue.drain(..self.queue.len().min(MAX_REQUESTS_PER_POLL)).collect();
-        RequestVerifier { cluster_id: self.cluster_id, workers: self.workers.as_ref() }
-            .complete_verdicts(&requests);
+        complete_verdicts(self.cluster_id, &requests, &self.workers);
         let valid = requests.iter().filter(|request| request.verdict() == Some(true));
         let digests: Vec<_> = valid.map(SignedRequest::digest).collect();
         if !digests.is_empty() {
