@@ -45,6 +45,9 @@ impl BlockQueue {
         if *queued_at + wait - now >= POLL_INTERVAL {
             return None;
         }
+        for request in &block.certified.requests {
+            self.attestations.remove_digest(&request.digest());
+        }
         self.late_count += u64::from(unverified_count);
         self.blocks.pop_front().map(|(block, _)| block)
     }

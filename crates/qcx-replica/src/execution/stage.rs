@@ -182,7 +182,7 @@ impl Execution {
                     self.certifier.add_peer_headers(sender, headers, now)?;
                 }
                 ExecutionMessage::Attestations(digests) => {
-                    self.queue.attestations.insert_digests(sender, &digests)
+                    self.queue.attestations.insert_digests(sender, &digests, now)
                 }
                 ExecutionMessage::RequestHeaders { first_height, last_height } => {
                     self.retransmission.queue_request(sender, first_height, last_height);

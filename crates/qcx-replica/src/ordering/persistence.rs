@@ -121,7 +121,9 @@ impl Ordering {
         {
             self.persistence.durable_proposal_view = record.max_proposal_view;
             if let Some(message) = record.message {
-                self.flush_arrival_log();
+                if !matches!(message, OrderingMessage::OrderVote { .. }) {
+                    self.flush_arrival_log();
+                }
                 self.publish_message(message);
             }
         }

@@ -1,34 +1,65 @@
-//! The requests whose signatures the peers have recently declared valid.
+//! The unexecuted requests whose signatures the peers have declared valid.
 
-use foldhash::HashSet;
-use qcx_protocol::{Digest, OPERATOR_COUNT, OperatorId, WEAK_QUORUM};
+use foldhash::HashMap;
+use qcx_protocol::{Digest, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use std::time::Duration;
 
-/// A peer's attestation is kept until it has sent between one and two times this many more.
-const GENERATION_SIZE: usize = 14_000;
+/// Each peer has its own limit, so a liar displaces no honest attestation.
+const MAX_ATTESTATIONS_PER_PEER: usize = 1 << 17;
+/// An attestation that arrives after its block is removed by the second sweep.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Each peer has its own two generations, so a liar displaces no honest attestation.
 #[derive(Default)]
-pub struct Attestations([[HashSet<Digest>; 2]; OPERATOR_COUNT]);
+struct Entry {
+    has_attested: [bool; OPERATOR_COUNT],
+    is_marked: bool,
+}
+
+impl Entry {
+    fn subtract_from(&self, counts: &mut [usize; OPERATOR_COUNT]) {
+        for (count, has_attested) in counts.iter_mut().zip(self.has_attested) {
+            *count -= usize::from(has_attested);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Attestations {
+    entries: HashMap<Digest, Entry>,
+    counts: [usize; OPERATOR_COUNT],
+    next_sweep_at: Timestamp,
+}
 
 impl Attestations {
-    pub fn insert_digests(&mut self, peer: OperatorId, digests: &[Digest]) {
-        let digests = &digests[..digests.len().min(GENERATION_SIZE)];
-        let [current, previous] = &mut self.0[peer.index()];
-        if current.len() + digests.len() > GENERATION_SIZE {
-            std::mem::swap(current, previous);
-            current.clear();
+    pub fn insert_digests(&mut self, peer: OperatorId, digests: &[Digest], now: Timestamp) {
+        if now >= self.next_sweep_at {
+            self.next_sweep_at = now + SWEEP_INTERVAL;
+            self.remove_stale_entries();
         }
-        current.extend(digests);
+        let count = &mut self.counts[peer.index()];
+        for &digest in digests.iter().take(MAX_ATTESTATIONS_PER_PEER - *count) {
+            let has_attested =
+                &mut self.entries.entry(digest).or_default().has_attested[peer.index()];
+            *count += usize::from(!std::mem::replace(has_attested, true));
+        }
+    }
+
+    fn remove_stale_entries(&mut self) {
+        let stale =
+            self.entries.extract_if(|_, entry| std::mem::replace(&mut entry.is_marked, true));
+        stale.for_each(|(_, entry)| entry.subtract_from(&mut self.counts));
+        self.entries.shrink_to(4 * self.entries.len().max(1024));
     }
 
     /// Whether two peers, and so an honest one, have attested `digest`.
     pub fn is_attested(&self, digest: &Digest) -> bool {
-        let count_attesters = |generation_count| {
-            self.0
-                .iter()
-                .filter(|sets| sets[..generation_count].iter().any(|set| set.contains(digest)))
-                .count()
-        };
-        count_attesters(1) >= WEAK_QUORUM || count_attesters(2) >= WEAK_QUORUM
+        let attesters = self.entries.get(digest).into_iter().flat_map(|entry| entry.has_attested);
+        attesters.filter(|&has_attested| has_attested).count() >= WEAK_QUORUM
+    }
+
+    pub fn remove_digest(&mut self, digest: &Digest) {
+        if let Some(entry) = self.entries.remove(digest) {
+            entry.subtract_from(&mut self.counts);
+        }
     }
 }

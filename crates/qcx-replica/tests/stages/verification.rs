@@ -71,7 +71,7 @@ fn two_attestations_replace_verification_and_one_does_not() {
     let valid = harness.venue.sign_registration(0, 1);
     let forged = corrupt_signature(&harness.venue.sign_registration(0, 2));
     for (sender, request) in [(1, &valid), (2, &valid), (3, &forged), (3, &forged)] {
-        let message = ExecutionMessage::Attestations(vec![request.digest(); 28_000]);
+        let message = ExecutionMessage::Attestations(vec![request.digest(); 2]);
         harness.handle_input(0, ExecutionInput::Peer(OperatorId::ALL[sender], message));
     }
     harness.execute_block(&[0], &create_block(1, vec![valid.clone(), forged]));
