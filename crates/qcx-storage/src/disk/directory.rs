@@ -5,7 +5,7 @@ use super::{Disk, FileReader, FileWriter};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// Writes bypass the page cache where the file system allows it, so that no file accumulates dirty
@@ -98,7 +98,7 @@ impl Disk for DirectoryDisk {
 
     fn rename_unread_file(&self, old_name: &str, new_name: &str) -> io::Result<bool> {
         match File::open(self.path.join(old_name)) {
-            Ok(file) if file.try_lock().is_ok() => {
+            Ok(file) if file.metadata()?.nlink() == 1 && file.try_lock().is_ok() => {
                 self.rename_file(old_name, new_name).map(|()| true)
             }
             _ => Ok(false),
