@@ -55,9 +55,21 @@ pub struct ThreadConfig {
     /// This node's share of the machine. The default is every core that the process may use.
     pub core_count: Option<NonZeroU16>,
     pub frontend_count: Option<NonZeroU16>,
+    /// CPUs that no other node uses. The busiest threads are pinned to one each.
+    pub cpus: Vec<usize>,
 }
 
 impl ThreadConfig {
+    fn validate(&self) -> Result<(), String> {
+        let is_invalid = |&(index, cpu): &(usize, &usize)| {
+            *cpu >= rustix::thread::CpuSet::MAX_CPU || self.cpus[..index].contains(cpu)
+        };
+        match self.cpus.iter().enumerate().find(is_invalid) {
+            Some((_, cpu)) => Err(format!("threads.cpus: {cpu} is repeated or out of range")),
+            None => Ok(()),
+        }
+    }
+
     fn get_core_count(&self) -> usize {
         let available_count = || std::thread::available_parallelism().map_or(1, usize::from);
         self.core_count.map_or_else(available_count, |count| count.get().into())
@@ -167,7 +179,11 @@ impl NodeConfig {
     /// Reads the file and resolves its relative paths against the file's directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = qcx_config::load_toml(path)?;
-        config.network.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
+        config
+            .network
+            .validate()
+            .and(config.threads.validate())
+            .map_err(|cause| ConfigError::new_invalid(path, cause))?;
         let directory = path.parent().unwrap_or(path);
         for (name, field) in [
             ("genesis_file", &mut config.genesis_file),

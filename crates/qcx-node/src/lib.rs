@@ -25,6 +25,7 @@ mod monitoring;
 mod node;
 mod ordering_thread;
 mod peers;
+mod placement;
 mod process;
 mod read_progress;
 mod router;

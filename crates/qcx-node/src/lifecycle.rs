@@ -1,6 +1,7 @@
 //! Starts the node's threads, and stops all of them when one fails.
 
 use crate::NodeError;
+use crate::placement::ThreadPlacement;
 use mio::Waker;
 use std::any::Any;
 use std::panic::{self, AssertUnwindSafe};
@@ -11,6 +12,7 @@ use std::thread::{self, JoinHandle};
 
 #[derive(Default)]
 pub(crate) struct Lifecycle {
+    placement: ThreadPlacement,
     is_draining: AtomicBool,
     is_stopped: AtomicBool,
     state: Mutex<LifecycleState>,
@@ -32,6 +34,10 @@ pub(crate) enum Priority {
 }
 
 impl Lifecycle {
+    pub fn new(placement: ThreadPlacement) -> Self {
+        Self { placement, ..Self::default() }
+    }
+
     /// An error or a panic in `body` stops the node.
     pub fn spawn_thread(
         self: &Arc<Self>,
@@ -44,6 +50,9 @@ impl Lifecycle {
             // On Linux, the nice level belongs to the calling thread.
             if let Err(error) = rustix::process::nice(priority as i32) {
                 tracing::warn!(%error, "cannot lower the thread's priority");
+            }
+            if let Err(error) = lifecycle.placement.place_current_thread(&name) {
+                tracing::warn!(%error, "cannot apply threads.cpus to the thread");
             }
             let result = panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|payload| {
                 Err(NodeError::Panicked { thread: name, message: describe_panic(&*payload) })

@@ -10,6 +10,7 @@ use crate::monitoring::metrics::{ClientMetrics, LaneMetrics, Metrics};
 use crate::monitoring::status::{GroupReports, Latest};
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand};
+use crate::placement::ThreadPlacement;
 use crate::router::Delivery;
 use prometheus::Histogram;
 use qcx_protocol::{GroupId, SignedRequest};
@@ -74,13 +75,15 @@ impl Shared {
     /// The caller then adds each group and each frontend.
     pub fn new(config: NodeConfig, identity: NodeIdentity, frontend_count: usize) -> Self {
         let metrics = Metrics::default();
+        let placement =
+            ThreadPlacement::new(&config.threads.cpus, &identity.groups, frontend_count);
         Self {
             intake: Intake::new(frontend_count, identity.groups.len()),
             client_metrics: metrics.register_clients(),
             config,
             identity,
             clock: Clock::start(),
-            lifecycle: Arc::default(),
+            lifecycle: Arc::new(Lifecycle::new(placement)),
             metrics,
             groups: Vec::new(),
             frontends: Vec::new(),

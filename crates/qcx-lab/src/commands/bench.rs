@@ -6,7 +6,9 @@ use crate::testbed::fault::{FaultInjector, FaultOptions};
 use crate::testbed::resources::ResourceMonitor;
 use crate::testbed::{ClusterOptions, Testbed};
 use anyhow::Result;
+use qcx_protocol::OPERATOR_COUNT;
 use qcx_workload::driver::{LoadOptions, Phase};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -14,6 +16,9 @@ pub struct Arguments {
     /// Ignore the send times and make each shard execute its rows in file order
     #[arg(long)]
     ordered: bool,
+    /// Do not pin the nodes' and the load generator's threads to CPUs
+    #[arg(long)]
+    no_pinning: bool,
     #[command(flatten)]
     source: WorkloadOptions,
     #[command(flatten)]
@@ -26,12 +31,33 @@ pub struct Arguments {
     output: OutputOptions,
 }
 
+/// With fewer CPUs than a node has busy threads, pinning only hinders the scheduler.
+const MIN_CPUS_PER_NODE: usize = 6;
+
+/// Returns the CPUs of the nodes and those of the load threads, or none if there are too few.
+fn divide_cpus(load_thread_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
+    let allowed = sched_getaffinity(None)?;
+    let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
+    if std::thread::available_parallelism()?.get()
+        < OPERATOR_COUNT * MIN_CPUS_PER_NODE + load_thread_count
+    {
+        return Ok(Default::default());
+    }
+    let load_cpus = cpus.split_off(cpus.len() - load_thread_count);
+    Ok((cpus, load_cpus))
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     qcx_node::start_heap_reserve()?;
-    let Arguments { ordered: is_ordered, source, cluster, fault, driver, output } = arguments;
+    let Arguments { ordered: is_ordered, no_pinning, source, mut cluster, fault, driver, output } =
+        arguments;
     let round_trip = cluster.get_conditions()?.round_trip;
     output.create_files()?;
     let workload = source.load_workload()?;
+    let mut options = LoadOptions { is_ordered, ..driver.to_load_options(&source) };
+    if !no_pinning && cluster.has_one_group() {
+        (cluster.cpus, options.cpus) = divide_cpus(options.thread_count.get())?;
+    }
     let mut testbed =
         Testbed::create(&cluster, &workload.listing, |route| fault.is_route_affected(route))?;
     fault.install_adversary(&mut testbed)?;
@@ -39,7 +65,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let schedule = (!is_ordered).then(|| &workload.rows[workload.count_preload_rows()..]);
     let mut injector = FaultInjector { options: &fault, schedule, report: None };
     let (mut running_monitor, mut resources) = (None, None);
-    let options = LoadOptions { is_ordered, ..driver.to_load_options(&source) };
     let result = testbed.run_workload(&workload, &options, |testbed, progress| {
         if progress.phase != Phase::Timed {
             return Ok(());

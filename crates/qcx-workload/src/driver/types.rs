@@ -32,6 +32,8 @@ pub struct LoadOptions {
     /// Gives each account its own client, and ignores `client_count`.
     pub has_client_per_account: bool,
     pub thread_count: NonZeroUsize,
+    /// Thread `i` is pinned to `cpus[i]`, if that exists.
+    pub cpus: Vec<usize>,
     pub max_events_per_request: usize,
     /// Per account and shard.
     pub max_requests_in_flight: usize,
@@ -58,6 +60,7 @@ impl Default for LoadOptions {
             client_count: const { NonZeroUsize::new(64).unwrap() },
             has_client_per_account: false,
             thread_count: NonZeroUsize::new(core_count.get() / 4).unwrap_or(NonZeroUsize::MIN),
+            cpus: Vec::new(),
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
             max_requests_in_flight: ClientConfig::default().max_requests_in_flight,
             send_interval: Duration::from_millis(1),
