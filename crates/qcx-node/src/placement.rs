@@ -1,7 +1,7 @@
 //! Gives a node's busiest threads a CPU each; see journal/thread-placement.md.
 
 use qcx_protocol::GroupId;
-use rustix::thread::{CpuSet, sched_setaffinity};
+use qcx_transport::pin_current_thread;
 use std::io;
 
 /// The default leaves every thread to the scheduler.
@@ -31,11 +31,7 @@ impl ThreadPlacement {
         let is_deferrable =
             ["history-", "checkpoint-"].iter().any(|stage| thread_name.starts_with(stage));
         match self.find_cpu(thread_name) {
-            Some(cpu) => {
-                let mut cpus = CpuSet::new();
-                cpus.set(cpu);
-                Ok(sched_setaffinity(None, &cpus)?)
-            }
+            Some(cpu) => pin_current_thread(cpu),
             None if is_deferrable && !self.assignments.is_empty() => use_idle_policy(),
             None => Ok(()),
         }

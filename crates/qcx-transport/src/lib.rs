@@ -11,6 +11,7 @@
 //! Readiness is edge-triggered: the loop must not sleep while [`Connection::is_readable`] is true
 //! for a connection that it intends to read.
 
+mod affinity;
 mod clock;
 mod connection;
 mod dialer;
@@ -20,6 +21,7 @@ mod pacer;
 mod poller;
 mod tls;
 
+pub use affinity::pin_current_thread;
 pub use clock::Clock;
 pub use connection::{Connection, ConnectionLimits};
 pub use dialer::Dialer;

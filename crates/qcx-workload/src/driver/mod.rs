@@ -15,6 +15,7 @@ use crate::{AccountKeys, Workload};
 use foldhash::HashMap;
 use qcx_client::{Clock, VerificationCache};
 use qcx_protocol::*;
+use qcx_transport::pin_current_thread;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use worker::Worker;
@@ -137,10 +138,16 @@ impl<'a> RunContext<'a> {
             ..PhaseState::default()
         };
         std::thread::scope(|scope| {
-            let threads = (workers.iter_mut())
-                .map(|worker| {
+            let threads = workers
+                .iter_mut()
+                .enumerate()
+                .map(|(index, worker)| {
+                    let (cpu, state) = (self.options.cpus.get(index), &state);
                     let builder = std::thread::Builder::new().name("load".to_owned());
-                    builder.spawn_scoped(scope, || worker.run_phase(phase, &state))
+                    builder.spawn_scoped(scope, move || {
+                        cpu.copied().map_or(Ok(()), pin_current_thread)?;
+                        worker.run_phase(phase, state)
+                    })
                 })
                 .collect::<Result<Vec<_>, _>>()
                 .inspect_err(|_| state.is_cancelled.store(true, Relaxed))?;
