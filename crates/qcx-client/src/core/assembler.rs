@@ -108,16 +108,6 @@ impl Assembler {
         if let Some(certified) = self.certified.get_mut(&header) {
             return certified.verify_new_leaves(context, node, leaves, output);
         }
-        if signatures.len() >= QUORUM {
-            return match context
-                .verifier
-                .certify_header(SignedHeader { header, signatures }, &mut context.statistics)
-            {
-                Ok(certificate) => CertifiedHeader::new(certificate)
-                    .verify_new_leaves(context, node, leaves, output),
-                Err(_) => context.report_fault(node, NodeFault::InvalidSignature),
-            };
-        }
         let operator = context.sessions.get_operator(node);
         let share = signatures.into_iter().find(|share| share.operator == operator);
         let Some(share) = share.filter(|_| context.sessions.hosts_group(node, header.group)) else {

@@ -87,8 +87,6 @@ pub struct ExecutionConfig {
     pub worker_thread_count: usize,
     /// A block uses one thread for this many events, because a wake-up has a fixed cost.
     pub min_events_per_thread: usize,
-    /// Experiment without a fallback: one node sends each client whole receipts.
-    pub assembles_receipts: bool,
     pub max_waiting_reads: usize,
     pub max_waiting_reads_per_connection: usize,
 }
@@ -98,7 +96,6 @@ impl Default for ExecutionConfig {
         Self {
             worker_thread_count: 3,
             min_events_per_thread: 192,
-            assembles_receipts: false,
             max_waiting_reads: 65_536,
             max_waiting_reads_per_connection: 4_096,
         }

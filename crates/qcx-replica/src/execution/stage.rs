@@ -242,7 +242,7 @@ impl Execution {
         let signed = SignedHeader { header, signatures: vec![signature] };
         self.certifier.add_own_header(signed.clone(), now)?;
         if self.is_serving() {
-            if !batch.leaves.is_empty() && !self.config.assembles_receipts {
+            if !batch.leaves.is_empty() {
                 self.notify_frontends(FrontendNotice::Batch(batch.clone(), signature), outbox);
             }
             self.unsent_headers.push(signed);
@@ -332,8 +332,7 @@ impl Execution {
         if now < self.next_broadcast_time {
             return Some(self.next_broadcast_time);
         }
-        self.next_broadcast_time =
-            now + CERTIFICATION_INTERVAL * u32::from(!self.config.assembles_receipts);
+        self.next_broadcast_time = now + CERTIFICATION_INTERVAL;
         while !self.unsent_headers.is_empty() {
             let header_count = self.unsent_headers.len().min(MAX_HEADERS_PER_MESSAGE);
             let message =
@@ -347,8 +346,7 @@ impl Execution {
     /// again.
     fn certify_batches(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         if now >= self.next_verification_time && self.certifier.has_verifiable_shares() {
-            self.next_verification_time =
-                now + CERTIFICATION_INTERVAL * u32::from(!self.config.assembles_receipts);
+            self.next_verification_time = now + CERTIFICATION_INTERVAL;
             for certificate in self.certifier.certify_headers(now) {
                 self.store_batch(certificate, outbox);
             }
@@ -369,12 +367,6 @@ impl Execution {
             self.uncertified.pop_front().expect("each pending header has an uncertified batch");
         assert_eq!(batch.header, certificate.header);
         self.retransmission.cache_certificate(certificate.clone());
-        if self.config.assembles_receipts {
-            self.notify_frontends(
-                FrontendNotice::Certified(batch.clone(), certificate.signatures.clone()),
-                outbox,
-            );
-        }
         let leaves = Arc::try_unwrap(batch)
             .map_or_else(|shared| shared.leaves.clone(), |batch| batch.leaves);
         let certified = Box::new(CertifiedBatch { certificate, block, leaves });

@@ -15,16 +15,13 @@ const MAX_PROOF_BYTES: usize = 1_100;
 /// Returns the number of leaves sent.
 pub fn deliver_batch(
     batch: &ExecutedBatch,
-    signatures: &[OperatorSignature],
-    is_recipient: impl Fn(ConnectionId) -> bool,
+    signature: OperatorSignature,
     sessions: &Sessions,
     outbox: &mut Outbox,
 ) -> usize {
     let deliveries = list_deliveries(batch, sessions);
     for mut remaining in deliveries.chunk_by(|left, right| left.0 == right.0) {
-        while let Some(&(connection, _)) = remaining.first()
-            && is_recipient(connection)
-        {
+        while let Some(&(connection, _)) = remaining.first() {
             let mut byte_count = 0;
             let last_index = remaining.iter().position(|&(_, leaf_index)| {
                 byte_count += batch.leaves[leaf_index as usize].len() + MAX_PROOF_BYTES;
@@ -37,7 +34,7 @@ pub fn deliver_batch(
                 bytes: batch.leaves[leaf_index as usize].clone(),
                 proof: batch.tree.prove_leaf(leaf_index),
             });
-            let header = SignedHeader { header: batch.header, signatures: signatures.to_vec() };
+            let header = SignedHeader { header: batch.header, signatures: vec![signature] };
             let message = NodeMessage::Batch(ProvenLeaves { header, leaves: leaves.collect() });
             outbox.push(Effect::SendToClient(connection, message));
         }

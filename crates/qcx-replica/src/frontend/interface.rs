@@ -39,13 +39,9 @@ pub enum FrontendNotice {
     DiskFull(bool),
     /// From execution: a batch to deliver, with this operator's signature on its header.
     Batch(Arc<ExecutedBatch>, OperatorSignature),
-    Certified(Arc<ExecutedBatch>, Vec<OperatorSignature>),
     /// From execution: changes of the group's account keys. If `is_complete`, they replace all
     /// earlier changes.
-    Keys {
-        changes: Arc<[KeyChange]>,
-        is_complete: bool,
-    },
+    Keys { changes: Arc<[KeyChange]>, is_complete: bool },
 }
 
 /// In one shard, `key` gained or lost the permission to send events for `account`.

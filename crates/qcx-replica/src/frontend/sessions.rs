@@ -15,7 +15,7 @@ pub struct Session {
     pub invalid_signature_count: u32,
     /// Whether a key of a registered account has submitted a request on this connection.
     pub has_account: bool,
-    pub keys: Vec<PublicKey>,
+    keys: Vec<PublicKey>,
     subscribed_shards: HashSet<ShardId>,
 }
 

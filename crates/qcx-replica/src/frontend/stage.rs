@@ -137,25 +137,7 @@ impl Frontend {
                 self.admission.record_batch(group, &batch, now);
                 // A login that arrived before the batch must receive the batch's leaves.
                 self.process_logins(outbox);
-                let leaf_count =
-                    deliver_batch(&batch, &[signature], |_| true, &self.sessions, outbox);
-                self.status.delivered_leaf_count += leaf_count as u64;
-            }
-            FrontendNotice::Certified(batch, signatures) => {
-                self.admission.record_batch(group, &batch, now);
-                // A login that arrived before the batch must receive the batch's leaves.
-                self.process_logins(outbox);
-                let leaf_count = deliver_batch(
-                    &batch,
-                    &signatures,
-                    |id| {
-                        self.sessions.get(id).and_then(|session| session.keys.first()).is_none_or(
-                            |key| usize::from(key.0[0] % 4) == self.context.operator.index(),
-                        )
-                    },
-                    &self.sessions,
-                    outbox,
-                );
+                let leaf_count = deliver_batch(&batch, signature, &self.sessions, outbox);
                 self.status.delivered_leaf_count += leaf_count as u64;
             }
         }

@@ -210,11 +210,6 @@ impl Ordering {
         let signed =
             self.arrival.own_log.seal_segment(complete_until, complaint, self.now, sign_tip);
         self.arrival.sealed_at = self.now;
-        if self.config.push_bodies {
-            let bodies =
-                signed.segment.entries().iter().filter_map(|entry| self.pool.get(&entry.key));
-            self.broadcast_message(OrderingMessage::Requests(bodies.cloned().collect()));
-        }
         self.broadcast_message(OrderingMessage::Segment(Box::new(signed)));
     }
 

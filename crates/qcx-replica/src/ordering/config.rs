@@ -13,8 +13,6 @@ pub struct OrderingConfig {
     pub block_interval_us: u64,
     /// Minimum time between two batches of the verification stage.
     pub verification_interval_us: u64,
-    /// Experiment: sends each segment's request bodies with it; see journal/request-bodies.md.
-    pub push_bodies: bool,
     /// A proposal with this many log entries names its segments by digest.
     pub min_compact_entry_count: usize,
     /// How long a request that a peer has logged may take to arrive from its client, before this
@@ -48,7 +46,6 @@ impl Default for OrderingConfig {
             segment_interval_us: 500,
             block_interval_us: 1500,
             verification_interval_us: 1000,
-            push_bodies: false,
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
             order_votes: true,

@@ -38,7 +38,6 @@ impl Fetch {
 pub(super) struct Relay {
     pub relayed_count: u64,
     fetches: HashMap<RequestKey, Fetch>,
-    pushed: HashMap<RequestKey, SignedRequest>,
     next_scan_at: Option<Timestamp>,
     scanned_at: Timestamp,
     pub quota: RelayQuota,
@@ -94,15 +93,7 @@ impl Ordering {
         self.relay.next_scan_at = None;
         let mut has_fetched = false;
         for peer in self.context.operator.peers() {
-            let mut keys = self.collect_missing_keys(peer, retry_interval);
-            let pushed: Vec<_> =
-                keys.iter().filter_map(|key| self.relay.pushed.get(key)).cloned().collect();
-            keys.retain(|key| !self.relay.pushed.contains_key(key));
-            if !pushed.is_empty()
-                && let Err(error) = self.handle_fetched_requests(peer, pushed)
-            {
-                self.penalize_peer(peer, &error);
-            }
+            let keys = self.collect_missing_keys(peer, retry_interval);
             if !keys.is_empty() {
                 self.send_message(peer, OrderingMessage::FetchRequests(keys));
                 has_fetched = true;
@@ -146,7 +137,6 @@ impl Ordering {
     /// Forgets unanswered fetches.
     pub(super) fn expire_fetches(&mut self) {
         let cutoff = self.now - Duration::from_secs(2);
-        self.relay.pushed.retain(|key, _| !self.chain.is_available(&self.pool, key));
         self.relay.fetches.retain(|_, fetch| fetch.sent_at > cutoff);
     }
 
@@ -241,12 +231,7 @@ impl Ordering {
         let mut unverified = Vec::new();
         requests.retain(|request| {
             let key = RequestKey::from(request);
-            let Some(fetch) = self.relay.fetches.remove(&key) else {
-                if self.config.push_bodies && !self.chain.is_available(&self.pool, &key) {
-                    self.relay.pushed.insert(key, request.clone());
-                }
-                return false;
-            };
+            let Some(fetch) = self.relay.fetches.remove(&key) else { return false };
             if !fetch.is_vouched && !self.chain.is_available(&self.pool, &key) {
                 if !self.relay.quota.charge_body(sender, request) {
                     self.relay.fetches.insert(key, fetch);
