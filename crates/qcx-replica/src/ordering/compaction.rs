@@ -1,7 +1,7 @@
 //! Sends proposals with segment digests instead of segments, which their authors have broadcast.
 //!
-//! A replica that lacks a segment fetches the whole proposal. The leader then sends it whole
-//! proposals for a while, so a liar that feeds only the leader delays few views.
+//! A replica fetches the segments that it lacks from the leader. After repeated fetches for one
+//! log, the leader attaches that log for a while, so a liar that feeds only leaders delays few views.
 
 use super::{OrderingInput, OrderingMessage, Proposal};
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, Stage};
@@ -12,15 +12,19 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-const MAX_CACHED_SEGMENTS: usize = 256;
-const MIN_FALLBACK_LENGTH: u32 = 4;
-const MAX_FALLBACK_LENGTH: u32 = 1024;
-/// After this many compact proposals without a fetch, the fallback has its minimum length again.
-const RECOVERY_PROPOSAL_COUNT: u32 = 16;
+const MAX_CACHED_SEGMENTS: usize = 1024;
+/// A fetch raises a log's penalty by this, and each proposal that omits the log lowers it by 1.
+const FETCH_PENALTY: u32 = 3;
+/// After a fetch, the log is attached to `2^(penalty - MIN_PENALTY)` proposals, rounded down.
+const MIN_PENALTY: u32 = 6;
+const MAX_PENALTY: u32 = 14;
+
+/// For each log, how many of a proposal's segments the recipient holds.
+pub type HeldCounts = [usize; OPERATOR_COUNT];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactProposal {
-    /// Its block has no segments.
+    /// Its block has only the segments that follow those of `segment_digests`.
     proposal: Proposal,
     segment_digests: [Vec<Digest>; OPERATOR_COUNT],
 }
@@ -33,25 +37,40 @@ fn replace_extensions(
 }
 
 impl CompactProposal {
-    fn new(proposal: &Proposal) -> Self {
-        let segment_digests = proposal.block.list_segment_digests();
-        Self { proposal: replace_extensions(proposal, Default::default()), segment_digests }
+    fn new(proposal: &Proposal, held_counts: HeldCounts) -> Self {
+        let mut extensions = proposal.block.extensions.clone();
+        let segment_digests = std::array::from_fn(|index| {
+            let held_count = held_counts[index].min(extensions[index].len());
+            extensions[index].drain(..held_count).map(|segment| segment.digest()).collect()
+        });
+        Self { proposal: replace_extensions(proposal, extensions), segment_digests }
     }
 
     pub fn compute_block_id(&self) -> BlockId {
-        self.proposal.block.compute_id_with(&self.segment_digests)
+        let attached = self.proposal.block.list_segment_digests();
+        let digests = std::array::from_fn(|index| {
+            [&self.segment_digests[index][..], &attached[index]].concat()
+        });
+        self.proposal.block.compute_id_with(&digests)
     }
 
-    fn expand(&self, caches: &[SegmentCache; OPERATOR_COUNT]) -> Option<Proposal> {
-        let mut extensions: [Vec<_>; OPERATOR_COUNT] = Default::default();
-        for (index, digests) in self.segment_digests.iter().enumerate() {
-            let mut cached = caches[index].segments.iter().rev();
-            for digest in digests.iter().rev() {
-                extensions[index].push(cached.find(|segment| segment.digest() == *digest)?.clone());
-            }
-            extensions[index].reverse();
+    fn expand(&self, caches: &[SegmentCache; OPERATOR_COUNT]) -> Result<Proposal, HeldCounts> {
+        let mut extensions: [Vec<_>; OPERATOR_COUNT] = std::array::from_fn(|index| {
+            let mut cached = caches[index].segments.iter();
+            let digests = self.segment_digests[index].iter();
+            digests
+                .map_while(|digest| cached.find(|segment| segment.digest() == *digest))
+                .cloned()
+                .collect()
+        });
+        let held_counts = extensions.each_ref().map(Vec::len);
+        if held_counts != self.segment_digests.each_ref().map(Vec::len) {
+            return Err(held_counts);
         }
-        Some(replace_extensions(&self.proposal, extensions))
+        for (segments, attached) in extensions.iter_mut().zip(&self.proposal.block.extensions) {
+            segments.extend_from_slice(attached);
+        }
+        Ok(replace_extensions(&self.proposal, extensions))
     }
 }
 
@@ -67,11 +86,35 @@ impl SegmentCache {
         self.entry_count += segment.entries().len();
         self.segments.push_back(segment.clone());
         while (self.segments.len() > MAX_CACHED_SEGMENTS
-            || self.entry_count > MAX_EXTENSION_ENTRIES)
+            || self.entry_count > 3 * MAX_EXTENSION_ENTRIES)
             && let Some(oldest) = self.segments.pop_front()
         {
             self.entry_count -= oldest.entries().len();
         }
+    }
+}
+
+/// How reliably one peer holds one log.
+#[derive(Default)]
+struct LogState {
+    penalty: u32,
+    remaining_attachment_count: u32,
+}
+
+impl LogState {
+    /// Returns the held count for the next proposal.
+    fn begin_proposal(&mut self) -> usize {
+        if self.remaining_attachment_count > 0 {
+            self.remaining_attachment_count -= 1;
+            return 0;
+        }
+        self.penalty = self.penalty.saturating_sub(1);
+        usize::MAX
+    }
+
+    fn record_fetch(&mut self) {
+        self.penalty = MAX_PENALTY.min(self.penalty + FETCH_PENALTY);
+        self.remaining_attachment_count = (1 << self.penalty) >> MIN_PENALTY;
     }
 }
 
@@ -81,8 +124,7 @@ struct PeerState {
     incomplete: Option<(CompactProposal, bool)>,
     /// This replica's latest compact proposal, until the peer fetches it.
     fetchable: Option<Proposal>,
-    fallback_length: u32,
-    proposals_since_fetch: u32,
+    logs: [LogState; OPERATOR_COUNT],
 }
 
 /// Wraps the ordering stage, which sends and receives only whole proposals.
@@ -115,36 +157,37 @@ impl ProposalCompactor {
     fn send_proposal(&mut self, proposal: &Proposal, outbox: &mut Outbox) {
         for recipient in self.operator.peers() {
             let peer = &mut self.peers[recipient.index()];
-            peer.proposals_since_fetch = peer.proposals_since_fetch.saturating_add(1);
-            let message = if peer.proposals_since_fetch > peer.fallback_length {
-                peer.fetchable = Some(proposal.clone());
-                OrderingMessage::CompactProposal(Box::new(CompactProposal::new(proposal)))
-            } else {
-                OrderingMessage::Proposal(Box::new(proposal.clone()))
-            };
-            self.send_message(recipient, message, outbox);
+            peer.fetchable = Some(proposal.clone());
+            let compact =
+                CompactProposal::new(proposal, peer.logs.each_mut().map(LogState::begin_proposal));
+            self.send_message(recipient, OrderingMessage::CompactProposal(compact.into()), outbox);
         }
     }
 
-    fn serve_proposal(&mut self, requester: OperatorId, view: View, outbox: &mut Outbox) {
+    fn serve_proposal(
+        &mut self,
+        requester: OperatorId,
+        view: View,
+        held_counts: HeldCounts,
+        outbox: &mut Outbox,
+    ) {
         let peer = &mut self.peers[requester.index()];
         let Some(proposal) = peer.fetchable.take_if(|proposal| proposal.block.view == view) else {
             return;
         };
-        if std::mem::take(&mut peer.proposals_since_fetch)
-            > peer.fallback_length + RECOVERY_PROPOSAL_COUNT
-        {
-            peer.fallback_length = 0;
+        let compact = CompactProposal::new(&proposal, held_counts);
+        for (log, attached) in peer.logs.iter_mut().zip(&compact.proposal.block.extensions) {
+            if !attached.is_empty() && log.remaining_attachment_count == 0 {
+                log.record_fetch();
+            }
         }
-        peer.fallback_length =
-            (2 * peer.fallback_length).clamp(MIN_FALLBACK_LENGTH, MAX_FALLBACK_LENGTH);
-        self.send_message(requester, OrderingMessage::Proposal(Box::new(proposal)), outbox);
+        self.send_message(requester, OrderingMessage::CompactProposal(compact.into()), outbox);
     }
 
     fn expand_proposal(&mut self, author: OperatorId, now: Timestamp) {
         let incomplete = &mut self.peers[author.index()].incomplete;
         if let Some(proposal) =
-            incomplete.as_ref().and_then(|(compact, _)| compact.expand(&self.caches))
+            incomplete.as_ref().and_then(|(compact, _)| compact.expand(&self.caches).ok())
         {
             *incomplete = None;
             let input = OrderingInput::Peer(author, OrderingMessage::Proposal(Box::new(proposal)));
@@ -192,8 +235,11 @@ impl Stage for ProposalCompactor {
                 self.peers[author.index()].incomplete = Some((*compact, false));
                 self.expand_proposal(author, now);
             }
-            OrderingInput::Peer(requester, OrderingMessage::FetchProposal(view)) => {
-                self.serve_proposal(requester, view, outbox);
+            OrderingInput::Peer(
+                requester,
+                OrderingMessage::FetchProposal { view, held_counts },
+            ) => {
+                self.serve_proposal(requester, view, held_counts, outbox);
             }
             input => self.stage.handle(input, now, &mut self.effects),
         }
@@ -204,8 +250,12 @@ impl Stage for ProposalCompactor {
             self.expand_proposal(author, now);
             if let Some((compact, is_fetched)) = &mut self.peers[author.index()].incomplete
                 && !std::mem::replace(is_fetched, true)
+                && let Err(held_counts) = compact.expand(&self.caches)
             {
-                let message = OrderingMessage::FetchProposal(compact.proposal.block.view);
+                let message = OrderingMessage::FetchProposal {
+                    view: compact.proposal.block.view,
+                    held_counts,
+                };
                 self.send_message(author, message, outbox);
             }
         }

@@ -1,5 +1,6 @@
 //! Messages between the ordering stages of a group's replicas.
 
+use super::compaction::HeldCounts;
 use super::{CertifiedBlock, CompactProposal};
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
@@ -34,8 +35,11 @@ pub enum OrderingMessage {
     /// With its author's latest proposal to the sender, which may prove an equivocation.
     Block(Arc<Block>, Option<Signed<ProposalStatement>>),
     CompactProposal(Box<CompactProposal>),
-    /// Asks for the whole form of a `CompactProposal`.
-    FetchProposal(View),
+    /// Asks for the segments of a `CompactProposal` that the sender lacks.
+    FetchProposal {
+        view: View,
+        held_counts: HeldCounts,
+    },
     OrderVote {
         epoch: Epoch,
         block: BlockId,

@@ -150,7 +150,7 @@ impl Ordering {
             OrderingMessage::Requests(requests) => self.handle_fetched_requests(sender, requests),
             OrderingMessage::FetchChain { first_height } => self.serve_chain(sender, first_height),
             // `ProposalCompactor` consumes these.
-            OrderingMessage::CompactProposal(_) | OrderingMessage::FetchProposal(_) => Ok(()),
+            OrderingMessage::CompactProposal(_) | OrderingMessage::FetchProposal { .. } => Ok(()),
             OrderingMessage::Chain { first_height, blocks } => {
                 self.handle_chain(sender, first_height, &blocks)
             }
