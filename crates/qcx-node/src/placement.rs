@@ -28,8 +28,8 @@ impl ThreadPlacement {
     }
 
     pub fn place_current_thread(&self, thread_name: &str) -> io::Result<()> {
-        let is_deferrable =
-            ["history-", "checkpoint-"].iter().any(|stage| thread_name.starts_with(stage));
+        // History must keep up with execution, so it cannot wait for idle time.
+        let is_deferrable = thread_name.starts_with("checkpoint-");
         match self.find_cpu(thread_name) {
             Some(cpu) => pin_current_thread(cpu),
             None if is_deferrable && !self.assignments.is_empty() => use_idle_policy(),

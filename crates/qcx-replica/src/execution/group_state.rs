@@ -15,6 +15,9 @@ use qcx_protocol::{
 };
 use std::sync::Arc;
 
+/// More jobs than threads let the others make up for a thread that starts late.
+const JOBS_PER_THREAD: usize = 3;
+
 /// The engines of a group's shards and the latest header. It has no key, clock or I/O.
 pub struct GroupState {
     venue: Arc<Venue>,
@@ -112,14 +115,13 @@ impl GroupState {
         time: Timestamp,
     ) -> PartitionOutput {
         let Self { engines, work, scratches, workers, .. } = self;
-        let thread_count =
-            (event_count / self.min_events_per_thread).clamp(1, workers.thread_count());
-        let jobs = split_shards(engines, work, scratches, thread_count).into_iter().map(
-            |mut partition| {
+        let job_count = (event_count / self.min_events_per_thread)
+            .clamp(1, JOBS_PER_THREAD * workers.thread_count());
+        let jobs =
+            split_shards(engines, work, scratches, job_count).into_iter().map(|mut partition| {
                 let block = block.clone();
                 move || (partition.execute_requests(&block.requests, time), partition)
-            },
-        );
+            });
         let outputs = workers.run_jobs(jobs.collect()).into_iter().map(|(output, partition)| {
             engines.extend(partition.engines);
             work.extend(partition.work);

@@ -123,9 +123,18 @@ fn flood_of_cancellations_does_not_starve_orders() {
     assert_eq!(flows[4].admitted_count, 5_000);
 }
 
+/// The following tests choose backlogs within this range.
+fn create_range_config() -> FrontendConfig {
+    FrontendConfig {
+        shedding_backlog_events: 100_000,
+        max_backlog_events: 300_000,
+        ..FrontendConfig::default()
+    }
+}
+
 #[test]
 fn cancellations_are_shed_last() {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut harness = FrontendHarness::new(create_range_config());
     let connection = harness.connect_registered_account(1);
     harness.set_backlog(0, 260_000);
     assert_eq!(harness.submit_action(connection, 0, 1, create_place()), Err(Overloaded));
@@ -138,7 +147,7 @@ fn cancellations_are_shed_last() {
 
 #[test]
 fn backlogs_add_up_but_a_stalled_group_does_not_affect_a_healthy_one() {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut harness = FrontendHarness::new(create_range_config());
     let connection = harness.connect_registered_account(1);
     harness.set_backlog(0, 400_000);
     harness.set_backlog(1, 1_000);
@@ -166,7 +175,7 @@ fn admission_is_bounded_between_load_notices() {
 /// Relay orders the union of the admitted sets, so it must be no larger than the largest set.
 #[test]
 fn replicas_with_different_backlogs_and_clocks_admit_nested_sets() {
-    let mut replicas = [0, 1].map(|_| FrontendHarness::new(FrontendConfig::default()));
+    let mut replicas = [0, 1].map(|_| FrontendHarness::new(create_range_config()));
     let connections = replicas.each_mut().map(|replica| replica.connect_registered_account(1));
     let mut admitted_counts = [0, 0];
     for elapsed_ms in 0..1_500 {
@@ -187,7 +196,7 @@ fn replicas_with_different_backlogs_and_clocks_admit_nested_sets() {
 
 #[test]
 fn reusing_a_favourable_expires_at_gains_at_most_twice_the_threshold() {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut harness = FrontendHarness::new(create_range_config());
     let connection = harness.connect_registered_account(1);
     // This backlog sets the threshold to about 40 events/s.
     let mut submit_for_two_seconds = |fixed_expiry: Option<_>| {
