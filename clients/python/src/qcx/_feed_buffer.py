@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
-from typing import Generic, TypeVar
+from typing import Generic, Self, TypeVar
 
 from . import wire
 from ._certifier import CertifiedMarketUpdate
@@ -106,3 +106,20 @@ class FeedBuffer(Generic[_Certified]):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_POLL_INTERVAL_SECONDS):
                     await self._has_gap.wait()
+
+
+class BufferedFeed(Generic[_Certified]):
+    """The public methods that account feeds and market feeds share."""
+
+    _buffer: FeedBuffer[_Certified]
+
+    @property
+    def next_index(self) -> int:
+        """The `first_index` with which a new feed resumes this one."""
+        return self._buffer.next_index
+
+    def close(self) -> None:
+        self._buffer.close()
+
+    def __aiter__(self) -> Self:
+        return self

@@ -1,14 +1,12 @@
 """An account's feed in one shard, delivered in order, exactly once and without gaps."""
 
-from typing import Self
-
 from . import wire
-from ._feed_buffer import FeedBuffer
+from ._feed_buffer import BufferedFeed, FeedBuffer
 from ._session import Session
 from .results import FeedUpdate
 
 
-class AccountFeed:
+class AccountFeed(BufferedFeed[wire.Receipt]):
     """An asynchronous iterator of verified updates. Created by `Account.open_feed`.
 
     Cancelling a wait for the next update loses nothing. Iteration ends when the feed or its client
@@ -19,17 +17,6 @@ class AccountFeed:
         self._catalog = session.catalog
         handlers = session.get_group(start.shard).receipt_handlers[start.shard, start.account]
         self._buffer = FeedBuffer(session, start, latest_index, handlers)
-
-    @property
-    def next_index(self) -> int:
-        """The `first_index` with which a new feed continues where this one stands."""
-        return self._buffer.next_index
-
-    def close(self) -> None:
-        self._buffer.close()
-
-    def __aiter__(self) -> Self:
-        return self
 
     async def __anext__(self) -> FeedUpdate:
         receipt = await self._buffer.peek_update()

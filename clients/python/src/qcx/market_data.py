@@ -6,11 +6,10 @@ from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from heapq import nsmallest
-from typing import Self
 
 from . import wire
 from ._certifier import CertifiedMarketUpdate
-from ._feed_buffer import FeedBuffer
+from ._feed_buffer import BufferedFeed, FeedBuffer
 from ._session import MAX_ROW_COUNT, Session
 from .results import Depth, Level, Market, SideLike
 
@@ -49,7 +48,7 @@ class MarketUpdate:
         return tuple(change for change in self.changes if change.kind is wire.BookChangeKind.TRADED)
 
 
-class MarketFeed:
+class MarketFeed(BufferedFeed[CertifiedMarketUpdate]):
     """An asynchronous iterator of verified updates. Created by `Client.open_market_feed`.
 
     Cancelling a wait for the next update loses nothing. Iteration ends when the feed or its client
@@ -63,17 +62,6 @@ class MarketFeed:
         start = wire.LookupMarketFeed(market.shard, first_index)
         handlers = session.get_group(market.shard).market_handlers[market.shard]
         self._buffer = FeedBuffer(session, start, latest_index, handlers)
-
-    @property
-    def next_index(self) -> int:
-        """The `first_index` with which a new feed resumes this one."""
-        return self._buffer.next_index
-
-    def close(self) -> None:
-        self._buffer.close()
-
-    def __aiter__(self) -> Self:
-        return self
 
     async def __anext__(self) -> MarketUpdate:
         while True:
