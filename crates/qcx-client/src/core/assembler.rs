@@ -1,6 +1,6 @@
 //! Collects the operators' copies of a batch until three of them certify its header.
 //!
-//! Each connection has its own quota of uncertified batches, so junk evicts only its sender's.
+//! Each connection has its own quota of uncertified batches, so a node evicts only its own.
 
 use super::certificate::{Certificate, CertifiedUpdate};
 use super::context::Context;
