@@ -24,6 +24,9 @@ test("a pruned request is refused, and its open order and receipt remain", async
   await waitUntil(
     async () => (await venue.sendRequest(BUYER, "GET", `orders/${order.order_id}`)).error,
   );
+  assertIncludes(await venue.sendRequest(BUYER, "GET", "orders/client:bid"), {
+    error: { code: "expired", receipt_id },
+  });
   await venue.verifyReceipt(BUYER, receipt_id);
 
   const stream = await venue.openStream(BUYER);

@@ -38,6 +38,7 @@ const NO_ORDER_ID: &str = "NONE";
 const OTHER_REASON: u8 = 99;
 const ABSOLUTE_COMMISSION: u8 = 3;
 const PARTIAL_DECLINE: u8 = 5;
+const OTHER_BUSINESS_REASON: u8 = 0;
 const APPLICATION_NOT_AVAILABLE: u8 = 4;
 
 pub struct Builder(pub Message);
@@ -261,10 +262,15 @@ pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderSt
         (Replace, Err((Unknown, _))) => describe_pending(PENDING_REPLACE),
         (Status, Err((Unknown, _))) => describe(ORDER_STATUS, PENDING_NEW),
         // An earlier attempt may have executed, so this must not be an OrderCancelReject.
-        (Replace, Err((Unavailable, error))) => return describe_outage("G", echo, error),
-        (MassCancel, Err((Unknown, error))) => return describe_outage("q", echo, error),
+        (Replace, Err((Unavailable, error))) => return create_business_reject("G", echo, error),
+        (MassCancel, Err((Unknown, error))) => return create_business_reject("q", echo, error),
         (Status, Err((Unavailable | Forbidden, error))) => {
-            return describe_outage("H", echo, error);
+            return create_business_reject("H", echo, error);
+        }
+        // OrdStatus Rejected would deny the fills of the pruned order.
+        (Status, Err((Expired, error))) => {
+            return create_business_reject("H", echo, error)
+                .add_field(BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON);
         }
         (MassCancel, Err((code, _))) => create_mass_cancel_report(echo.symbol.is_some(), None)
             .add_optional(MASS_CANCEL_REJECT_REASON, (code == UnknownPair).then_some('1')),
@@ -284,7 +290,7 @@ pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderSt
         .add_optional(TEXT, result.as_ref().err().map(|error| &error.message))
 }
 
-fn describe_outage(message_type: &str, echo: &Echo, error: &ApiError) -> Builder {
+fn create_business_reject(message_type: &str, echo: &Echo, error: &ApiError) -> Builder {
     Builder::new("j")
         .add_field(REF_MSG_TYPE, message_type)
         .add_field(BUSINESS_REJECT_REF_ID, &echo.client_order_id)

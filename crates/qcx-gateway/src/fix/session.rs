@@ -187,13 +187,18 @@ impl Session {
             }
             _ => echo.to_reference(),
         };
-        let order = self.services.orders.get_known_order(self.principal.account, &reference).ok();
+        let order = self.services.orders.get_known_order(self.principal.account, &reference);
+        let result = match &order {
+            // An order can be pruned before the outcome of its request.
+            Err(error) if error.code == ErrorCode::Expired => result.and(Err(error.clone())),
+            _ => result,
+        };
         // The reports that led to the reply must precede it.
         let latest_indexes = stream.list_latest_indexes();
         while stream.last_indexes.iter().zip(&latest_indexes).any(|(last, latest)| last < latest) {
             self.send_update(&*stream.next_update().await?).await?;
         }
-        self.send_messages([reports::create_reply(&echo, &result, order.as_ref())]).await
+        self.send_messages([reports::create_reply(&echo, &result, order.as_ref().ok())]).await
     }
 
     fn send_command(&self, command: AdminEnum) -> Result<(), GatewayError> {

@@ -2,8 +2,7 @@
 
 use super::OrderEntry;
 use super::keys::Key;
-use super::report::FeedUpdate;
-use super::state::{iter_event_reports, summarize_reports};
+use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
 use super::tracker::Tracker;
 use crate::error::{GatewayError, StoreError};
 use crate::values::{ReceiptId, Time};

@@ -1,11 +1,12 @@
 //! Order entry for all protocols.
 //!
-//! 1. `state` binds a request's client order ID to an event number.
+//! 1. `admission` binds a request's client order ID to an event number.
 //! 2. `writer` fsyncs that binding and only then sends the event. The venue executes a number at
 //!    most once, so a repeated request executes at most once, whenever the gateway is killed.
 //! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
 //!    Every answer comes from those reports, so none precedes its receipt.
 
+mod admission;
 mod changes;
 mod command;
 mod feed;
@@ -29,6 +30,7 @@ use crate::clients::{Clients, Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError, StoreError};
 use crate::gateway::{Tasks, iter_shards};
 use crate::values::ReceiptId;
+use admission::Admission;
 use feed::ShardFeed;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use pruning::Retention;
@@ -38,7 +40,7 @@ use qcx_protocol::{AccountId, ShardId};
 use qcx_storage::{DirectoryDisk, WriteAheadLog};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use state::{Admission, PendingEvent, State, describe_unknown_order};
+use state::{PendingEvent, State, describe_unknown_order};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -248,7 +250,13 @@ impl OrderEntry {
     ) -> ApiResult<OrderState> {
         let mut state = self.lock_state(account);
         let (id, submitted) = state.resolve_reference(reference)?;
-        state.find_order(id)?.ok_or_else(|| match submitted {
+        if let Some(order) = state.find_order(id)? {
+            return Ok(order);
+        }
+        if let OrderReference::ClientOrderId(client_order_id) = reference {
+            state.check_not_pruned(client_order_id, id)?;
+        }
+        Err(match submitted {
             Some(_) => writer::describe_unknown_outcome("the order has no receipt yet"),
             None => describe_unknown_order(id),
         })

@@ -2,6 +2,7 @@
 //! change needs a new store format version.
 
 use super::command::{OrderType, Source, TimeInForce};
+use crate::error::{ApiError, ApiResult};
 use crate::values::*;
 use qcx_client::Pair;
 use qcx_protocol::Amount;
@@ -201,4 +202,26 @@ pub struct Completion {
     pub receipt_id: ReceiptId,
     /// Whether the gateway had seen the client order ID before.
     pub duplicate: bool,
+}
+
+/// Yields each of the account's own events in `update` with its reports.
+pub fn iter_event_reports(update: &FeedUpdate) -> impl Iterator<Item = (OrderId, &[Report])> {
+    let get_event = |report: &Report| report.request.as_ref().map(|request| request.event_id);
+    let chunks = update.reports.chunk_by(move |left, right| get_event(left) == get_event(right));
+    chunks.filter_map(move |reports| Some((get_event(&reports[0])?, reports)))
+}
+
+pub fn summarize_reports(receipt_id: ReceiptId, reports: &[Report]) -> ApiResult<Completion> {
+    if let Some(reason) = reports.iter().find_map(|report| report.reject_reason) {
+        return Err(ApiError { receipt_id: Some(receipt_id), ..reason.into() });
+    }
+    let cancelled_count = reports.iter().find_map(|report| report.cancelled_count);
+    let last_report = reports.last().filter(|_| cancelled_count.is_none());
+    Ok(Completion {
+        order: last_report.and_then(|report| report.order.clone()),
+        fills: reports.iter().filter_map(|report| report.fill).collect(),
+        cancelled_count,
+        receipt_id,
+        duplicate: false,
+    })
 }

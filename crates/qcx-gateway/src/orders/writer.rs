@@ -2,8 +2,9 @@
 //! the background. Everything else in the store can be derived again from the feeds.
 
 use super::OrderEntry;
+use super::admission::Submission;
 use super::keys::Key;
-use super::state::{State, Submission};
+use super::state::State;
 use crate::error::{ApiError, ErrorCode, GatewayError, StoreError};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
