@@ -87,7 +87,18 @@ impl Proposal {
         Ok(())
     }
 
+    fn format_expiry(&self) -> String {
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + (self.expires_at - Timestamp::ZERO))
+            .to_string()
+    }
+
     pub fn sign(&mut self, genesis: &Genesis, key: &SecretKey) -> Result<()> {
+        ensure!(
+            Timestamp::ZERO + UNIX_EPOCH.elapsed()? < self.expires_at,
+            "the proposal expired at {}; propose it again with --id {} and a sufficient --valid-for",
+            self.format_expiry(),
+            self.event.number
+        );
         self.add_approval(genesis, self.to_statement().sign(&self.cluster_id, key))
     }
 
@@ -96,13 +107,16 @@ impl Proposal {
         let is_same =
             (self.shard, self.account, &self.event) == (other.shard, other.account, &other.event);
         ensure!(is_same, "the files propose different events; submit them one at a time");
+        ensure!(
+            self.expires_at == other.expires_at,
+            "the files differ in expires_at; pass copies of one proposal"
+        );
         other.approvals.into_iter().try_for_each(|approval| self.add_approval(genesis, approval))
     }
 
     pub fn describe(&self, genesis: &Genesis, formatter: &ShardFormatter) -> Result<Report> {
         let ((name, authority), count) = (self.get_authority(genesis)?, self.approvals.len());
-        let expiry = UNIX_EPOCH + (self.expires_at - Timestamp::ZERO);
-        let expiry = humantime::format_rfc3339_seconds(expiry).to_string();
+        let expiry = self.format_expiry();
         let approvals = Report::new(
             format!(
                 "Expires at {expiry}\nApprovals by {name}: {count} of {} required",

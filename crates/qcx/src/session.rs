@@ -130,7 +130,10 @@ impl Session {
     ) -> Result<Option<Receipt>> {
         let account = self.client.open_account(account, key);
         let read = || account.get_outcome(shard, Authorizer::AccountManagement, number);
-        Ok(self.read_shard(shard, read)?.map(|execution| execution.to_receipt()))
+        let debit = self.read_shard(shard, read).context(
+            "cannot confirm the debit, which needs a custodian's key and a reachable shard",
+        )?;
+        Ok(debit.map(|execution| execution.to_receipt()))
     }
 
     /// Reads the current assets, pairs and rules of `shards`, and adds them to the directory.

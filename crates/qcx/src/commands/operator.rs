@@ -58,20 +58,21 @@ pub fn run(_: &Context, Arguments { name, nodes, output_directory }: Arguments) 
         .map(|file_name| output_directory.join(file_name));
     check_absent(&paths)?;
     let [signing_key_path, tls_key_path, descriptor_path] = paths;
-    let generate_key = |path: PathBuf| {
+    let generate_key = |path| {
         let key = KeyFile::generate();
-        key.save(&path).map(|()| key.public_key())
+        key.save(path).map(|()| key.public_key())
     };
     let operator = Operator {
         name,
-        signing_key: generate_key(signing_key_path)?,
-        tls_key: generate_key(tls_key_path)?,
+        signing_key: generate_key(&signing_key_path)?,
+        tls_key: generate_key(&tls_key_path)?,
     };
     let descriptor = OperatorDescriptor { operator, nodes };
     qcx_config::save_toml(&descriptor_path, &descriptor)?;
     let text = format!(
-        "Wrote the private keys signing.key and tls.key to {}\nSend only {} to whoever runs `qcx genesis`",
-        output_directory.display(),
+        "Wrote the private keys {} and {}\nSend only {} to whoever runs `qcx genesis`",
+        signing_key_path.display(),
+        tls_key_path.display(),
         descriptor_path.display()
     );
     Ok(Report::new(text, json!(descriptor)))

@@ -18,7 +18,7 @@ pub fn describe_genesis(genesis: &Genesis) -> Report {
     let (pair_count, shard_count, group_count) =
         (genesis.markets.len(), genesis.shard_groups.len(), genesis.list_groups().len());
     let mut text = format!(
-        "Venue {name:?}: {pair_count} pairs, {shard_count} shards, {group_count} groups\nCluster ID {cluster_id}\n\n{}",
+        "Venue {name:?} (pairs: {pair_count}, shards: {shard_count}, groups: {group_count})\nCluster ID {cluster_id}\n\n{}",
         format_table(
             &["name", "signing_key"],
             &operators.each_ref().map(|operator| json!(operator))

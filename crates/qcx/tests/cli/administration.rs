@@ -72,3 +72,13 @@ fn a_pair_listed_while_running_trades_by_name() {
         .assert_result("balance -a 3", json!({"balances": [{"asset": "DOGE", "reserved": "500"}]}));
     workspace.assert_result("order buy 100 DOGE-USD --market -a 2", json!({"status": "filled"}));
 }
+
+#[test]
+fn an_expired_proposal_is_neither_signed_nor_merged() {
+    let workspace = Workspace::start_funded_cluster();
+    let key = "--key qcx-local/keys/custodian-0.key";
+    workspace.run_command("deposit 1 BTC -a 1 --id 9 --propose old.json --valid-for 0s");
+    workspace.assert_error(&format!("approve old.json --yes {key}"), 1, "again with --id 9");
+    workspace.run_command("deposit 1 BTC -a 1 --id 9 --propose new.json");
+    workspace.assert_error(&format!("submit new.json old.json {key}"), 1, "expires_at");
+}
