@@ -15,6 +15,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SAFETY = "qcx-consensus/src/safety.rs"
+ORDER_VOTES = "qcx-replica/src/ordering/order_votes.rs"
 
 # name: (file under crates/, original code with any whitespace, replacement)
 BUGS = {
@@ -103,6 +104,24 @@ BUGS = {
         "*timestamps.iter().min().unwrap()",
     ),
     "no-tombstones": ("qcx-sequencer/src/merge.rs", "|| self.tombstones.contains(key)", ""),
+    "one-attestation-suffices": (
+        "qcx-replica/src/verification/attestations.rs",
+        ">= WEAK_QUORUM",
+        ">= WEAK_QUORUM - 1",
+    ),
+    "execution-ignores-verdict": (
+        "qcx-replica/src/execution/group_state.rs",
+        "&& request.verdict() == Some(true)",
+        "",
+    ),
+    "order-vote-after-timeout": (SAFETY, "view <= self.last_timeout_view ||", ""),
+    "order-vote-before-fsync": (
+        ORDER_VOTES,
+        "self.publish_when_durable(OrderingMessage::OrderVote { epoch, block }, block);",
+        "self.append_log_record(block);"
+        "self.publish_message(OrderingMessage::OrderVote { epoch, block });",
+    ),
+    "quorum-of-2-order-votes": (ORDER_VOTES, ">= QUORUM", ">= QUORUM - 1"),
     "quorum-of-2": (
         "qcx-protocol/src/ids.rs",
         "const QUORUM: usize = 3;",
@@ -112,6 +131,7 @@ BUGS = {
 
 TEST_COMMAND = (
     "cargo test --release --no-fail-fast -p qcx-simulator --test simulation --test model_check"
+    " -p qcx-adversary --test defences"
 )
 
 

@@ -89,6 +89,7 @@ impl StageWrapper for Adversary {
             let context = context.clone();
             let edit_effect = move |effect: &mut Effect| forge(&context, effect);
             replica.ordering = self.edit_effects(replica.ordering, edit_effect.clone());
+            replica.verification = self.edit_effects(replica.verification, edit_effect.clone());
             replica.execution = self.edit_effects(replica.execution, edit_effect.clone());
             replica.history = self.edit_effects(replica.history, edit_effect.clone());
             replica.checkpoints = self.edit_effects(replica.checkpoints, edit_effect);

@@ -5,17 +5,20 @@ use qcx_protocol::message::ClientMessage;
 use qcx_protocol::{OperatorId, OrderNumber, PairId, SignedRequest};
 use qcx_simulator::Simulation;
 
-use crate::{Adversary, Strategy, select_victim};
+use crate::{Adversary, Strategy, corrupt_signature, select_victim};
 
 /// Clients 0 and 1 follow the protocol.
 pub(crate) const COLLUDING_CLIENT: usize = 2;
 const BATCH_REQUEST_COUNT: usize = 4;
+/// A replica orders this many unverified requests of an account after its first valid one.
+const DEFERRED_REQUEST_COUNT: u64 = 16;
 
 pub(crate) struct ColludingClient {
     adversary: Adversary,
     victim: OperatorId,
     /// The unused number for which a request is waiting.
     withheld_number: Option<OrderNumber>,
+    sent_count: u64,
 }
 
 fn sign_cancel(
@@ -46,6 +49,7 @@ impl ColludingClient {
             adversary: adversary.clone(),
             victim: select_victim(operator),
             withheld_number: None,
+            sent_count: 0,
         }
     }
 
@@ -75,6 +79,12 @@ impl ColludingClient {
                 Self::send_invalid_batch(simulation);
                 "batches with an invalid signature"
             }
+            Strategy::ClientDeferredForgeries => {
+                self.send_deferred_request(simulation, &OperatorId::ALL)
+            }
+            Strategy::ClientDeferredForgeriesToOne => {
+                self.send_deferred_request(simulation, &[self.victim])
+            }
             Strategy::ClientWaitingRequest => {
                 self.send_waiting_request(simulation);
                 "waiting requests"
@@ -86,12 +96,27 @@ impl ColludingClient {
 
     fn send_invalid_batch(simulation: &mut Simulation) {
         for index in 0..BATCH_REQUEST_COUNT {
-            let mut bytes = sign_next_request(simulation, None).as_bytes().to_vec();
-            // The lowest byte of the scalar, so that only the verification equation fails.
-            bytes[32] ^= u8::from(index == 1);
-            let request = SignedRequest::from_bytes(&bytes).expect("the body is unchanged");
+            let request = sign_next_request(simulation, None);
+            let request = if index == 1 { corrupt_signature(&request) } else { request };
             send_request(simulation, &OperatorId::ALL, request);
         }
+    }
+
+    /// Earns deferred verification with one valid request, and uses all of it for invalid ones.
+    fn send_deferred_request(
+        &mut self,
+        simulation: &mut Simulation,
+        recipients: &[OperatorId],
+    ) -> &'static str {
+        let request = sign_next_request(simulation, None);
+        let (request, action) = if self.sent_count.is_multiple_of(DEFERRED_REQUEST_COUNT + 1) {
+            (request, "valid signatures")
+        } else {
+            (corrupt_signature(&request), "invalid signatures")
+        };
+        self.sent_count += 1;
+        send_request(simulation, recipients, request);
+        action
     }
 
     /// Releases the previous waiting request, and sends the next.

@@ -1,5 +1,6 @@
 //! False results, answers and state transfers. Each carries the operator's valid signature.
 
+use crate::select_victim;
 use bytes::Bytes;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::header::Header;
@@ -174,6 +175,22 @@ fn edit_peer_headers(
         signed.signatures = vec![sign_header(context, &signed.header)];
     }
     true
+}
+
+/// Only the victim gets attestations, so the other peers wait for them and then verify.
+pub fn withhold_attestations(
+    context: &ReplicaContext,
+    effect: &mut Effect,
+) -> Option<&'static str> {
+    let Effect::Broadcast(
+        group,
+        message @ PeerMessage::Execution(ExecutionMessage::Attestations(_)),
+    ) = effect
+    else {
+        return None;
+    };
+    *effect = Effect::SendToPeer(*group, select_victim(context.operator), message.clone());
+    Some("withheld attestations")
 }
 
 /// Returns whether `effect` delivers a batch to clients.

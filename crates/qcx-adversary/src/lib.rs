@@ -16,7 +16,7 @@ pub use experiment::*;
 pub use scenario::run_seed;
 pub use strategy::{Strategy, StrategySet};
 
-use qcx_protocol::{AccountId, OPERATOR_COUNT, OperatorId};
+use qcx_protocol::{AccountId, OPERATOR_COUNT, OperatorId, SignedRequest};
 
 /// The honest operator that attacks single out: the next one in the leader rotation.
 fn select_victim(adversary: OperatorId) -> OperatorId {
@@ -26,6 +26,13 @@ fn select_victim(adversary: OperatorId) -> OperatorId {
 /// Whether the operator colludes with `account`, and tries to execute its requests first.
 fn is_accomplice(account: AccountId) -> bool {
     account.0.is_multiple_of(2)
+}
+
+/// Changes the lowest byte of the scalar, so that only the verification equation fails.
+fn corrupt_signature(request: &SignedRequest) -> SignedRequest {
+    let mut bytes = request.as_bytes().to_vec();
+    bytes[32] ^= 1;
+    SignedRequest::from_bytes(&bytes).expect("the body is unchanged")
 }
 
 /// The account that is censored and raced. It is the busiest one in generated workloads.

@@ -41,14 +41,22 @@ pub enum Strategy {
     WithholdOrderVotes,
     /// Complains about one honest leader, and gives only that leader requests and no proposals
     FrameLeader,
+    /// Like slow-leader, and makes one peer relay its invalid signatures to the others
+    FrameRelay,
     /// Sends validly signed segments, votes, timeouts, fetches and requests that serve no purpose
     Flood,
     /// Logs and proposes 256,000 events/s of its own, in large requests
     InflateBlocks,
+    /// Like inflate-blocks through one peer, which exhausts that peer's quota. Withholds its watermark
+    DrainRelayQuota,
+    /// Logs 32,000 requests/s of its own. One in 16 is invalid, so every batch verification fails
+    FailBatches,
     /// All forge-* strategies together
     Forge,
     /// Logs altered copies of clients' requests
     ForgeOrders,
+    /// Like forge-orders, and attests every logged request without verifying it
+    ForgeAttestations,
     /// Signs and proves false outcomes
     ForgeOutcomes,
     /// Signs false read answers, and denies that history holds anything
@@ -59,6 +67,8 @@ pub enum Strategy {
     ForgeSnapshots,
     /// Sends no outcomes or makers' fills to clients, and no header signatures to peers
     WithholdReceipts,
+    /// Sends attestations to one peer only
+    WithholdAttestations,
     /// Reorders. In a simulation, a client sends each replica different content under one order ID
     ClientConflictingContent,
     /// Complains about an honest leader. In a simulation, a client sends only to that leader
@@ -67,6 +77,10 @@ pub enum Strategy {
     ClientThreeReplicas,
     /// Reorders. In a simulation, a client hides invalid signatures among valid ones
     ClientBadSignatures,
+    /// Attests everything. In a simulation, an established account sends invalid signatures
+    ClientDeferredForgeries,
+    /// The same, but the account sends only to one honest replica
+    ClientDeferredForgeriesToOne,
     /// Reorders. In a simulation, a client sends requests early and holds them back with `after`
     ClientWaitingRequest,
 }
@@ -143,7 +157,22 @@ impl Strategy {
             Self::InflateBlocks => {
                 box_all![Injection::Periodic { request_count: 1, event_count: 128 }]
             }
-            Self::Forge | Self::ForgeOrders => box_all![Injection::Forged],
+            Self::FrameRelay => box_all![
+                Injection::Invalid { request_count: 1 },
+                PartialDelivery::new(Withheld::Segments),
+                SlowLeader::BelowTimeout
+            ],
+            Self::DrainRelayQuota => box_all![
+                Injection::Periodic { request_count: 1, event_count: 128 },
+                FalseLog::new(withhold_watermark),
+                PartialDelivery::new(Withheld::Segments)
+            ],
+            Self::FailBatches => box_all![Injection::Invalid { request_count: 16 }],
+            Self::ForgeOrders => box_all![Injection::Forged],
+            Self::Forge | Self::ForgeAttestations => box_all![Injection::Forged, FalseAttestation],
+            Self::ClientDeferredForgeries | Self::ClientDeferredForgeriesToOne => {
+                box_all![FalseAttestation]
+            }
             Self::ClientOneReplica | Self::ClientThreeReplicas => {
                 box_all![FalseLog::new(accuse_victim)]
             }
@@ -161,6 +190,7 @@ impl Strategy {
             Self::WithholdReceipts | Self::WithholdProposal | Self::WithholdQuorum => {
                 &[withhold_receipts]
             }
+            Self::WithholdAttestations => &[withhold_attestations],
             _ => &[],
         }
     }

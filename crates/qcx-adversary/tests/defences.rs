@@ -85,6 +85,8 @@ mod order_and_latency_hold_under {
         flood: Flood ["padded segments", "injected requests", "flood messages"];
         inflate_blocks: InflateBlocks ["injected requests"];
         forge_orders: ForgeOrders ["forged orders"];
+        forge_attestations: ForgeAttestations ["forged orders", "false attestations"];
+        withhold_attestations: WithholdAttestations ["withheld attestations"];
         forge_outcomes: ForgeOutcomes ["forged outcomes", "forged state roots"];
         forge_reads: ForgeReads ["forged reads", "forged lookups"];
         forge_heights: ForgeHeights
@@ -94,6 +96,9 @@ mod order_and_latency_hold_under {
         one_replica: ClientOneReplica ["requests to one replica", "false complaints"];
         three_replicas: ClientThreeReplicas ["requests to three replicas", "false complaints"];
         bad_signatures: ClientBadSignatures ["batches with an invalid signature"];
+        deferred_forgeries: ClientDeferredForgeries ["invalid signatures", "false attestations"];
+        deferred_forgeries_to_one: ClientDeferredForgeriesToOne
+            ["invalid signatures", "false attestations"];
         waiting_request: ClientWaitingRequest ["waiting requests"];
     }
 }
@@ -152,6 +157,26 @@ fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
     // Each of the three honest replicas grants 20,000 events/s and a debt of 100,000.
     assert!(event_count <= 3 * (60_000 + 100_000), "{event_count} events were relayed in 3 s");
     experiment.simulation.finish().map(drop)
+}
+
+#[test]
+fn relay_quota_charges_for_every_signature_of_a_failed_batch() -> TestResult {
+    let mut experiment = start_attack(Strategy::FailBatches, create_config())?;
+    experiment.send_pairs(create_load(1500))?;
+    let request_count = experiment.simulation.get_status(0).unwrap().ordering.relayed_request_count;
+    // Each of the three honest replicas grants 20,000 units/s and a debt of 100,000.
+    assert!(17 * request_count <= 3 * (30_000 + 100_000), "{request_count} requests were relayed");
+    Ok(())
+}
+
+#[test]
+fn relayed_invalid_signatures_do_not_protect_a_slow_leader() -> TestResult {
+    let mut experiment = start_attack(Strategy::FrameRelay, create_config())?;
+    experiment.send_pairs(create_load(1000))?;
+    let measurement = experiment.send_pairs(create_load(600))?;
+    assert!(measurement.adversary_exclusion > 0.99, "{measurement:?}");
+    assert!(measurement.max <= MAX_LATENCY, "{measurement:?}");
+    Ok(())
 }
 
 /// To its peers, an honest replica that a client floods looks like `InflateBlocks`.

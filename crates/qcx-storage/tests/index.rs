@@ -1,12 +1,13 @@
 //! Compares the index with an in-memory map.
 
 use qcx_storage::names::FileName;
-use qcx_storage::{HistoryIndex, MemoryDisk};
+use qcx_storage::{Disk, HistoryIndex, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+const MAX_SPARE_AND_TEMPORARY_FILES: usize = 49;
 const END_HEIGHT: u64 = 3000;
 
 /// Uniform hashes, a narrow cluster, and three hashes that fill many pages.
@@ -52,7 +53,9 @@ fn merges_keep_every_key_and_bound_the_run_count() {
     let interleaved_heights = (1..1500).flat_map(|height| [height + 1500, height]);
     insert_heights(&mut index, interleaved_heights.chain([1500])).unwrap();
     assert_matches_model(&mut index);
-    assert!(FileName::list_files(&*disk).unwrap().len() < 50, "{disk:?}");
+    let run_count = FileName::list_files(&*disk).unwrap().len();
+    let other_file_count = disk.list_files().unwrap().len() - run_count;
+    assert!(run_count < 50 && other_file_count <= MAX_SPARE_AND_TEMPORARY_FILES, "{disk:?}");
 }
 
 #[test]

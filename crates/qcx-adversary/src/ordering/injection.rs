@@ -1,7 +1,7 @@
 //! Requests that the operator makes up. Its peers can get them only through the relay.
 
 use super::{Attack, AttackContext};
-use crate::VICTIM_ACCOUNT;
+use crate::{VICTIM_ACCOUNT, corrupt_signature};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::request::Request;
 use qcx_protocol::{AccountId, OrderNumber, PairId, ShardId, SignedRequest};
@@ -18,6 +18,8 @@ pub enum Injection {
     Racing,
     /// Signs `request_count` valid requests of `event_count` events in each `INJECTION_INTERVAL`.
     Periodic { request_count: u64, event_count: u64 },
+    /// Like `Periodic` with one event per request, and one invalid signature in each interval.
+    Invalid { request_count: u64 },
 }
 
 fn sign_request(request: Request, context: &AttackContext) -> Option<AdmittedRequest> {
@@ -42,7 +44,7 @@ impl Attack for Injection {
                     request.key = context.replica.signing_key.public_key();
                     context.count_action("racing orders");
                 }
-                Self::Periodic { .. } => return None,
+                Self::Periodic { .. } | Self::Invalid { .. } => return None,
             }
             sign_request(Request { after: None, ..request }, context)
         });
@@ -51,7 +53,11 @@ impl Attack for Injection {
     }
 
     fn create_input(&mut self, context: &mut AttackContext) -> Option<OrderingInput> {
-        let Self::Periodic { request_count, event_count } = *self else { return None };
+        let (request_count, event_count, invalid_count) = match *self {
+            Self::Periodic { request_count, event_count } => (request_count, event_count, 0),
+            Self::Invalid { request_count } => (request_count, 1, 1),
+            Self::Forged | Self::Racing => return None,
+        };
         if !context.start_interval(INJECTION_INTERVAL) {
             return None;
         }
@@ -72,7 +78,11 @@ impl Attack for Injection {
                 events: numbers.map(|number| Event { number, action: action.clone() }).collect(),
                 approvals: Vec::new(),
             };
-            sign_request(request, context)
+            let mut admitted = sign_request(request, context)?;
+            if index < invalid_count {
+                admitted.request = corrupt_signature(&admitted.request);
+            }
+            Some(admitted)
         });
         Some(OrderingInput::Admit(requests.collect()))
     }

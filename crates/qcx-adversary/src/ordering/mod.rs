@@ -1,6 +1,7 @@
 //! Attacks on arrival logs and consensus. Each wraps the ordering stage, and they can be nested.
 
 mod equivocation;
+mod false_attestation;
 mod false_log;
 mod flood;
 mod injection;
@@ -11,6 +12,7 @@ mod stage;
 mod tail_fork;
 
 pub use equivocation::Equivocation;
+pub use false_attestation::FalseAttestation;
 pub use false_log::*;
 pub use flood::MessageFlood;
 pub use injection::Injection;

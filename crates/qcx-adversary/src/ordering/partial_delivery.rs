@@ -15,6 +15,8 @@ pub enum Withheld {
     ProposalAndRequests,
     /// Only the victim gets order votes and segments, so the others must fetch a compact proposal.
     OrderVotesAndSegments,
+    /// Only the victim gets segments, so to the others it is the only holder of what it relays.
+    Segments,
 }
 
 pub struct PartialDelivery {
@@ -35,6 +37,9 @@ impl PartialDelivery {
         context: &AttackContext,
     ) -> bool {
         match message {
+            _ if self.withheld == Withheld::Segments => {
+                matches!(message, OrderingMessage::Segment(_)) && recipient != context.get_victim()
+            }
             _ if self.withheld == Withheld::OrderVotesAndSegments => {
                 matches!(message, OrderingMessage::OrderVote { .. } | OrderingMessage::Segment(_))
                     && recipient != context.get_victim()

@@ -66,6 +66,10 @@ impl AttackContext {
         self.send_delayed(recipients, message, Duration::ZERO);
     }
 
+    pub fn broadcast_message(&mut self, message: PeerMessage) {
+        self.queued_messages.push((self.now, Effect::Broadcast(self.replica.group, message)));
+    }
+
     pub fn send_delayed(
         &mut self,
         recipients: &[OperatorId],

@@ -104,7 +104,8 @@ impl Reads {
             let timeout = config.compute_call_timeout(pending.attempt_count) + round_trip * 5;
             pending.attempt_count += 1;
             context.statistics.read_attempt_count += 1;
-            *now + (pending.read.min_time - time) + timeout
+            // The limit binds if `time` is too low, as after a restart with a skewed clock.
+            *now + (pending.read.min_time - time).min(config.request_lifetime) + timeout
         });
     }
 

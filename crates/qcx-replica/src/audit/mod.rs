@@ -143,6 +143,8 @@ fn verify_window(
     // The replay would verify them too, but on fewer threads.
     let requests: Vec<_> = batches.iter().flat_map(|batch| &batch.block.requests).collect();
     let cluster_id = &committees.latest().cluster_id;
-    requests.par_chunks(SIGNATURE_BATCH_SIZE).for_each(|chunk| verify_requests(cluster_id, chunk));
+    requests.par_chunks(SIGNATURE_BATCH_SIZE).for_each(|chunk| {
+        verify_requests(cluster_id, chunk);
+    });
     Ok(batches)
 }

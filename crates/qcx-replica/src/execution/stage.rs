@@ -259,6 +259,7 @@ impl Execution {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<bool, ExecutionError> {
+        self.queue.attestations.set_epoch(self.context.committees.get_epoch());
         // No attestation will come for the blocks of a catch-up.
         let block = self.queue.pop_block(if self.is_serving() { deadline } else { Timestamp::MAX });
         block.map_or(Ok(false), |block| self.execute_block(block, now, outbox).map(|()| true))

@@ -15,6 +15,13 @@ pub(super) struct OrderVotes {
     latest: [Option<(Epoch, BlockId)>; OPERATOR_COUNT],
 }
 
+impl OrderVotes {
+    /// A restarted peer may have lost its order vote with its disk, and nobody can prove it to it.
+    pub fn remove_vote(&mut self, voter: OperatorId) {
+        self.latest[voter.index()] = None;
+    }
+}
+
 impl Ordering {
     /// Returns whether it sent an order vote to the write-ahead log.
     pub(super) fn try_order_vote(&mut self) -> bool {

@@ -102,12 +102,14 @@ impl Ordering {
     }
 
     /// The peer that should not lead: a dead or lagging one, else a slow or lying one, else one
-    /// whose proposals would overdraw its relay quota further.
+    /// whose proposals would overdraw its relay quota further or that relays invalid signatures.
+    /// The last two can be induced in an honest peer, so they must not displace another complaint.
     pub(super) fn select_complaint(&self) -> Option<OperatorId> {
         let peers = self.context.operator.peers();
         (peers.into_iter().find(|peer| !self.peers[peer.index()].is_responsive(self.now)))
             .or_else(|| self.reputation.get_complaint(self.context.operator, self.now))
             .or_else(|| peers.into_iter().find(|&peer| self.relay.is_over_quota(peer)))
+            .or_else(|| peers.into_iter().find(|&peer| self.relay.quota.is_forging(peer, self.now)))
             .filter(|_| self.config.leader_reputation)
     }
 
@@ -171,6 +173,7 @@ impl Ordering {
         peer.is_current = heartbeat.is_voting
             && heartbeat.height >= self.chain.height.saturating_sub(MAX_HEIGHT_LAG);
         if peer.nonce.replace(heartbeat.nonce) != Some(heartbeat.nonce) {
+            self.order_votes.remove_vote(sender);
             self.send_heartbeat(sender);
         }
         Ok(())

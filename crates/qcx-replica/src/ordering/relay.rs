@@ -11,7 +11,8 @@ use std::time::Duration;
 
 const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
-const MAX_INVALID_PER_REPLY: usize = 256;
+const VERIFICATION_BATCH_SIZE: usize = 256;
+const MAX_SINGLE_VERIFICATIONS_PER_REPLY: usize = 256;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
 /// From this pool size on, a request is fetched from one holder at a time.
 const CONGESTED_EVENT_COUNT: u64 = 10_000;
@@ -264,16 +265,14 @@ impl Ordering {
         sender: OperatorId,
         requests: &[SignedRequest],
     ) -> HashSet<Digest> {
-        let (mut batches, mut invalid_count) = (requests.chunks(MAX_INVALID_PER_REPLY), 0);
-        while invalid_count < MAX_INVALID_PER_REPLY
+        let (mut batches, mut single_count) = (requests.chunks(VERIFICATION_BATCH_SIZE), 0);
+        while single_count < MAX_SINGLE_VERIFICATIONS_PER_REPLY
             && let Some(batch) = batches.next()
         {
-            verify_requests(&self.context.cluster_id, &Vec::from_iter(batch));
-            invalid_count +=
-                batch.iter().filter(|request| request.verdict() == Some(false)).count();
+            single_count += verify_requests(&self.context.cluster_id, &Vec::from_iter(batch));
         }
-        if invalid_count > 0 && self.relay.quota.charge_invalid_signatures(sender, invalid_count) {
-            self.reputation.start_complaint(sender, self.now);
+        if single_count > 0 {
+            self.relay.quota.charge_invalid_reply(sender, single_count, self.now);
         }
         batches.flatten().map(SignedRequest::digest).collect()
     }

@@ -5,14 +5,15 @@
 //! `OVERDRAFT` per view. A peer in debt draws a complaint, so it soon stops leading.
 
 use qcx_consensus::View;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use std::time::Duration;
 
 /// In units, like the other constants. A unit is one event, or `BYTES_PER_UNIT` of a large request.
 const UNITS_PER_SECOND: f64 = 20_000.0;
 const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
-const UNITS_PER_INVALID_SIGNATURE: f64 = 16.0;
+const UNITS_PER_SINGLE_VERIFICATION: f64 = 16.0;
 const MAX_INVALID_REPLIES: f64 = 32.0;
+const FORGERY_COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
 /// Bounds both the balance and the debt.
 const MAX_BALANCE: f64 = 100_000.0;
 const OVERDRAFT: f64 = 32_768.0;
@@ -26,6 +27,7 @@ struct PeerQuota {
     proposal_view: View,
     /// Replies with an invalid signature. One is forgiven each second.
     invalid_reply_count: f64,
+    forgery_complaint_end: Timestamp,
 }
 
 impl PeerQuota {
@@ -64,12 +66,25 @@ impl RelayQuota {
         self.peers[peer.index()].add_units(-1.0);
     }
 
-    /// Returns whether `peer` has sent more such replies than a few cheating accounts explain.
-    pub fn charge_invalid_signatures(&mut self, peer: OperatorId, request_count: usize) -> bool {
+    /// Charges for a reply in which finding the invalid signatures took `verification_count` single
+    /// verifications.
+    pub fn charge_invalid_reply(
+        &mut self,
+        peer: OperatorId,
+        verification_count: usize,
+        now: Timestamp,
+    ) {
         let quota = &mut self.peers[peer.index()];
-        quota.add_units(-UNITS_PER_INVALID_SIGNATURE * request_count as f64);
+        quota.add_units(-UNITS_PER_SINGLE_VERIFICATION * verification_count as f64);
         quota.invalid_reply_count = (quota.invalid_reply_count + 1.0).min(MAX_INVALID_REPLIES);
-        quota.invalid_reply_count == MAX_INVALID_REPLIES
+        if quota.invalid_reply_count == MAX_INVALID_REPLIES {
+            quota.forgery_complaint_end = now + FORGERY_COMPLAINT_PERIOD;
+        }
+    }
+
+    /// Whether `peer` has lately sent more invalid replies than a few cheating accounts explain.
+    pub fn is_forging(&self, peer: OperatorId, now: Timestamp) -> bool {
+        now < self.peers[peer.index()].forgery_complaint_end
     }
 
     pub fn refund_fetch(&mut self, peer: OperatorId) {

@@ -1,7 +1,7 @@
 //! The unexecuted requests whose signatures the peers have declared valid.
 
 use foldhash::HashMap;
-use qcx_protocol::{Digest, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_protocol::{Digest, Epoch, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use std::time::Duration;
 
 /// Each peer has its own limit, so a liar displaces no honest attestation.
@@ -25,12 +25,20 @@ impl Entry {
 
 #[derive(Default)]
 pub struct Attestations {
+    epoch: Epoch,
     entries: HashMap<Digest, Entry>,
     counts: [usize; OPERATOR_COUNT],
     next_sweep_at: Timestamp,
 }
 
 impl Attestations {
+    /// Discards an earlier committee's attestations, so that a replaced liar cannot second a new one.
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        if epoch != self.epoch {
+            *self = Self { epoch, ..Self::default() };
+        }
+    }
+
     pub fn insert_digests(&mut self, peer: OperatorId, digests: &[Digest], now: Timestamp) {
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;

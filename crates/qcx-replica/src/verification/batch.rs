@@ -13,8 +13,10 @@ const MAX_BATCH_SIZE: usize = 512;
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
 
-/// Sets the verdict of every request.
-pub fn verify_requests(cluster_id: &Digest, requests: &[&SignedRequest]) {
+/// Sets the verdict of every request. Returns how many were verified singly because of invalid
+/// signatures, which is 0 only if all are valid.
+pub fn verify_requests(cluster_id: &Digest, requests: &[&SignedRequest]) -> usize {
+    let mut single_count = 0;
     for batch in requests.chunks(MAX_BATCH_SIZE) {
         // Fiat-Shamir: a digest covers key, message and signature, so no signer can predict `rng`.
         let digests: Vec<_> = batch.iter().map(|request| request.digest().0).collect();
@@ -24,12 +26,14 @@ pub fn verify_requests(cluster_id: &Digest, requests: &[&SignedRequest]) {
         let is_valid = verify_batch(SignatureDomain::Request, cluster_id, &items, &mut rng);
         if is_valid || batch.len() == 1 {
             batch.iter().for_each(|request| request.set_verdict(is_valid));
+            single_count += usize::from(!is_valid);
         } else {
-            batch
-                .chunks(batch.len().div_ceil(SPLIT_FACTOR))
-                .for_each(|part| verify_requests(cluster_id, part));
+            let parts = batch.chunks(batch.len().div_ceil(SPLIT_FACTOR));
+            let count: usize = parts.map(|part| verify_requests(cluster_id, part)).sum();
+            single_count += if batch.len() > SPLIT_FACTOR { count } else { batch.len() };
         }
     }
+    single_count
 }
 
 /// Verifies the requests that have no verdict.
@@ -39,7 +43,8 @@ pub fn complete_verdicts(cluster_id: Digest, requests: &[SignedRequest], workers
     let thread_count =
         (unverified.len() / MIN_REQUESTS_PER_THREAD).clamp(1, workers.thread_count());
     if thread_count == 1 {
-        return verify_requests(&cluster_id, &unverified);
+        verify_requests(&cluster_id, &unverified);
+        return;
     }
     let jobs = unverified.chunks(unverified.len().div_ceil(thread_count)).map(|part| {
         let part: Vec<_> = part.iter().copied().cloned().collect();

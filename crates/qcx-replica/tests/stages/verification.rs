@@ -5,7 +5,7 @@ use crate::fixture::*;
 use crate::frontend_harness::*;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
-use qcx_replica::execution::{ExecutionInput, ExecutionMessage};
+use qcx_replica::execution::{Execution, ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendConfig;
 use qcx_replica::verification::Verification;
 use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
@@ -78,4 +78,25 @@ fn two_attestations_replace_verification_and_one_does_not() {
     let status = harness.replicas[0].stage.get_status();
     assert_eq!((status.attested_request_count, status.late_verification_count), (1, 1));
     assert_eq!(status.executed_event_count, valid.events.len() as u64);
+}
+
+#[test]
+fn attestation_of_a_retired_operator_does_not_count() {
+    let mut harness = ExecutionHarness::new();
+    let context = harness.venue.create_replica_context(0);
+    let committees = context.committees.clone();
+    harness.replicas[0].stage = Execution::new(context, Default::default(), None).unwrap();
+    let forged = corrupt_signature(&harness.venue.sign_registration(0, 1));
+    let create_attestation = |sender: usize| {
+        let message = ExecutionMessage::Attestations(vec![forged.digest()]);
+        ExecutionInput::Peer(OperatorId::ALL[sender], message)
+    };
+    harness.handle_input(0, create_attestation(1));
+    let mut chain = CommitteeChain::from_genesis(&harness.venue.genesis);
+    testing::append_test_change(&mut chain, OperatorId::ALL[1]);
+    committees.apply_changes(chain.changes()).unwrap();
+    harness.handle_input(0, create_attestation(2));
+    harness.execute_block(&[0], &create_block(1, vec![forged]));
+    let status = harness.replicas[0].stage.get_status();
+    assert_eq!((status.executed_height, status.executed_event_count), (1, 0));
 }

@@ -5,6 +5,7 @@ use super::{Violation, require};
 use crate::Statistics;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::*;
+use qcx_protocol::signature::SignatureDomain;
 use qcx_protocol::*;
 use qcx_reference::ReferenceShard;
 use qcx_reference::log::{EventId, get_event_id};
@@ -17,7 +18,7 @@ pub(crate) struct Replay<'a> {
     genesis: &'a Genesis,
     statistics: &'a mut Statistics,
     shards: Vec<ReferenceShard>,
-    /// The released requests that carry each event number.
+    /// The released requests with valid signatures that carry each event number.
     requests: BTreeMap<(ShardId, EventId), BTreeMap<Digest, SignedRequest>>,
     /// Deposits minus withdrawals. The workload gives an asset the same ID in every shard.
     supplies: BTreeMap<AssetId, i128>,
@@ -38,7 +39,10 @@ impl<'a> Replay<'a> {
         batch: &CertifiedBatch,
         committees: &[Committee],
     ) -> Result<(), Violation> {
-        for request in &batch.block.requests {
+        let is_signed = |request: &&SignedRequest| {
+            request.as_signed_bytes().verify(SignatureDomain::Request, &committees[0].cluster_id)
+        };
+        for request in batch.block.requests.iter().filter(is_signed) {
             for event in &request.events {
                 let id = (request.shard, get_event_id(request.account, event));
                 self.requests.entry(id).or_default().insert(request.digest(), request.clone());
@@ -76,10 +80,15 @@ impl<'a> Replay<'a> {
                 Record::Executed { sequence, event, outcome } => {
                     executions.insert(sequence, (account, event, outcome));
                 }
-                Record::Skipped { request, event, cause: SkipCause::Unauthorized } => {
-                    denials.push((account, event, request))
+                Record::Skipped { request, event, cause } => {
+                    let requests = self.requests.get(&(shard, get_event_id(account, &event)));
+                    let is_signed =
+                        requests.is_some_and(|requests| requests.contains_key(&request));
+                    require!(is_signed, Authenticity, "skips {event:?} without a valid signature");
+                    if cause == SkipCause::Unauthorized {
+                        denials.push((account, event, request));
+                    }
                 }
-                Record::Skipped { .. } => {}
                 _ => notifications.push((account, record)),
             }
         }

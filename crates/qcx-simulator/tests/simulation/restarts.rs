@@ -5,7 +5,7 @@ use qcx_protocol::ShardId;
 use qcx_replica::PeerMessage;
 use qcx_replica::audit::audit_group;
 use qcx_replica::ordering::OrderingMessage;
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -207,6 +207,40 @@ fn restarted_log_continues_from_certified_segments_before_they_commit() -> TestR
     simulation.run_for(SECOND)?;
     assert_eq!(get_status(&simulation, 1).ordering.committed_height, height);
     assert_eq!(proposed_incarnations.borrow().len(), 2);
+    simulation.heal_faults();
+    simulation.finish().map(drop)
+}
+
+/// Only one proposal is delivered, so only order votes can commit it.
+#[test]
+fn order_vote_stops_counting_when_its_sender_may_have_forgotten_it() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    simulation.run_for(SECOND)?;
+    let height = get_status(&simulation, 0).ordering.committed_height;
+    let (order_vote, first_view) = (Rc::new(OnceCell::new()), OnceCell::new());
+    let captured = order_vote.clone();
+    simulation.set_message_filter(move |sender, _, message| match message {
+        PeerMessage::Ordering(OrderingMessage::Proposal(proposal)) => {
+            *first_view.get_or_init(|| proposal.block.view) == proposal.block.view
+        }
+        PeerMessage::Ordering(OrderingMessage::OrderVote { .. }) => {
+            captured.get_or_init(|| message.clone());
+            sender == 3
+        }
+        _ => true,
+    });
+    simulation.submit_order(0, OperatorSet::ALL);
+    simulation.run_for(SECOND / 10)?;
+    simulation.inject_fault(Fault::DamageDisk(3, DiskDamage::Wipe), Duration::ZERO);
+    simulation.run_for(SECOND / 2)?;
+    simulation.set_message_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Ordering(OrderingMessage::Proposal(_)))
+    });
+    for (sender, expected_height) in [(1, height), (2, height + 1)] {
+        simulation.send_peer_message(sender, &[OperatorId::ALL[0]], order_vote.get().unwrap());
+        simulation.run_for(SECOND / 4)?;
+        assert_eq!(get_status(&simulation, 0).ordering.committed_height, expected_height);
+    }
     simulation.heal_faults();
     simulation.finish().map(drop)
 }
