@@ -5,7 +5,7 @@
 A reader who wrote none of the code compared it with the invariants and the Jolteon rules:
 `qcx-consensus`, `qcx-sequencer`, ordering, the certifier, checkpoints, the write-ahead log, the
 transport and the SDK's receipt path. A [second review](#second-review) covered committee changes,
-`qcx recover`, admission and funds. The gateway, the Python client and the history store were not reviewed.
+`qcx recover`, admission and funds, and a [third](#third-review) order votes and deferred verification. The gateway, the Python client and the history store were not reviewed.
 
 The review found no fork, no loss of confirmed data, no wrong answer and no reachable panic.
 
@@ -96,8 +96,56 @@ Chaos erases the drawn operator's disk again, after it has waited for `/ready` o
 before every fault was rejected: no crash or partition would occur during a backfill, and a fixed
 60 s cannot bound a backfill that grows with the run.
 
+## Third review
+
+A third reader covered the changes since `33209ef`: order votes, deferred verification, compact proposals,
+prepared releases, spare files, kernel timestamps, transfer proofs, retired keys and the relay quota. With one
+faulty operator, neither reading nor [the sweeps](../docs/testing.md#results-of-long-runs) found a fork, a divergence
+or an effect of an invalid signature. The sweeps found [one liveness bug](simulator-findings.md), number 11.
+Each finding below has a test that failed before its fix. Times are simulated.
+
+| finding | fix |
+| --- | --- |
+| Attestations outlived a committee change. One from a replaced liar and one from a later liar made an honest replica execute a forged request. | A new epoch discards them. |
+| An order vote still counted after its sender had lost its disk. By reasoning, after `qcx recover` one survivor could then commit a block that the other three had abandoned. The test shows the counting, not that fork. | A peer's new nonce removes its order vote, before the answer that lets it recover. |
+| An honest replica relays invalid signatures, and the complaint about them displaced the one about a slow leader. Under `frame-relay` the honest relay was excluded for 15% of the requests, and p99 was 44 ms. | That complaint has the lowest priority and does not double: 0% and 12 ms. |
+| The quota charged for invalid signatures, not for finding them. With one in 16 invalid, the ordering thread verified all 16 singly. `fail-batches` had 43,520 requests relayed in 1.5 s. | Each single verification is charged: 9,488. |
+| `tools/planted-bugs.py` exited at once, because the code of `no-tombstones` had changed. | The pattern is current. |
+
+Not logging a request that is known to be invalid would end the framing altogether. It was rejected by reasoning:
+the request would never execute, so the replica that deferred it would get no verdict and keep deferring.
+
+A wrong guess: a liar that spends its whole quota at one honest replica should put that replica in debt at the
+other two, and stall the horizon by withholding its own watermark. `drain-relay-quota` tries it. In 5,000 pairs
+no honest operator was excluded, p99 was 12 ms against 7.6 ms, and the maximum was 50 ms.
+
+### Changed tests and checks
+
+| change | verdict |
+| --- | --- |
+| `Authenticity` checks executed events instead of released requests | Weaker. A valid signature by any key covered a forged copy of the same event, and skipped records were unchecked. The replay now knows only validly signed requests and requires one for every executed or skipped record. |
+| `CommitRule` accepts order votes | As strict: the same quorum of honest senders. Three planted bugs test the rule and its preconditions. |
+| `FairOrder` exempts entries that had expired | Sound: the sequencer ignores exactly those entries. |
+| The sequencer model's promptness | Weaker only while the liar has lowered its watermark, where a release could be unfair. The bound equals the third largest current watermark, so it has no slack. |
+| A possibly unauthorized submission may exceed 20 s | Weaker, and necessary: no denial is final before its requests expire. The extension ends 2 s after that, and the check still caught bug 11. |
+| An event counts as sent only with three connections | Sound: it narrows only the overtake count, and fair order promises nothing for a request that an honest replica did not receive. Latency still counts from the schedule. |
+| The generator skips the cancellation of an order that the SDK refused | As strict: the row counts as refused. Under overload it offers the nodes fewer cancellations. |
+| `restarted_log_continues_…` drops order votes | As strict. It needs certified, uncommitted blocks, and asserts that none commits. |
+| 120 seeds instead of 60 | Stricter for the invariants, weaker for coverage: the first 60 install no checkpoint. 5,000 seeds install 209. Accepted, because `wiped_replica_recovers_despite_forged_state_transfers` requires one. |
+| The audit expects `WrongHeader` for a forged request | As strict: a quorum that executes a forgery still fails the audit. |
+| Storage tests ignore spare files | The checkpoint test is as strict. The index test no longer bounded other files, and now does. |
+| The safety model has order votes for one view | Sound per view. Views 1 and 3 are only in the long test. |
+| `Action::ConditionalReplace` in the reference matcher | Sound: it compares before it changes anything, shares no code with the engine, and the differential test generates it. The simulator does not. |
+| Chaos waits for `/ready` before it erases a disk | Sound: the drawn fault is kept, and a backfill without progress fails the run. |
+| The finality check also records headers sent to peers and history | Stricter: each of those must match a committed block too. |
+| The sampled disk check skips disks above 4 MiB | Weaker for long runs, which keep only the comparison with the log's acknowledgements. Accepted, because `no-fsync` is still caught. |
+
 ## Open
 
+- A liar, or enough cheating accounts, can have an honest operator skipped as leader while no other is dead or slow.
+- An invalid request with two holders is not verified on arrival, so it fails a batch of the verification stage.
+  The relay quota bounds the rate. The CPU cost is not measured.
+- During catch-up, a liar can make a replica keep three early chain replies of the largest frame size.
 - Approvals do not cover `after`, so whoever holds two can submit them in either order.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.

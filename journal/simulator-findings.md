@@ -10,11 +10,12 @@ with the code and the generator of its time, so most bugs also have a scripted t
 | 3 | With one node down, 4,000 views committed nothing. Seed 35702. | A replica's root was ahead of its commit QC, which fix 2 makes possible. It saw no work and proposed only after its peers had timed out, so no two consecutive views had a QC. | A leader proposes while no known QC commits its root. | seed 35702 |
 | 4 | A replica sent a timeout after it had detected the rollback of its disk. Seed 39845. | The third peer's proof arrived while the statement waited for its fsync. A queued vote would have left in the same way. | Detection discards the queued statements. | `late_detection_of_a_rollback_discards_the_queued_timeout` |
 | 5 | After shard time stepped forward, orders were refused for 2 s. 2 of 600. | The SDK signed each retry with the same stale clock estimate. | An `Expired` or `TooFarAhead` refusal resamples the clocks. | `order_commits_promptly_after_shard_time_steps_forward` |
-| 6 | An admitted order expired silently in such a step, and missed the 2 s limit. 3 of 12,000. | No refusal told the SDK. | It samples the clocks every 500 ms while submissions are pending. | seed 712 |
+| 6 | An admitted order expired silently in such a step, and missed the 2 s limit. 3 of 12,000. | No refusal told the SDK. | It samples the clocks every 500 ms while submissions are pending. | `admitted_order_that_a_step_expires_is_retried_promptly` |
 | 7 | After all nodes restarted with earlier clocks, reads and expiry checks hung. 2 of 4,000. | A read's `min_time` never decreased, and the expiry check's timeout grew with the step. | `min_time` follows the estimate down, and the timeout is capped. | `read_completes_after_shard_time_steps_back` (reads only) |
 | 8 | With one node dead and one clock far ahead, every request was refused as `TooFarAhead`. Seed 26657. | The dead node's last sample stayed in the SDK's median forever. | The median uses connected nodes when there are three. | seeds 26657, 36886 |
 | 9 | A dead-man switch of 0 ms cancelled a later order only if the SDK packed both into one request. 21 of 223 seeds. | Timers fired between requests, not between events. | The switch is checked right after it is set. | `dead_man_switch_of_0_ms_spares_a_later_order_of_the_same_request` |
 | 10 | A submission failed as unknown before its deadline. 4 of 3,000. | After a retry was skipped as unauthorized, the expiry check used its own, shorter timeout. | It lasts until the caller's deadline. | seeds 1099, 1961, 2391, 2669 |
+| 11 | A denied submission had no result after 20 s. 2 of 50,000. | Its expiry check was sent while the SDK's estimate of shard time was far too low, and the attempt's timeout included that difference. The nodes restarted and lost the read. | An attempt waits at most `request_lifetime` for `min_time`. | seeds 5010217, 5061277 |
 
 ## Mistakes in the checks
 

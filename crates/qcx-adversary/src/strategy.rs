@@ -163,13 +163,19 @@ impl Strategy {
                 SlowLeader::BelowTimeout
             ],
             Self::DrainRelayQuota => box_all![
-                Injection::Periodic { request_count: 1, event_count: 128 },
                 FalseLog::new(withhold_watermark),
+                Injection::Periodic { request_count: 1, event_count: 128 },
                 PartialDelivery::new(Withheld::Segments)
             ],
             Self::FailBatches => box_all![Injection::Invalid { request_count: 16 }],
             Self::ForgeOrders => box_all![Injection::Forged],
-            Self::Forge | Self::ForgeAttestations => box_all![Injection::Forged, FalseAttestation],
+            Self::Forge => box_all![Injection::Forged, FalseAttestation],
+            // The victim relays the forgeries, so the other peers see two holders and do not verify.
+            Self::ForgeAttestations => box_all![
+                Injection::Forged,
+                FalseAttestation,
+                PartialDelivery::new(Withheld::Requests)
+            ],
             Self::ClientDeferredForgeries | Self::ClientDeferredForgeriesToOne => {
                 box_all![FalseAttestation]
             }

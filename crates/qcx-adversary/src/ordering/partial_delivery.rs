@@ -17,6 +17,8 @@ pub enum Withheld {
     OrderVotesAndSegments,
     /// Only the victim gets segments, so to the others it is the only holder of what it relays.
     Segments,
+    /// Only the victim can fetch requests.
+    Requests,
 }
 
 pub struct PartialDelivery {
@@ -37,6 +39,9 @@ impl PartialDelivery {
         context: &AttackContext,
     ) -> bool {
         match message {
+            _ if self.withheld == Withheld::Requests => {
+                matches!(message, OrderingMessage::Requests(_)) && recipient != context.get_victim()
+            }
             _ if self.withheld == Withheld::Segments => {
                 matches!(message, OrderingMessage::Segment(_)) && recipient != context.get_victim()
             }

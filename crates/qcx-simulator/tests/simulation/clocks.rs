@@ -20,6 +20,23 @@ fn order_commits_promptly_after_shard_time_steps_forward() -> TestResult {
     simulation.finish().map(drop)
 }
 
+/// No refusal tells the client about the step, so only its clock samples can.
+#[test]
+fn admitted_order_that_a_step_expires_is_retried_promptly() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    simulation.set_message_filter(|sender, _, _| sender != 0);
+    let expiring = simulation.submit_order(0, select_operators(&[0]));
+    simulation.run_for(SECOND / 100)?;
+    advance_clocks(&mut simulation);
+    let later = simulation.submit_order(1, OperatorSet::ALL);
+    simulation.wait_for_receipt(later, SECOND)?;
+    simulation.set_message_filter(|_, _, _| true);
+    simulation.wait_for_receipt(expiring, LIVENESS_LIMIT)?;
+    let latency = simulation.now() - simulation.get_record(expiring).submitted_at;
+    assert!(latency < SECOND, "{latency:?}");
+    simulation.finish().map(drop)
+}
+
 #[test]
 fn read_completes_after_shard_time_steps_back() -> TestResult {
     let mut simulation = start_simulation(0)?;

@@ -216,7 +216,6 @@ fn restarted_log_continues_from_certified_segments_before_they_commit() -> TestR
 fn order_vote_stops_counting_when_its_sender_may_have_forgotten_it() -> TestResult {
     let mut simulation = start_simulation(0)?;
     simulation.run_for(SECOND)?;
-    let height = get_status(&simulation, 0).ordering.committed_height;
     let (order_vote, first_view) = (Rc::new(OnceCell::new()), OnceCell::new());
     let captured = order_vote.clone();
     simulation.set_message_filter(move |sender, _, message| match message {
@@ -233,6 +232,7 @@ fn order_vote_stops_counting_when_its_sender_may_have_forgotten_it() -> TestResu
     simulation.run_for(SECOND / 10)?;
     simulation.inject_fault(Fault::DamageDisk(3, DiskDamage::Wipe), Duration::ZERO);
     simulation.run_for(SECOND / 2)?;
+    let height = get_status(&simulation, 0).ordering.committed_height;
     simulation.set_message_filter(|_, _, message| {
         !matches!(message, PeerMessage::Ordering(OrderingMessage::Proposal(_)))
     });
