@@ -102,7 +102,7 @@ A third reader covered the changes since `33209ef`: order votes, deferred verifi
 prepared releases, spare files, kernel timestamps, transfer proofs, retired keys and the relay quota. With one
 faulty operator, neither reading nor [the sweeps](../docs/testing.md#results-of-long-runs) found a fork, a divergence
 or an effect of an invalid signature. The sweeps found [one liveness bug](simulator-findings.md), number 11.
-Each finding below has a test that failed before its fix. Times are simulated.
+Each bug in the product below has a test that failed before its fix. Times are simulated.
 
 | finding | fix |
 | --- | --- |
@@ -110,6 +110,8 @@ Each finding below has a test that failed before its fix. Times are simulated.
 | An order vote still counted after its sender had lost its disk. By reasoning, after `qcx recover` one survivor could then commit a block that the other three had abandoned. The test shows the counting, not that fork. | A peer's new nonce removes its order vote, before the answer that lets it recover. |
 | An honest replica relays invalid signatures, and the complaint about them displaced the one about a slow leader. Under `frame-relay` the honest relay was excluded for 15% of the requests, and p99 was 44 ms. | That complaint has the lowest priority and does not double: 0% and 12 ms. |
 | The quota charged for invalid signatures, not for finding them. With one in 16 invalid, the ordering thread verified all 16 singly. `fail-batches` had 43,520 requests relayed in 1.5 s. | Each single verification is charged: 9,488. |
+| A liar could evict its segments from a voter's cache between the voter's partial fetch and the reply. The leader answers only one fetch, so the voter could not expand an honest proposal. | The voter keeps the segments that it reported as held. |
+| No test caught `no-clock-sampling` any more: its seed had stopped reproducing it. | A scripted test. All 27 planted bugs are caught. |
 | `tools/planted-bugs.py` exited at once, because the code of `no-tombstones` had changed. | The pattern is current. |
 
 Not logging a request that is known to be invalid would end the framing altogether. It was rejected by reasoning:
@@ -134,6 +136,7 @@ no honest operator was excluded, p99 was 12 ms against 7.6 ms, and the maximum w
 | 120 seeds instead of 60 | Stricter for the invariants, weaker for coverage: the first 60 install no checkpoint. 5,000 seeds install 209. Accepted, because `wiped_replica_recovers_despite_forged_state_transfers` requires one. |
 | The audit expects `WrongHeader` for a forged request | As strict: a quorum that executes a forgery still fails the audit. |
 | Storage tests ignore spare files | The checkpoint test is as strict. The index test no longer bounded other files, and now does. |
+| Four overload tests set the shedding range explicitly | As strict: the same range and assertions as before. They do not cover the higher defaults. |
 | The safety model has order votes for one view | Sound per view. Views 1 and 3 are only in the long test. |
 | `Action::ConditionalReplace` in the reference matcher | Sound: it compares before it changes anything, shares no code with the engine, and the differential test generates it. The simulator does not. |
 | Chaos waits for `/ready` before it erases a disk | Sound: the drawn fault is kept, and a backfill without progress fails the run. |

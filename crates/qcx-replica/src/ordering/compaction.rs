@@ -21,6 +21,7 @@ const MAX_PENALTY: u32 = 14;
 
 /// For each log, how many of a proposal's segments the recipient holds.
 pub type HeldCounts = [usize; OPERATOR_COUNT];
+type Extensions = [Vec<Arc<Segment>>; OPERATOR_COUNT];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactProposal {
@@ -29,10 +30,7 @@ pub struct CompactProposal {
     segment_digests: [Vec<Digest>; OPERATOR_COUNT],
 }
 
-fn replace_extensions(
-    proposal: &Proposal,
-    extensions: [Vec<Arc<Segment>>; OPERATOR_COUNT],
-) -> Proposal {
+fn replace_extensions(proposal: &Proposal, extensions: Extensions) -> Proposal {
     Proposal { block: Arc::new(Block { extensions, ..*proposal.block }), ..proposal.clone() }
 }
 
@@ -54,9 +52,14 @@ impl CompactProposal {
         self.proposal.block.compute_id_with(&digests)
     }
 
-    fn expand(&self, caches: &[SegmentCache; OPERATOR_COUNT]) -> Result<Proposal, HeldCounts> {
+    /// The error holds the segments of each log that precede its first missing one.
+    fn expand(
+        &self,
+        pinned: &Extensions,
+        caches: &[SegmentCache; OPERATOR_COUNT],
+    ) -> Result<Proposal, Extensions> {
         let mut extensions: [Vec<_>; OPERATOR_COUNT] = std::array::from_fn(|index| {
-            let mut cached = caches[index].segments.iter();
+            let mut cached = pinned[index].iter().chain(&caches[index].segments);
             let digests = self.segment_digests[index].iter();
             digests
                 .map_while(|digest| cached.find(|segment| segment.digest() == *digest))
@@ -65,7 +68,7 @@ impl CompactProposal {
         });
         let held_counts = extensions.each_ref().map(Vec::len);
         if held_counts != self.segment_digests.each_ref().map(Vec::len) {
-            return Err(held_counts);
+            return Err(extensions);
         }
         for (segments, attached) in extensions.iter_mut().zip(&self.proposal.block.extensions) {
             segments.extend_from_slice(attached);
@@ -122,6 +125,8 @@ impl LogState {
 struct PeerState {
     /// The peer's proposal that waits for a segment, and whether it has been fetched.
     incomplete: Option<(CompactProposal, bool)>,
+    /// The segments that the fetch reported as held. Their author could evict them from its cache.
+    pinned: Extensions,
     /// This replica's latest compact proposal, until the peer fetches it.
     fetchable: Option<Proposal>,
     logs: [LogState; OPERATOR_COUNT],
@@ -185,11 +190,11 @@ impl ProposalCompactor {
     }
 
     fn expand_proposal(&mut self, author: OperatorId, now: Timestamp) {
-        let incomplete = &mut self.peers[author.index()].incomplete;
+        let PeerState { incomplete, pinned, .. } = &mut self.peers[author.index()];
         if let Some(proposal) =
-            incomplete.as_ref().and_then(|(compact, _)| compact.expand(&self.caches).ok())
+            incomplete.as_ref().and_then(|(compact, _)| compact.expand(pinned, &self.caches).ok())
         {
-            *incomplete = None;
+            (*incomplete, *pinned) = Default::default();
             let input = OrderingInput::Peer(author, OrderingMessage::Proposal(Box::new(proposal)));
             self.stage.handle(input, now, &mut self.effects);
         }
@@ -248,10 +253,13 @@ impl Stage for ProposalCompactor {
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         for author in self.operator.peers() {
             self.expand_proposal(author, now);
-            if let Some((compact, is_fetched)) = &mut self.peers[author.index()].incomplete
+            let PeerState { incomplete, pinned, .. } = &mut self.peers[author.index()];
+            if let Some((compact, is_fetched)) = incomplete
                 && !std::mem::replace(is_fetched, true)
-                && let Err(held_counts) = compact.expand(&self.caches)
+                && let Err(held) = compact.expand(pinned, &self.caches)
             {
+                *pinned = held;
+                let held_counts = pinned.each_ref().map(Vec::len);
                 let message = OrderingMessage::FetchProposal {
                     view: compact.proposal.block.view,
                     held_counts,

@@ -2,6 +2,7 @@
 
 mod admission;
 mod certification;
+mod compaction;
 mod execution;
 mod execution_harness;
 mod fixture;
