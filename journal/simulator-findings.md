@@ -36,3 +36,8 @@ About 72,000 seeds ran while these bugs were fixed. The 16,000 that started afte
 (46000..52000 and 106000..116000) passed. 17,000 Twins runs and 500 fuzzer seeds passed on commits
 before the last fixes. The healthy hour committed 127,757 blocks through 4,280 stalls and periods of
 jitter, and excluded no operator (380 s on a busy machine).
+
+Before order votes and deferred verification, 100,008 plain seeds (`fb19a65` with the patch of `6c0b470`) and
+100,008 Twins seeds (`9f0cbf7`) passed; [the adversaries' seeds](byzantine-defences.md#thirty-thousand-seeds) had 10 failures.
+The first sweep with both mechanisms had 50,000 plain seeds, 20,000 Twins seeds and 600 seeds of each of 31 adversaries,
+and found only bug 11. After its fix, 85,000 plain seeds, 20,000 Twins seeds and 20,120 adversary runs passed.
