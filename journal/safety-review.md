@@ -137,7 +137,7 @@ no honest operator was excluded, p99 was 12 ms against 7.6 ms, and the maximum w
 | The audit expects `WrongHeader` for a forged request | As strict: a quorum that executes a forgery still fails the audit. |
 | Storage tests ignore spare files | The checkpoint test is as strict. The index test no longer bounded other files, and now does. |
 | Four overload tests set the shedding range explicitly | As strict: the same range and assertions as before. They do not cover the higher defaults. |
-| The safety model has order votes for one view | Sound per view. Views 1 and 3 are only in the long test. |
+| The safety model has order votes for one view | Sound per view. Views 1 and 3 are only in the long test, and pass. Its five-view search was stopped unfinished, 19 minutes into that test. |
 | `Action::ConditionalReplace` in the reference matcher | Sound: it compares before it changes anything, shares no code with the engine, and the differential test generates it. The simulator does not. |
 | Chaos waits for `/ready` before it erases a disk | Sound: the drawn fault is kept, and a backfill without progress fails the run. |
 | The finality check also records headers sent to peers and history | Stricter: each of those must match a committed block too. |
