@@ -84,9 +84,10 @@ pub struct DriverOptions {
     /// Give each account its own client and connections
     #[arg(long, conflicts_with = "clients")]
     client_per_account: bool,
-    /// Number of threads that run the clients
-    #[arg(long, value_name = "N", default_value_t = LoadOptions::default().thread_count)]
-    threads: NonZeroUsize,
+    /// Number of threads that run the clients [default: a quarter of the cores;
+    /// for `bench`, up to half at high rates]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
     /// Shortest time between two sends of a thread. The wait counts towards the latency
     #[arg(long, value_name = "N")]
     #[arg(default_value_t = LoadOptions::default().send_interval.subsec_micros())]
@@ -107,7 +108,7 @@ impl DriverOptions {
         LoadOptions {
             client_count: self.clients,
             has_client_per_account: self.client_per_account,
-            thread_count: self.threads,
+            thread_count: self.threads.unwrap_or(LoadOptions::default().thread_count),
             send_interval: Duration::from_micros(self.send_interval_us.into()),
             max_events_per_request: (self.max_events_per_signature)
                 .unwrap_or(workload.create_profile().max_events_per_request),

@@ -7,8 +7,10 @@ use crate::testbed::resources::ResourceMonitor;
 use crate::testbed::{ClusterOptions, Testbed};
 use anyhow::Result;
 use qcx_protocol::OPERATOR_COUNT;
+use qcx_workload::Workload;
 use qcx_workload::driver::{LoadOptions, Phase};
 use rustix::thread::{CpuSet, sched_getaffinity};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -34,6 +36,16 @@ pub struct Arguments {
 /// With fewer CPUs than a node has busy threads, pinning only hinders the scheduler.
 const MIN_CPUS_PER_NODE: usize = 6;
 
+/// Sizes the load generator so that it is not the bottleneck.
+fn choose_thread_count(workload: &Workload, options: &LoadOptions) -> NonZeroUsize {
+    let rows = &workload.rows[workload.count_preload_rows()..];
+    let seconds = rows.last().map_or(0.0, |row| row.time_us as f64 / 1e6).max(1.0);
+    let rate_per_thread = if options.max_events_per_request == 1 { 24_000.0 } else { 64_000.0 };
+    let needed_count = (rows.len() as f64 / seconds / rate_per_thread) as usize;
+    let min_count = options.thread_count.get();
+    options.thread_count.saturating_add(needed_count.saturating_sub(min_count).min(min_count))
+}
+
 /// Returns the CPUs of the nodes and those of the load threads, or none if there are too few.
 fn divide_cpus(load_thread_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
     let allowed = sched_getaffinity(None)?;
@@ -55,6 +67,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     output.create_files()?;
     let workload = source.load_workload()?;
     let mut options = LoadOptions { is_ordered, ..driver.to_load_options(&source) };
+    if driver.threads.is_none() {
+        options.thread_count = choose_thread_count(&workload, &options);
+    }
     if !no_pinning && cluster.has_one_group() {
         (cluster.cpus, options.cpus) = divide_cpus(options.thread_count.get())?;
     }
