@@ -29,7 +29,7 @@ kernel. Latency was still 7 to 10 loaded round trips. The first guess was TCP or
 | four groups instead of two, at 200,000/s | 202, 546 | 180, 329 |
 
 A server sends about 450 bytes per event. By the message sizes, a third of that is log entries that the
-leader repeats in its proposal, on the critical path. Proposals that refer to segments were not tried.
+leader repeats in its proposal, on the critical path. Proposals now refer to segments by digest.
 
 ## Overload
 
@@ -70,6 +70,79 @@ So the earlier 1,037 ms did not recur, and its cause is unknown. With a send int
 runs degraded to seconds before any fault: the generator's streams to the servers lagged by different
 amounts, and most requests were relayed. Some receipts then took over 20 s, through history lookups.
 
+## The second series
+
+The sections above describe commits `d6d0a16` to `fb19a65`. Then each signature moved to two verifiers,
+proposals became compact, and blocks got order votes. The series was repeated at `688e1f5` and `ce7ef1d`
+with a 4 ms send interval, so the gains below are of all these changes together.
+
+| | first series | second series |
+| --- | --- | --- |
+| a cell's capacity at one signature per event | 100,000/s | 200,000/s |
+| highest rate that 32 servers held | 600,000/s | 1,000,000/s |
+| p99 at 1,000,000/s | 11,776 ms, 0.5% refused | 50.2 to 133 ms |
+| fewest servers for the peak | 8 | 4 |
+| p99 at 30 ms with loss | 277 to 309 ms | 219 ms |
+| slowest event while one of 8 servers is replaced | 1,159 ms | 94 ms |
+| a client per account | 50,000/s, p99 67 ms | 250,000/s, p99 122 ms |
+
+### Settings
+
+The busiest cell must carry 160,000 events/s. Eight cells ran each setting for 8 s at that rate, in rotated
+order. None beat the defaults.
+
+| setting | median p99 in ms | range |
+| --- | --- | --- |
+| defaults | 62 | 49 to 184 |
+| send interval of 2 ms | 60 | 48 to 124 |
+| one frontend instead of three | 60 | 53 to 203 |
+| one frontend, segment and verification intervals of 2 ms | 73 | 55 to 309 |
+| one frontend, one execution worker | 78 | 54 to 199 |
+| one frontend, `threads.cpus = [4, 5, 6, 7]` (seven cells) | 79 | 56 to 102 |
+
+A send interval of 1 ms overloaded a cell in its only run, while its servers lost 2.4 cores to steal time.
+
+All three `ce7ef1d` runs at 1,000,000/s were slower than both earlier ones, which looked like a regression.
+Four cells then alternated the commits at 200,000/s for 10 s. The old one refused events in 3 of 9 runs and
+the new one in 2 of 8, and the best p99 was 77 and 75 ms. That shows no regression, but the noise would hide
+a small one.
+
+### The bottleneck of each missed target
+
+| target | evidence |
+| --- | --- |
+| p99 of 50 ms at 1,000,000/s | The hosts, not the hot shard. Within one run, equally loaded cells had a p99 of 36 and 233 ms, and the hot cell 48. The slowest cell had servers with 1.5 and 0.8 cores of steal time; the two fastest had at most 0.3. |
+| 80% of linear | The hot shard has 15.8% of the events, so eight equal cells reach about 12.5 / 15.8 = 79%. The cell that refused events at 1,300,000/s was not the hot one: the worst of eight cells sets the limit. |
+| more per cell | Probably the tunnel. Overloaded servers sent 60 to 135 MB/s with 2 to 4 idle cores, and plain downloads between four machines gave each 125 to 310 MB/s. Offered 350,000/s, two cells certified 125,000 and 203,000/s. |
+| p99 of 20 ms at the least round trip | A TCP handshake takes 2.5 to 4 ms here. At only 20,000 events/s, p50 was already 22 ms and p99 33. |
+| p99 of 200 ms at 30 ms | Seven one-way hops take 105 ms, and a request also waits for a view, which takes 42 ms. Servers had over 3 idle cores. |
+| latency with a client per account | It grows with the connection count: p99 was 29 ms in the cell with 945 clients, and 87 to 305 ms in those with 8,650. |
+
+### A fault while another replica lags
+
+Two runs on one cell stalled for about 6 s after a server was lost. Another of its servers had over 1 core of
+steal time and had committed blocks seconds late. To reproduce it at peak, stop one node for 1 s, then
+resume it and kill another. Three cells ran each variant. No run had a wrong answer.
+
+| variant | slowest event in s |
+| --- | --- |
+| the kill alone | 0.1, 0.2, 1.6 |
+| `ce7ef1d` | 4.2, 5.1, 6.5, and three runs in which some events were never certified |
+| `688e1f5` | 3.2 to 6.4 in six runs |
+| `relay_quota` and `log_quota` off | 3.3, 3.4, 4.2 |
+| no relay while more than 4 views behind | 2.2 to 13.9 in nine runs |
+
+The first two guesses, the quotas and the relay, do not explain it.
+
+### Power loss at all four operators
+
+Nodes voted 6 to 11 s after their restart on four servers (one after 40 s), and after 1 to 2 s on eight.
+The clients then sent their backlog at up to 1,500,000 events/s. A client buffers 16,384 updates behind a
+gap in a feed and fetches the rest from history. A market maker has a feed in each of 64 shards, and a lookup
+for one feed decodes the results of whole batches. In one run, all four history threads were saturated for
+minutes: one read 570 MB/s to answer 90 lookups/s. The feeds had not caught up after 8 minutes, so that run
+has no record. Serving all of a client's feeds in one pass over the batches was not tried.
+
 ## Bugs found
 
 | symptom | cause | fix |
@@ -93,3 +166,8 @@ amounts, and most requests were relayed. Some receipts then took over 20 s, thro
 - One run reported 1,045,446 violations of real-time order. Two generators' clocks had drifted 164 ms
   apart, and the check allows 100 ms. A second run on those machines failed alike. With synchronized
   clocks, the first case had no violation and no overtake on the same machines.
+- After a power loss, no node started: the script had copied the keys and the configuration without a sync.
+- One power-loss run reported 64 sequence gaps and 5 missing maker fills. The script had erased the cluster
+  for the next run before the final reads, and the record holds only what the feeds have delivered. Every
+  sent event had a receipt, and the gaps that the report lists lie over 500 blocks after the restart. The run
+  says nothing about durability, and was repeated without that overlap.
