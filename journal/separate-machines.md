@@ -131,8 +131,27 @@ resume it and kill another. Three cells ran each variant. No run had a wrong ans
 | `688e1f5` | 3.2 to 6.4 in six runs |
 | `relay_quota` and `log_quota` off | 3.3, 3.4, 4.2 |
 | no relay while more than 4 views behind | 2.2 to 13.9 in nine runs |
+| relay fetches repeated after 500 ms (two other cells) | 3.6 to 3.9 in four runs, against 2.7 to 4.2 |
 
-The first two guesses, the quotas and the relay, do not explain it.
+So neither the quotas nor the relay explain it alone. A build that logs the larger peer messages showed
+what the lagging node received in the 4 s after it resumed, in MB:
+
+| cell | `Segment` | `Chain` | `Requests` | `CompactProposal` | `Block` |
+| --- | --- | --- | --- | --- | --- |
+| first | 38 | 29 | 17 | 11 | 11 |
+| second | 58 | 61 | 37 | 22 | 14 |
+
+- Below `MAX_VIEW_LAG`, a replica relays, repairs blocks and catches up at the same time.
+- `hedge_fetch` asks a second peer after about one view's time, but a reply of 2 to 6 MB takes longer. On the
+  first cell, every `Chain` reply arrived twice.
+- On the second cell, replies arrived every 30 ms and covered 80 blocks in 0.7 s. The last 20 blocks took
+  1.5 s. Peers serve their newest 32 blocks from the ordering stage, on the consensus lane, where a reply
+  queues behind the other four kinds. Older blocks use the bulk lane.
+- Nothing commits meanwhile, so proposals grow with the backlog. A fetched `Block` averaged 1.7 and 2.7 MB.
+
+The likely cause is therefore redundant traffic on the consensus lane of a slow link. The service budget
+allows 250 MB/s per peer, which is above these links' capacity. Not tried: sending every `Chain` reply on the
+bulk lane, and scaling the hedge delay with the size of the last reply.
 
 ### Power loss at all four operators
 
