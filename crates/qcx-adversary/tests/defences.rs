@@ -170,6 +170,19 @@ fn relay_quota_charges_for_every_signature_of_a_failed_batch() -> TestResult {
 }
 
 #[test]
+fn relay_stops_fetching_a_forging_peers_log() -> TestResult {
+    let mut experiment = start_attack(Strategy::Forge, create_config())?;
+    let mut request_counts = Vec::new();
+    for _ in 0..2 {
+        experiment.send_pairs(create_load(500))?;
+        request_counts
+            .push(experiment.simulation.get_status(0).unwrap().ordering.relayed_request_count);
+    }
+    assert!(request_counts[1] - request_counts[0] < 50, "{request_counts:?}");
+    experiment.simulation.finish().map(drop)
+}
+
+#[test]
 fn relayed_invalid_signatures_do_not_protect_a_slow_leader() -> TestResult {
     let mut experiment = start_attack(Strategy::FrameRelay, create_config())?;
     experiment.send_pairs(create_load(1000))?;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
-const VERIFICATION_BATCH_SIZE: usize = 256;
-const MAX_SINGLE_VERIFICATIONS_PER_REPLY: usize = 256;
+const VERIFICATION_BATCH_SIZE: usize = 64;
+const MAX_SINGLE_VERIFICATIONS_PER_REPLY: usize = 64;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
 /// From this pool size on, a request is fetched from one holder at a time.
 const CONGESTED_EVENT_COUNT: u64 = 10_000;
@@ -126,7 +126,9 @@ impl Ordering {
     fn update_quota_suspension(&mut self) {
         let cutoff = self.now - self.get_base_timeout();
         let (relay, sequencer) = (&mut self.relay, &self.chain.sequencer);
-        let has_debtor = OperatorId::ALL.into_iter().any(|peer| relay.quota.has_debt(peer));
+        let has_debtor = OperatorId::ALL
+            .into_iter()
+            .any(|peer| relay.quota.has_debt(peer) || relay.quota.is_forging(peer, self.now));
         relay.awaited_request.take_if(|(key, _)| !has_debtor || sequencer.is_settled(key));
         if has_debtor && relay.awaited_request.is_none() {
             relay.awaited_request = sequencer.iter_scheduled_keys().min().zip(Some(self.now));
@@ -176,7 +178,8 @@ impl Ordering {
         let hedge_at = self.now + self.get_hedge_delay();
         let Self { pool, chain, relay, arrival, view_state, pacemaker, now, .. } = self;
         let is_available = |key: &RequestKey| chain.is_available(pool, key);
-        let has_quota = !relay.is_over_quota(peer) && !pool.is_full();
+        let is_forging = relay.quota.is_forging(peer, *now) && !relay.is_quota_suspended;
+        let has_quota = !relay.is_over_quota(peer) && !is_forging && !pool.is_full();
         if has_quota {
             relay.quota.allow_log_bodies(peer);
         } else if view_state.candidates.iter().any(|candidate| candidate.author == peer) {

@@ -14,6 +14,8 @@ const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
 const UNITS_PER_SINGLE_VERIFICATION: f64 = 16.0;
 const MAX_INVALID_REPLIES: f64 = 32.0;
 const FORGERY_COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
+/// Longer than the complaint, so that one more invalid reply renews it.
+const FORGIVENESS_INTERVAL: Duration = Duration::from_secs(10);
 /// Bounds both the balance and the debt.
 const MAX_BALANCE: f64 = 100_000.0;
 const OVERDRAFT: f64 = 32_768.0;
@@ -25,7 +27,7 @@ struct PeerQuota {
     /// The units of bodies that are still accepted from the peer.
     body_allowance: f64,
     proposal_view: View,
-    /// Replies with an invalid signature. One is forgiven each second.
+    /// Replies with an invalid signature. One is forgiven each `FORGIVENESS_INTERVAL`.
     invalid_reply_count: f64,
     forgery_complaint_end: Timestamp,
 }
@@ -50,8 +52,9 @@ impl RelayQuota {
         let unit_count = elapsed.as_secs_f64() * UNITS_PER_SECOND;
         for quota in &mut self.peers {
             quota.add_units(unit_count);
-            quota.invalid_reply_count =
-                (quota.invalid_reply_count - elapsed.as_secs_f64()).max(0.0);
+            quota.invalid_reply_count = (quota.invalid_reply_count
+                - elapsed.div_duration_f64(FORGIVENESS_INTERVAL))
+            .max(0.0);
         }
     }
 
@@ -83,6 +86,7 @@ impl RelayQuota {
     }
 
     /// Whether `peer` has lately sent more invalid replies than a few cheating accounts explain.
+    /// Its log is then not fetched, because each invalid signature fails a batch at every replica.
     pub fn is_forging(&self, peer: OperatorId, now: Timestamp) -> bool {
         now < self.peers[peer.index()].forgery_complaint_end
     }
