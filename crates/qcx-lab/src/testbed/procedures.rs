@@ -197,6 +197,13 @@ fn replace_operator(cluster: &mut Cluster, seat: OperatorId) -> Result<()> {
 }
 
 fn resubmit_from_archive(cluster: &mut Cluster, workload: &Workload) -> Result<()> {
+    // A node publishes its status periodically, so the first one may predate the warm-up.
+    let stale_groups = fetch_groups(&cluster.nodes[0])?;
+    wait_until(&cluster.nodes[0], "committing", || {
+        Ok(fetch_groups(&cluster.nodes[0])?.iter().zip(&stale_groups).all(|(group, stale)| {
+            group.ordering.committed_height > stale.ordering.committed_height
+        }))
+    })?;
     let groups = fetch_groups(&cluster.nodes[0])?;
     for &GroupStatus { group, ref ordering, .. } in &groups {
         for node in &cluster.nodes {
