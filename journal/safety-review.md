@@ -143,6 +143,21 @@ no honest operator was excluded, p99 was 12 ms against 7.6 ms, and the maximum w
 | The finality check also records headers sent to peers and history | Stricter: each of those must match a committed block too. |
 | The sampled disk check skips disks above 4 MiB | Weaker for long runs, which keep only the comparison with the log's acknowledgements. Accepted, because `no-fsync` is still caught. |
 
+## Final check
+
+A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs) and read the third one's changes to checks.
+
+| change | verdict |
+| --- | --- |
+| `Authenticity` in the replay | Stricter than its predecessor: it removes no condition. An event whose only valid signature is by an unauthorized key fails as `Authorization`. It is weaker than the first version, which allowed no invalid request in a block: a forged copy of an event is not detected if an authorized copy was released by the same batch. |
+| The index test's file bound | Stricter than its predecessor, but it allows 98 files where the first version allowed 49. The bound on runs is unchanged, and the other 49 are exactly the 48 spare slots and one temporary file. |
+
+- `procedure resubmit-from-archive` failed in 0, 6 and 8 of 10 runs at 2,000, 20,000 and 50,000 events/s. The harness took
+  the height to archive from `/status`, which is up to 100 ms old, and the warm-up lasts 50 ms at 20,000 events/s. It now waits
+  for a newer status, with the same assertion. In alternating runs of a failing seed, 6 of 12 failed before and 0 of 12 after.
+- The gateway checker's first version reported repeated requests as changed. It did not expect `duplicate` inside a rejection, or
+  the null `credit_receipt_id` that `openapi.json` specifies for a repeated transfer. It now requires both, and the same record passes.
+
 ## Open
 
 - A liar, or enough cheating accounts, can have an honest operator skipped as leader while no other is dead or slow.
