@@ -13,8 +13,6 @@ const UNITS_PER_SECOND: f64 = 20_000.0;
 const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
 const UNITS_PER_SINGLE_VERIFICATION: f64 = 16.0;
 const MAX_INVALID_REPLIES: f64 = 32.0;
-/// A reply counts once more for this many single verifications.
-const VERIFICATIONS_PER_INVALID_REPLY: f64 = 4.0;
 const FORGERY_COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
 /// Longer than the complaint, so that one more invalid reply renews it.
 const FORGIVENESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -81,8 +79,7 @@ impl RelayQuota {
     ) {
         let quota = &mut self.peers[peer.index()];
         quota.add_units(-UNITS_PER_SINGLE_VERIFICATION * verification_count as f64);
-        let weight = 1.0 + verification_count as f64 / VERIFICATIONS_PER_INVALID_REPLY;
-        quota.invalid_reply_count = (quota.invalid_reply_count + weight).min(MAX_INVALID_REPLIES);
+        quota.invalid_reply_count = (quota.invalid_reply_count + 1.0).min(MAX_INVALID_REPLIES);
         if quota.invalid_reply_count == MAX_INVALID_REPLIES {
             quota.forgery_complaint_end = now + FORGERY_COMPLAINT_PERIOD;
         }
