@@ -137,3 +137,22 @@ are 0.5, 1 and 1.5 ms away, and the racer 0.05 ms. Each row is 4,000 races.
 
 Equalizing by measured round trips is worse than nothing, because the racer controls its own. Only
 delays that the trader knows from the physical layout help, so the SDK does not do it automatically.
+
+## Each defence off, on real processes
+
+`qcx-lab bench --profile peak --seconds 12` on Zen 3 at `2ea5777`, one run each. The healthy p99 was 29 ms.
+
+| fault | setting that is off | p99 in ms, on | off |
+| --- | --- | --- | --- |
+| `slow-leader` | `leader_reputation` | 48 (p50 14) | 64 (p50 28) |
+| `slow-leader` | the adaptive timer (`min_view_timeout_ms=1000`) | 48 | no result within 50 s |
+| `censor` | `leader_reputation` | 57 | 35 |
+| `equivocate` | `leader_reputation` | 51 | 32 |
+| `equivocate` | `block_repair` | 51 | 66 |
+| `reorder` | `leader_reputation` | 26 | 30 |
+| `forge` | `leader_reputation` | 21% refused | 17% refused |
+| `flood` | `log_quota` | 102 | 32 |
+| `inflate-blocks` | `relay_quota` | 28 | 27 |
+
+Three rows are better with the defence off. We have not found out why. [deferred-verification.md](deferred-verification.md)
+covers `forge`.

@@ -1,6 +1,6 @@
 # The latency at peak
 
-The goal was a p99 of 10 ms. We reached 56 to 99 ms. Figures are p50 / p99 in ms at peak, and single runs
+The goal was a p99 of 10 ms. The first pass reached 56 to 99 ms, and the [second](#second-pass) 34 to 38. Figures are p50 / p99 in ms at peak, and single runs
 unless three are listed. Single runs on these machines differ by a factor of two, so they only hint.
 
 ## Wrong guesses
@@ -49,3 +49,51 @@ These are analysis, not measurements.
 - **One assembled receipt** would remove three quarters of the client writes, about 2 cores, for one more hop.
 
 The last three, and pinning, are where we would continue.
+
+## Second pass
+
+A trace of each view's steps, and a run with verification switched off (10 / 22 against 21 / 54), showed where
+the time went. Three rounds of 6 s on Zen 3, with one seed per round, no steal time and no LTO. Each row adds
+to the one above it.
+
+| change | commit | p50 | p99 | node cores |
+| --- | --- | --- | --- | --- |
+| before | `8466f03` | 21.0, 21.4, 23.0 | 65, 51, 57 | 20.2 |
+| No `memcpy` call per encoded byte | `80dd63f` | 20.5, 19.9, 22.3 | 56, 51, 65 | 20.1 |
+| Overwrite obsolete files; slower checkpoint writes | `1a369aa` | 20.3, 20.5, 24.6 | 51, 51, 77 | 20.1 |
+| Merge the logs during the fsync | `be7e97c` | 20.2, 19.0, 21.6 | 53, 51, 56 | 20.2 |
+| Compact proposals | `9d123e9` | 18.1, 17.4, 19.8 | 47, 52, 51 | 20.1 |
+| Deliver receipts during the read interval | `4692a1b` | 16.6, 18.0, 17.9 | 45, 49, 45 | 19.8 |
+| Heap reserve | `6b88cd4` | 18.2, 15.3, 18.4 | 48, 44, 43 | 20.1 |
+| The generator reads between sends | `1aa9ef4` | 19.5, 17.4, 18.1 | 56, 50, 48 | 20.0 |
+| [Order votes](commit-path.md) | `ff03c71` | 19.0, 16.3, 17.0 | 61, 49, 47 | 19.9 |
+| Kernel timestamps, and fixes unrelated to speed | `9e2b88b` | 20.0, 18.6, 17.2 | 58, 46, 45 | 20.0 |
+| [Deferred verification](deferred-verification.md), three frontends | `bd02398` | 14.3, 13.2, 12.7 | 36, 45, 50 | 17.9 |
+| A block waits for verdicts | `c89747f` | 12.6, 12.2, 11.7 | 32, 36, 33 | 17.7 |
+| A stage takes back unstarted jobs | `62cdfc2` | 12.6, 11.5, 12.1 | 34, 31, 31 | 17.7 |
+| A smaller attestation table | `db74aaa` | 12.9, 11.9, 12.4 | 32, 32, 36 | 17.8 |
+| Partial proposal fetches, finer jobs, five workers | `bfb6a34` with `--no-pinning` | 12.1, 12.0, 13.0 | 31, 31, 37 | 17.8 |
+| [Pinning](thread-placement.md) | `bfb6a34` | 10.1, 10.2, 11.3 | 28, 26, 30 | 17.8 |
+
+Our first attempt at this table copied one target directory to every checkout without touching the sources, so
+it most likely timed one binary 27 times. Its p50 ranged from 20 to 36, which shows the noise between machines.
+
+Two stalls appeared on Zen 5, and the table does not show them. Deleting the 16 inputs of an index merge
+blocked the disk for 300 to 400 ms. The first touch of a huge page took 6 to 9 ms, and the generator's record
+touched new ones continually.
+
+### Receipts and request bodies
+
+Both alternatives are in `bd02398`, and were removed.
+
+| design | result |
+| --- | --- |
+| One node assembles each client's receipts, without the fallback that a liar would need | In the rounds above: p50 14.2, 14.6, 14.3 and p99 57, 88, 97. A client waits for one particular node instead of the fastest three. One Zen 5 run showed no difference. |
+| Bodies in the logs | Zen 5 at 30 ms with loss, one run each: p50 545 against 293. Every body crosses 12 links, so more packets are lost. At peak on a contended Zen 3: 157 against about 27. |
+
+### What remains
+
+At the mean, the p50 of about 8 ms on a quiet Zen 5 is 0.5 of send interval, 0.8 to the proposal's cut, a view of
+1.9 with its wait and order votes, 1.3 of execution, and delivery. A burst of four times the peak needs more than
+32 cores. Client sockets are the largest cost. Not built: one request for several shards, which would halve
+the log entries, and speculative execution.
