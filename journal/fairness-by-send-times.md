@@ -29,7 +29,7 @@ The product has the fifth row's design, but only for a read that is over 1 ms la
 holds no watermark back and reads with one system call. Each sleep costs one more. A record gets the time of
 its last byte, or a client could reserve a position with a header. In
 [18 alternating pairs of runs](../docs/threat-model.md#on-real-processes) it had 56 overtakes against 334, and 4 runs with
-an overtake against 10. Its median latency was higher in 11 of the pairs. The remaining overtakes were not traced.
+an overtake against 10. Its median latency was higher in 12 of the pairs. The remaining overtakes were not traced.
 
 ## Chaos runs
 

@@ -149,7 +149,7 @@ A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs
 
 | change | verdict |
 | --- | --- |
-| `Authenticity` in the replay | Stricter than its predecessor: it removes no condition. An event whose only valid signature is by an unauthorized key fails as `Authorization`. It is weaker than the first version, which allowed no invalid request in a block: a forged copy of an event is not detected if an authorized copy was released by the same batch. |
+| `Authenticity` in the replay | Stricter than its predecessor: it removes no condition. An event whose only valid signature is by an unauthorized key fails as `Authorization`. It is weaker than the first version, which allowed no invalid request in a block: a forged copy of an event is not detected if an authorized copy was released in that batch or earlier. |
 | The index test's file bound | Stricter than its predecessor, but it allows 98 files where the first version allowed 49. The bound on runs is unchanged, and the other 49 are exactly the 48 spare slots and one temporary file. |
 
 - `procedure resubmit-from-archive` failed in 0, 6 and 8 of 10 runs at 2,000, 20,000 and 50,000 events/s. The harness took
@@ -160,6 +160,8 @@ A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs
 
 ## Open
 
+- `9f8eb2b` raised the simulated p99 under `frame-relay` from 13.8 to 63.5 ms. The likely cause, not traced, is that the framed
+  honest peer's log is not fetched until the relay quota is suspended.
 - A liar, or enough cheating accounts, can have an honest operator skipped as leader while no other is dead or slow.
 - An invalid request with two holders is not verified on arrival, so it fails a batch of the verification stage.
   The relay quota bounds the rate. The CPU cost is not measured.
