@@ -50,7 +50,7 @@ fn create_clients() -> Vec<(ClientCore, KeyId)> {
 fn submit_events(
     clients: &mut [(ClientCore, KeyId)],
     events_per_request: usize,
-) -> Vec<(usize, SignedRequest)> {
+) -> Vec<(usize, RequestPart)> {
     let (mut rng, mut requests, mut buffer) = (rand::rng(), Vec::new(), Vec::new());
     for (index, (core, key)) in clients.iter_mut().enumerate() {
         for _ in 0..EVENTS_PER_BATCH / CLIENT_COUNT / events_per_request {
@@ -73,7 +73,7 @@ fn submit_events(
             buffer.clear();
             codec::encode_into(&message, black_box(&mut buffer));
             if let (0, ClientMessage::Submit(request)) = (node, message) {
-                requests.push((index, request));
+                requests.extend(request.parts().iter().map(|part| (index, part.clone())));
             }
         }
     }
@@ -84,10 +84,10 @@ fn submit_events(
 fn encode_results(
     cluster_id: &Digest,
     height: Height,
-    mut requests: Vec<(usize, SignedRequest)>,
+    mut requests: Vec<(usize, RequestPart)>,
 ) -> Vec<[Vec<u8>; OPERATOR_COUNT]> {
     requests.shuffle(&mut rand::rng());
-    let encode_leaf = |(_, request): &(usize, SignedRequest)| {
+    let encode_leaf = |(_, request): &(usize, RequestPart)| {
         let outcome =
             Outcome::Reduced { cancelled_quantity: Quantity(100), open_quantity: Quantity(0) };
         let create_record =
@@ -152,7 +152,7 @@ fn main() {
                 measure_time(&mut samples[0], || submit_events(&mut clients, events_per_request));
             measure_time(&mut samples[1], || {
                 for (_, request) in &requests {
-                    let message = request.as_signed_bytes().message;
+                    let message = &codec::encode(&**request);
                     black_box(key.sign_bytes(SignatureDomain::Request, &cluster_id, message));
                 }
             });

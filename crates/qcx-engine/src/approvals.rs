@@ -1,7 +1,7 @@
 //! Verification of the approvals of custodians and administrators.
 
 use crate::Venue;
-use qcx_protocol::SignedRequest;
+use qcx_protocol::RequestPart;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::request::{Approval, Request};
@@ -55,7 +55,7 @@ pub(crate) fn is_approved(venue: &Venue, authorizer: Authorizer, request: &Reque
 /// returns an authorizer for which `is_approved` holds, or `None` if none is known.
 pub(crate) fn verify_approval_batch<'a>(
     venue: &Venue,
-    requests: impl ExactSizeIterator<Item = &'a SignedRequest>,
+    requests: impl ExactSizeIterator<Item = &'a RequestPart>,
 ) -> Vec<Option<Authorizer>> {
     let mut authorizers = vec![None; requests.len()];
     let (mut selections, mut digests) = (Vec::new(), Vec::new());

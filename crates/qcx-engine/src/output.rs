@@ -4,7 +4,7 @@ use crate::account::{AccountIndex, Accounts};
 use qcx_protocol::event::Event;
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
-use qcx_protocol::{AccountId, PublicKey, Sequence, ShardId, SignedRequest};
+use qcx_protocol::{AccountId, PublicKey, RequestPart, Sequence, ShardId};
 use serde::Serialize;
 use std::ops::Range;
 
@@ -196,7 +196,7 @@ impl BatchOutput {
         self.feed_records.push(PendingRecord { routing, bytes });
     }
 
-    pub fn push_skipped(&mut self, request: &SignedRequest, event: &Event, cause: SkipCause) {
+    pub fn push_skipped(&mut self, request: &RequestPart, event: &Event, cause: SkipCause) {
         let bytes = self.encode_record(&Record::Skipped {
             request: request.digest(),
             event: event.clone(),

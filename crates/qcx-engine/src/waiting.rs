@@ -3,9 +3,10 @@
 use crate::collections::PagedVec;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::request::Request;
-use qcx_protocol::{AccountId, Digest, OrderNumber, SignedRequest, Timestamp};
+use qcx_protocol::{AccountId, Digest, OrderNumber, RequestPart, Signature, Timestamp, codec};
 use serde::{Deserialize, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,13 +24,18 @@ pub(crate) fn get_predecessor(request: &Request) -> Option<Predecessor> {
     Some(((request.account, request.events.first()?.action.authorizer()), number))
 }
 
+/// The size that `request` would have with a signature of its own.
+fn compute_size(request: &Request) -> usize {
+    size_of::<Signature>() + codec::encode(request).len()
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct WaitingRequest {
     /// Orders the requests by arrival. The encoding holds the order, not the values.
     #[serde(skip)]
     arrival_index: u64,
     deadline: Timestamp,
-    request: SignedRequest,
+    request: Arc<RequestPart>,
 }
 
 /// The replicated part of `WaitingRequests`. Slot positions are local to a replica.
@@ -50,8 +56,8 @@ impl WaitingSlots {
         requests
     }
 
-    pub fn list_requests(&self) -> impl Iterator<Item = &SignedRequest> {
-        self.0.iter().flatten().map(|waiting| &waiting.request)
+    pub fn list_requests(&self) -> impl Iterator<Item = &RequestPart> {
+        self.0.iter().flatten().map(|waiting| &*waiting.request)
     }
 }
 
@@ -84,23 +90,23 @@ impl WaitingRequests {
     pub fn try_insert(
         &mut self,
         space: NumberSpace,
-        request: &SignedRequest,
+        request: &RequestPart,
         time: Timestamp,
     ) -> bool {
         if self.digests.contains(&request.digest()) {
             return true;
         }
-        let size = request.as_bytes().len();
+        let size = compute_size(request);
         let is_shard_full = self.total_bytes + size > MAX_SHARD_BYTES;
         let limit = if is_shard_full { GUARANTEED_ACCOUNT_BYTES } else { MAX_ACCOUNT_BYTES };
         if self.account_bytes.get(&space).unwrap_or(&0) + size > limit {
             return false;
         }
-        self.insert(request.clone(), request.expires_at.min(time + WAIT_TIMEOUT));
+        self.insert(Arc::new(request.clone()), request.expires_at.min(time + WAIT_TIMEOUT));
         true
     }
 
-    fn insert(&mut self, request: SignedRequest, deadline: Timestamp) {
+    fn insert(&mut self, request: Arc<RequestPart>, deadline: Timestamp) {
         let predecessor = get_predecessor(&request).expect("a waiting request has a predecessor");
         let slot = self.vacant_slots.pop().unwrap_or_else(|| self.slots.0.push(None));
         let arrival_index = self.arrival_count;
@@ -108,12 +114,13 @@ impl WaitingRequests {
         self.by_predecessor.insert((predecessor, arrival_index), slot);
         self.by_deadline.insert((deadline, arrival_index), slot);
         self.digests.insert(request.digest());
-        *self.account_bytes.entry(predecessor.0).or_default() += request.as_bytes().len();
-        self.total_bytes += request.as_bytes().len();
+        let size = compute_size(&request);
+        *self.account_bytes.entry(predecessor.0).or_default() += size;
+        self.total_bytes += size;
         self.slots.0[slot] = Some(WaitingRequest { arrival_index, deadline, request });
     }
 
-    fn remove(&mut self, slot: u32) -> SignedRequest {
+    fn remove(&mut self, slot: u32) -> Arc<RequestPart> {
         let waiting = self.slots.0[slot].take().expect("an indexed waiting slot is vacant");
         let WaitingRequest { arrival_index, deadline, request } = waiting;
         let predecessor = get_predecessor(&request).expect("a waiting request has a predecessor");
@@ -121,9 +128,9 @@ impl WaitingRequests {
         self.by_predecessor.remove(&(predecessor, arrival_index));
         self.by_deadline.remove(&(deadline, arrival_index));
         self.digests.remove(&request.digest());
-        self.total_bytes -= request.as_bytes().len();
+        self.total_bytes -= compute_size(&request);
         let account_bytes = self.account_bytes.entry(predecessor.0).or_default();
-        *account_bytes -= request.as_bytes().len();
+        *account_bytes -= compute_size(&request);
         if *account_bytes == 0 {
             self.account_bytes.remove(&predecessor.0);
         }
@@ -134,7 +141,7 @@ impl WaitingRequests {
     pub fn release_successors(
         &mut self,
         predecessor: Predecessor,
-        ready: &mut VecDeque<SignedRequest>,
+        ready: &mut VecDeque<Arc<RequestPart>>,
     ) {
         let successors = (predecessor, 0)..=(predecessor, u64::MAX);
         while !self.by_predecessor.is_empty()
@@ -148,7 +155,7 @@ impl WaitingRequests {
         self.by_deadline.first_key_value().map(|(&(deadline, _), _)| deadline)
     }
 
-    pub fn pop_expired(&mut self, time: Timestamp) -> Option<SignedRequest> {
+    pub fn pop_expired(&mut self, time: Timestamp) -> Option<Arc<RequestPart>> {
         let (&(deadline, _), &slot) = self.by_deadline.first_key_value()?;
         (deadline <= time).then(|| self.remove(slot))
     }

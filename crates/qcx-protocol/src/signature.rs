@@ -179,22 +179,20 @@ pub fn verify_batch(
     items: &[SignedBytes<'_>],
     rng: &mut impl CryptoRng,
 ) -> bool {
-    // Requests that share a signature arrive together.
-    let items: Vec<_> = items.chunk_by(PartialEq::eq).map(|repeats| &repeats[0]).collect();
     if items.len() < MIN_BATCH_SIZE {
         return items.iter().all(|item| item.verify(domain, cluster_id));
     }
     let namespace = domain.to_namespace(cluster_id);
     if is_avx2_fastest() {
-        verify_batch_with::<Avx2Key>(&namespace, &items, rng)
+        verify_batch_with::<Avx2Key>(&namespace, items, rng)
     } else {
-        verify_batch_with::<ed25519::VerifyingKey>(&namespace, &items, rng)
+        verify_batch_with::<ed25519::VerifyingKey>(&namespace, items, rng)
     }
 }
 
 fn verify_batch_with<K: BatchVerifier>(
     namespace: &[u8],
-    items: &[&SignedBytes<'_>],
+    items: &[SignedBytes<'_>],
     rng: &mut impl CryptoRng,
 ) -> bool {
     let parsed: Option<Vec<_>> = items.iter().map(|item| item.parse_for::<K>()).collect();

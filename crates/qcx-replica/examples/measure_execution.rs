@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn count_events(batch: &CertifiedBatch) -> usize {
-    batch.block.requests.iter().map(|request| request.events.len()).sum()
+    batch.block.requests.iter().map(|request| request.event_count()).sum()
 }
 
 /// Returns the CPU time of all threads of this process.

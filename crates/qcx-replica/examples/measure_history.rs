@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let batch = decode_batch(&source.read_record(height)?.ok_or("the history has a gap")?)?;
         request_count += batch.block.requests.len();
         event_count +=
-            batch.block.requests.iter().map(|request| request.events.len()).sum::<usize>();
+            batch.block.requests.iter().map(|request| request.event_count()).sum::<usize>();
         encoded_bytes += codec::encode(&batch).len();
         let (now, mut outbox, start) = (batch.certificate.header.time, Vec::new(), Instant::now());
         stage.handle(HistoryInput::Append(Box::new(batch)), now, &mut outbox);

@@ -32,8 +32,8 @@ impl Attack for Injection {
     fn filter_input(&mut self, input: &mut OrderingInput, context: &mut AttackContext) -> bool {
         let OrderingInput::Admit(admitted) = input else { return true };
         let originals = admitted.iter().filter(|entry| entry.request.account == VICTIM_ACCOUNT);
-        let copies = originals.filter_map(|original| {
-            let mut request = Request::clone(&original.request);
+        let copies = originals.flat_map(|entry| entry.request.parts()).filter_map(|original| {
+            let mut request = Request::clone(original);
             match self {
                 Self::Forged => {
                     request.events.iter_mut().for_each(|event| event.number.0 ^= 1 << 40);

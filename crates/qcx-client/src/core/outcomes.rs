@@ -144,7 +144,7 @@ impl ClientCore {
             // This holds for the number forever, whichever request it was reported for.
             SkipCause::Duplicate => self.on_number_used(id, duplicate_cause),
             SkipCause::PredecessorMissing | SkipCause::TooManyWaiting => {
-                self.submissions.schedule_retry(&self.context, *request);
+                self.submissions.schedule_retry(&self.context, id.space, *request);
             }
             SkipCause::Unauthorized => {
                 match self.submissions.take_unauthorized(&self.context, id, *request) {

@@ -1,47 +1,76 @@
-//! Signs and sends requests. One account's requests to several shards share a signature.
+//! Signs and sends requests. One account's drafts for several shards become one request.
 
 use super::context::Context;
-use super::pipeline::Submission;
+use super::pipeline::{REQUEST_OVERHEAD_BYTES, Submission};
 use super::types::NumberSpace;
-use qcx_protocol::SignedRequest;
 use qcx_protocol::message::ClientMessage;
-use qcx_protocol::request::{MAX_REQUESTS_PER_SIGNATURE, Request};
+use qcx_protocol::request::{MAX_REQUEST_BYTES, Request};
+use qcx_protocol::{GroupId, SignedRequest};
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Upper bound on the shard, `after` and event count of a part.
+const PART_OVERHEAD_BYTES: usize = 16;
+
+/// A node admits or refuses a request as a whole, so only drafts of one class are joined.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct DraftClass {
+    pub group: GroupId,
+    /// Set for cancellations that must not be refused together with orders.
+    pub has_priority: bool,
+}
 
 pub(super) struct Draft {
+    pub class: DraftClass,
     pub space: NumberSpace,
     pub request: Request,
     pub submissions: VecDeque<Submission>,
 }
 
-/// The number of leading drafts that one signature covers.
-pub(super) fn count_sharing_drafts(drafts: &[Draft], max_event_count: usize) -> usize {
-    let get_sender = |Draft { space, submissions, .. }: &Draft| {
-        (space.account, submissions[0].key, submissions[0].options.recipients)
-    };
-    let Some((first, others)) = drafts.split_first() else { return 0 };
-    let mut event_count = first.request.events.len();
-    let sharing = others.iter().take(MAX_REQUESTS_PER_SIGNATURE - 1).take_while(|draft| {
-        event_count += draft.request.events.len();
-        event_count <= max_event_count && get_sender(draft) == get_sender(first)
-    });
-    1 + sharing.count()
+impl Draft {
+    fn count_event_bytes(&self) -> usize {
+        self.submissions.iter().map(|submission| submission.event_byte_count).sum()
+    }
 }
 
-/// Sends `requests` under one signature, with the key and the recipients of `submission`.
-pub(super) fn send_requests(
+/// The number of leading drafts that become one request.
+pub(super) fn count_joinable_drafts(context: &Context, drafts: &[Draft]) -> usize {
+    let get_properties = |draft @ Draft { space, submissions, .. }: &Draft| {
+        let Submission { key, options, .. } = submissions[0];
+        (space.account, draft.class, key, draft.request.expires_at, options.recipients)
+    };
+    let Some(first) = drafts.first() else { return 0 };
+    let mut event_count = first.request.events.len();
+    let mut byte_count = REQUEST_OVERHEAD_BYTES + first.count_event_bytes();
+    let joinable = drafts.array_windows().take_while(|[previous, draft]| {
+        event_count += draft.request.events.len();
+        byte_count += PART_OVERHEAD_BYTES + draft.count_event_bytes();
+        previous.space.shard < draft.space.shard
+            && get_properties(draft) == get_properties(first)
+            && first.request.approvals.is_empty()
+            && draft.request.approvals.is_empty()
+            && event_count <= context.config.max_events_per_request
+            && byte_count <= MAX_REQUEST_BYTES
+    });
+    1 + joinable.count()
+}
+
+/// Moves `parts` into one request, and sends it with the key and the recipients of `submission`.
+pub(super) fn send_request(
     context: &mut Context,
-    requests: Vec<Request>,
+    parts: &mut Vec<Request>,
     submission: &Submission,
-) -> Vec<SignedRequest> {
+) -> SignedRequest {
+    // Replicas ignore a digest that they have ordered, so equal requests must differ in their expiry.
+    let nonce = Duration::from_nanos(context.statistics.signed_request_count % 1_000_000);
+    let expires_at = parts[0].expires_at - nonce;
+    let parts = parts.drain(..).map(|part| Request { expires_at, ..part });
     let key = context.sessions.get_key(submission.key);
-    let requests = SignedRequest::sign_together(requests, &context.sessions.cluster_id, key)
+    let signed = SignedRequest::sign_parts(parts, &context.sessions.cluster_id, key)
         .expect("the event count and the size were checked at submission");
-    context.statistics.signature_count += 1;
-    for signed in &requests {
-        context.statistics.signed_event_count += signed.events.len() as u64;
-        let message = ClientMessage::Submit(signed.clone());
-        context.sessions.send_message(signed.shard, submission.options.recipients, &message);
-    }
-    requests
+    context.statistics.signed_request_count += 1;
+    context.statistics.signed_event_count += signed.event_count() as u64;
+    let (shard, message) = (signed.first_part().shard, ClientMessage::Submit(signed.clone()));
+    context.sessions.send_message(shard, submission.options.recipients, &message);
+    signed
 }

@@ -1,15 +1,21 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
-use super::pipeline::{DigestIndex, Pipeline, RequestSerial, SentSubmission, Submission};
+use super::pipeline::{
+    DigestIndex, PartLocations, Pipeline, SentSubmission, SignedPart, Submission,
+};
 use super::retry_budget::RetryBudget;
-use super::signing::{Draft, count_sharing_drafts, send_requests};
+use super::signing::{Draft, DraftClass, count_joinable_drafts, send_request};
 use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+/// How long after a refused request the client expects further refusals.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Submissions {
@@ -18,6 +24,7 @@ pub(super) struct Submissions {
     digests: DigestIndex,
     flush_queue: Vec<NumberSpace>,
     retry_budgets: BTreeMap<GroupId, RetryBudget>,
+    refusing_until: Timestamp,
 }
 
 impl Submissions {
@@ -38,40 +45,47 @@ impl Submissions {
     }
 
     pub fn send_queued(&mut self, context: &mut Context) {
+        let (mut parts, mut owners) = (Vec::new(), Vec::new());
         // A request's `after` depends on its predecessor, so each round drafts one per pipeline.
         while !self.flush_queue.is_empty() {
             let mut drafts = self.draft_requests(context).into_iter();
-            let max_event_count = context.config.max_events_per_request;
-            while let count @ 1.. = count_sharing_drafts(drafts.as_slice(), max_event_count) {
-                let (requests, owners): (_, Vec<_>) = (drafts.by_ref().take(count))
-                    .map(|draft| (draft.request, (draft.space, draft.submissions)))
-                    .unzip();
-                let requests = send_requests(context, requests, &owners[0].1[0]);
-                for (signed, (space, submissions)) in requests.into_iter().zip(owners) {
-                    self.update_pipeline(space, |pipeline, digests| {
-                        let digest = signed.digest();
-                        let serial = pipeline.add_sent_request(signed, submissions, context.now);
-                        digests.insert(digest, (space, serial))
-                    });
+            while let count @ 1.. = count_joinable_drafts(context, drafts.as_slice()) {
+                for Draft { space, request, submissions, .. } in drafts.by_ref().take(count) {
+                    parts.push(request);
+                    owners.push((space, submissions));
                 }
+                let request = send_request(context, &mut parts, &owners[0].1[0]);
+                let mut locations = PartLocations::with_capacity(count);
+                for (part_index, (space, submissions)) in owners.drain(..).enumerate() {
+                    let signed = SignedPart { request: request.clone(), part_index };
+                    locations.extend(self.update_pipeline(space, |pipeline, _| {
+                        (space, pipeline.add_sent_request(signed, submissions, context.now))
+                    }));
+                }
+                self.digests.insert(request.digest(), locations);
             }
         }
     }
 
     /// Returns the next request of each scheduled pipeline. Accounts keep their submission order.
     fn draft_requests(&mut self, context: &mut Context) -> Vec<Draft> {
-        let mut account_ranks = HashMap::default();
-        self.flush_queue.sort_by_cached_key(|space| {
-            let next_rank = account_ranks.len();
-            *account_ranks.entry(space.account).or_insert(next_rank)
-        });
-        let drafts = self.flush_queue.drain(..).filter_map(|space| {
+        let is_refusing = context.now < self.refusing_until;
+        let mut drafts = Vec::with_capacity(self.flush_queue.len());
+        drafts.extend(self.flush_queue.drain(..).filter_map(|space| {
             let pipeline = self.pipelines.get_mut(&space)?;
             pipeline.is_flush_scheduled = false;
             let (request, submissions) = pipeline.draft_request(context, space)?;
-            Some(Draft { space, request, submissions })
+            let has_priority = (is_refusing || !submissions[0].options.is_chained)
+                && request.events.iter().all(|event| event.action.is_cancellation());
+            let class = DraftClass { group: context.sessions.get_group(space.shard), has_priority };
+            Some(Draft { class, space, request, submissions })
+        }));
+        let mut account_ranks = HashMap::default();
+        drafts.sort_by_cached_key(|&Draft { class, space, .. }| {
+            let next_rank = account_ranks.len();
+            (*account_ranks.entry(space.account).or_insert(next_rank), class, space.shard)
         });
-        drafts.collect()
+        drafts
     }
 
     /// Applies `update`, then removes the pipeline if it is empty or schedules its queued events.
@@ -132,13 +146,10 @@ impl Submissions {
         Some(sent)
     }
 
-    fn find_request(&mut self, digest: Digest) -> Option<(&mut Pipeline, RequestSerial)> {
-        let (space, serial) = self.digests.get(&digest)?;
-        Some((self.pipelines.get_mut(space)?, *serial))
-    }
-
-    pub fn schedule_retry(&mut self, context: &Context, digest: Digest) {
-        if let Some((pipeline, serial)) = self.find_request(digest) {
+    pub fn schedule_retry(&mut self, context: &Context, space: NumberSpace, digest: Digest) {
+        if let Some(serial) = self.digests.find_serial(digest, space)
+            && let Some(pipeline) = self.pipelines.get_mut(&space)
+        {
             pipeline.schedule_retry(context, serial);
         }
     }
@@ -150,12 +161,16 @@ impl Submissions {
         digest: Digest,
         cause: RefusalCause,
     ) {
-        if let Some((pipeline, serial)) = self.find_request(digest) {
-            pipeline.on_refusal(context, context.sessions.get_operator(node), serial, cause);
+        for &(space, serial) in self.digests.list_parts(digest) {
+            let Some(pipeline) = self.pipelines.get_mut(&space) else { continue };
+            if pipeline.on_refusal(context, context.sessions.get_operator(node), serial, cause) {
+                self.refusing_until = context.now + REFUSAL_PERIOD;
+            }
         }
     }
 
     pub fn on_session_opened(&mut self, context: &mut Context, node: NodeIndex) {
+        let mut sent_digests = foldhash::HashSet::default();
         for space in self.list_spaces(|_| true) {
             if !context.sessions.hosts_shard(node, space.shard) {
                 continue;
@@ -166,7 +181,8 @@ impl Submissions {
                 if context.sessions.list_connected(space.shard).len() == QUORUM {
                     pipeline.retry_all(context.now);
                 } else {
-                    pipeline.retransmit_requests(context, context.sessions.get_operator(node));
+                    let operator = context.sessions.get_operator(node);
+                    pipeline.retransmit_requests(context, operator, &mut sent_digests);
                 }
             });
         }

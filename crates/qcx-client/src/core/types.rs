@@ -7,7 +7,6 @@ use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::outcome::{Outcome, Record};
 use qcx_protocol::query::ReadAnswer;
 use qcx_protocol::receipt::Receipt;
-use qcx_protocol::request::RequestError;
 use qcx_protocol::*;
 use serde::Serialize;
 use std::sync::Arc;
@@ -283,8 +282,6 @@ pub enum NodeFault {
 pub struct ClientStatistics {
     /// Requests signed, including those signed again.
     pub signed_request_count: u64,
-    /// Signatures on those requests.
-    pub signature_count: u64,
     /// Events in those requests.
     pub signed_event_count: u64,
     /// Requests signed again with a later `expires_at`.

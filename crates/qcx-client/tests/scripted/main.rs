@@ -5,6 +5,7 @@ mod feeds;
 mod liars;
 mod markets;
 mod overload;
+mod parts;
 mod random;
 mod reads;
 mod submissions;

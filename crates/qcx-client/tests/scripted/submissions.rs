@@ -119,7 +119,7 @@ fn resubmission_is_flagged_when_another_lookup_returns_its_leaf_first() {
         venue.run_milliseconds(5);
         id
     });
-    let is_second = |request: &mut SignedRequest| request.events[0] == create_buy(2);
+    let is_second = |request: &mut RequestPart| request.events[0] == create_buy(2);
     let delayed_requests: Vec<_> = venue.admitted_requests.extract_if(.., is_second).collect();
     venue.is_stalled = false;
     venue.run_milliseconds(20);

@@ -52,7 +52,7 @@ pub struct Replica {
     pub refusal: Option<RefusalCause>,
     /// Accepts requests and never orders them.
     pub is_censoring: bool,
-    pub received_requests: Vec<SignedRequest>,
+    pub received_requests: Vec<RequestPart>,
     pub connection_count: usize,
     filter: Option<MessageFilter>,
     connection: Option<Connection>,
@@ -90,7 +90,7 @@ pub struct Venue {
     pub time: Timestamp,
     /// No batch commits.
     pub is_stalled: bool,
-    pub admitted_requests: Vec<SignedRequest>,
+    pub admitted_requests: Vec<RequestPart>,
     pub history: Vec<(Leaf, ProvenLeaves)>,
     ordered_digests: BTreeSet<Digest>,
     height: Height,
@@ -172,8 +172,12 @@ impl Venue {
             events,
             approvals,
         };
-        self.admitted_requests
-            .push(SignedRequest::sign(request, &self.committee.cluster_id, key).unwrap());
+        self.admitted_requests.push(
+            SignedRequest::sign(request, &self.committee.cluster_id, key)
+                .unwrap()
+                .first_part()
+                .clone(),
+        );
     }
 
     pub fn inject_event(&mut self, account: AccountId, event: Event) {
@@ -304,6 +308,7 @@ impl Venue {
         match message {
             ClientMessage::Submit(request) => {
                 assert!(connection.keys.contains(&request.key));
+                let request = request.first_part().clone();
                 replica.received_requests.push(request.clone());
                 if let Some(cause) = replica.refusal {
                     connection

@@ -13,7 +13,7 @@ use crate::ledger::BalanceSlot;
 use crate::market::MarketIndex;
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::request::Request;
-use qcx_protocol::{AccountId, AssetId, OrderNumber, SignedRequest, Timestamp};
+use qcx_protocol::{AccountId, AssetId, OrderNumber, RequestPart, Timestamp};
 
 /// A window's cache lines must stay in the level 2 cache until it executes.
 const REQUESTS_PER_WINDOW: usize = 32;
@@ -24,7 +24,7 @@ const EVENTS_PER_WINDOW: usize = 64;
 /// belong to one venue.
 pub fn execute_requests<'a>(
     engines: &mut [ShardEngine],
-    requests: impl IntoIterator<Item = (usize, &'a SignedRequest)>,
+    requests: impl IntoIterator<Item = (usize, &'a RequestPart)>,
     time: Timestamp,
 ) {
     let requests: Vec<_> = requests.into_iter().collect();
@@ -44,7 +44,7 @@ pub fn execute_requests<'a>(
 }
 
 /// Prefetches for a non-empty prefix of `requests` and returns its length.
-fn prefetch_window(engines: &[ShardEngine], requests: &[(usize, &SignedRequest)]) -> usize {
+fn prefetch_window(engines: &[ShardEngine], requests: &[(usize, &RequestPart)]) -> usize {
     let (mut request_count, mut event_count) = (0, 0);
     while let Some(&(index, request)) =
         requests.get(request_count).filter(|_| event_count < EVENTS_PER_WINDOW)

@@ -8,12 +8,13 @@ use crate::waiting::{NumberSpace, get_predecessor};
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::{Outcome, SkipCause};
 use qcx_protocol::request::Request;
-use qcx_protocol::{AccountId, OrderNumber, SignedRequest, Timestamp};
+use qcx_protocol::{AccountId, OrderNumber, RequestPart, Timestamp};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// A request with the results of the lookups and verifications that its events share.
 struct RequestContext<'a> {
-    request: &'a SignedRequest,
+    request: &'a RequestPart,
     account: Option<AccountIndex>,
     has_custodian_approval: Option<bool>,
     has_administrator_approval: Option<bool>,
@@ -24,14 +25,14 @@ impl ShardEngine {
     ///
     /// The caller has verified the request's own signature. Approvals are verified here. Delivering
     /// a request again executes none of its events twice.
-    pub fn execute_request(&mut self, request: &SignedRequest, time: Timestamp) {
+    pub fn execute_request(&mut self, request: &RequestPart, time: Timestamp) {
         self.execute_approved_request(request, None, time);
     }
 
     /// The caller has verified that `approver` approved `request`.
     pub(super) fn execute_approved_request(
         &mut self,
-        request: &SignedRequest,
+        request: &RequestPart,
         approver: Option<Authorizer>,
         time: Timestamp,
     ) {
@@ -55,7 +56,7 @@ impl ShardEngine {
         }
     }
 
-    fn create_context<'a>(&self, request: &'a SignedRequest) -> RequestContext<'a> {
+    fn create_context<'a>(&self, request: &'a RequestPart) -> RequestContext<'a> {
         let account = self.find_account(request.account);
         RequestContext {
             request,
@@ -123,7 +124,7 @@ impl ShardEngine {
         }
     }
 
-    pub(super) fn skip_expired_request(&mut self, request: &SignedRequest) {
+    pub(super) fn skip_expired_request(&mut self, request: &RequestPart) {
         self.skip_events(self.create_context(request), SkipCause::PredecessorMissing);
     }
 
@@ -135,7 +136,11 @@ impl ShardEngine {
         }
     }
 
-    fn execute_events(&mut self, mut context: RequestContext, ready: &mut VecDeque<SignedRequest>) {
+    fn execute_events(
+        &mut self,
+        mut context: RequestContext,
+        ready: &mut VecDeque<Arc<RequestPart>>,
+    ) {
         let request = context.request;
         for event in &request.events {
             if let Some(cause) = self.find_skip_cause(&mut context, event) {

@@ -30,8 +30,11 @@ pub fn get_owner_key(account: AccountId) -> PublicKey {
     PublicKey([account.0 as u8 ^ 0x40; 32])
 }
 
-pub fn encode_request(request: &Request) -> SignedRequest {
-    SignedRequest::from_bytes(&[&[0; 64], &codec::encode(request)[..]].concat()).unwrap()
+pub fn encode_request(request: &Request) -> RequestPart {
+    SignedRequest::from_bytes(&[&[0; 64], &codec::encode(request)[..]].concat())
+        .unwrap()
+        .first_part()
+        .clone()
 }
 
 pub fn create_order(side: Side, quantity: u64, price: u64) -> Order {

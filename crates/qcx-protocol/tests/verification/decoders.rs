@@ -9,7 +9,7 @@ use qcx_protocol::message::{ClientMessage, Lookup, NodeMessage, ProvenLeaf, Prov
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::query::{Query, QueryResult, Read, ReadAnswer};
 use qcx_protocol::receipt::Receipt;
-use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request, RequestError};
+use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::transfer::TransferProof;
@@ -81,7 +81,7 @@ fn list_valid_encodings() -> Vec<Vec<u8>> {
         codec::encode(&receipt),
         codec::encode(&create_test_genesis(2, 2)),
         codec::encode(&ClientMessage::Submit(sign_varied_request())),
-        codec::encode(&*sign_varied_request()),
+        codec::encode(&**sign_varied_request().first_part()),
         codec::encode(&ClientMessage::Read { call: 1, read }),
         codec::encode(&ClientMessage::Lookup {
             call: 1,

@@ -135,16 +135,17 @@ impl GroupState {
     /// a shard of another group, has no effect.
     fn distribute_requests(&mut self, requests: &[SignedRequest]) -> usize {
         for work in &mut self.work {
-            work.request_indices.clear();
+            work.part_indices.clear();
             work.event_count = 0;
         }
         for (request, request_index) in requests.iter().zip(0..) {
-            if let Some(engine_index) = self.find_engine_index(request.shard)
-                && request.verdict() == Some(true)
-            {
-                let work = &mut self.work[engine_index];
-                work.request_indices.push(request_index);
-                work.event_count += request.events.len();
+            let parts = if request.verdict() == Some(true) { request.parts() } else { &[] };
+            for (part, part_index) in parts.iter().zip(0..) {
+                if let Some(engine_index) = self.find_engine_index(part.shard) {
+                    let work = &mut self.work[engine_index];
+                    work.part_indices.push((request_index, part_index));
+                    work.event_count += part.events.len();
+                }
             }
         }
         self.work.iter().map(|work| work.event_count).sum()

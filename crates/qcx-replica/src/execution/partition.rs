@@ -15,8 +15,8 @@ const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
 /// A shard's part of the current block.
 #[derive(Clone, Default)]
 pub struct ShardWork {
-    /// Indices into the block's requests.
-    pub request_indices: Vec<u32>,
+    /// Indices into the block's requests, and into their parts.
+    pub part_indices: Vec<(usize, usize)>,
     pub event_count: usize,
 }
 
@@ -66,7 +66,8 @@ impl Partition {
         time: Timestamp,
     ) -> PartitionOutput {
         let routed_requests = self.work.iter().enumerate().flat_map(|(engine_index, work)| {
-            work.request_indices.iter().map(move |&index| (engine_index, &requests[index as usize]))
+            let indices = work.part_indices.iter();
+            indices.map(move |&(request, part)| (engine_index, &requests[request].parts()[part]))
         });
         qcx_engine::execute_requests(&mut self.engines, routed_requests, time);
         for engine in self.engines.iter_mut() {

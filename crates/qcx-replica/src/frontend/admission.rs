@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
-use qcx_protocol::request::MAX_REQUEST_LIFETIME;
+use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::{
     AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, ShardId, SignedRequest, Timestamp,
 };
@@ -175,8 +175,11 @@ impl Admission {
     }
 
     pub fn find_group(&self, shard: ShardId) -> Result<GroupId, RefusalCause> {
-        let group = self.genesis.get_group(shard).filter(|group| self.groups.contains_key(group));
-        group.ok_or(RefusalCause::UnknownShard)
+        self.check_hosted(self.genesis.get_group(shard))
+    }
+
+    fn check_hosted(&self, group: Option<GroupId>) -> Result<GroupId, RefusalCause> {
+        group.filter(|group| self.groups.contains_key(group)).ok_or(RefusalCause::UnknownShard)
     }
 
     /// Refuses an `expires_at` or `min_time` too far ahead. `group` is a result of `find_group`.
@@ -197,7 +200,7 @@ impl Admission {
         is_logged_in: bool,
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
-        let group = self.find_group(request.shard)?;
+        let group = self.check_hosted(request.find_group(&self.genesis))?;
         let state = &self.groups[&group];
         if !state.load.is_accepting {
             let is_full = state.effective_backlog >= self.config.shedding_backlog_events;
@@ -208,8 +211,8 @@ impl Admission {
         }
         self.check_upper_time_bound(group, request.expires_at, now)?;
         let account_key = (request.account, request.key);
-        let sender = if self.has_authority_threshold(request) {
-            Sender::Approved(hash_approvals(request))
+        let sender = if self.has_authority_threshold(request.first_part()) {
+            Sender::Approved(hash_approvals(request.first_part()))
         } else if is_logged_in && state.key_shard_counts.contains_key(&account_key) {
             Sender::Account(request.account)
         } else {
@@ -219,7 +222,7 @@ impl Admission {
     }
 
     /// Whether the approvals name a threshold of distinct keys of the authority and no other key.
-    fn has_authority_threshold(&self, request: &SignedRequest) -> bool {
+    fn has_authority_threshold(&self, request: &Request) -> bool {
         let authority = match request.events.first().map(|event| event.action.authorizer()) {
             Some(Authorizer::Custodians) => &self.genesis.custodians,
             Some(Authorizer::Administrators) => &self.genesis.administrators,
@@ -242,7 +245,7 @@ impl Admission {
         let usage = self.senders.entry(sender).or_default();
         let cost = compute_cost(request);
         let is_cancellation = matches!(sender, Sender::Account(_))
-            && request.events.iter().all(|event| event.action.is_cancellation());
+            && request.iter_events().all(|event| event.action.is_cancellation());
         let class = if is_cancellation { &mut usage.cancellations } else { &mut usage.orders };
         let offered_rate = class.offered.record_events(cost, now);
         if state.is_disk_full && !(is_cancellation && offered_rate <= DISK_FULL_CANCELLATION_RATE) {
@@ -252,7 +255,7 @@ impl Admission {
             return Err(RefusalCause::RateLimited);
         }
 
-        let score = offered_rate * hash_to_unit_interval(request);
+        let score = offered_rate * hash_to_unit_interval(request.first_part());
         let throughput = self.throughput.get_rate(now);
         let mut unreported_count = state.unreported_event_count;
         if matches!(sender, Sender::Approved(_)) {
@@ -280,7 +283,7 @@ impl Admission {
         }
 
         usage.bucket.consume_tokens(cost);
-        *state.get_unreported_count_mut(sender) += request.events.len() as u64;
+        *state.get_unreported_count_mut(sender) += request.event_count() as u64;
         let is_order = !is_cancellation || score > allowance;
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }
@@ -293,7 +296,7 @@ impl Admission {
         }
         if let Some(state) = self.groups.get_mut(&group) {
             let event_count = state.get_unreported_count_mut(sender);
-            *event_count = event_count.saturating_sub(request.events.len() as u64);
+            *event_count = event_count.saturating_sub(request.event_count() as u64);
         }
     }
 
@@ -311,18 +314,18 @@ impl Admission {
     }
 }
 
-fn hash_approvals(request: &SignedRequest) -> u64 {
+fn hash_approvals(request: &Request) -> u64 {
     let content = (request.shard, request.account, &request.events, &request.approvals);
     u64::from_le_bytes(APPROVALS_DOMAIN.hash_value(&content).0.as_chunks().0[0])
 }
 
 /// Returns the cost of a request in events, including its size and its work in execution.
 fn compute_cost(request: &SignedRequest) -> u64 {
-    let size_cost = request.events.len().max(request.as_bytes().len() / BYTES_PER_EVENT);
-    let proof_signatures = request.events.iter().map(|event| match &event.action {
+    let size_cost = request.event_count().max(request.as_bytes().len() / BYTES_PER_EVENT);
+    let proof_signatures = request.iter_events().map(|event| match &event.action {
         Action::TransferIn(_) | Action::ApprovedTransferIn(_) => OPERATOR_COUNT,
         _ => 0,
     });
-    let signature_count = request.approvals.len() + proof_signatures.sum::<usize>();
+    let signature_count = request.first_part().approvals.len() + proof_signatures.sum::<usize>();
     (size_cost + signature_count * EVENTS_PER_SIGNATURE) as u64
 }

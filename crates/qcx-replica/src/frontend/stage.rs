@@ -289,6 +289,7 @@ impl Frontend {
             |submission: &Submission| matches!(submission.sender, Sender::Approved(_));
         let statements: Vec<_> = (submissions.iter().filter(|submission| is_approved(submission)))
             .flat_map(|Submission { connection, request, .. }| {
+                let request = request.first_part();
                 let approvals = request.approvals.iter();
                 approvals
                     .map(|approval| (*connection, approval, approval.encode_statement(request)))
@@ -301,7 +302,8 @@ impl Frontend {
             self.verifier.verify_signatures(SignatureDomain::Approval, &items, &mut self.sessions);
         let mut verdicts = verdicts.into_iter();
         submissions.retain(|submission @ Submission { request, .. }| {
-            let approval_count = if is_approved(submission) { request.approvals.len() } else { 0 };
+            let approval_count =
+                if is_approved(submission) { request.first_part().approvals.len() } else { 0 };
             let valid_count = verdicts.by_ref().take(approval_count).filter(|&valid| valid).count();
             if valid_count < approval_count {
                 self.revoke_admission(submission, RefusalCause::InvalidSignature, outbox);
@@ -377,7 +379,7 @@ impl Frontend {
             }
             let Submission { request, received_at, group, .. } = submission;
             self.status.admitted_request_count += 1;
-            self.status.admitted_event_count += request.events.len() as u64;
+            self.status.admitted_event_count += request.event_count() as u64;
             admitted.entry(group).or_default().push(AdmittedRequest { request, received_at });
         }
         outbox.extend(admitted.into_iter().map(|(group, requests)| {

@@ -42,7 +42,7 @@ impl Ordering {
         self.reporting.has_admitted = true;
         if self.is_accepting() {
             let max_expiry = self.arrival.expiry_limit.get_limit(self.now);
-            let event_counts = requests.iter().map(|admitted| admitted.request.events.len());
+            let event_counts = requests.iter().map(|admitted| admitted.request.event_count());
             self.relay.quota.credit_admission(event_counts.sum());
             // Requests of one socket read share a time. Distinct timestamps keep their order.
             for (index, AdmittedRequest { request, received_at }) in (0..).zip(requests) {

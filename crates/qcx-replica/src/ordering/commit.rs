@@ -204,7 +204,7 @@ impl Ordering {
         };
         let IncompleteBlock { block, certificate, requests, min_log_sequence, .. } = complete;
         let requests: Vec<_> = requests.into_iter().flatten().collect();
-        let event_count: u64 = requests.iter().map(|request| request.events.len() as u64).sum();
+        let event_count: u64 = requests.iter().map(|request| request.event_count() as u64).sum();
         let epoch = certificate.statement.epoch;
         let certified = Arc::new(CertifiedBlock { block, certificate, requests });
         chain.recent.push_back(RecentBlock {

@@ -48,21 +48,21 @@ impl RequestPool {
         let arrival_index = self.arrival_count;
         entry.insert(PooledRequest { request: request.clone(), log_sequence, arrival_index });
         self.arrival_count += 1;
-        self.event_count += request.events.len() as u64;
+        self.event_count += request.event_count() as u64;
         self.byte_count += request.as_bytes().len();
         true
     }
 
     pub fn remove(&mut self, key: &RequestKey) -> Option<PooledRequest> {
         let pooled = self.requests.remove(key)?;
-        self.event_count -= pooled.request.events.len() as u64;
+        self.event_count -= pooled.request.event_count() as u64;
         self.byte_count -= pooled.request.as_bytes().len();
         Some(pooled)
     }
 
     pub fn remove_matching(&mut self, is_match: impl Fn(&RequestKey) -> bool) {
         for (_, pooled) in self.requests.extract_if(|key, _| is_match(key)) {
-            self.event_count -= pooled.request.events.len() as u64;
+            self.event_count -= pooled.request.event_count() as u64;
             self.byte_count -= pooled.request.as_bytes().len();
         }
         self.requests.shrink_to(4 * self.requests.len().max(2048));

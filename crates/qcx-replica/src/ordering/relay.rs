@@ -249,7 +249,7 @@ impl Ordering {
             self.relay.schedule_scan(self.now);
         }
         let group = Some(self.context.group);
-        if unverified.iter().any(|request| self.context.genesis.get_group(request.shard) != group) {
+        if unverified.iter().any(|request| request.find_group(&self.context.genesis) != group) {
             return Err(PeerError::Malformed("logged request is for a shard of another group"));
         }
         let skipped = self.verify_fetched_requests(sender, &unverified);

@@ -112,7 +112,7 @@ impl RelayQuota {
     pub fn charge_body(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
         let quota = &mut self.peers[sender.index()];
         let unit_count =
-            request.events.len().max(1 + request.as_bytes().len() / BYTES_PER_UNIT) as f64;
+            request.event_count().max(1 + request.as_bytes().len() / BYTES_PER_UNIT) as f64;
         if quota.body_allowance < unit_count {
             return false;
         }

@@ -14,7 +14,7 @@ pub use stage::Verification;
 
 use qcx_protocol::{OperatorId, SignedRequest};
 
-/// The two operators that verify and attest `request`. They are equal for a shared signature.
+/// The two operators that verify and attest `request`.
 pub(crate) fn select_verifiers(request: &SignedRequest) -> [OperatorId; 2] {
     const PAIRS: [[usize; 2]; 6] = [[0, 1], [2, 3], [0, 2], [1, 3], [0, 3], [1, 2]];
     PAIRS[usize::from(request.first_signature_byte()) % PAIRS.len()]

@@ -68,12 +68,33 @@ fn forged_replayed_and_foreign_key_requests_leave_the_allowance_intact() {
     let replayed = harness.sign_orders(1, 30);
     let forged: Vec<_> = replayed.iter().map(corrupt_signature).collect();
     let foreign: Vec<_> = (replayed.iter())
-        .map(|request| harness.venue.sign_request(Request::clone(request), &derive_account_key(2)))
+        .map(|request| {
+            harness.venue.sign_request(Request::clone(request.first_part()), &derive_account_key(2))
+        })
         .collect();
     // Requests beyond the anonymous burst are refused without verification.
     let expected = [vec![Err(InvalidSignature); 5], vec![Err(RateLimited); 85]].concat();
     assert_eq!(harness.submit_requests(other, &[forged, replayed, foreign].concat()), expected);
     assert_eq!(harness.submit_orders(victim, 1, 20), 20);
+}
+
+#[test]
+fn parts_of_a_request_must_be_in_one_group_and_are_all_charged() {
+    let mut harness = create_limited_harness();
+    let connection = harness.connect_registered_account(1);
+    let first = Request::clone(harness.sign_orders(1, 1)[0].first_part());
+    let requests = [1, 4, 2].map(|shard| {
+        let parts = [first.clone(), Request { shard: ShardId(shard), ..first.clone() }];
+        SignedRequest::sign_parts(
+            parts,
+            &harness.venue.committee.cluster_id,
+            &derive_account_key(1),
+        )
+        .unwrap()
+    });
+    let expected = [Err(UnknownShard), Err(UnknownShard), Ok(())];
+    assert_eq!(harness.submit_requests(connection, &requests), expected);
+    assert_eq!(harness.submit_orders(connection, 1, 30), 18);
 }
 
 #[test]
@@ -103,9 +124,9 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
     let (custodian, flooder) = (harness.log_in_accounts([]), harness.log_in_accounts([]));
     assert_eq!(harness.submit_orders(flooder, 9, 10), 5);
     let registration = harness.venue.sign_registration(0, 1);
-    let mut forged = Request::clone(&registration);
+    let mut forged = Request::clone(registration.first_part());
     forged.approvals[1].signature.0[40] ^= 1;
-    let mut repeated = Request::clone(&registration);
+    let mut repeated = Request::clone(registration.first_part());
     repeated.approvals[1] = repeated.approvals[0];
     let requests = [forged, repeated]
         .map(|request| harness.venue.sign_request(request, &derive_account_key(9)));
@@ -115,8 +136,9 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
     );
     let copied = [corrupt_signature(&registration)];
     assert_eq!(harness.submit_requests(flooder, &copied), [Err(InvalidSignature)]);
-    let replayed =
-        harness.venue.sign_request(Request::clone(&registration), &derive_account_key(9));
+    let replayed = harness
+        .venue
+        .sign_request(Request::clone(registration.first_part()), &derive_account_key(9));
     let requests = [registration, replayed, harness.venue.sign_registration(2, 1)];
     assert_eq!(harness.submit_requests(custodian, &requests), [Ok(()), Err(RateLimited), Ok(())]);
 }
@@ -130,7 +152,7 @@ fn forged_approvals_do_not_shed_the_orders_of_the_same_poll() {
     });
     let (trader, flooder) = (harness.connect_registered_account(1), harness.log_in_accounts([]));
     let forged = [2, 3, 4, 5].map(|account| {
-        let mut request = Request::clone(&harness.venue.sign_registration(0, account));
+        let mut request = Request::clone(harness.venue.sign_registration(0, account).first_part());
         request.approvals[1].signature.0[40] ^= 1;
         harness.venue.sign_request(request, &derive_account_key(9))
     });

@@ -77,7 +77,7 @@ fn two_attestations_replace_verification_and_one_does_not() {
     harness.execute_block(&[0], &create_block(1, vec![valid.clone(), forged]));
     let status = harness.replicas[0].stage.get_status();
     assert_eq!((status.attested_request_count, status.late_verification_count), (1, 1));
-    assert_eq!(status.executed_event_count, valid.events.len() as u64);
+    assert_eq!(status.executed_event_count, valid.event_count() as u64);
 }
 
 #[test]

@@ -258,12 +258,10 @@ impl Checker {
             for request in &certified.requests {
                 let is_valid =
                     request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id);
-                for event in request.events.iter().filter(|_| is_valid) {
-                    self.signed_events.insert((
-                        request.shard,
-                        request.account,
-                        codec::encode(event),
-                    ));
+                for part in request.parts().iter().filter(|_| is_valid) {
+                    let events = part.events.iter().map(codec::encode);
+                    self.signed_events
+                        .extend(events.map(|event| (part.shard, part.account, event)));
                 }
             }
             self.fair_order.record_commit(certified, *time);

@@ -19,7 +19,7 @@ pub(crate) struct Replay<'a> {
     statistics: &'a mut Statistics,
     shards: Vec<ReferenceShard>,
     /// The released requests with valid signatures that carry each event number.
-    requests: BTreeMap<(ShardId, EventId), BTreeMap<Digest, SignedRequest>>,
+    requests: BTreeMap<(ShardId, EventId), BTreeMap<Digest, RequestPart>>,
     /// Deposits minus withdrawals. The workload gives an asset the same ID in every shard.
     supplies: BTreeMap<AssetId, i128>,
     /// The debits without a credit, by source, destination and index.
@@ -42,7 +42,8 @@ impl<'a> Replay<'a> {
         let is_signed = |request: &&SignedRequest| {
             request.as_signed_bytes().verify(SignatureDomain::Request, &committees[0].cluster_id)
         };
-        for request in batch.block.requests.iter().filter(is_signed) {
+        for request in batch.block.requests.iter().filter(is_signed).flat_map(SignedRequest::parts)
+        {
             for event in &request.events {
                 let id = (request.shard, get_event_id(request.account, event));
                 self.requests.entry(id).or_default().insert(request.digest(), request.clone());

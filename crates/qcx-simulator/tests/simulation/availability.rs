@@ -111,8 +111,10 @@ fn request_with_a_distant_expiry_is_not_relayed() -> TestResult {
         let number = script.simulation.reserve_number(0);
         let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
         let original = script.simulation.sign_request(0, event, None);
-        let request =
-            Request { expires_at: original.expires_at + extra_lifetime, ..(*original).clone() };
+        let request = Request {
+            expires_at: original.expires_at + extra_lifetime,
+            ..Request::clone(original.first_part())
+        };
         let cluster_id = script.simulation.genesis().compute_cluster_id();
         let request =
             SignedRequest::sign(request, &cluster_id, &derive_test_key("account", 0)).unwrap();

@@ -184,7 +184,7 @@ impl<'a> Worker<'a> {
     fn count_signed(&self) -> (u64, u64) {
         (0..self.plan.client_count).fold((0, 0), |counts, client| {
             let statistics = self.driver.core(client).statistics();
-            (counts.0 + statistics.signature_count, counts.1 + statistics.signed_event_count)
+            (counts.0 + statistics.signed_request_count, counts.1 + statistics.signed_event_count)
         })
     }
 

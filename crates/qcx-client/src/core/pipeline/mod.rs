@@ -1,5 +1,6 @@
 //! The queued events and the requests in flight of one account, shard and authorizer.
 
+mod digests;
 mod overtaking;
 mod queue;
 mod retries;
@@ -7,11 +8,12 @@ mod table;
 mod window;
 
 use super::context::Context;
-use super::signing::send_requests;
+use super::signing::send_request;
 use super::types::*;
+pub(super) use digests::{DigestIndex, PartLocations};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::{ClientMessage, RefusalCause};
-use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, MAX_SIGNATURE_PATH_BYTES, Request};
+use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, Request};
 use qcx_protocol::*;
 use queue::SubmissionQueue;
 use retries::RequestState;
@@ -22,7 +24,7 @@ pub(super) use table::RequestSerial;
 use table::RequestTable;
 
 /// Upper bound on the signature and the fields of a request besides its events and approvals.
-pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160 + MAX_SIGNATURE_PATH_BYTES;
+pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160;
 /// The longest time between two searches of a pipeline for expired requests.
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -67,11 +69,25 @@ pub(super) struct SentSubmission {
     pub was_throttled: bool,
 }
 
+/// A pipeline's part of a signed request.
+pub(super) struct SignedPart {
+    pub request: SignedRequest,
+    pub part_index: usize,
+}
+
+impl std::ops::Deref for SignedPart {
+    type Target = RequestPart;
+
+    fn deref(&self) -> &RequestPart {
+        &self.request.parts()[self.part_index]
+    }
+}
+
 struct InFlightRequest {
     /// The uncompleted submissions. Never empty.
     submissions: VecDeque<Submission>,
     /// The latest version.
-    signed: SignedRequest,
+    signed: SignedPart,
     sent_at: Timestamp,
     max_expires_at: Timestamp,
     refusers: OperatorSet,
@@ -85,10 +101,10 @@ struct InFlightRequest {
 }
 
 impl InFlightRequest {
-    fn new(submissions: VecDeque<Submission>, signed: SignedRequest, sent_at: Timestamp) -> Self {
+    fn new(submissions: VecDeque<Submission>, signed: SignedPart, sent_at: Timestamp) -> Self {
         Self {
             submissions,
-            max_expires_at: signed.expires_at,
+            max_expires_at: signed.request.expires_at,
             signed,
             sent_at,
             refusers: OperatorSet::EMPTY,
@@ -125,9 +141,6 @@ impl InFlightRequest {
         }
     }
 }
-
-/// The pipeline and serial of each request's latest version, by digest.
-pub(super) type DigestIndex = foldhash::HashMap<Digest, (NumberSpace, RequestSerial)>;
 
 #[derive(Default)]
 pub(super) struct Pipeline {
@@ -189,7 +202,7 @@ impl Pipeline {
 
     pub fn add_sent_request(
         &mut self,
-        signed: SignedRequest,
+        signed: SignedPart,
         submissions: VecDeque<Submission>,
         now: Timestamp,
     ) -> RequestSerial {
@@ -241,7 +254,7 @@ impl Pipeline {
         digests: &mut DigestIndex,
     ) -> Option<SentSubmission> {
         let serial = match digest {
-            Some(digest) => digests.get(&digest).filter(|entry| entry.0 == event.space)?.1,
+            Some(digest) => digests.find_serial(digest, event.space)?,
             None => self.requests.find_number(event.number)?,
         };
         let index = self.requests[serial].find_submission(event.number)?;
@@ -257,7 +270,7 @@ impl Pipeline {
     ) -> SentSubmission {
         let (sent, emptied_request) = self.requests.remove_submission(serial, index);
         if let Some(request) = emptied_request {
-            digests.remove(&request.signed.digest());
+            digests.remove(request.signed.digest(), request.signed.shard);
             if !request.was_retried && self.requests.get_first_blocking().is_none() {
                 self.window.record_completion();
             }
@@ -302,7 +315,7 @@ impl Pipeline {
 
 /// Creates one version of a request. It expires no later than any submission's deadline.
 fn create_request(
-    context: &mut Context,
+    context: &Context,
     space: NumberSpace,
     shard_time: Timestamp,
     submissions: &VecDeque<Submission>,
@@ -313,9 +326,7 @@ fn create_request(
         .fold(context.config.request_lifetime, |lifetime, deadline| {
             lifetime.min(deadline - context.now)
         });
-    // Replicas ignore a digest that they have ordered, so equal requests must differ in their expiry.
-    let nonce = Duration::from_nanos(context.statistics.signed_request_count % 1_000_000);
-    let expires_at = shard_time + lifetime - nonce;
+    let expires_at = shard_time + lifetime;
     let (events, approvals) = match &first.approved {
         Some(approved) => (approved.events.clone(), approved.approvals.clone()),
         None => {
@@ -324,6 +335,5 @@ fn create_request(
     };
     let key = context.sessions.get_key(first.key);
     let NumberSpace { shard, account, .. } = space;
-    context.statistics.signed_request_count += 1;
     Request { shard, account, key: key.public_key(), after, expires_at, events, approvals }
 }

@@ -49,17 +49,18 @@ impl Pipeline {
         self.retry_at.get_or_insert(context.now + backoff);
     }
 
+    /// Returns whether the refusal causes a retry.
     pub fn on_refusal(
         &mut self,
         context: &mut Context,
         operator: OperatorId,
         serial: RequestSerial,
         cause: RefusalCause,
-    ) {
+    ) -> bool {
         let request = &mut self.requests[serial];
         let recipients = request.get_options().recipients;
         if request.refusers.contains(operator) || !recipients.contains(operator) {
-            return;
+            return false;
         }
         request.refusers.insert(operator);
         request.last_refusal = Some(cause);
@@ -70,22 +71,31 @@ impl Pipeline {
         let connected = context.sessions.list_connected(request.signed.shard);
         let holders = (recipients.iter())
             .filter(|&holder| connected.contains(holder) && !request.refusers.contains(holder));
-        if holders.count() < WEAK_QUORUM && request.state != RequestState::Throttled {
+        let needs_retry = holders.count() < WEAK_QUORUM && request.state != RequestState::Throttled;
+        if needs_retry {
             if cause == RefusalCause::Overloaded {
                 request.was_shed = true;
                 self.window.record_shedding(self.requests.len());
             }
             self.schedule_retry(context, serial);
         }
+        needs_retry
     }
 
-    /// Sends the same bytes again to an operator that has opened a new session.
-    pub fn retransmit_requests(&mut self, context: &mut Context, operator: OperatorId) {
+    /// Sends the same bytes again to an operator that has opened a new session. Skips and extends
+    /// `sent_digests`, because pipelines share requests.
+    pub fn retransmit_requests(
+        &mut self,
+        context: &mut Context,
+        operator: OperatorId,
+        sent_digests: &mut foldhash::HashSet<Digest>,
+    ) {
         for (_, request) in self.requests.range(..) {
             if request.state == RequestState::Sent
                 && request.get_options().recipients.contains(operator)
+                && sent_digests.insert(request.signed.digest())
             {
-                let message = ClientMessage::Submit(request.signed.clone());
+                let message = ClientMessage::Submit(request.signed.request.clone());
                 let operators = OperatorSet::from_iter([operator]);
                 context.sessions.send_message(request.signed.shard, operators, &message);
             }
@@ -172,7 +182,7 @@ impl Pipeline {
         {
             byte_count += next.count_event_bytes();
             let next = self.requests.merge_requests(serial, next_serial);
-            digests.remove(&next.signed.digest());
+            digests.remove(next.signed.digest(), next.signed.shard);
             let request = &mut self.requests[serial];
             request.max_expires_at = request.max_expires_at.max(next.max_expires_at);
         }
@@ -189,9 +199,10 @@ impl Pipeline {
         let after = self.find_predecessor(&self.requests[serial].submissions[0], serial);
         let request = &mut self.requests[serial];
         let draft = create_request(context, space, shard_time, &request.submissions, after);
-        let signed = send_requests(context, vec![draft], &request.submissions[0]).remove(0);
-        digests.remove(&request.signed.digest());
-        digests.insert(signed.digest(), (space, serial));
+        let signed = send_request(context, &mut vec![draft], &request.submissions[0]);
+        let signed = SignedPart { request: signed, part_index: 0 };
+        digests.remove(request.signed.digest(), space.shard);
+        digests.insert(signed.digest(), [(space, serial)].into());
         *request = InFlightRequest {
             max_expires_at: request.max_expires_at.max(signed.expires_at),
             last_refusal: request.last_refusal,

@@ -1,0 +1,84 @@
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::request::{Approval, Request};
+use qcx_protocol::signature::SignatureDomain;
+use qcx_protocol::testing::derive_test_key;
+use qcx_protocol::*;
+
+fn create_parts(count: u16) -> Vec<Request> {
+    let key = derive_test_key("account", 1).public_key();
+    let event = Event { number: OrderNumber(1), action: Action::CancelAll { pair: PairId(0) } };
+    let create_part = |shard| Request {
+        shard: ShardId(shard),
+        account: AccountId(1),
+        key,
+        after: (shard % 2 == 1).then_some(OrderNumber(shard.into())),
+        expires_at: Timestamp(1),
+        events: vec![event.clone()],
+        approvals: Vec::new(),
+    };
+    (0..count).map(create_part).collect()
+}
+
+fn sign_parts(parts: Vec<Request>) -> Result<SignedRequest, RequestError> {
+    SignedRequest::sign_parts(parts, &Digest::ZERO, &derive_test_key("account", 1))
+}
+
+fn is_valid(request: &SignedRequest) -> bool {
+    request.as_signed_bytes().verify(SignatureDomain::Request, &Digest::ZERO)
+}
+
+#[test]
+fn decoded_request_has_the_signed_parts() {
+    for count in [1, 2, 64, 256] {
+        let signed = sign_parts(create_parts(count)).unwrap();
+        let decoded = SignedRequest::from_bytes(signed.as_bytes()).unwrap();
+        assert!(decoded.parts().iter().map(|part| Request::clone(part)).eq(create_parts(count)));
+        assert!(decoded.parts().iter().all(|part| part.digest() == signed.digest()));
+        assert_eq!(decoded.event_count(), usize::from(count));
+        assert!(is_valid(&decoded));
+    }
+    assert_eq!(sign_parts(create_parts(257)), Err(RequestError::InvalidEventCount(257)));
+}
+
+#[test]
+fn no_part_can_be_changed_or_removed() {
+    let signed = sign_parts(create_parts(3)).unwrap();
+    let bytes = signed.as_bytes();
+    for index in 0..bytes.len() {
+        let mut changed = bytes.to_vec();
+        changed[index] ^= 1;
+        let forgeries = [&changed, &bytes[..index]].map(SignedRequest::from_bytes);
+        assert!(!forgeries.iter().flatten().any(is_valid));
+    }
+}
+
+#[test]
+fn inconsistent_parts_are_rejected() {
+    let changes: [fn(&mut Request); 5] = [
+        |part| part.shard = ShardId(0),
+        |part| part.account = AccountId(2),
+        |part| part.key.0[0] ^= 1,
+        |part| part.expires_at = Timestamp(2),
+        |part| {
+            let Request { key, expires_at, .. } = *part;
+            part.approvals.push(Approval { key, expires_at, signature: Signature([0; 64]) });
+        },
+    ];
+    for change in changes {
+        let mut parts = create_parts(2);
+        change(&mut parts[1]);
+        assert_eq!(sign_parts(parts), Err(RequestError::InconsistentParts));
+    }
+}
+
+#[test]
+fn decoder_rejects_an_empty_part_and_a_repeated_shard() {
+    let signed = sign_parts(create_parts(1)).unwrap();
+    let decode_with_part = |shard, events: &[Event]| {
+        let part = codec::encode(&(ShardId(shard), None::<OrderNumber>, events));
+        SignedRequest::from_bytes(&[signed.as_bytes(), &part].concat())
+    };
+    assert_eq!(decode_with_part(1, &[]), Err(RequestError::InvalidEventCount(0)));
+    let events = &signed.first_part().events;
+    assert_eq!(decode_with_part(0, events), Err(RequestError::InconsistentParts));
+}
