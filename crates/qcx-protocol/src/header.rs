@@ -10,8 +10,16 @@ const HEADER_DOMAIN: HashDomain = HashDomain::new("qcx/1/header");
 const REQUESTS_DOMAIN: HashDomain = HashDomain::new("qcx/1/batch-requests");
 
 /// Returns `Header::requests_digest` for the requests of a batch, in execution order.
-pub fn compute_requests_digest(requests: &[SignedRequest]) -> Digest {
-    let digests: Vec<[u8; 32]> = requests.iter().map(|request| request.digest().0).collect();
+/// `is_valid` tells whether a request's signature is valid.
+pub fn compute_requests_digest(
+    requests: &[SignedRequest],
+    is_valid: impl Fn(&SignedRequest) -> bool,
+) -> Digest {
+    let encode_request = |request: &SignedRequest| match request.digest().0 {
+        digest if is_valid(request) => digest,
+        digest => digest.map(|byte| !byte),
+    };
+    let digests: Vec<[u8; 32]> = requests.iter().map(encode_request).collect();
     REQUESTS_DOMAIN.hash_bytes(digests.as_flattened())
 }
 
@@ -26,7 +34,8 @@ pub struct Header {
     pub parent: Digest,
     /// Digest of the committed block, which covers the arrival logs.
     pub block: Digest,
-    /// Hash of the concatenated digests of the requests that the block released, in order.
+    /// Hash of the concatenated digests of the requests that the block released, in order. The
+    /// digest of a request with an invalid signature has all bits inverted.
     pub requests_digest: Digest,
     /// Consensus time. No request with an earlier `expires_at` executes in a later batch.
     pub time: Timestamp,

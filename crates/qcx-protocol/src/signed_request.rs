@@ -202,6 +202,12 @@ impl SignedRequest {
         self.0.verdict.load(Relaxed).checked_sub(1).map(|is_valid| is_valid == 1)
     }
 
+    /// Whether the signature is valid or unverified.
+    #[inline]
+    pub fn may_be_valid(&self) -> bool {
+        self.verdict() != Some(false)
+    }
+
     #[inline]
     pub fn set_verdict(&self, is_valid: bool) {
         self.0.verdict.store(1 + u8::from(is_valid), Relaxed);

@@ -20,7 +20,7 @@ fn open_stage(disk: Arc<dyn Disk>) -> std::io::Result<HistoryStage> {
         OperatorId::ALL[0],
         derive_test_key("operator", 0),
     );
-    HistoryStage::open(context, HistoryConfig::default(), disk, None)
+    HistoryStage::open(context, HistoryConfig::default(), disk)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {

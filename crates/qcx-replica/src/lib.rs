@@ -25,7 +25,7 @@ pub mod stage;
 mod status_reporter;
 mod transfer;
 pub mod verification;
-mod workers;
+pub mod workers;
 
 pub use committees::SharedCommittees;
 pub use context::ReplicaContext;

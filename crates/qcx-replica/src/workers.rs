@@ -10,11 +10,26 @@ use std::sync::{Arc, Mutex};
 
 type Task = Box<dyn FnOnce() + Send>;
 
-/// The default has no thread.
-#[derive(Default)]
-pub(crate) struct Workers(Vec<Sender<Task>>);
+/// The default has no thread. Clones share the threads.
+#[derive(Clone, Default)]
+pub struct Workers(Vec<Sender<Task>>);
 
 impl Workers {
+    /// Runs `second` on a temporary thread while `first` runs, or after it if there is no worker.
+    pub fn run_pair<A, B: Send>(
+        &self,
+        first: impl FnOnce() -> A,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        if self.thread_count() == 1 {
+            return (first(), second());
+        }
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(second);
+            (first(), thread.join().expect("a worker thread has panicked"))
+        })
+    }
+
     pub fn start(name: &str, group: GroupId, worker_count: usize) -> io::Result<Self> {
         let start_worker = |index| {
             let (sender, receiver) = mpsc::channel::<Task>();
@@ -27,6 +42,19 @@ impl Workers {
     /// Includes the caller's thread.
     pub fn thread_count(&self) -> usize {
         self.0.len() + 1
+    }
+
+    /// Like `run_jobs`, but starts the jobs with the largest weights early, so that none ends last.
+    pub fn run_weighted_jobs<T: Send + 'static>(
+        &self,
+        jobs: Vec<(usize, impl FnOnce() -> T + Send + 'static)>,
+    ) -> Vec<T> {
+        let mut jobs = Vec::from_iter(jobs.into_iter().enumerate());
+        jobs.sort_by_key(|(_, (weight, _))| *weight);
+        let jobs = jobs.into_iter().map(|(index, (_, job))| move || (index, job()));
+        let mut results = self.run_jobs(jobs.collect());
+        results.sort_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
     }
 
     /// Returns the results in the order of `jobs`.

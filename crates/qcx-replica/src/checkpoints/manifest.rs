@@ -4,6 +4,7 @@
 use super::Snapshot;
 use crate::ReplicaContext;
 use crate::execution::ExecutionSnapshot;
+use crate::workers::Workers;
 use bytes::Bytes;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
@@ -61,17 +62,18 @@ impl Manifest {
         &self,
         context: &ReplicaContext,
         chunks: Vec<Bytes>,
+        workers: &Workers,
     ) -> io::Result<Snapshot> {
         let mut chunks = chunks.into_iter();
         let mut parts = self.part_sizes.iter().map(|&size| {
-            Vec::from_iter(chunks.by_ref().take((size as usize).div_ceil(CHUNK_SIZE))).concat()
+            Vec::from_iter(chunks.by_ref().take((size as usize).div_ceil(CHUNK_SIZE)))
         });
-        let ordering =
-            codec::decode(&parts.next().unwrap_or_default()).map_err(io::Error::other)?;
-        let parts: Vec<_> = parts.collect();
-        let execution = ExecutionSnapshot::decode(&context.genesis, context.group, &parts)
-            .map_err(io::Error::other)?;
-        Ok(Snapshot { ordering, execution })
+        let ordering_chunks = parts.next().unwrap_or_default();
+        let (execution, ordering) = workers.run_pair(
+            || ExecutionSnapshot::decode_chunks(&context.genesis, context.group, parts, workers),
+            || codec::decode(&ordering_chunks.concat()).map_err(io::Error::other),
+        );
+        Ok(Snapshot { ordering: ordering?, execution: execution.map_err(io::Error::other)? })
     }
 }
 

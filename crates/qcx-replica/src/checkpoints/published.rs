@@ -2,6 +2,7 @@
 
 use super::{Manifest, SignedManifest, Snapshot};
 use crate::ReplicaContext;
+use crate::workers::Workers;
 use bytes::Bytes;
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp, codec};
 use qcx_storage::checkpoint::{CheckpointReader, CheckpointWriter, RETAINED_CHECKPOINT_COUNT};
@@ -55,6 +56,7 @@ impl PublishedCheckpoints {
     pub fn open(
         context: &ReplicaContext,
         disk: Arc<dyn Disk>,
+        workers: &Workers,
     ) -> io::Result<(Self, Option<Snapshot>)> {
         let mut store = CheckpointStore::open(disk)?;
         let (mut offers, mut snapshot) = (Vec::new(), None);
@@ -63,7 +65,7 @@ impl PublishedCheckpoints {
                 let manifest = read_manifest(context, &file)?;
                 if snapshot.is_none() {
                     let chunks = read_chunks(&manifest, &file)?;
-                    snapshot = Some(manifest.decode_snapshot(context, chunks)?);
+                    snapshot = Some(manifest.decode_snapshot(context, chunks, workers)?);
                 }
                 Ok(manifest)
             });

@@ -11,6 +11,7 @@ use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::transfer::{RateLimiter, RequestQueues};
+use crate::workers::Workers;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
@@ -26,6 +27,7 @@ enum PeerRequest {
 pub struct CheckpointStage {
     context: ReplicaContext,
     disk: Arc<dyn Disk>,
+    workers: Workers,
     min_free_bytes: u64,
     published: PublishedCheckpoints,
     /// The newest snapshot that is waiting for `writer`.
@@ -49,11 +51,13 @@ impl CheckpointStage {
         context: ReplicaContext,
         config: CheckpointConfig,
         disk: Arc<dyn Disk>,
+        workers: Workers,
     ) -> io::Result<(Self, Option<Snapshot>)> {
-        let (published, snapshot) = PublishedCheckpoints::open(&context, disk.clone())?;
+        let (published, snapshot) = PublishedCheckpoints::open(&context, disk.clone(), &workers)?;
         let stage = Self {
             context,
             disk,
+            workers,
             min_free_bytes: config.min_free_bytes,
             queued_snapshot: None,
             writer: None,
@@ -167,7 +171,8 @@ impl CheckpointStage {
         (self.writer, self.queued_snapshot) = (None, None);
         let mut file = self.published.store.create_checkpoint(size)?;
         chunks.iter().try_for_each(|chunk| file.append_record(chunk))?;
-        let Snapshot { ordering, execution } = manifest.decode_snapshot(&self.context, chunks)?;
+        let Snapshot { ordering, execution } =
+            manifest.decode_snapshot(&self.context, chunks, &self.workers)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;
         self.committed_height = height;
         self.status.installed_count += 1;

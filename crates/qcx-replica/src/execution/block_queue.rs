@@ -13,6 +13,8 @@ const WAIT_PER_REQUEST: Duration = Duration::from_micros(10);
 const MAX_WAIT: Duration = Duration::from_millis(20);
 /// Neither a verdict nor an attestation wakes the stage. A shorter wait is skipped.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// Fewer requests are faster to verify than the signatures of a header.
+const MIN_REQUESTS_PER_CONFIRMATION: u32 = 4;
 
 #[derive(Default)]
 pub struct BlockQueue {
@@ -28,8 +30,21 @@ impl BlockQueue {
         self.blocks.push_back((block, now));
     }
 
-    /// Returns the next block unless it should wait longer than `now`.
-    pub fn pop_block(&mut self, now: Timestamp) -> Option<CommittedBlock> {
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &CommittedBlock> {
+        self.blocks.iter().map(|(block, _)| block)
+    }
+
+    pub fn take_blocks(&mut self, block_count: usize) -> Vec<CommittedBlock> {
+        self.blocks.drain(..block_count).map(|(block, _)| block).collect()
+    }
+
+    /// Returns the next block unless it should wait longer than `now`. `confirm_signatures` tells
+    /// whether a signed header shows that all of a block's requests are valid.
+    pub fn pop_block(
+        &mut self,
+        now: Timestamp,
+        confirm_signatures: impl FnOnce(&CommittedBlock) -> bool,
+    ) -> Option<CommittedBlock> {
         let (block, queued_at) = self.blocks.front()?;
         let mut unverified_count = 0;
         for request in block.certified.requests.iter().filter(|request| request.verdict().is_none())
@@ -40,6 +55,10 @@ impl BlockQueue {
             } else {
                 unverified_count += 1;
             }
+        }
+        if unverified_count >= MIN_REQUESTS_PER_CONFIRMATION && confirm_signatures(block) {
+            block.certified.requests.iter().for_each(|request| request.set_verdict(true));
+            self.attested_count += u64::from(std::mem::take(&mut unverified_count));
         }
         let wait = MAX_WAIT.min(WAIT_PER_REQUEST * unverified_count);
         if *queued_at + wait - now >= POLL_INTERVAL {

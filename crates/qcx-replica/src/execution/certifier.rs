@@ -8,10 +8,11 @@ use super::MAX_HEADERS_PER_MESSAGE;
 use crate::ReplicaContext;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::hash::HashDomain;
-use qcx_protocol::header::{Header, SignedHeader};
+use qcx_protocol::header::{Header, SignedHeader, compute_requests_digest};
 use qcx_protocol::signature::{SignatureDomain, SignedBytes, verify_each};
 use qcx_protocol::{
-    CommitteeChain, Height, OPERATOR_COUNT, OperatorId, QUORUM, Timestamp, WEAK_QUORUM, codec,
+    CommitteeChain, Height, OPERATOR_COUNT, OperatorId, QUORUM, SignedRequest, Timestamp,
+    WEAK_QUORUM, codec,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Signatures for heights further above the executed height are dropped, and requested later.
+/// Signatures for heights further above the committed height are dropped, and requested later.
 const MAX_EARLY_HEIGHTS: u64 = 1_024;
 /// Bounds the duration of one `certify_headers` call to about 2 ms.
 const MAX_HEIGHTS_PER_VERIFICATION: usize = 128;
@@ -56,6 +57,8 @@ pub struct Certifier {
     context: ReplicaContext,
     committees: Arc<CommitteeChain>,
     certified_height: Height,
+    /// The highest height that is executed or queued for execution.
+    committed_height: Height,
     /// The executed headers above `certified_height`.
     pending: VecDeque<PendingHeader>,
     /// Peers' headers for heights that have not executed.
@@ -72,6 +75,7 @@ impl Certifier {
             committees: context.committees.get_chain(),
             context,
             certified_height,
+            committed_height: certified_height,
             pending: VecDeque::new(),
             early_headers: BTreeMap::new(),
             invalid_signature_counts: [0; OPERATOR_COUNT],
@@ -111,9 +115,42 @@ impl Certifier {
         Some(&self.pending.get(usize::try_from(index).ok()?)?.signed)
     }
 
+    /// Whether two operators, and so an honest one, have signed a header for the unexecuted `height`
+    /// by which all of `requests` have valid signatures.
+    pub fn confirm_signatures(&mut self, height: Height, requests: &[SignedRequest]) -> bool {
+        self.update_committees();
+        let [first, .., last] = OperatorId::ALL;
+        let copies = self.early_headers.range((height, first)..=(height, last));
+        if copies.clone().map(|(_, signed)| signed.signatures.len()).sum::<usize>() < WEAK_QUORUM {
+            return false;
+        }
+        let (committee, digest) =
+            (self.committees.latest(), compute_requests_digest(requests, |_| true));
+        let mut first_signer = None;
+        for (_, signed) in copies.filter(|(_, signed)| signed.header.requests_digest == digest) {
+            for OperatorSignature { operator, signature } in &signed.signatures {
+                if first_signer == Some(operator) {
+                    continue;
+                }
+                if committee.verify_signature(*operator, &signed.header, signature).is_err() {
+                    break;
+                }
+                if first_signer.replace(operator).is_some() {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    pub fn record_commit(&mut self, height: Height) {
+        self.committed_height = self.committed_height.max(height);
+    }
+
     /// Continues above `height`, which is at least the executed height and certified elsewhere.
     pub fn skip_to_height(&mut self, height: Height) {
         self.certified_height = height;
+        self.record_commit(height);
         self.pending.clear();
         self.early_headers = self.early_headers.split_off(&(height + 1, OperatorId::ALL[0]));
     }
@@ -184,7 +221,7 @@ impl Certifier {
         let is_relevant = group == self.context.group
             && epoch <= self.committees.epoch()
             && height > self.certified_height
-            && height <= self.executed_height() + MAX_EARLY_HEIGHTS;
+            && height <= self.committed_height + MAX_EARLY_HEIGHTS;
         let is_quarantined = now < self.quarantine_end_times[sender.index()];
         if !is_relevant || is_quarantined || signed.signatures.len() > OPERATOR_COUNT {
             return Ok(());

@@ -1,9 +1,10 @@
 //! The deterministic state machine of a group: blocks in, headers and leaves out.
 
 use super::partition::{PartitionOutput, Scratch, ShardWork, split_shards};
+use super::replay::replay_blocks;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
-use crate::ordering::CertifiedBlock;
+use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::verification::complete_verdicts;
 use crate::workers::Workers;
 use qcx_engine::{ShardEngine, Venue};
@@ -82,11 +83,7 @@ impl GroupState {
         committees: &[Committee],
         time: Timestamp,
     ) -> ExecutedBatch {
-        let epoch = committees.last().map_or(0, |latest| latest.epoch);
-        if std::mem::replace(&mut self.engine_epoch, epoch) != epoch {
-            let committees: Arc<[Committee]> = committees.into();
-            self.engines.iter_mut().for_each(|engine| engine.set_committees(committees.clone()));
-        }
+        let epoch = self.set_committees(committees);
         complete_verdicts(self.cluster_id, &block.requests, &self.workers);
         let event_count = self.distribute_requests(&block.requests);
         let PartitionOutput { leaves, leaf_hashes, recipients, market_leaves, key_changes } =
@@ -98,7 +95,7 @@ impl GroupState {
             height: self.height() + 1,
             parent: self.header.as_ref().map_or(Digest::ZERO, Header::compute_digest),
             block: block.block.compute_id().digest,
-            requests_digest: compute_requests_digest(&block.requests),
+            requests_digest: compute_requests_digest(&block.requests, SignedRequest::may_be_valid),
             time,
             outcomes_root: tree.root(),
             state_root: compute_state_root(&self.engines),
@@ -106,6 +103,31 @@ impl GroupState {
         self.header = Some(header);
         let event_count = event_count as u64;
         ExecutedBatch { header, tree, leaves, recipients, market_leaves, key_changes, event_count }
+    }
+
+    /// Executes the next `blocks`, which are of one epoch, without results. The new header is
+    /// `stored_header`, that of the last block, with the computed state root. Returns the event count.
+    pub(super) fn replay_blocks(
+        &mut self,
+        blocks: &[CommittedBlock],
+        committees: &[Committee],
+        stored_header: Header,
+    ) -> u64 {
+        self.set_committees(committees);
+        let event_count = replay_blocks(self.cluster_id, &mut self.engines, blocks, &self.workers);
+        self.header =
+            Some(Header { state_root: compute_state_root(&self.engines), ..stored_header });
+        event_count
+    }
+
+    /// Returns the epoch of the last of `committees`.
+    fn set_committees(&mut self, committees: &[Committee]) -> Epoch {
+        let epoch = committees.last().map_or(0, |latest| latest.epoch);
+        if std::mem::replace(&mut self.engine_epoch, epoch) != epoch {
+            let committees: Arc<[Committee]> = committees.into();
+            self.engines.iter_mut().for_each(|engine| engine.set_committees(committees.clone()));
+        }
+        epoch
     }
 
     fn execute_partitions(

@@ -40,6 +40,8 @@ pub enum ExecutionInput {
     /// From history, at start: the newest header that it stores. Blocks up to that height are
     /// replayed without being certified or appended again.
     Archived(Header),
+    /// From history, before it hands blocks to ordering for replay: the headers of those blocks.
+    StoredHeaders(Vec<Header>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,7 +115,7 @@ pub struct ExecutionStatus {
     /// The group's state root at `executed_height`.
     pub state_root: Option<Digest>,
     pub executed_event_count: u64,
-    /// Requests that two peers verified instead of this replica.
+    /// Requests that two peers attested, or covered with a signed header.
     pub attested_request_count: u64,
     /// Requests that execution had to verify, because they had no verdict at commit.
     pub late_verification_count: u64,

@@ -6,6 +6,7 @@ mod group_state;
 mod interface;
 mod partition;
 mod reads;
+mod replay;
 mod retransmission;
 mod snapshot;
 mod stage;

@@ -1,5 +1,7 @@
 //! The execution stage's part of a checkpoint.
 
+use crate::workers::Workers;
+use bytes::Bytes;
 use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::header::Header;
@@ -54,10 +56,25 @@ impl ExecutionSnapshot {
         group: GroupId,
         parts: &[impl AsRef<[u8]>],
     ) -> Result<Self, SnapshotError> {
-        let (header, shards) = parts.split_first().ok_or(SnapshotError::WrongShards(group))?;
-        let header: Header = codec::decode(header.as_ref())?;
+        let parts = parts.iter().map(|part| vec![Bytes::copy_from_slice(part.as_ref())]);
+        Self::decode_chunks(genesis, group, parts, &Workers::default())
+    }
+
+    /// Like `decode`, for parts that are split into chunks.
+    pub(crate) fn decode_chunks(
+        genesis: &Genesis,
+        group: GroupId,
+        mut parts: impl Iterator<Item = Vec<Bytes>>,
+        workers: &Workers,
+    ) -> Result<Self, SnapshotError> {
+        let header = parts.next().ok_or(SnapshotError::WrongShards(group))?;
+        let header: Header = codec::decode(&header.concat())?;
         let venue = Venue::new(genesis);
-        let shards = shards.iter().map(|part| ShardSnapshot::decode(&venue, part.as_ref()));
+        let jobs = parts.map(|chunks| {
+            let venue = venue.clone();
+            (chunks.len(), move || ShardSnapshot::decode(&venue, &chunks.concat()))
+        });
+        let shards = workers.run_weighted_jobs(jobs.collect()).into_iter();
         let snapshot =
             Self { height: header.height, header, shards: shards.collect::<Result<_, _>>()? };
         snapshot.check_shards(group, genesis.list_shards(group))?;

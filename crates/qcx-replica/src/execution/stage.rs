@@ -3,12 +3,13 @@
 use super::block_queue::BlockQueue;
 use super::certifier::{Certifier, Divergence};
 use super::reads::{Caller, ReadQueue};
+use super::replay::Replay;
 use super::retransmission::Retransmission;
 use super::*;
 use crate::checkpoints::{CheckpointInput, Snapshot};
 use crate::frontend::FrontendNotice;
 use crate::history::HistoryInput;
-use crate::ordering::{CertifiedBlock, CommittedBlock, OrderingInput};
+use crate::ordering::{CertifiedBlock, CommittedBlock, OrderingInput, OrderingSnapshot};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
@@ -56,13 +57,6 @@ struct UncertifiedBatch {
     block: Arc<CertifiedBlock>,
     batch: Arc<ExecutedBatch>,
     snapshot: Option<Box<Snapshot>>,
-}
-
-/// The replay of blocks that local history already holds.
-struct Replay {
-    /// Its `parent` links cover all earlier headers, so one comparison checks the whole replay.
-    last_header: Header,
-    newest_snapshot: Option<Box<Snapshot>>,
 }
 
 pub struct Execution {
@@ -149,6 +143,10 @@ impl Execution {
         outbox.push(Effect::NotifyFrontends(self.context.group, notice));
     }
 
+    fn create_snapshot(&self, ordering: OrderingSnapshot) -> Box<Snapshot> {
+        Box::new(Snapshot { ordering, execution: self.state.create_snapshot() })
+    }
+
     fn store_snapshot(&self, snapshot: Option<Box<Snapshot>>, outbox: &mut Outbox) {
         if let Some(snapshot) = snapshot {
             self.deliver_input(ReplicaInput::Checkpoint(CheckpointInput::Store(snapshot)), outbox);
@@ -173,8 +171,12 @@ impl Execution {
             }
             _ if self.is_halted => {}
             ExecutionInput::Execute(block) => {
+                self.certifier.record_commit(block.height);
                 self.queue.push_block(block, now);
-                self.execute_next_block(now, now, outbox)?;
+                // A replay takes all queued blocks together, in `poll`.
+                if self.replay.is_none() {
+                    self.execute_next_block(now, now, outbox)?;
+                }
             }
             ExecutionInput::SetReady(is_ready) => self.is_ready = is_ready,
             ExecutionInput::Peer(sender, message) => match message {
@@ -201,7 +203,14 @@ impl Execution {
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Archived(last_header) => {
                 if last_header.height > self.state.height() {
-                    self.replay = Some(Replay { last_header, newest_snapshot: None });
+                    self.replay = Some(Replay::new(last_header));
+                }
+            }
+            ExecutionInput::StoredHeaders(headers) => {
+                if let Some(replay) = &mut self.replay {
+                    replay
+                        .stored_headers
+                        .extend(headers.iter().map(|&header| (header.height, header)));
                 }
             }
         }
@@ -229,9 +238,7 @@ impl Execution {
             let changes = batch.key_changes.as_slice().into();
             self.notify_frontends(FrontendNotice::Keys { changes, is_complete: false }, outbox);
         }
-        let snapshot = block.snapshot.map(|ordering| {
-            Box::new(Snapshot { ordering: *ordering, execution: self.state.create_snapshot() })
-        });
+        let snapshot = block.snapshot.map(|ordering| self.create_snapshot(*ordering));
         if self.replay.is_some() {
             return self.advance_replay(batch.header, snapshot, outbox);
         }
@@ -259,10 +266,36 @@ impl Execution {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<bool, ExecutionError> {
+        if self.replay_stored_blocks(outbox)? {
+            return Ok(true);
+        }
         self.queue.attestations.set_epoch(self.context.committees.get_epoch());
         // No attestation will come for the blocks of a catch-up.
-        let block = self.queue.pop_block(if self.is_serving() { deadline } else { Timestamp::MAX });
+        let deadline = if self.is_serving() { deadline } else { Timestamp::MAX };
+        let block = self.queue.pop_block(deadline, |block| {
+            self.certifier.confirm_signatures(block.height, &block.certified.requests)
+        });
         block.map_or(Ok(false), |block| self.execute_block(block, now, outbox).map(|()| true))
+    }
+
+    /// Returns whether any queued block had a stored header.
+    fn replay_stored_blocks(&mut self, outbox: &mut Outbox) -> Result<bool, ExecutionError> {
+        let (height, blocks) = (self.state.height(), self.queue.iter_blocks());
+        let Some(expected) =
+            self.replay.as_mut().and_then(|replay| replay.take_run(height, blocks))
+        else {
+            return Ok(false);
+        };
+        let mut blocks = self.queue.take_blocks((expected.height - height) as usize);
+        let chain = self.context.committees.get_chain();
+        let committees = chain.list_committees(expected.epoch)?;
+        self.status.executed_event_count += self.state.replay_blocks(&blocks, committees, expected);
+        if let Some(&own) = self.state.header().filter(|&own| *own != expected) {
+            return Err(Box::new(Divergence { own, expected }).into());
+        }
+        let ordering = blocks.pop().and_then(|block| block.snapshot);
+        let snapshot = ordering.map(|ordering| self.create_snapshot(*ordering));
+        self.advance_replay(expected, snapshot, outbox).map(|()| true)
     }
 
     fn advance_replay(
@@ -283,6 +316,8 @@ impl Execution {
                     Box::new(Divergence { own: header, expected: replay.last_header }).into()
                 );
             }
+            tracing::info!(group = %self.context.group, header.height, "replayed local history");
+            self.has_published_keys = false;
             self.store_snapshot(replay.newest_snapshot, outbox);
         }
         Ok(())
@@ -417,7 +452,7 @@ impl Stage for Execution {
                 return None;
             }
         };
-        if !std::mem::replace(&mut self.has_published_keys, true) {
+        if self.replay.is_none() && !std::mem::replace(&mut self.has_published_keys, true) {
             let changes = self.state.list_account_keys().into();
             self.notify_frontends(FrontendNotice::Keys { changes, is_complete: true }, outbox);
         }

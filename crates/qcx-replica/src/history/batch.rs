@@ -1,6 +1,7 @@
 //! The stored form of a certified batch, and the verification of one from an untrusted source.
 //!
-//! A record is an LZ4 block, preceded by its decompressed size, of `certificate ‖ leaves ‖ block`.
+//! A record is an LZ4 block, preceded by its decompressed size, of `certificate ‖ leaves ‖ block`
+//! and the indexes of the requests with invalid signatures.
 //! Compression removes the request digests that the four arrival logs repeat.
 
 use crate::execution::CertifiedBatch;
@@ -10,7 +11,7 @@ use qcx_protocol::committee::CertificateError;
 use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::header::{SignedHeader, compute_requests_digest};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
-use qcx_protocol::{CommitteeChain, GroupId, Height};
+use qcx_protocol::{CommitteeChain, GroupId, Height, SignedRequest};
 
 const MAX_BATCH_BYTES: usize = 1 << 30;
 /// The LZ4 format cannot exceed this ratio.
@@ -40,13 +41,31 @@ pub(super) struct BatchResults {
 
 pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
     let mut encoding = Vec::with_capacity(1024 + 512 * batch.block.requests.len());
-    codec::encode_into(&(&batch.certificate, &batch.leaves, &batch.block), &mut encoding);
+    let requests = batch.block.requests.iter().zip(0u32..);
+    let invalid_indexes: Vec<_> = requests
+        .filter_map(|(request, index)| (!request.may_be_valid()).then_some(index))
+        .collect();
+    let fields = (&batch.certificate, &batch.leaves, &batch.block, invalid_indexes);
+    codec::encode_into(&fields, &mut encoding);
     lz4_flex::block::compress_prepend_size(&encoding)
 }
 
+/// The requests that the record lists as invalid get that verdict. The others get none.
 pub fn decode_batch(record: &[u8]) -> Result<CertifiedBatch, BatchError> {
     let (BatchResults { certificate, leaves }, block_bytes) = decode_results(record)?;
-    Ok(CertifiedBatch { certificate, leaves, block: codec::decode(&block_bytes)? })
+    let (block, invalid_indexes) = codec::decode(&block_bytes)?;
+    mark_invalid_requests(CertifiedBatch { certificate, leaves, block }, invalid_indexes)
+}
+
+fn mark_invalid_requests(
+    batch: CertifiedBatch,
+    indexes: Vec<u32>,
+) -> Result<CertifiedBatch, BatchError> {
+    for index in indexes {
+        let request = batch.block.requests.get(index as usize);
+        request.ok_or(BatchError::Mismatch("list of invalid requests"))?.set_verdict(false);
+    }
+    Ok(batch)
 }
 
 /// Returns the decompressed size that `record` declares, or 0 if it declares none.
@@ -59,9 +78,9 @@ pub(super) fn decode_batch_with_limit(
     record: &[u8],
     max_bytes: usize,
 ) -> Result<CertifiedBatch, BatchError> {
-    let ((certificate, leaves, block), _) =
+    let ((certificate, leaves, block, invalid_indexes), _) =
         decode_with_limit(&decompress_record(record)?, max_bytes)?;
-    Ok(CertifiedBatch { certificate, leaves, block })
+    mark_invalid_requests(CertifiedBatch { certificate, leaves, block }, invalid_indexes)
 }
 
 fn decompress_record(record: &[u8]) -> Result<Vec<u8>, BatchError> {
@@ -72,7 +91,7 @@ fn decompress_record(record: &[u8]) -> Result<Vec<u8>, BatchError> {
     Ok(lz4_flex::block::decompress(compressed, size)?)
 }
 
-/// Also returns the encoded block.
+/// Also returns the remainder of the encoding.
 pub(super) fn decode_results(record: &[u8]) -> Result<(BatchResults, Bytes), BatchError> {
     let encoding = Bytes::from(decompress_record(record)?);
     let ((certificate, leaves), block_bytes): ((_, Vec<&[u8]>), _) =
@@ -104,7 +123,7 @@ pub fn verify_batch(
     require_match("block digest", block_id.digest == header.block)?;
     require_match("quorum certificate", vote.block == block_id && vote.group == group)?;
     require_match("parent block", vote.parent == block.block.parent)?;
-    let requests_digest = compute_requests_digest(&block.requests);
+    let requests_digest = compute_requests_digest(&block.requests, SignedRequest::may_be_valid);
     require_match("requests_digest", requests_digest == header.requests_digest)?;
     let outcomes_root = build_outcome_tree(&batch.leaves).root();
     require_match("outcomes_root", outcomes_root == header.outcomes_root)?;

@@ -8,6 +8,7 @@ mod keys;
 mod lookup;
 mod lookup_queue;
 pub(crate) mod read_ahead;
+mod replay_reader;
 mod results_cache;
 mod stage;
 mod store;

@@ -4,7 +4,8 @@ use super::backfill::Backfill;
 use super::lookup::Search;
 use super::lookup_queue::LookupQueue;
 use super::read_ahead::ReadAhead;
-use super::store::{BatchStore, MAX_READ_BYTES};
+use super::replay_reader::ReplayReader;
+use super::store::{BatchStore, MAX_READ_BYTES, StoredChain};
 use super::*;
 use crate::checkpoints::CheckpointInput;
 use crate::execution::{CertifiedBatch, ExecutionInput, ExecutionMessage};
@@ -13,6 +14,7 @@ use crate::ordering::{OrderingInput, OrderingMessage};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::transfer::RequestQueues;
+use crate::workers::Workers;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
@@ -43,6 +45,7 @@ pub struct HistoryStage {
     lookups: LookupQueue,
     backfill: Backfill,
     local_chain_requests: Vec<Height>,
+    replay_reader: ReplayReader,
     peer_chain_requests: RequestQueues<()>,
     read_aheads: [ReadAhead; OPERATOR_COUNT],
     batch_requests: RequestQueues<Range<Height>>,
@@ -58,14 +61,11 @@ pub struct HistoryStage {
 }
 
 impl HistoryStage {
-    /// `checkpoint_header` is that of the checkpoint from which the replica starts.
     pub fn open(
         context: ReplicaContext,
         config: HistoryConfig,
         disk: Arc<dyn Disk>,
-        checkpoint_header: Option<Header>,
     ) -> io::Result<Self> {
-        let checkpoint_height = checkpoint_header.map_or(0, |header| header.height);
         let store = BatchStore::open(disk.clone(), &config)?;
         let stored_height = store.records.get_last_height();
         Ok(Self {
@@ -74,11 +74,12 @@ impl HistoryStage {
             disk,
             min_free_bytes: config.min_free_bytes,
             store,
-            certified_height: stored_height.max(checkpoint_height),
-            checkpoint_height,
-            latest_header: checkpoint_header,
+            certified_height: stored_height,
+            checkpoint_height: 0,
+            latest_header: None,
             lookups: LookupQueue::default(),
             local_chain_requests: Vec::new(),
+            replay_reader: ReplayReader::default(),
             peer_chain_requests: RequestQueues::new(config.chain_bytes_per_second),
             read_aheads: Default::default(),
             batch_requests: RequestQueues::new(config.backfill_bytes_per_second),
@@ -92,6 +93,13 @@ impl HistoryStage {
             has_started: false,
             is_halted: false,
         })
+    }
+
+    /// `checkpoint_header` is that of the checkpoint from which the replica starts.
+    pub(crate) fn prepare_replay(&mut self, checkpoint_header: Option<Header>, workers: Workers) {
+        self.checkpoint_height = checkpoint_header.map_or(0, |header| header.height);
+        self.certified_height = self.certified_height.max(self.checkpoint_height);
+        (self.latest_header, self.replay_reader.workers) = (checkpoint_header, workers);
     }
 
     /// Halts the node if a write fails. The stage then does nothing, so it confirms no lost write.
@@ -313,10 +321,16 @@ impl HistoryStage {
 
     /// A block that is only in the archive ends the replay: a peer's checkpoint is then faster.
     fn serve_local_chain(&mut self, outbox: &mut Outbox) {
+        ignore_read_error(self.replay_reader.read_ahead(&mut self.store));
         for first_height in self.local_chain_requests.drain(..) {
-            let (blocks, _) = ignore_read_error(self.store.read_chain(first_height));
-            let input = ReplicaInput::Ordering(OrderingInput::LocalChain(blocks));
-            outbox.push(Effect::Deliver(self.context.group, input));
+            let StoredChain { certificates, blocks, .. } =
+                ignore_read_error(self.replay_reader.take_reply(&mut self.store, first_height));
+            let headers = certificates.iter().map(|signed| signed.header).collect();
+            let inputs = [
+                ReplicaInput::Execution(ExecutionInput::StoredHeaders(headers)),
+                ReplicaInput::Ordering(OrderingInput::LocalChain(blocks)),
+            ];
+            outbox.extend(inputs.map(|input| Effect::Deliver(self.context.group, input)));
         }
     }
 
@@ -324,7 +338,13 @@ impl HistoryStage {
         self.peer_chain_requests.serve_requests(now, |peer, ()| {
             let read_ahead = &mut self.read_aheads[peer.index()];
             let Some(first_height) = read_ahead.get_due_height() else { return 0 };
-            let (blocks, byte_count) = ignore_read_error(self.store.read_chain(first_height));
+            let chain = self.store.read_chain(first_height, MAX_READ_BYTES, &Workers::default());
+            let StoredChain { certificates, blocks, byte_count } = ignore_read_error(chain);
+            // With the headers, the peer need not verify the signatures of the requests.
+            if !certificates.is_empty() {
+                let message = PeerMessage::Execution(ExecutionMessage::Headers(certificates));
+                outbox.push(Effect::SendToPeer(self.context.group, peer, message));
+            }
             let heights = first_height..first_height + blocks.len() as Height;
             read_ahead.record_reply(heights, byte_count >= MAX_READ_BYTES);
             let message = PeerMessage::Ordering(OrderingMessage::Chain { first_height, blocks });
@@ -426,6 +446,7 @@ impl HistoryStage {
         // Reads precede backfill and indexing, which repair the damage that the reads find.
         let deadlines = [
             self.sync_at,
+            self.replay_reader.can_read_ahead().then_some(now),
             self.peer_chain_requests.get_deadline(),
             self.batch_requests.get_deadline(),
             self.header_requests.get_deadline(),

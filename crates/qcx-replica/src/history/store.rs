@@ -6,6 +6,7 @@ use super::keys::visit_leaf_keys;
 use super::results_cache::{CachedResults, ResultsCache};
 use crate::execution::{CertifiedBatch, MAX_HEADERS_PER_MESSAGE};
 use crate::ordering::CertifiedBlock;
+use crate::workers::Workers;
 use bytes::Bytes;
 use qcx_protocol::Height;
 use qcx_protocol::header::SignedHeader;
@@ -17,6 +18,15 @@ use std::sync::Arc;
 /// A range read ends with the record that reaches this size.
 pub const MAX_READ_BYTES: usize = 1 << 20;
 const MAX_READ_RECORD_COUNT: usize = MAX_HEADERS_PER_MESSAGE;
+
+/// Consecutive blocks, whose requests all have verdicts.
+#[derive(Default)]
+pub struct StoredChain {
+    pub certificates: Vec<SignedHeader>,
+    pub blocks: Vec<Arc<CertifiedBlock>>,
+    /// The size of their records.
+    pub byte_count: usize,
+}
 
 pub struct BatchStore {
     pub records: HistoryStore,
@@ -61,6 +71,14 @@ impl BatchStore {
         &mut self,
         heights: impl Iterator<Item = Height>,
     ) -> io::Result<Vec<Bytes>> {
+        self.read_records_with_limit(heights, MAX_READ_BYTES)
+    }
+
+    fn read_records_with_limit(
+        &mut self,
+        heights: impl Iterator<Item = Height>,
+        max_bytes: usize,
+    ) -> io::Result<Vec<Bytes>> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for height in heights.take(MAX_READ_RECORD_COUNT) {
             match self.records.read_record(height) {
@@ -71,22 +89,40 @@ impl BatchStore {
                 Err(error) if records.is_empty() => return Err(error),
                 Ok(None) | Err(_) => break,
             }
-            if byte_count >= MAX_READ_BYTES {
+            if byte_count >= max_bytes {
                 break;
             }
         }
         Ok(records)
     }
 
-    /// Returns consecutive blocks from `first_height`, and the size of their records.
+    /// Returns consecutive blocks from `first_height`, up to the record that reaches `max_bytes`.
     pub fn read_chain(
         &mut self,
         first_height: Height,
-    ) -> io::Result<(Vec<Arc<CertifiedBlock>>, usize)> {
-        self.read_decoded(
-            first_height..Height::MAX,
-            |record| Ok(batch::decode_batch(record)?.block),
-        )
+        max_bytes: usize,
+        workers: &Workers,
+    ) -> io::Result<StoredChain> {
+        let records = self.read_records_with_limit(first_height..Height::MAX, max_bytes)?;
+        let byte_count = records.iter().map(Bytes::len).sum();
+        let caches_digests = workers.thread_count() > 1;
+        let jobs = records.into_iter().map(|record| {
+            move || {
+                let CertifiedBatch { certificate, block, .. } = batch::decode_batch(&record)?;
+                // The verdicts were checked against the certificate before the record was stored.
+                block
+                    .requests
+                    .iter()
+                    .for_each(|request| request.set_verdict(request.may_be_valid()));
+                if caches_digests {
+                    block.block.segments().for_each(|segment| _ = segment.digest());
+                }
+                Ok((certificate, block))
+            }
+        });
+        let batches: Result<_, _> = workers.run_jobs(jobs.collect()).into_iter().collect();
+        let (certificates, blocks) = batches.map_err(convert_decode_error)?;
+        Ok(StoredChain { certificates, blocks, byte_count })
     }
 
     /// Returns the certificates of a prefix of `heights`, and the size of their records.
@@ -94,17 +130,10 @@ impl BatchStore {
         &mut self,
         heights: impl Iterator<Item = Height>,
     ) -> io::Result<(Vec<SignedHeader>, usize)> {
-        self.read_decoded(heights, |record| Ok(batch::decode_results(record)?.0.certificate))
-    }
-
-    fn read_decoded<T>(
-        &mut self,
-        heights: impl Iterator<Item = Height>,
-        decode: impl Fn(&Bytes) -> Result<T, BatchError>,
-    ) -> io::Result<(Vec<T>, usize)> {
         let records = self.read_records(heights)?;
-        let values: Result<_, _> = records.iter().map(decode).collect();
-        Ok((values.map_err(convert_decode_error)?, records.iter().map(Bytes::len).sum()))
+        let decode_certificate = |record: &Bytes| Ok(batch::decode_results(record)?.0.certificate);
+        let certificates: Result<_, _> = records.iter().map(decode_certificate).collect();
+        Ok((certificates.map_err(convert_decode_error)?, records.iter().map(Bytes::len).sum()))
     }
 
     /// Returns stored heights that the index lacks, as after a restart or damage to an index file.

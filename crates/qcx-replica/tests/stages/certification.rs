@@ -150,35 +150,41 @@ fn divergent_replica_halts_and_stores_nothing() {
 
 #[test]
 fn replay_of_local_history_is_silent_and_keeps_the_newest_snapshot() {
-    let mut harness = ExecutionHarness::new();
-    let blocks = [1, 2, 3].map(|height| {
-        create_checkpoint_block(height, vec![harness.venue.sign_registration(0, height)])
-    });
-    blocks.iter().for_each(|block| harness.execute_block(&[0, 1, 2], block));
-    harness.advance_time(50);
-    harness.restart_replica(0);
-    blocks.iter().for_each(|block| harness.execute_block(&[0], block));
-    harness.advance_time(500);
-    let replica = &harness.replicas[0];
-    assert_eq!((replica.sent_message_count, count_batch_notices(replica)), (0, 0));
-    assert_eq!(replica.list_stored_heights(), [1, 2, 3]);
-    assert_eq!(replica.stage.get_status().certified_height, 3);
-    assert!(matches!(&replica.list_snapshots()[..], [snapshot] if snapshot.height == 3));
+    for readable_count in 0..=3 {
+        let mut harness = ExecutionHarness::new();
+        let blocks = [1, 2, 3].map(|height| {
+            create_checkpoint_block(height, vec![harness.venue.sign_registration(0, height)])
+        });
+        blocks.iter().for_each(|block| harness.execute_block(&[0, 1, 2], block));
+        harness.advance_time(50);
+        harness.restart_replica(0);
+        harness.send_stored_headers(0, readable_count);
+        blocks.iter().for_each(|block| harness.execute_block(&[0], block));
+        harness.advance_time(500);
+        let replica = &harness.replicas[0];
+        assert_eq!((replica.sent_message_count, count_batch_notices(replica)), (0, 0));
+        assert_eq!(replica.list_stored_heights(), [1, 2, 3]);
+        assert_eq!(replica.stage.get_status().certified_height, 3);
+        assert!(matches!(&replica.list_snapshots()[..], [snapshot] if snapshot.height == 3));
+    }
 }
 
 #[test]
 fn replay_that_differs_from_history_halts() {
-    let mut harness = ExecutionHarness::new();
-    harness.execute_empty_blocks(&[0, 1, 2], 1..=3);
-    harness.advance_time(50);
-    harness.restart_replica(0);
-    harness.execute_block(
-        &[0],
-        &create_checkpoint_block(1, vec![harness.venue.sign_registration(0, 1)]),
-    );
-    harness.execute_empty_blocks(&[0], 2..=3);
-    assert!(harness.replicas[0].stage.get_status().has_diverged);
-    assert!(harness.replicas[0].list_snapshots().is_empty());
+    for readable_count in 0..=3 {
+        let mut harness = ExecutionHarness::new();
+        harness.execute_empty_blocks(&[0, 1, 2], 1..=3);
+        harness.advance_time(50);
+        harness.restart_replica(0);
+        harness.send_stored_headers(0, readable_count);
+        harness.execute_block(
+            &[0],
+            &create_checkpoint_block(1, vec![harness.venue.sign_registration(0, 1)]),
+        );
+        harness.execute_empty_blocks(&[0], 2..=3);
+        assert!(harness.replicas[0].stage.get_status().has_diverged);
+        assert!(harness.replicas[0].list_snapshots().is_empty());
+    }
 }
 
 #[test]

@@ -78,6 +78,13 @@ impl ExecutionHarness {
         }
     }
 
+    /// Reports that the restarted replica's history could read its first `block_count` blocks.
+    pub fn send_stored_headers(&mut self, index: usize, block_count: usize) {
+        let headers =
+            self.replicas[index].history[..block_count].iter().map(|signed| signed.header);
+        self.handle_input(index, ExecutionInput::StoredHeaders(headers.collect()));
+    }
+
     pub fn handle_input(&mut self, index: usize, input: ExecutionInput) {
         let mut outbox = Outbox::new();
         self.replicas[index].stage.handle(input, self.now, &mut outbox);

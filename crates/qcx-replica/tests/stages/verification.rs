@@ -5,7 +5,7 @@ use crate::fixture::*;
 use crate::frontend_harness::*;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
-use qcx_replica::execution::{Execution, ExecutionInput, ExecutionMessage};
+use qcx_replica::execution::{Execution, ExecutionInput, ExecutionMessage, GroupState};
 use qcx_replica::frontend::FrontendConfig;
 use qcx_replica::verification::Verification;
 use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
@@ -99,4 +99,39 @@ fn attestation_of_a_retired_operator_does_not_count() {
     harness.execute_block(&[0], &create_block(1, vec![forged]));
     let status = harness.replicas[0].stage.get_status();
     assert_eq!((status.executed_height, status.executed_event_count), (1, 0));
+}
+
+/// Returns six registrations, without verdicts, of which the first `forged_count` are forged.
+fn create_registrations(harness: &mut ExecutionHarness, forged_count: usize) -> Vec<SignedRequest> {
+    let mut requests = Vec::from_iter((1..=6).map(|id| harness.venue.sign_registration(0, id)));
+    requests[..forged_count].iter_mut().for_each(|request| *request = corrupt_signature(request));
+    requests
+}
+
+#[test]
+fn a_header_replaces_verification_only_if_two_operators_declare_all_requests_valid() {
+    // The number of forgeries, whether the header declares them, its signers, and how many of
+    // their signatures are valid.
+    for (forged_count, declares_forgeries, signers, valid_count, expected_late_count) in [
+        (0, true, [1, 2], 2, 0),
+        (1, true, [1, 2], 2, 6),
+        (1, false, [3, 3], 2, 6),
+        (1, false, [3, 2], 1, 6),
+    ] {
+        let mut harness = ExecutionHarness::new();
+        let requests = create_registrations(&mut harness, forged_count);
+        let copies: Vec<SignedRequest> = codec::decode(&codec::encode(&requests)).unwrap();
+        copies.iter().filter(|_| !declares_forgeries).for_each(|request| request.set_verdict(true));
+        let (block, committees) = (create_block(1, copies), [harness.venue.committee.clone()]);
+        let mut state = GroupState::new(&harness.venue.genesis, GROUP);
+        let header = state.execute_block(&block.certified, &committees, block.time).header;
+        let mut signed = harness.sign_header(header, &signers);
+        signed.signatures[valid_count..].iter_mut().for_each(|share| share.signature.0[0] ^= 1);
+        harness.send_headers(3, 0, vec![signed]);
+        harness.execute_block(&[0], &create_block(1, requests.clone()));
+        let status = harness.replicas[0].stage.get_status();
+        let event_count = requests[0].events.len() * (6 - forged_count);
+        assert_eq!(status.late_verification_count, expected_late_count);
+        assert_eq!(status.executed_event_count, event_count as u64);
+    }
 }

@@ -72,3 +72,12 @@ fn a_wrong_state_root_is_detected_with_and_without_a_quorum() {
     assert!(matches!(uncertified, Violation::Batch(_)));
     assert!(matches!(certified, Violation::WrongHeader { .. }));
 }
+
+#[test]
+fn a_valid_request_that_a_quorum_declared_invalid_is_detected() {
+    let violation = find_violation(|chain, requests| {
+        requests[0].set_verdict(false);
+        chain.append_block(requests);
+    });
+    assert!(matches!(violation, Violation::WrongHeader { .. }));
+}

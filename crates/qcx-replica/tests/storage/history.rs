@@ -4,7 +4,7 @@ use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::*;
-use qcx_replica::execution::CertifiedBatch;
+use qcx_replica::execution::{CertifiedBatch, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::history::*;
 use qcx_replica::ordering::OrderingInput;
@@ -37,7 +37,7 @@ fn open_history_with_context(disk: &MemoryDisk, context: ReplicaContext) -> Hist
         min_free_bytes: 1 << 20,
         ..HistoryConfig::default()
     };
-    Driver::new(HistoryStage::open(context, config, Arc::new(disk.clone()), None).unwrap())
+    Driver::new(HistoryStage::open(context, config, Arc::new(disk.clone())).unwrap())
 }
 
 fn append_batches(history: &mut History, batches: &[CertifiedBatch]) -> Vec<Effect> {
@@ -178,7 +178,8 @@ fn a_lookup_waits_for_the_executed_batches() {
 
 #[test]
 fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_lying_peer() {
-    let alterations: [fn(&mut Vec<CertifiedBatch>); 8] = [
+    let alterations: [fn(&mut Vec<CertifiedBatch>); 9] = [
+        |batches| batches[0].block.requests[0].set_verdict(false),
         |batches| batches.clear(),
         |batches| batches.reverse(),
         |batches| batches[0].leaves.clear(),
@@ -339,4 +340,38 @@ fn retired_keys_cannot_forge_a_backfilled_batch() {
         assert!(forgery_count.get() > 0);
         assert_complete(&mut history);
     }
+}
+
+#[test]
+fn replayed_blocks_have_their_verdicts_and_a_peer_receives_their_certificates() {
+    let mut chain = Chain::new(1);
+    let mut requests = chain.create_trade();
+    let mut bytes = requests[1].as_bytes().to_vec();
+    bytes[0] ^= 1;
+    requests[1] = SignedRequest::from_bytes(&bytes).unwrap();
+    chain.append_block(requests);
+    let disk = MemoryDisk::new();
+    append_batches(&mut open_history(&disk), &chain.batches);
+    let mut history = open_history(&disk);
+    for &requester in &OperatorId::ALL[..2] {
+        history.send_input(HistoryInput::ReadChain { requester, first_height: 2 });
+    }
+    let (mut verdicts, mut certificates) = (Vec::new(), Vec::new());
+    for effect in history.advance_time(SECOND) {
+        match effect {
+            Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::LocalChain(blocks))) => {
+                verdicts.extend(blocks[0].requests.iter().map(SignedRequest::verdict));
+            }
+            Effect::SendToPeer(
+                _,
+                _,
+                PeerMessage::Execution(ExecutionMessage::Headers(headers)),
+            ) => {
+                certificates.extend(headers);
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(verdicts, [Some(true), Some(false)]);
+    assert_eq!(certificates, [chain.batches[1].certificate.clone()]);
 }

@@ -83,6 +83,7 @@ pub(crate) struct Checker {
     commit_voters: BTreeMap<(BlockId, BlockId), BTreeSet<OperatorId>>,
     /// The encoded events of the released requests whose signatures are valid.
     signed_events: BTreeSet<(ShardId, AccountId, Vec<u8>)>,
+    invalid_requests: BTreeSet<Digest>,
     /// The ID, time and requests digest of each committed block.
     blocks: BTreeMap<Height, (BlockId, Timestamp, Digest)>,
     headers: BTreeMap<Height, Header>,
@@ -115,6 +116,7 @@ impl Checker {
             signers: Default::default(),
             commit_voters: BTreeMap::new(),
             signed_events: BTreeSet::new(),
+            invalid_requests: BTreeSet::new(),
             blocks: BTreeMap::new(),
             headers: BTreeMap::new(),
             snapshot_hashes: BTreeMap::new(),
@@ -256,9 +258,11 @@ impl Checker {
             );
             self.check_commit_rule(certified.block.compute_id())?;
             for request in &certified.requests {
-                let is_valid =
-                    request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id);
-                for part in request.parts().iter().filter(|_| is_valid) {
+                if !request.as_signed_bytes().verify(SignatureDomain::Request, &self.cluster_id) {
+                    self.invalid_requests.insert(request.digest());
+                    continue;
+                }
+                for part in request.parts() {
                     let events = part.events.iter().map(codec::encode);
                     self.signed_events
                         .extend(events.map(|event| (part.shard, part.account, event)));
@@ -266,8 +270,10 @@ impl Checker {
             }
             self.fair_order.record_commit(certified, *time);
         }
-        let summary =
-            (certified.block.compute_id(), *time, compute_requests_digest(&certified.requests));
+        let requests_digest = compute_requests_digest(&certified.requests, |request| {
+            !self.invalid_requests.contains(&request.digest())
+        });
+        let summary = (certified.block.compute_id(), *time, requests_digest);
         require_agreement(&mut self.blocks, *height, summary)
     }
 
