@@ -17,6 +17,8 @@ pub const MAX_NODE_FRAME_BYTES: usize = 64 * 1024 * 1024;
 /// A `LookupReply` ends with the batch that reaches either limit. Clients ignore any further ones.
 pub const MAX_LOOKUP_REPLY_BATCHES: usize = 256;
 pub const MAX_LOOKUP_REPLY_LEAF_BYTES: usize = 1 << 20;
+/// Nodes ignore further ranges of a `Lookup::Feeds`.
+pub const MAX_FEED_RANGES: usize = 512;
 
 /// Chosen by the client and echoed in the reply.
 pub type CallId = u64;
@@ -74,6 +76,24 @@ pub enum Lookup {
     AccountFeed { shard: ShardId, account: AccountId, key: PublicKey, first_index: u64 },
     /// Consecutive market updates from `first_index`, as many as fit in one reply.
     MarketFeed { shard: ShardId, first_index: u64 },
+    /// A prefix of each range, in one pass over the batches of the first range's group. A range of
+    /// another group, or one that its key may not read, is ignored.
+    Feeds(Vec<FeedRange>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedRange {
+    pub shard: ShardId,
+    /// `None` selects the market feed.
+    pub reader: Option<FeedReader>,
+    pub first_index: u64,
+    pub last_index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedReader {
+    pub account: AccountId,
+    pub key: PublicKey,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,6 +33,12 @@ impl<T> CallTable<T> {
         self.queue.push_back(call);
     }
 
+    /// Queues the call ahead of all others.
+    pub fn insert_first(&mut self, call: CallId, value: T) {
+        self.calls.insert(call, value);
+        self.queue.push_front(call);
+    }
+
     pub fn contains(&self, call: CallId) -> bool {
         self.calls.contains_key(&call)
     }

@@ -1,16 +1,28 @@
 //! Delivers account and market feeds in index order, and fills gaps from history.
+//!
+//! The gaps of a group's feeds share one lookup, so that a node reads each batch once and the client
+//! verifies each header once. A feed's own lookup finds its end, or that it may not be read.
 
 use super::context::Context;
 use super::lookups::{LookupTarget, Lookups, MissReports};
 use super::types::{ClientEvent, FeedId, FeedStart, KeyId, NodeIndex, OperatorSet};
 use foldhash::HashMap;
-use qcx_protocol::message::{ClientMessage, Lookup};
+use qcx_protocol::message::{
+    CallId, ClientMessage, FeedRange, FeedReader, Lookup, MAX_FEED_RANGES, MAX_LOOKUP_REPLY_BATCHES,
+};
 use qcx_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 /// Updates behind gaps, over all feeds. Further ones are dropped and fetched from history.
 const MAX_BUFFERED_UPDATES: usize = 16_384;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FeedLookup {
+    Idle,
+    Own { first_index: u64 },
+    Shared,
+}
 
 struct Feed {
     /// The key that reads an account feed.
@@ -19,12 +31,22 @@ struct Feed {
     next_index: Option<u64>,
     /// The highest index that is known to exist.
     known_index: u64,
-    /// The `first_index` of the running lookup.
-    lookup_index: Option<u64>,
+    /// The updates above this index, up to `known_index`, are delivered or buffered.
+    last_missing_index: u64,
+    lookup: FeedLookup,
+    /// The `next_index` for which the shared lookup failed at three operators.
+    unshared_index: Option<u64>,
+    /// Whether a full reply suggests that many updates follow `known_index`.
+    is_far_behind: bool,
     /// Whether updates beyond `known_index` may have been missed.
     is_end_unknown: bool,
+    /// The operators that have reported no further update since `is_end_unknown` was set.
+    end_reporters: OperatorSet,
     start: FeedStart,
 }
+
+/// The feeds with `FeedLookup::Shared`, by the first shard of their group. No set is empty.
+type SharedFeeds = BTreeMap<ShardId, BTreeSet<FeedId>>;
 
 #[derive(Default)]
 pub(super) struct Feeds {
@@ -32,12 +54,18 @@ pub(super) struct Feeds {
     /// The keys of `feeds`, for deterministic iteration.
     feed_ids: BTreeSet<FeedId>,
     buffer: BTreeMap<(FeedId, u64), ClientEvent>,
+    shared: SharedFeeds,
+    delivered_count: u64,
     last_polled: Option<FeedId>,
 }
 
 impl Feeds {
     pub fn get_next_index(&self, id: FeedId) -> Option<u64> {
         self.feeds.get(&id)?.next_index
+    }
+
+    pub fn delivered_count(&self) -> u64 {
+        self.delivered_count
     }
 
     pub fn add_feed(
@@ -54,18 +82,28 @@ impl Feeds {
             FeedStart::Live => None,
         };
         let is_end_unknown = matches!(start, FeedStart::Resume(_));
-        let mut feed =
-            Feed { key, next_index, known_index: 0, lookup_index: None, is_end_unknown, start };
-        feed.update_lookup(context, lookups, id);
+        let mut feed = Feed {
+            key,
+            next_index,
+            known_index: 0,
+            last_missing_index: 0,
+            lookup: FeedLookup::Idle,
+            unshared_index: None,
+            is_far_behind: false,
+            is_end_unknown,
+            end_reporters: OperatorSet::EMPTY,
+            start,
+        };
+        feed.update_lookup(context, lookups, &mut self.shared, id);
         self.feeds.insert(id, feed);
         self.feed_ids.insert(id);
     }
 
     pub fn remove_feed(&mut self, lookups: &mut Lookups, id: FeedId) {
-        if self.feeds.remove(&id).is_some() {
+        if let Some(mut feed) = self.feeds.remove(&id) {
             self.feed_ids.remove(&id);
             self.buffer.extract_if((id, 0)..=(id, u64::MAX), |_, _| true).for_each(drop);
-            lookups.cancel_lookup(LookupTarget::Feed(id));
+            feed.cancel_lookup(lookups, &mut self.shared, id);
         }
     }
 
@@ -80,17 +118,64 @@ impl Feeds {
     ) {
         let Some(feed) = self.feeds.get_mut(&id) else { return };
         let next_index = feed.next_index.get_or_insert(index);
-        feed.known_index = feed.known_index.max(index);
-        if index == *next_index {
-            while let Some(next_event) = event {
-                context.events.push_back(next_event);
-                *next_index += 1;
-                event = self.buffer.remove(&(id, *next_index));
-            }
-        } else if index > *next_index && self.buffer.len() < MAX_BUFFERED_UPDATES {
-            self.buffer.extend(event.map(|event| ((id, index), event)));
+        if index > (feed.known_index + 1).max(*next_index) {
+            feed.last_missing_index = index - 1;
         }
-        feed.update_lookup(context, lookups, id);
+        feed.known_index = feed.known_index.max(index);
+        feed.is_far_behind &= index <= *next_index;
+        match event {
+            Some(_) if index == *next_index => {
+                while let Some(next_event) = event {
+                    context.events.push_back(next_event);
+                    *next_index += 1;
+                    self.delivered_count += 1;
+                    event = self.buffer.remove(&(id, *next_index));
+                }
+            }
+            Some(event) if index > *next_index && self.buffer.len() < MAX_BUFFERED_UPDATES => {
+                self.buffer.insert((id, index), event);
+            }
+            _ => feed.last_missing_index = feed.last_missing_index.max(index),
+        }
+        feed.update_lookup(context, lookups, &mut self.shared, id);
+    }
+
+    /// Returns the ranges of a shared lookup. If there are too many, `call` selects among them.
+    pub fn list_gaps(
+        &self,
+        context: &Context,
+        first_shard: ShardId,
+        call: CallId,
+    ) -> Vec<FeedRange> {
+        let ids = &self.shared[&first_shard];
+        let selected = ids.iter().cycle().skip(call as usize * MAX_FEED_RANGES % ids.len());
+        let ranges = selected.take(ids.len().min(MAX_FEED_RANGES)).filter_map(|id| {
+            let feed = &self.feeds[id];
+            Some(FeedRange {
+                shard: id.shard(),
+                reader: feed.get_reader(context, *id),
+                first_index: feed.next_index?,
+                last_index: if feed.is_far_behind { u64::MAX } else { feed.last_missing_index },
+            })
+        });
+        ranges.collect()
+    }
+
+    /// Handles a response to a shared lookup that advanced no feed.
+    pub fn on_gap_lookup_miss(
+        &mut self,
+        context: &mut Context,
+        lookups: &mut Lookups,
+        first_shard: ShardId,
+        reports: MissReports,
+    ) {
+        let has_failed = reports.absent.len().max(reports.unauthorized.len()) >= QUORUM;
+        for id in self.shared[&first_shard].clone() {
+            let feed = self.feeds.get_mut(&id).expect("a removed feed leaves the shared lookup");
+            feed.is_far_behind = false;
+            feed.unshared_index = feed.next_index.filter(|_| has_failed);
+            feed.update_lookup(context, lookups, &mut self.shared, id);
+        }
     }
 
     /// Call after the updates in a lookup's response have passed through `on_update`.
@@ -100,28 +185,37 @@ impl Feeds {
         lookups: &mut Lookups,
         id: FeedId,
         reports: MissReports,
+        batch_count: usize,
     ) {
         let Some(feed) = self.feeds.get_mut(&id) else { return };
         let is_denied = reports.unauthorized.len() >= QUORUM;
         let may_be_unregistered = feed.start == FeedStart::Upcoming(1) && feed.known_index == 0;
-        if feed.lookup_index != feed.next_index {
-            feed.lookup_index = None;
+        feed.is_far_behind = batch_count >= MAX_LOOKUP_REPLY_BATCHES;
+        // A report of absence still holds after live updates have advanced the feed.
+        reports.absent.iter().for_each(|operator| feed.end_reporters.insert(operator));
+        // Any three operators include an honest signer of every certified update.
+        feed.is_end_unknown &= feed.end_reporters.len() < QUORUM;
+        if feed.next_index.is_some_and(|first_index| feed.lookup != FeedLookup::Own { first_index })
+        {
+            feed.cancel_lookup(lookups, &mut self.shared, id);
         } else if is_denied && !may_be_unregistered {
             self.remove_feed(lookups, id);
             return context.events.push_back(ClientEvent::FeedUnauthorized(id));
-        } else if is_denied || reports.absent.len() >= QUORUM {
-            // Any three operators include an honest signer of every certified update.
+        } else if is_denied {
             feed.is_end_unknown = false;
         }
-        feed.update_lookup(context, lookups, id);
+        feed.update_lookup(context, lookups, &mut self.shared, id);
     }
 
     pub fn synchronize_feed(&mut self, context: &mut Context, lookups: &mut Lookups, id: FeedId) {
         if let Some(feed) = self.feeds.get_mut(&id).filter(|feed| feed.next_index.is_some()) {
             feed.is_end_unknown = true;
             // Reports of absence from before this call do not count.
-            feed.lookup_index = None;
-            feed.update_lookup(context, lookups, id);
+            feed.end_reporters = OperatorSet::EMPTY;
+            if feed.lookup != FeedLookup::Shared {
+                feed.cancel_lookup(lookups, &mut self.shared, id);
+            }
+            feed.update_lookup(context, lookups, &mut self.shared, id);
         }
     }
 
@@ -130,7 +224,7 @@ impl Feeds {
         let start = self.last_polled.map_or(Bound::Unbounded, Bound::Excluded);
         let next = self.feed_ids.range((start, Bound::Unbounded)).next();
         self.last_polled = next.or(self.feed_ids.first()).copied();
-        if let Some(id) = self.last_polled.filter(|id| self.feeds[id].lookup_index.is_none()) {
+        if let Some(id) = self.last_polled.filter(|id| self.feeds[id].lookup == FeedLookup::Idle) {
             self.synchronize_feed(context, lookups, id);
         }
     }
@@ -158,22 +252,56 @@ impl Feeds {
 }
 
 impl Feed {
-    /// Starts or cancels the feed's lookup, depending on whether updates may be missing.
-    fn update_lookup(&mut self, context: &mut Context, lookups: &mut Lookups, id: FeedId) {
+    fn get_reader(&self, context: &Context, id: FeedId) -> Option<FeedReader> {
+        let FeedId::Account(_, account) = id else { return None };
+        Some(FeedReader { account, key: context.sessions.get_key(self.key?).public_key() })
+    }
+
+    /// Starts, changes or cancels the feed's lookup, depending on which updates may be missing.
+    fn update_lookup(
+        &mut self,
+        context: &mut Context,
+        lookups: &mut Lookups,
+        shared: &mut SharedFeeds,
+        id: FeedId,
+    ) {
         let Some(first_index) = self.next_index else { return };
-        let is_incomplete = self.is_end_unknown || first_index <= self.known_index;
-        if is_incomplete && self.lookup_index.is_none() {
-            self.lookup_index = Some(first_index);
-            let lookup = match (id, self.key) {
-                (FeedId::Account(shard, account), Some(key)) => {
-                    let key = context.sessions.get_key(key).public_key();
+        let (shard, has_gap) = (id.shard(), first_index <= self.known_index);
+        if self.is_far_behind || (has_gap && self.unshared_index != self.next_index) {
+            if self.lookup != FeedLookup::Shared {
+                self.cancel_lookup(lookups, shared, id);
+                self.lookup = FeedLookup::Shared;
+                let first_shard = context.sessions.get_first_shard_of_group(shard);
+                if !shared.contains_key(&first_shard) {
+                    lookups.start_gap_lookup(context, first_shard);
+                }
+                shared.entry(first_shard).or_default().insert(id);
+            }
+        } else if !has_gap && !self.is_end_unknown {
+            self.cancel_lookup(lookups, shared, id);
+        } else if !matches!(self.lookup, FeedLookup::Own { .. }) {
+            self.cancel_lookup(lookups, shared, id);
+            self.lookup = FeedLookup::Own { first_index };
+            let lookup = match self.get_reader(context, id) {
+                Some(FeedReader { account, key }) => {
                     Lookup::AccountFeed { shard, account, key, first_index }
                 }
-                _ => Lookup::MarketFeed { shard: id.shard(), first_index },
+                None => Lookup::MarketFeed { shard, first_index },
             };
             lookups.start_lookup(context, LookupTarget::Feed(id), lookup);
-        } else if !is_incomplete && self.lookup_index.take().is_some() {
-            lookups.cancel_lookup(LookupTarget::Feed(id));
+        }
+    }
+
+    fn cancel_lookup(&mut self, lookups: &mut Lookups, shared: &mut SharedFeeds, id: FeedId) {
+        match std::mem::replace(&mut self.lookup, FeedLookup::Idle) {
+            FeedLookup::Idle => {}
+            FeedLookup::Own { .. } => lookups.cancel_lookup(LookupTarget::Feed(id)),
+            FeedLookup::Shared => {
+                for (shard, _) in shared.extract_if(.., |_, ids| ids.remove(&id) && ids.is_empty())
+                {
+                    lookups.cancel_lookup(LookupTarget::Gaps(shard));
+                }
+            }
         }
     }
 }

@@ -4,6 +4,7 @@
 
 use super::calls::CallTable;
 use super::context::Context;
+use super::feeds::Feeds;
 use super::types::{EventId, FeedId, NodeIndex, OperatorSet};
 use qcx_protocol::message::{CallId, ClientMessage, Lookup};
 use qcx_protocol::*;
@@ -13,6 +14,8 @@ use std::collections::BTreeMap;
 pub(super) enum LookupTarget {
     Outcome(EventId),
     Feed(FeedId),
+    /// The gaps in the feeds of the group that has this first shard.
+    Gaps(ShardId),
 }
 
 impl LookupTarget {
@@ -20,6 +23,7 @@ impl LookupTarget {
         match self {
             Self::Outcome(event) => event.space.shard,
             Self::Feed(feed) => feed.shard(),
+            Self::Gaps(shard) => shard,
         }
     }
 }
@@ -93,7 +97,15 @@ impl Lookups {
             reports: MissReports::default(),
         };
         self.calls.insert(target, call);
-        self.table.insert(call, pending);
+        match target {
+            // The updates behind a gap fill a bounded buffer meanwhile.
+            LookupTarget::Gaps(_) => self.table.insert_first(call, pending),
+            _ => self.table.insert(call, pending),
+        }
+    }
+
+    pub fn start_gap_lookup(&mut self, context: &mut Context, first_shard: ShardId) {
+        self.start_lookup(context, LookupTarget::Gaps(first_shard), Lookup::Feeds(Vec::new()));
     }
 
     pub fn cancel_lookup(&mut self, target: LookupTarget) {
@@ -102,7 +114,8 @@ impl Lookups {
         }
     }
 
-    pub fn send_lookups(&mut self, context: &mut Context) {
+    /// Each attempt for `LookupTarget::Gaps` takes the current gaps from `feeds`.
+    pub fn send_lookups(&mut self, context: &mut Context, feeds: &Feeds) {
         self.table.start_attempts(|call, pending| {
             if std::mem::take(&mut pending.is_awaiting_response) {
                 self.slow_operator = Some(pending.operator);
@@ -117,7 +130,11 @@ impl Lookups {
             else {
                 return context.now;
             };
-            let message = ClientMessage::Lookup { call, lookup: pending.lookup.clone() };
+            let lookup = match pending.target {
+                LookupTarget::Gaps(shard) => Lookup::Feeds(feeds.list_gaps(context, shard, call)),
+                _ => pending.lookup.clone(),
+            };
+            let message = ClientMessage::Lookup { call, lookup };
             context.sessions.send_message(shard, OperatorSet::from_iter([operator]), &message);
             context.statistics.lookup_count += 1;
             let round_count = pending.attempt_count / OPERATOR_COUNT as u32;

@@ -61,10 +61,12 @@ impl ClientCore {
             NodeMessage::LookupReply { call, batches } if self.lookups.is_pending(call) => {
                 let miss =
                     if batches.is_empty() { LookupMiss::Absent } else { LookupMiss::Inconclusive };
+                let (batch_count, delivered_count) = (batches.len(), self.feeds.delivered_count());
                 verify_history(context, node, batches, &mut self.leaf_buffer);
                 let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
                 self.dispatch_leaves(is_outcome_lookup);
-                self.on_lookup_response(node, call, miss);
+                let has_progressed = self.feeds.delivered_count() > delivered_count;
+                self.on_lookup_response(node, call, miss, has_progressed.then_some(batch_count));
             }
             NodeMessage::LookupReply { .. } => {}
             NodeMessage::CallRefused { call, cause } => {
@@ -74,7 +76,7 @@ impl ClientCore {
                     RefusalCause::Unauthorized => LookupMiss::Unauthorized,
                     _ => LookupMiss::Inconclusive,
                 };
-                self.on_lookup_response(node, call, miss);
+                self.on_lookup_response(node, call, miss, None);
             }
             NodeMessage::CommitteeChanged(changes) => {
                 if self.apply_committee_changes(&changes).is_err() {
@@ -205,12 +207,31 @@ impl ClientCore {
         self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, None);
     }
 
-    /// Has no effect if the response's leaves have ended the lookup.
-    fn on_lookup_response(&mut self, node: NodeIndex, call: CallId, miss: LookupMiss) {
+    /// Has no effect if the response's leaves have ended the lookup. `batch_count` is present if
+    /// the response advanced a feed.
+    fn on_lookup_response(
+        &mut self,
+        node: NodeIndex,
+        call: CallId,
+        miss: LookupMiss,
+        batch_count: Option<usize>,
+    ) {
         match self.lookups.on_miss(&self.context, node, call, miss) {
             Some((LookupTarget::Outcome(id), reports)) => self.on_outcome_missing(id, reports),
             Some((LookupTarget::Feed(feed), reports)) => {
-                self.feeds.on_lookup_response(&mut self.context, &mut self.lookups, feed, reports);
+                self.feeds.on_lookup_response(
+                    &mut self.context,
+                    &mut self.lookups,
+                    feed,
+                    reports,
+                    batch_count.unwrap_or(0),
+                );
+            }
+            Some((LookupTarget::Gaps(shard), _)) if batch_count.is_some() => {
+                self.lookups.start_gap_lookup(&mut self.context, shard);
+            }
+            Some((LookupTarget::Gaps(shard), reports)) => {
+                self.feeds.on_gap_lookup_miss(&mut self.context, &mut self.lookups, shard, reports);
             }
             None => {}
         }

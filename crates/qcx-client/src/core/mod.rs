@@ -307,7 +307,7 @@ impl ClientCore {
         }
         self.submissions.send_queued(&mut self.context);
         self.reads.send_reads(&mut self.context);
-        self.lookups.send_lookups(&mut self.context);
+        self.lookups.send_lookups(&mut self.context, &self.feeds);
     }
 
     fn on_tick(&mut self) {

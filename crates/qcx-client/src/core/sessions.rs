@@ -186,6 +186,11 @@ impl Sessions {
         self.nodes[node].session.is_some()
     }
 
+    pub fn get_first_shard_of_group(&self, shard: ShardId) -> ShardId {
+        let mut lower_shards = (0..shard.0).map(ShardId);
+        lower_shards.find(|&other| self.get_group(other) == self.get_group(shard)).unwrap_or(shard)
+    }
+
     pub fn hosts_group(&self, node: NodeIndex, group: GroupId) -> bool {
         self.groups.get(usize::from(group.0)).is_some_and(|group| group.nodes.contains(&Some(node)))
     }

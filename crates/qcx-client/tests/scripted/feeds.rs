@@ -111,3 +111,14 @@ fn subscription_waits_for_the_registration_of_its_account() {
     venue.run_milliseconds(5);
     venue.assert_feed_complete(FeedId::Account(SHARD, account), 1);
 }
+
+#[test]
+fn gaps_of_two_feeds_share_one_lookup() {
+    let mut venue = create_subscribed_venue();
+    venue.update_replicas(Replica::withhold_batches);
+    sell_to_trader(&mut venue, 1..2);
+    venue.update_replicas(|replica| replica.set_filter(Some));
+    sell_to_trader(&mut venue, 2..10);
+    assert_feeds_complete(&venue);
+    assert_eq!(venue.core.statistics().lookup_count, 1);
+}

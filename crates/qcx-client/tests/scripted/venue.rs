@@ -345,7 +345,7 @@ impl Venue {
                 self.engine.can_read_outcome(*account, key, *authorizer)
             }
             Lookup::AccountFeed { account, key, .. } => self.engine.can_read(*account, key),
-            Lookup::MarketFeed { .. } => true,
+            Lookup::MarketFeed { .. } | Lookup::Feeds(_) => true,
         };
         if !is_authorized {
             return NodeMessage::CallRefused { call, cause: RefusalCause::Unauthorized };
@@ -366,6 +366,17 @@ impl Venue {
             (&Lookup::MarketFeed { first_index, .. }, Leaf::Market(update)) => {
                 update.feed_index >= first_index
             }
+            (Lookup::Feeds(ranges), leaf) => ranges.iter().any(|range| {
+                let (account, index) = match leaf {
+                    Leaf::Account(update) => (Some(update.account), update.feed_index.unwrap_or(0)),
+                    Leaf::Market(update) => (None, update.feed_index),
+                };
+                range.reader.map(|reader| reader.account) == account
+                    && range
+                        .reader
+                        .is_none_or(|reader| self.engine.can_read(reader.account, &reader.key))
+                    && (range.first_index..=range.last_index).contains(&index)
+            }),
             _ => false,
         });
         NodeMessage::LookupReply {

@@ -56,7 +56,7 @@ fn every_type_and_variant_encodes_as_documented() {
         Leaf AccountUpdate Record Outcome Fill RemovalCause SkipCause RejectReason MarketUpdate
         BookChange BookChangeKind Read Query AccountQuery ReadAnswer ReadResult QueryError
         QueryResult Depth DepthLevel AccountSummary Balance OpenOrder OrderStatus ShardMarkets
-        ListedAsset Listing BookOrders BookOrder AccountSettings
+        ListedAsset Listing BookOrders BookOrder AccountSettings FeedRange FeedReader
     }
 }
 

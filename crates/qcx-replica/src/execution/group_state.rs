@@ -10,7 +10,7 @@ use crate::workers::Workers;
 use qcx_engine::{ShardEngine, Venue};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::MerkleTree;
-use qcx_protocol::message::{Lookup, RefusalCause};
+use qcx_protocol::message::{FeedRange, Lookup, MAX_FEED_RANGES, RefusalCause};
 use qcx_protocol::{
     Committee, Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp,
 };
@@ -243,12 +243,14 @@ impl GroupState {
             }
             Lookup::MarketFeed { shard, first_index } => (shard, None, first_index),
             Lookup::Outcome { .. } => return false,
+            Lookup::Feeds(ref ranges) => return ranges.is_empty(),
         };
         self.find_engine(shard).is_some_and(|engine| first_index > engine.get_feed_index(account))
     }
 
-    /// Checks that the key that `lookup` names may currently read what it asks for.
-    pub fn authorize_lookup(&self, lookup: &Lookup) -> Result<(), RefusalCause> {
+    /// Checks that the key that `lookup` names may currently read what it asks for. Feed ranges
+    /// are reduced to the readable updates that exist.
+    pub fn authorize_lookup(&self, lookup: &mut Lookup) -> Result<(), RefusalCause> {
         let find_engine = |shard| self.find_engine(shard).ok_or(RefusalCause::UnknownShard);
         let is_authorized = match *lookup {
             Lookup::Outcome { shard, account, key, authorizer, .. } => {
@@ -258,6 +260,17 @@ impl GroupState {
                 find_engine(shard)?.can_read(account, &key)
             }
             Lookup::MarketFeed { shard, .. } => find_engine(shard).map(|_| true)?,
+            Lookup::Feeds(ref mut ranges) => {
+                ranges.truncate(MAX_FEED_RANGES);
+                ranges.retain_mut(|FeedRange { shard, reader, first_index, last_index }| {
+                    let Ok(engine) = find_engine(*shard) else { return false };
+                    let account = reader.map(|reader| reader.account);
+                    *last_index = engine.get_feed_index(account).min(*last_index);
+                    (*first_index).max(1) <= *last_index
+                        && reader.is_none_or(|reader| engine.can_read(reader.account, &reader.key))
+                });
+                true
+            }
         };
         is_authorized.then_some(()).ok_or(RefusalCause::Unauthorized)
     }

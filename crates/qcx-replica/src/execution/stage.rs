@@ -347,8 +347,8 @@ impl Execution {
         }
     }
 
-    fn forward_lookup(&self, caller: Caller, lookup: Lookup, outbox: &mut Outbox) {
-        if let Err(cause) = self.state.authorize_lookup(&lookup) {
+    fn forward_lookup(&self, caller: Caller, mut lookup: Lookup, outbox: &mut Outbox) {
+        if let Err(cause) = self.state.authorize_lookup(&mut lookup) {
             return caller.refuse_call(cause, outbox);
         }
         let (Caller { connection, call }, executed_height) = (caller, self.state.height());

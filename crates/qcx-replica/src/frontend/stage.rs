@@ -24,6 +24,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::collections::BTreeMap;
 
+/// Under `call_limit`, this many ranges of a lookup count as one more call.
+const FEED_RANGES_PER_CALL: usize = 4;
+
 pub struct Frontend {
     context: FrontendContext,
     config: FrontendConfig,
@@ -261,6 +264,16 @@ impl Frontend {
                 self.route_call(connection, *shard, Some(key), now)
             }
             Lookup::MarketFeed { shard, .. } => self.route_call(connection, *shard, None, now),
+            Lookup::Feeds(ranges) => {
+                let shard = ranges.first().ok_or(RefusalCause::UnknownShard)?.shard;
+                let group = self.route_call(connection, shard, None, now)?;
+                let is_logged_in = (ranges.iter().filter_map(|range| range.reader))
+                    .all(|reader| self.sessions.is_logged_in(connection, &reader.key));
+                let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
+                let bucket = &mut session.ok_or(RefusalCause::Unauthorized)?.call_bucket;
+                bucket.consume_tokens((ranges.len() / FEED_RANGES_PER_CALL) as _);
+                Ok(group)
+            }
         }
     }
 

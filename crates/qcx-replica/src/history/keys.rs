@@ -31,49 +31,63 @@ enum LeafPrefix {
     Market { shard: ShardId, feed_index: u64 },
 }
 
-/// Decodes like `Leaf`, but stops before any record.
-#[derive(Deserialize, PartialEq)]
-enum LeafOwner {
+/// Decodes like `Leaf`, but stops before the feed index.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+pub enum LeafOwner {
     Account(ShardId, AccountId),
     Market(ShardId),
 }
 
+impl LeafOwner {
+    pub fn from_leaf(leaf: &[u8]) -> Option<Self> {
+        postcard::from_bytes(leaf).ok()
+    }
+}
+
 impl IndexKey {
-    /// Decodes the records of a certified `leaf` only if it belongs to this key's feed.
-    pub fn is_in_leaf(self, leaf: &[u8]) -> bool {
-        let owner = match self {
+    pub fn owner(self) -> LeafOwner {
+        match self {
             Self::Outcome { shard, account, .. }
             | Self::Feed { shard, account: Some(account), .. } => {
                 LeafOwner::Account(shard, account)
             }
             Self::Feed { shard, account: None, .. } => LeafOwner::Market(shard),
-        };
-        let mut is_match = false;
-        if postcard::from_bytes(leaf) == Ok(owner) {
-            visit_leaf_keys(leaf, |key| is_match |= key == self);
         }
+    }
+
+    /// `leaf` must be certified.
+    pub fn is_in_leaf(self, leaf: &[u8]) -> bool {
+        let mut is_match = false;
+        visit_leaf_keys(leaf, |key| is_match |= key == self);
         is_match
     }
 
-    /// Returns the key of the first leaf that `lookup` asks for.
-    pub fn from_lookup(lookup: &Lookup) -> Self {
-        match *lookup {
+    /// Returns the first key and the last feed index of each range that `lookup` asks for.
+    pub fn list_ranges(lookup: &Lookup) -> Vec<(Self, u64)> {
+        let create_key =
+            |shard, account, index: u64| Self::Feed { shard, account, index: index.max(1) };
+        let key = match *lookup {
             Lookup::Outcome { shard, account, authorizer, number, .. } => {
                 Self::Outcome { shard, account, authorizer, number }
             }
             Lookup::AccountFeed { shard, account, first_index, .. } => {
-                Self::Feed { shard, account: Some(account), index: first_index.max(1) }
+                create_key(shard, Some(account), first_index)
             }
-            Lookup::MarketFeed { shard, first_index } => {
-                Self::Feed { shard, account: None, index: first_index.max(1) }
+            Lookup::MarketFeed { shard, first_index } => create_key(shard, None, first_index),
+            Lookup::Feeds(ref ranges) => {
+                return Vec::from_iter(ranges.iter().map(|range| {
+                    let account = range.reader.map(|reader| reader.account);
+                    (create_key(range.shard, account, range.first_index), range.last_index)
+                }));
             }
-        }
+        };
+        vec![(key, u64::MAX)]
     }
 
-    /// Returns the key of the feed's next update.
-    pub fn get_successor(self) -> Option<Self> {
+    /// Returns the key of the feed's next update, up to `last_index`.
+    pub fn get_successor(self, last_index: u64) -> Option<Self> {
         let Self::Feed { shard, account, index } = self else { return None };
-        Some(Self::Feed { shard, account, index: index.checked_add(1)? })
+        (index < last_index).then(|| Self::Feed { shard, account, index: index + 1 })
     }
 
     /// A collision costs one extra read, because lookups compare the keys in the batch.

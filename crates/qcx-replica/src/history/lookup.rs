@@ -1,15 +1,21 @@
 //! One search of history, in steps of bounded work.
+//!
+//! The feeds of a search share one ascending pass, so each batch is read and proven once.
 
-use super::keys::IndexKey;
+use super::keys::{IndexKey, LeafOwner};
 use super::store::BatchStore;
+use foldhash::HashMap;
 use qcx_protocol::message::{
     Lookup, MAX_LOOKUP_REPLY_BATCHES, MAX_LOOKUP_REPLY_LEAF_BYTES, ProvenLeaf, ProvenLeaves,
 };
 use qcx_protocol::{Digest, Height};
+use std::collections::BTreeSet;
 use std::io;
 
 /// Work is counted in leaves that are decoded and hashed. A disk read costs as much as this many.
 pub const READ_COST: usize = 100;
+/// Reading the next batch is faster than searching the index for this many keys.
+const MIN_TARGETS_PER_SCAN: usize = 4;
 
 pub enum Progress {
     /// Another step can run now.
@@ -21,14 +27,28 @@ pub enum Progress {
     Unavailable,
 }
 
-/// Looks for the first key from the newest heights down, and for a feed's later keys upwards.
-pub struct Search {
-    /// `None` once the reply is complete.
-    key: Option<IndexKey>,
+/// Its first key is sought from the newest heights down, and a feed's later keys upwards.
+struct Target {
+    key: IndexKey,
+    last_index: u64,
+    is_descending: bool,
     /// The height that selects the next index run.
     cursor: Height,
     /// Heights that may hold `key` and have not been read.
     candidates: Vec<Height>,
+}
+
+#[derive(Default)]
+pub struct Search {
+    executed_height: Height,
+    /// The incomplete targets. Each is also in `unlocated` or `located`.
+    targets: HashMap<LeafOwner, Target>,
+    /// The targets without candidates.
+    unlocated: BTreeSet<LeafOwner>,
+    /// The other targets, by their last candidate.
+    located: BTreeSet<(Height, LeafOwner)>,
+    /// The height after the last read, if that read found a leaf.
+    scan_height: Option<Height>,
     has_skipped_gap: bool,
     batches: Vec<ProvenLeaves>,
     reply_bytes: usize,
@@ -36,14 +56,42 @@ pub struct Search {
 
 impl Search {
     pub fn new(lookup: &Lookup, executed_height: Height) -> Self {
-        Self {
-            key: Some(IndexKey::from_lookup(lookup)),
-            cursor: executed_height,
-            candidates: Vec::new(),
-            has_skipped_gap: false,
-            batches: Vec::new(),
-            reply_bytes: 0,
+        let mut search = Self { executed_height, ..Self::default() };
+        for (key, last_index) in IndexKey::list_ranges(lookup) {
+            let (cursor, candidates) = (executed_height, Vec::new());
+            search.insert_target(Target {
+                key,
+                last_index,
+                is_descending: true,
+                cursor,
+                candidates,
+            });
         }
+        search
+    }
+
+    pub fn target_count(&self) -> usize {
+        self.targets.len()
+    }
+
+    /// Drops a target for which all heights are ruled out.
+    fn insert_target(&mut self, target: Target) {
+        let owner = target.key.owner();
+        match target.candidates.last() {
+            Some(&height) => self.located.insert((height, owner)),
+            None if target.cursor == 0 => return,
+            None => self.unlocated.insert(owner),
+        };
+        self.targets.insert(owner, target);
+    }
+
+    fn remove_target(&mut self, owner: LeafOwner) -> Target {
+        let target = self.targets.remove(&owner).expect("the owner has a target");
+        match target.candidates.last() {
+            Some(&height) => self.located.remove(&(height, owner)),
+            None => self.unlocated.remove(&owner),
+        };
+        target
     }
 
     /// Reads one index run or one batch, and adds the work to `cost`. Heights above
@@ -54,27 +102,36 @@ impl Search {
         certified_height: Height,
         cost: &mut usize,
     ) -> Progress {
-        let Some(key) = self.key else { return self.finish_search() };
-        if self.batches.is_empty() && self.cursor > certified_height {
+        if self.executed_height > certified_height {
             return Progress::Blocked;
         }
-        *cost += READ_COST;
-        let result = match self.candidates.last() {
-            Some(&height) => self.read_candidate(store, height, cost),
-            None if self.cursor == 0 => return self.finish_search(),
-            None => self.search_index(store, key),
+        if self.reply_bytes >= MAX_LOOKUP_REPLY_LEAF_BYTES
+            || self.batches.len() == MAX_LOOKUP_REPLY_BATCHES
+        {
+            return self.finish_search();
+        }
+        let scan_height = self.scan_height.take().filter(|&height| {
+            height <= certified_height && self.unlocated.len() >= MIN_TARGETS_PER_SCAN
+        });
+        let result = match (scan_height, self.unlocated.first(), self.located.first()) {
+            (Some(height), ..) | (None, None, Some(&(height, _))) => {
+                self.read_batch(store, height, cost).map(|()| self.remove_candidate(height))
+            }
+            (None, Some(&owner), _) => self.search_index(store, owner),
+            (None, None, None) => return self.finish_search(),
         };
+        *cost += READ_COST;
         match result {
             Ok(()) => Progress::Running,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Progress::Blocked,
             Err(error) => {
-                tracing::warn!(%error, ?key, "history lookup failed");
+                tracing::warn!(%error, "history lookup failed");
                 self.abort_search()
             }
         }
     }
 
-    /// Returns the prefix of a feed that has been found, or `Unavailable`.
+    /// Returns the prefixes of the feeds that have been found, or `Unavailable`.
     pub fn abort_search(&mut self) -> Progress {
         self.has_skipped_gap = true;
         self.finish_search()
@@ -87,34 +144,34 @@ impl Search {
         Progress::Finished(std::mem::take(&mut self.batches))
     }
 
-    fn search_index(&mut self, store: &mut BatchStore, key: IndexKey) -> io::Result<()> {
-        let is_descending = self.batches.is_empty();
-        match store.index.search_key(key.compute_hash(), self.cursor)? {
+    fn search_index(&mut self, store: &mut BatchStore, owner: LeafOwner) -> io::Result<()> {
+        let Target { key, cursor, is_descending, .. } = self.targets[&owner];
+        let result = store.index.search_key(key.compute_hash(), cursor)?;
+        let mut target = self.remove_target(owner);
+        match result {
             Some(result) => {
                 let heights = result.searched_heights;
-                self.cursor = if is_descending { heights.start - 1 } else { heights.end };
-                self.candidates = result.candidates;
+                target.cursor = if is_descending { heights.start - 1 } else { heights.end };
+                target.candidates = result.candidates;
             }
             None if is_descending => {
-                let older_range =
-                    store.index.indexed_heights().overlapping(0..self.cursor).next_back();
-                self.cursor = older_range.map_or(0, |heights| heights.end.min(self.cursor) - 1);
+                let older_range = store.index.indexed_heights().overlapping(0..cursor).next_back();
+                target.cursor = older_range.map_or(0, |heights| heights.end.min(cursor) - 1);
                 self.has_skipped_gap = true;
             }
-            None => self.key = None,
+            None => target.cursor = 0,
         }
+        self.insert_target(target);
         Ok(())
     }
 
-    fn read_candidate(
+    fn read_batch(
         &mut self,
         store: &mut BatchStore,
         height: Height,
         cost: &mut usize,
     ) -> io::Result<()> {
-        let cached = store.read_results(height)?;
-        self.candidates.pop();
-        let Some(cached) = cached else {
+        let Some(cached) = store.read_results(height)? else {
             self.has_skipped_gap = true;
             return Ok(());
         };
@@ -122,22 +179,48 @@ impl Search {
         *cost += results.leaves.len();
         let mut leaves = Vec::new();
         for (leaf_index, bytes) in (0..).zip(&results.leaves) {
-            let Some(key) = self.key else { break };
-            if key.is_in_leaf(bytes) {
+            if self.reply_bytes < MAX_LOOKUP_REPLY_LEAF_BYTES && self.advance_target(bytes, height)
+            {
                 let proof = cached.prove_leaf(leaf_index);
                 self.reply_bytes += bytes.len() + proof.siblings.len() * size_of::<Digest>();
                 // A copy, because a slice would keep the whole batch in memory.
                 leaves.push(ProvenLeaf { bytes: bytes.to_vec().into(), proof });
-                self.key =
-                    key.get_successor().filter(|_| self.reply_bytes < MAX_LOOKUP_REPLY_LEAF_BYTES);
             }
         }
         if !leaves.is_empty() {
             self.batches.push(ProvenLeaves { header: results.certificate.clone(), leaves });
-            self.key = self.key.filter(|_| self.batches.len() < MAX_LOOKUP_REPLY_BATCHES);
-            self.candidates.clear();
-            self.cursor = height;
+            self.scan_height = Some(height + 1);
         }
         Ok(())
+    }
+
+    fn remove_candidate(&mut self, height: Height) {
+        while let Some(&(_, owner)) = self.located.first().filter(|first| first.0 == height) {
+            let mut target = self.remove_target(owner);
+            target.candidates.pop();
+            self.insert_target(target);
+        }
+    }
+
+    /// Returns whether `leaf` holds the key of a target.
+    fn advance_target(&mut self, leaf: &[u8], height: Height) -> bool {
+        let target = LeafOwner::from_leaf(leaf).and_then(|owner| self.targets.get(&owner));
+        let Some(&Target { key, last_index, .. }) =
+            target.filter(|target| target.key.is_in_leaf(leaf))
+        else {
+            return false;
+        };
+        self.remove_target(key.owner());
+        if let Some(key) = key.get_successor(last_index) {
+            let (cursor, candidates) = (height, Vec::new());
+            self.insert_target(Target {
+                key,
+                last_index,
+                is_descending: false,
+                cursor,
+                candidates,
+            });
+        }
+        true
     }
 }

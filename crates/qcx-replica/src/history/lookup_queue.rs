@@ -8,6 +8,7 @@ use qcx_protocol::{Height, Timestamp};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+/// For both limits, a lookup counts once for each of its feeds.
 const MAX_LOOKUP_COUNT: usize = 65_536;
 const MAX_LOOKUPS_PER_CONNECTION: usize = 4096;
 /// Connections whose first lookup is in progress. Each may hold a partial reply in memory.
@@ -21,13 +22,20 @@ const RUNNING_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 struct QueuedLookup {
     call: CallId,
     search: Search,
+    weight: usize,
     expires_at: Timestamp,
+}
+
+#[derive(Default)]
+struct ConnectionQueue {
+    lookups: VecDeque<QueuedLookup>,
+    total_weight: usize,
 }
 
 #[derive(Default)]
 pub struct LookupQueue {
     /// No queue is empty.
-    queues: BTreeMap<ConnectionId, VecDeque<QueuedLookup>>,
+    queues: BTreeMap<ConnectionId, ConnectionQueue>,
     /// The keys of `queues`. The first `MAX_ACTIVE_CONNECTION_COUNT` are active.
     schedule: VecDeque<ConnectionId>,
     lookup_count: usize,
@@ -46,19 +54,22 @@ impl LookupQueue {
         now: Timestamp,
         outbox: &mut Outbox,
     ) {
-        let queued_count = self.queues.get(&connection).map_or(0, VecDeque::len);
+        let queued_count = self.queues.get(&connection).map_or(0, |queue| queue.total_weight);
+        let weight = search.target_count().max(1);
         // The limit shrinks as the queue fills, so a few connections cannot exclude the others.
         let limit = MAX_LOOKUPS_PER_CONNECTION.min((MAX_LOOKUP_COUNT - self.lookup_count) / 4);
-        if queued_count >= limit {
+        if queued_count + weight > limit {
             let refusal = NodeMessage::CallRefused { call, cause: RefusalCause::Overloaded };
             return outbox.push(Effect::SendToClient(connection, refusal));
         }
         if queued_count == 0 {
             self.schedule.push_back(connection);
         }
-        let lookup = QueuedLookup { call, search, expires_at: now + LOOKUP_TIMEOUT };
-        self.queues.entry(connection).or_default().push_back(lookup);
-        self.lookup_count += 1;
+        let lookup = QueuedLookup { call, search, weight, expires_at: now + LOOKUP_TIMEOUT };
+        let queue = self.queues.entry(connection).or_default();
+        queue.lookups.push_back(lookup);
+        queue.total_weight += weight;
+        self.lookup_count += weight;
     }
 
     /// Returns when to call it again.
@@ -73,7 +84,7 @@ impl LookupQueue {
         while cost < MAX_COST_PER_POLL {
             let active_count = self.schedule.len().min(MAX_ACTIVE_CONNECTION_COUNT);
             let connection = self.schedule.pop_front()?;
-            let lookup = &mut self.queues.get_mut(&connection).expect("it is scheduled")[0];
+            let lookup = &mut self.queues.get_mut(&connection).expect("it is scheduled").lookups[0];
             let (call, search) = (lookup.call, &mut lookup.search);
             let progress = if now < lookup.expires_at {
                 search.run_step(store, certified_height, &mut cost)
@@ -103,9 +114,10 @@ impl LookupQueue {
 
     fn remove_first_lookup(&mut self, connection: ConnectionId) {
         let queue = self.queues.get_mut(&connection).expect("it was scheduled");
-        queue.pop_front();
-        self.lookup_count -= 1;
-        if queue.is_empty() {
+        let weight = queue.lookups.pop_front().map_or(0, |lookup| lookup.weight);
+        queue.total_weight -= weight;
+        self.lookup_count -= weight;
+        if queue.lookups.is_empty() {
             self.queues.remove(&connection);
         } else {
             self.schedule.push_back(connection);

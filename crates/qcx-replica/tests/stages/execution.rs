@@ -280,6 +280,19 @@ fn lookup_needs_a_key_that_may_read_the_account() {
         }
         assert_eq!(take_replies(&mut harness), [expected, expected, Ok(1)]);
     }
+    let key = derive_account_key(1).public_key();
+    let create_range = |shard, account, last_index| {
+        let reader = Some(message::FeedReader { account: AccountId(account), key });
+        message::FeedRange { shard: ShardId(shard), reader, first_index: 1, last_index }
+    };
+    let lookup =
+        Lookup::Feeds(vec![create_range(0, 2, 9), create_range(0, 1, 9), create_range(1, 1, 9)]);
+    harness.handle_input(0, ExecutionInput::Lookup { connection, call: 1, lookup });
+    assert!(harness.replicas[0].effects.iter().any(|effect| matches!(
+        effect,
+        Effect::Deliver(_, ReplicaInput::History(HistoryInput::Lookup { lookup, .. }))
+            if *lookup == Lookup::Feeds(vec![create_range(0, 1, 1)])
+    )));
     let lookup = Lookup::MarketFeed { shard, first_index: 2 };
     harness.handle_input(0, ExecutionInput::Lookup { connection, call: 1, lookup });
     assert!(harness.replicas[0].effects.iter().any(|effect| matches!(

@@ -1,8 +1,8 @@
 use crate::chain::{CONTEXTS, Chain, GROUP, SHARD, sign_by_quorum};
 use crate::driver::{Driver, TICK};
 use qcx_protocol::event::Authorizer;
-use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
-use qcx_protocol::outcome::Leaf;
+use qcx_protocol::message::{FeedRange, FeedReader, Lookup, NodeMessage, RefusalCause};
+use qcx_protocol::outcome::{AccountUpdate, Leaf};
 use qcx_protocol::*;
 use qcx_replica::execution::{CertifiedBatch, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
@@ -374,4 +374,46 @@ fn replayed_blocks_have_their_verdicts_and_a_peer_receives_their_certificates() 
     }
     assert_eq!(verdicts, [Some(true), Some(false)]);
     assert_eq!(certificates, [chain.batches[1].certificate.clone()]);
+}
+
+#[test]
+fn feeds_of_one_lookup_share_their_batches() {
+    // Account `n` has an update in every `n`th batch.
+    let create_leaf = |account: u64, height: Height| {
+        let (account, feed_index) = (AccountId(account), Some(height / account));
+        Leaf::Account(AccountUpdate { shard: SHARD, account, feed_index, records: Vec::new() })
+    };
+    let list_accounts =
+        |height: Height| (1..=40).filter(move |&account| height.is_multiple_of(account));
+    let mut batches = BATCHES.clone();
+    for (batch, height) in batches.iter_mut().zip(1..) {
+        let leaves = list_accounts(height).map(|account| create_leaf(account, height));
+        batch.leaves = leaves.map(|leaf| codec::encode(&leaf).into()).collect();
+    }
+    let mut history = open_history(&MemoryDisk::new());
+    append_batches(&mut history, &batches);
+    let ranges = (2..=40).map(|account| FeedRange {
+        shard: SHARD,
+        reader: Some(FeedReader { account: AccountId(account), key: KEY }),
+        first_index: 3,
+        last_index: 20,
+    });
+    send_lookup(&mut history, 0, Lookup::Feeds(ranges.collect()));
+    let reply = history.advance_time(SECOND).into_iter().find_map(|effect| match effect {
+        Effect::SendToClient(_, NodeMessage::LookupReply { batches, .. }) => Some(batches),
+        _ => None,
+    });
+    let actual = reply.unwrap().into_iter().map(|batch| {
+        let leaves = batch.leaves.iter().map(|leaf| codec::decode::<Leaf>(&leaf.bytes).unwrap());
+        (batch.header.header.height, Vec::from_iter(leaves))
+    });
+    let expected = (1..=HEIGHT).map(|height| {
+        let accounts = list_accounts(height)
+            .filter(|&account| account > 1 && (3..=20).contains(&(height / account)));
+        (height, Vec::from_iter(accounts.map(|account| create_leaf(account, height))))
+    });
+    assert_eq!(
+        Vec::from_iter(actual),
+        Vec::from_iter(expected.filter(|(_, leaves)| !leaves.is_empty()))
+    );
 }
