@@ -141,7 +141,27 @@ class LookupMarketFeed:
     first_index: U64
 
 
-Lookup: TypeAlias = LookupOutcome | LookupAccountFeed | LookupMarketFeed
+@dataclass(frozen=True, slots=True)
+class LookupFeeds:
+    tag: ClassVar[str] = "Feeds"
+    value: tuple[FeedRange, ...]
+
+
+Lookup: TypeAlias = LookupOutcome | LookupAccountFeed | LookupMarketFeed | LookupFeeds
+
+
+@dataclass(frozen=True, slots=True)
+class FeedRange:
+    shard: ShardId
+    reader: FeedReader | None
+    first_index: U64
+    last_index: U64
+
+
+@dataclass(frozen=True, slots=True)
+class FeedReader:
+    account: AccountId
+    key: PublicKey
 
 
 @dataclass(frozen=True, slots=True)
