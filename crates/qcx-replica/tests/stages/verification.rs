@@ -130,7 +130,7 @@ fn a_header_replaces_verification_only_if_two_operators_declare_all_requests_val
         harness.send_headers(3, 0, vec![signed]);
         harness.execute_block(&[0], &create_block(1, requests.clone()));
         let status = harness.replicas[0].stage.get_status();
-        let event_count = requests[0].events.len() * (6 - forged_count);
+        let event_count = requests[0].event_count() * (6 - forged_count);
         assert_eq!(status.late_verification_count, expected_late_count);
         assert_eq!(status.executed_event_count, event_count as u64);
     }
