@@ -230,3 +230,18 @@ fn index_searches_a_listed_run() {
     });
     assert_eq!((index.indexed_heights().first(), index.run_count()), (Some(&(1..4)), 3));
 }
+
+#[test]
+fn objects_that_were_temporarily_missing_are_found_by_the_next_start() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..21);
+    let mut history = start_archive(&local, &directory, 0);
+    wait_until(|| count_local_segments(&local) == 1);
+    let [mounted_path, unmounted_path] = ["group", "other"].map(|name| directory.path().join(name));
+    std::fs::rename(&mounted_path, &unmounted_path).unwrap();
+    wait_until(|| matches!(history.read_record(5), Ok(None)));
+    drop(history);
+    drop(start_archive(&local, &directory, 0));
+    std::fs::rename(unmounted_path, mounted_path).unwrap();
+    assert_readable(&mut start_archive(&local, &directory, 0), 1..21);
+}

@@ -2,11 +2,14 @@
 
 use crate::config::{ClientSection, read_token_file};
 use crate::error::{ApiResult, ErrorCode};
+use crate::orders::Command;
+use crate::rate_limiter::RateLimiter;
 use qcx_config::{ConfigError, KeyFile};
 use qcx_protocol::{AccountId, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Instant;
 
 /// An authenticated client.
 #[derive(Debug)]
@@ -15,9 +18,27 @@ pub struct Principal {
     pub account: AccountId,
     pub is_read_only: bool,
     can_withdraw: bool,
+    request_limiter: RateLimiter,
+    cancellation_limiter: RateLimiter,
 }
 
 impl Principal {
+    pub fn admit_read(&self) -> ApiResult<()> {
+        self.request_limiter.admit_request(Instant::now())
+    }
+
+    /// A client that exceeds its limit with other requests can still lower its exposure.
+    pub fn admit_command(&self, command: &Command) -> ApiResult<()> {
+        use Command::*;
+        let limiter = match command {
+            Cancel(_) | Reduce { .. } | CancelAll { .. } | SetDeadManSwitch { .. } => {
+                &self.cancellation_limiter
+            }
+            _ => &self.request_limiter,
+        };
+        limiter.admit_request(Instant::now())
+    }
+
     pub fn check_withdrawal_permission(&self) -> ApiResult<()> {
         self.can_withdraw.then_some(()).ok_or_else(|| {
             let name = &self.name;
@@ -44,9 +65,7 @@ pub struct Clients {
 impl Clients {
     pub fn load(sections: &[ClientSection]) -> Result<Self, ConfigError> {
         let mut clients = Self { principals: HashMap::new(), account_keys: BTreeMap::new() };
-        for ClientSection { name, account, key_file, token_file, read_only, can_withdraw } in
-            sections
-        {
+        for section @ ClientSection { name, account, key_file, token_file, .. } in sections {
             let key = KeyFile::load(key_file)?;
             let account_key = clients.account_keys.entry(*account).or_insert(key.to_secret_key());
             if account_key.public_key() != key.public_key() {
@@ -57,8 +76,10 @@ impl Clients {
             let principal = Principal {
                 name: name[..].into(),
                 account: *account,
-                is_read_only: *read_only,
-                can_withdraw: *can_withdraw,
+                is_read_only: section.read_only,
+                can_withdraw: section.can_withdraw,
+                request_limiter: RateLimiter::new(section.max_requests_per_second),
+                cancellation_limiter: RateLimiter::new(section.max_requests_per_second),
             };
             if let Some(other) = clients.principals.insert(hash, Arc::new(principal)) {
                 let cause = format!("clients {:?} and {name:?} have the same token", other.name);

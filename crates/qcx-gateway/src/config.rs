@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -61,6 +62,15 @@ pub struct ClientSection {
     /// Permits withdrawals and transfers.
     #[serde(default)]
     pub can_withdraw: bool,
+    /// Applies to cancellations, and separately to all other requests.
+    #[serde(default = "ClientSection::get_default_rate_limit")]
+    pub max_requests_per_second: NonZeroU32,
+}
+
+impl ClientSection {
+    pub fn get_default_rate_limit() -> NonZeroU32 {
+        const { NonZeroU32::new(50_000).unwrap() }
+    }
 }
 
 impl Default for GatewayConfig {

@@ -38,6 +38,11 @@ pub enum StoreError {
     Decode(#[from] qcx_protocol::codec::DecodeError),
     #[error("it has another format version, or belongs to a venue with another genesis file")]
     WrongIdentity,
+    #[error(
+        "log records {first} to {last} are lost, so a repeated client_order_id could execute again; \
+         once no client will repeat a request, move the directory away and restart"
+    )]
+    LostRecords { first: u64, last: u64 },
     #[error("a referenced record is missing")]
     MissingRecord,
     #[error("an update of an account's feed was applied partly")]

@@ -14,6 +14,7 @@ mod http;
 mod listener;
 mod market_data;
 mod orders;
+mod rate_limiter;
 mod values;
 
 pub use config::{

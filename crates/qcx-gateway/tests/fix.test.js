@@ -246,3 +246,22 @@ test("a bad Logon or malformed message leaves the session usable", async (contex
     assert.match(await readText(socket), expected);
   }
 });
+
+test("a corrupt order or an impossible time neither executes nor ends the session", async (context) => {
+  const venue = await Venue.start(context);
+  const logon = encodeFixMessage("A", `34=1|98=0|108=30|141=Y|554=${venue.getToken(SELLER)}`);
+  const encodeOrder = (fields) => encodeFixMessage("D", `34=2|11=a|${ASK}|44=100|${fields}`);
+  for (const [order, expected] of [
+    [encodeOrder("38=1").replace("38=1", "38=9"), /35=5.*CheckSum\(10\)/],
+    [encodeOrder("38=1|38=9"), /35=3.*371=38/],
+    [encodeOrder("38=1|59=6|126=22000230-00:00:00"), /35=5.*tag 126/],
+    [encodeOrder("38=1|43=Y|122=20260101-24:00:00"), /35=5.*tag 122/],
+  ]) {
+    await context.test(`${expected}`, async () => {
+      const socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");
+      socket.write(logon + order + encodeFixMessage("5", "34=3"));
+      assert.match(await readText(socket), expected);
+    });
+  }
+  assert.deepEqual((await venue.sendRequest(SELLER, "GET", "orders")).orders, []);
+});

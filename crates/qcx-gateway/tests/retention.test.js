@@ -24,6 +24,11 @@ test("a pruned request is refused, and its open order and receipt remain", async
   await waitUntil(
     async () => (await venue.sendRequest(BUYER, "GET", `orders/${order.order_id}`)).error,
   );
+  for (const method of ["GET", "DELETE"]) {
+    const sendRequest = (id) => venue.sendRequest(BUYER, method, `orders/${id}`);
+    assertIncludes(await sendRequest(order.order_id), { error: { code: "expired" } });
+    assertIncludes(await sendRequest(`${order.order_id}0`), { error: { code: "unknown_order" } });
+  }
   assertIncludes(await venue.sendRequest(BUYER, "GET", "orders/client:bid"), {
     error: { code: "expired", receipt_id },
   });

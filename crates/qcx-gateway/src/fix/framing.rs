@@ -28,13 +28,26 @@ pub fn find_message_size(buffer: &[u8]) -> Result<Option<usize>, String> {
     let body_end = PREFIX.len() + digits.len() + 1 + body_length;
     match buffer.get(body_end - 1..body_end + TRAILER_SIZE) {
         None => Ok(None),
-        Some([SEPARATOR, b'1', b'0', b'=', .., SEPARATOR]) => Ok(Some(body_end + TRAILER_SIZE)),
+        Some([SEPARATOR, b'1', b'0', b'=', checksum @ .., SEPARATOR]) => {
+            // The engine does not verify the checksum.
+            let expected = buffer[..body_end].iter().copied().fold(0, u8::wrapping_add);
+            if parse_digits(checksum) != Some(expected.into()) {
+                return Err(format!("CheckSum(10) is wrong; expected {expected:03}"));
+            }
+            Ok(Some(body_end + TRAILER_SIZE))
+        }
         Some(_) => Err(format!("CheckSum(10) does not follow BodyLength(9) {body_length}")),
     }
 }
 
-/// The engine panics on an empty integer and on a wrong XmlDataLen, and does not range-check its
-/// session integers.
+/// The engine checks the fraction of a second itself, and cannot represent a leap second.
+fn is_valid_time(value: &[u8]) -> bool {
+    let seconds = value.split(|&byte| byte == b'.').next().unwrap_or_default();
+    !seconds.ends_with(b"60") && jiff::civil::DateTime::strptime("%Y%m%d-%H:%M:%S", seconds).is_ok()
+}
+
+/// The engine panics on an empty integer, a wrong XmlDataLen and a time that does not exist, and
+/// does not range-check its session integers.
 pub fn check_fields(message: &[u8]) -> Result<(), String> {
     for field in message[..message.len() - 1].split(|&byte| byte == SEPARATOR) {
         let mut parts = field.splitn(2, |&byte| byte == b'=');
@@ -50,6 +63,9 @@ pub fn check_fields(message: &[u8]) -> Result<(), String> {
                 if parse_digits(value).is_none() =>
             {
                 "is not a number of 1 to 9 digits"
+            }
+            SENDING_TIME | ORIG_SENDING_TIME | EXPIRE_TIME if !is_valid_time(value) => {
+                "is not a valid time of the form YYYYMMDD-HH:MM:SS"
             }
             _ => continue,
         };
@@ -68,7 +84,7 @@ mod tests {
 
     #[test]
     fn message_is_found_only_when_complete() {
-        let bytes = encode_text("8=FIX.4.4|9=0005|35=0|10=163|8=FIX");
+        let bytes = encode_text("8=FIX.4.4|9=0005|35=0|10=051|8=FIX");
         let size = bytes.len() - "8=FIX".len();
         for length in 0..=bytes.len() {
             assert_eq!(find_message_size(&bytes[..length]), Ok((length >= size).then_some(size)));
@@ -90,9 +106,13 @@ mod tests {
                 "{text}"
             );
         }
-        for (text, expected) in
-            [("34=|", "no value"), ("=1|", "numeric"), ("0212=9|", "212"), ("108=-1|", "3600")]
-        {
+        for (text, expected) in [
+            ("34=|", "no value"),
+            ("=1|", "numeric"),
+            ("0212=9|", "212"),
+            ("108=-1|", "3600"),
+            ("52=20261231-23:59:60.000|", "valid time"),
+        ] {
             assert!(check_fields(&encode_text(text)).unwrap_err().contains(expected), "{text}");
         }
     }

@@ -105,6 +105,7 @@ fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
         (_, Some(InsufficientEscrow | TooManyOpenOrders)) => (3, OTHER_REASON),
         (_, Some(UnknownTarget)) if has_order => (5, 0),
         (ErrorCode::UnknownOrder, _) | (_, Some(UnknownTarget)) => (5, 1),
+        (ErrorCode::Expired, _) if !error.duplicate => (6, 0),
         (ErrorCode::ClientOrderIdConflict | ErrorCode::Expired, _) => (6, 6),
         _ => (OTHER_REASON, OTHER_REASON),
     }
@@ -264,7 +265,7 @@ pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderSt
         // An earlier attempt may have executed, so this must not be an OrderCancelReject.
         (Replace, Err((Unavailable, error))) => return create_business_reject("G", echo, error),
         (MassCancel, Err((Unknown, error))) => return create_business_reject("q", echo, error),
-        (Status, Err((Unavailable | Forbidden, error))) => {
+        (Status, Err((Unavailable | Forbidden | Overloaded, error))) => {
             return create_business_reject("H", echo, error);
         }
         // OrdStatus Rejected would deny the fills of the pruned order.

@@ -4,7 +4,7 @@ use super::tags::*;
 use crate::orders::{Command, OrderReference, OrderTerms, OrderType, TimeInForce};
 use crate::values::Time;
 use fixer::errors::*;
-use fixer::message::{Body, Message};
+use fixer::message::Message;
 use qcx_protocol::Amount;
 use qcx_protocol::event::{SelfTradePrevention, Side};
 use std::sync::Arc;
@@ -41,7 +41,7 @@ pub enum Instruction {
     ReportStatus,
 }
 
-struct Fields<'a>(&'a Body);
+struct Fields<'a>(&'a Message);
 
 fn require_value<T>(tag: Tag, value: Option<T>) -> DecodeResult<T> {
     Ok(value.ok_or_else(|| required_tag_missing(tag))?)
@@ -53,10 +53,13 @@ impl Fields<'_> {
         tag: Tag,
         parse: impl FnOnce(&str) -> Option<T>,
     ) -> DecodeResult<Option<T>> {
-        if !self.0.has(tag) {
-            return Ok(None);
+        // Without a data dictionary, the engine accepts a repeated tag and returns one of its values.
+        match self.0.fields.iter().filter(|field| field.tag == tag).count() {
+            0 => return Ok(None),
+            1 => {}
+            _ => return Err(tag_appears_more_than_once(tag).into()),
         }
-        let value = str::from_utf8(self.0.get_bytes(tag)?).ok().and_then(parse);
+        let value = str::from_utf8(self.0.body.get_bytes(tag)?).ok().and_then(parse);
         Ok(Some(value.ok_or_else(|| value_is_incorrect(tag))?))
     }
 
@@ -77,7 +80,7 @@ impl Fields<'_> {
     }
 
     fn refuse_tags(&self, tags: &[Tag]) -> DecodeResult<()> {
-        let found = tags.iter().find(|&&tag| self.0.has(tag));
+        let found = tags.iter().find(|&&tag| self.0.body.has(tag));
         found.map_or(Ok(()), |&tag| Err(tag_not_defined_for_this_message_type(tag).into()))
     }
 
@@ -92,7 +95,7 @@ impl Fields<'_> {
         if post_only.is_some() && duration.is_some_and(|duration| duration != Gtc) {
             return Err(value_is_incorrect(TIME_IN_FORCE).into());
         }
-        let parse_expiry = |_: &str| Time::from_utc(self.0.get_time(EXPIRE_TIME).ok()?);
+        let parse_expiry = |_: &str| Time::from_utc(self.0.body.get_time(EXPIRE_TIME).ok()?);
         let self_trade_mode = self.find_choice(SELF_TRADE_PREVENTION, &self_trade_modes)?;
         Ok(OrderTerms {
             pair: self.get_text(SYMBOL)?,
@@ -117,7 +120,7 @@ pub fn decode_request(message: &Message) -> DecodeResult<(Echo, Instruction)> {
         b"q" => MassCancel,
         _ => return Err(unsupported_message_type().into()),
     };
-    let fields = Fields(&message.body);
+    let fields = Fields(message);
     let (side, has_symbol) = if request_type == MassCancel {
         fields.refuse_tags(&[SIDE])?;
         let has_symbol = fields.find_choice(MASS_CANCEL_REQUEST_TYPE, &[("1", true), ("7", false)]);

@@ -111,6 +111,9 @@ impl Session {
                     self.cancel_all_pairs().map(move |count| session.queue_reply(echo, count)),
                 );
             }
+            Instruction::ReportStatus if let Err(error) = self.principal.admit_read() => {
+                self.queue_reply(echo, Err(error));
+            }
             Instruction::ReportStatus => {
                 tokio::spawn(async move {
                     let (account, reference) = (session.principal.account, echo.to_reference());

@@ -152,7 +152,11 @@ impl FromRequestParts<Arc<Services>> for Authenticated {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, services: &Arc<Services>) -> ApiResult<Self> {
-        authenticate_headers(services, &parts.headers).map(Self)
+        let principal = authenticate_headers(services, &parts.headers)?;
+        if parts.method.is_safe() {
+            principal.admit_read()?;
+        }
+        Ok(Self(principal))
     }
 }
 

@@ -264,7 +264,9 @@ impl Connection {
                 return Err(ErrorCode::Overloaded.with_message(message));
             }
             Operation::Subscribe => {
-                return Ok(Step::Subscribe(principal?, self.decode_subscription(call)?));
+                let principal = principal?;
+                principal.admit_read()?;
+                return Ok(Step::Subscribe(principal, self.decode_subscription(call)?));
             }
             Operation::Unsubscribe => {
                 let Subscription { channel, pair, .. } =

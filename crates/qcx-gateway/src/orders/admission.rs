@@ -6,6 +6,7 @@ use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::{
     Binding, State, StoredRequest, describe_expired_request, describe_unknown_order,
 };
+use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, scale_step};
 use qcx_client::Client;
@@ -39,7 +40,8 @@ impl State {
     pub fn admit_request(
         &mut self,
         sdk: &Client,
-        source: Source,
+        principal: &Principal,
+        protocol: Protocol,
         Request { client_order_id, command }: Request,
     ) -> ApiResult<Admission> {
         if let Some(id) = &client_order_id {
@@ -54,6 +56,8 @@ impl State {
                 None => {}
             }
         }
+        // `Overloaded` means "not executed", so it must never be the answer to a repetition.
+        principal.admit_command(&command)?;
         if self.pending.len() >= MAX_PENDING_COUNT
             || self.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
         {
@@ -67,6 +71,7 @@ impl State {
         self.last_number = number;
         let event = Event { number, action };
         if let Some(id) = &client_order_id {
+            let source = Source { client: principal.name.clone(), protocol };
             let request =
                 StoredRequest { command, source, shard, event: event.clone(), feed_index: None };
             self.store.insert_logged(Key::Request(self.account, id), &Binding::Active(&request));
@@ -218,6 +223,9 @@ impl State {
     ) -> ApiResult<(OrderId, Order)> {
         let (id, submitted) = self.resolve_reference(reference)?;
         let Some(order) = self.find_order(id)? else {
+            if submitted.is_none() {
+                self.check_not_pruned(reference, id)?;
+            }
             return Ok((id, submitted.ok_or_else(|| describe_unknown_order(id))?));
         };
         let terms = OrderTerms {

@@ -36,6 +36,8 @@ pub enum Key<'a> {
     FixSession(AccountId, &'a str),
     /// The index of the client's last FIX message pruned.
     PrunedFixIndex(AccountId, &'a str),
+    /// The highest number of a pruned order.
+    PrunedOrderNumber(AccountId, ShardId),
     /// `FeedUpdate`.
     Update(AccountId, ReceiptId),
     /// A FIX message to a client, by an index that a sequence reset does not lower.
@@ -64,6 +66,7 @@ impl<'a> Key<'a> {
             Self::FixFeedIndex(account, client, shard) => (0x18, account, shard, 0, client),
             Self::FixSession(account, client) => (0x19, account, no_shard, 0, client),
             Self::PrunedFixIndex(account, client) => (0x1a, account, no_shard, 0, client),
+            Self::PrunedOrderNumber(account, shard) => (0x1b, account, shard, 0, ""),
             Self::Update(account, id) => (0x20, account, id.shard, id.feed_index, ""),
             Self::FixMessage(account, client, index) => (0x21, account, no_shard, index, client),
         };

@@ -178,9 +178,8 @@ impl OrderEntry {
             let message = "the gateway has restarted and does not know the filled quantity yet";
             return reply(Err(ErrorCode::Unavailable.with_message(message)));
         }
-        let source = Source { client: principal.name.clone(), protocol };
         let mut state = self.lock_state(principal.account);
-        let result = match state.admit_request(&self.sdk, source, request) {
+        let result = match state.admit_request(&self.sdk, principal, protocol, request) {
             Ok(Admission::Unsettled(submission)) => {
                 let mut new_submission = None;
                 let duplicate = submission.is_duplicate;
@@ -253,13 +252,11 @@ impl OrderEntry {
         if let Some(order) = state.find_order(id)? {
             return Ok(order);
         }
-        if let OrderReference::ClientOrderId(client_order_id) = reference {
-            state.check_not_pruned(client_order_id, id)?;
+        if submitted.is_some() {
+            return Err(writer::describe_unknown_outcome("the order has no receipt yet"));
         }
-        Err(match submitted {
-            Some(_) => writer::describe_unknown_outcome("the order has no receipt yet"),
-            None => describe_unknown_order(id),
-        })
+        state.check_not_pruned(reference, id)?;
+        Err(describe_unknown_order(id))
     }
 
     /// Call `synchronize_shard` first.

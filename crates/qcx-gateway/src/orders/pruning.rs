@@ -99,7 +99,9 @@ impl OrderEntry {
     fn prune_entry(&self, state: &mut State, key: Key, value: &[u8]) -> Result<(), StoreError> {
         match key {
             Key::Request(..) => self.prune_binding(state, key, codec::decode(value)?),
-            Key::Order(_, id) if !state.open_orders.contains_key(&id) => state.store.remove(key),
+            Key::Order(account, id) if !state.open_orders.contains_key(&id) => {
+                prune_indexed(state, key, Key::PrunedOrderNumber(account, id.shard), id.number.0)?;
+            }
             Key::Update(account, id) if self.is_reported(state, id)? => {
                 prune_indexed(state, key, Key::PrunedFeedIndex(account, id.shard), id.feed_index)?;
             }

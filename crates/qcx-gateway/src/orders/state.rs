@@ -148,7 +148,19 @@ impl State {
     }
 
     /// Fails with `Expired` if order `id`, which the store lacks, may have been pruned.
-    pub fn check_not_pruned(&mut self, client_order_id: &str, id: OrderId) -> ApiResult<()> {
+    pub fn check_not_pruned(&mut self, reference: &OrderReference, id: OrderId) -> ApiResult<()> {
+        if let OrderReference::ClientOrderId(client_order_id) = reference {
+            return self.check_request_not_pruned(client_order_id, id);
+        }
+        if self.store.get(Key::PrunedOrderNumber(self.account, id.shard))? < Some(id.number.0) {
+            return Ok(());
+        }
+        Err(ErrorCode::Expired.with_message(format!(
+            "order {id} is not open, and may have closed more than history_retention_s ago"
+        )))
+    }
+
+    fn check_request_not_pruned(&mut self, client_order_id: &str, id: OrderId) -> ApiResult<()> {
         let receipt_id =
             match self.store.get::<Binding>(Key::Request(self.account, client_order_id))? {
                 Some(Binding::Expired { receipt_id, .. }) => receipt_id,

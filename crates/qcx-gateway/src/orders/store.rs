@@ -75,8 +75,16 @@ impl Database {
             return Err(StoreError::WrongIdentity);
         }
         identity_store.insert(Key::Identity, &identity);
-        let mut stores = BTreeMap::new();
+        let (mut stores, mut last_sequence) = (BTreeMap::new(), database.read_last_log_sequence()?);
         for (sequence, record) in records {
+            // fjall treats most damage to its journal as a torn tail, and drops the later batches.
+            if *sequence > last_sequence + 1 {
+                return Err(StoreError::LostRecords {
+                    first: last_sequence + 1,
+                    last: sequence - 1,
+                });
+            }
+            last_sequence = last_sequence.max(*sequence);
             let (account, entries): LogRecord = codec::decode(record)?;
             let store = stores.entry(account).or_insert_with(|| database.create_store(account));
             if store.get(Key::LogSequence(account))? < Some(*sequence) {
@@ -232,30 +240,54 @@ impl Store {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_log_records_after_the_last_batch_are_replayed() {
-        let (directory, account) = (tempfile::tempdir().unwrap(), AccountId(7));
-        let open_store = |records: &[_]| {
-            let database = Database::open(directory.path(), Digest([0; 32]), records);
-            database.unwrap().create_store(account)
-        };
-        let log_value = |store: &mut Store, key, sequence: u64| {
-            let mut record = Vec::new();
-            store.insert_logged(key, &sequence);
-            assert!(store.take_log_record(sequence, &mut record));
-            (sequence, Bytes::from(record))
-        };
-        let keys = ["overwritten", "logged", "lost"].map(|name| Key::FixSession(account, name));
-        let mut store = open_store(&[]);
-        let first_record = log_value(&mut store, keys[0], 1);
-        store.insert(keys[0], &9u64);
+    const ACCOUNT: AccountId = AccountId(7);
+
+    fn open_store(path: &Path, records: &[(u64, Bytes)]) -> Result<Store, StoreError> {
+        Ok(Database::open(path, Digest([0; 32]), records)?.create_store(ACCOUNT))
+    }
+
+    fn log_value(store: &mut Store, key: Key, sequence: u64) -> (u64, Bytes) {
+        let mut record = Vec::new();
+        store.insert_logged(key, &sequence);
+        assert!(store.take_log_record(sequence, &mut record));
+        (sequence, Bytes::from(record))
+    }
+
+    fn commit_changes(store: &mut Store) {
         let changes = store.take_changes().unwrap();
         store.database.commit_batch(&[changes]).unwrap();
+    }
+
+    #[test]
+    fn only_log_records_after_the_last_batch_are_replayed() {
+        let directory = tempfile::tempdir().unwrap();
+        let keys = ["overwritten", "logged", "lost"].map(|name| Key::FixSession(ACCOUNT, name));
+        let mut store = open_store(directory.path(), &[]).unwrap();
+        let first_record = log_value(&mut store, keys[0], 1);
+        store.insert(keys[0], &9u64);
+        commit_changes(&mut store);
         let second_record = log_value(&mut store, keys[1], 2);
         store.insert(keys[2], &3u64);
         drop(store);
 
-        let mut store = open_store(&[first_record, second_record]);
+        let mut store = open_store(directory.path(), &[first_record, second_record]).unwrap();
         assert_eq!(keys.map(|key| store.get::<u64>(key).unwrap()), [Some(9), Some(2), None]);
+    }
+
+    #[test]
+    fn damaged_journal_is_refused_unless_the_log_has_its_records() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, key) = (directory.path(), Key::Request(ACCOUNT, "a"));
+        let mut store = open_store(path, &[]).unwrap();
+        let records = [key, Key::LastNumber(ACCOUNT)].into_iter().zip(1..);
+        let records = Vec::from_iter(records.map(|(key, index)| log_value(&mut store, key, index)));
+        commit_changes(&mut store);
+        drop(store);
+        let journal = std::fs::File::options().write(true).open(path.join("0.jnl")).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&journal, &[0], 0).unwrap();
+
+        let error = open_store(path, &records[1..]).err().expect("record 1 is lost");
+        assert!(error.to_string().contains("log records 1 to 1 are lost"), "{error}");
+        assert_eq!(open_store(path, &records).unwrap().get(key).unwrap(), Some(1u64));
     }
 }

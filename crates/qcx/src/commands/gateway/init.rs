@@ -87,6 +87,7 @@ pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Resul
             token_file,
             read_only: false,
             can_withdraw: false,
+            max_requests_per_second: ClientSection::get_default_rate_limit(),
         });
     }
     config.save(config_path)?;
