@@ -242,12 +242,21 @@ impl Markets {
         Ok(())
     }
 
-    pub fn set_rules(&mut self, pair: PairId, rules: &MarketRules) -> Result<(), RejectReason> {
+    pub fn set_rules(
+        &mut self,
+        pair: PairId,
+        rules: &MarketRules,
+        expected_rules: Option<&MarketRules>,
+    ) -> Result<(), RejectReason> {
         let market = self.find_pair(pair).ok_or(RejectReason::UnknownPair)?;
         if !rules.is_valid() {
             return Err(RejectReason::InvalidRules);
         }
-        self.catalog_mut().listings[usize::from(market)].rules = *rules;
+        let current_rules = &mut self.catalog_mut().listings[usize::from(market)].rules;
+        if expected_rules.is_some_and(|expected| expected != current_rules) {
+            return Err(RejectReason::RulesChanged);
+        }
+        *current_rules = *rules;
         Ok(())
     }
 }

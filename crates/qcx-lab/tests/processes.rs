@@ -200,6 +200,11 @@ fn group_moves_to_new_nodes_while_it_trades() {
 }
 
 #[test]
+fn single_shard_moves_to_new_nodes_while_it_trades() {
+    run_procedure("move-group --shards 3 --groups 3");
+}
+
+#[test]
 fn every_operator_is_replaced_while_the_venue_trades() {
     run_procedure("replace-operators");
 }

@@ -85,6 +85,9 @@ pub enum Action {
     SetRules {
         pair: PairId,
         rules: Box<MarketRules>,
+        /// The event is rejected unless these are the pair's rules. Whoever holds approvals chooses
+        /// when they execute, so with `None` the event can revert a later change.
+        expected_rules: Option<Box<MarketRules>>,
     },
     /// Moves the shard's accrued fees in `asset` to the request's account.
     CollectFees {

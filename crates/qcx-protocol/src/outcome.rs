@@ -181,4 +181,6 @@ pub enum RejectReason {
     FutureTransferEpoch,
     #[error("the order would fill against more than 250,000 resting orders; split it")]
     TooManyFills,
+    #[error("the pair's rules changed after this change was proposed; propose it again")]
+    RulesChanged,
 }

@@ -105,7 +105,7 @@ fn draw_approved_actions(rng: &mut ChaCha8Rng, shard: ShardId) -> Vec<Action> {
             let listing = Action::ListAsset { asset: LISTED_ASSET, name: "NEW".to_owned() };
             vec![listing, Action::ListPair { market: Box::new(market), rules }]
         }
-        _ => vec![Action::SetRules { pair: draw_pair(rng, shard), rules }],
+        _ => vec![Action::SetRules { pair: draw_pair(rng, shard), rules, expected_rules: None }],
     }
 }
 

@@ -116,9 +116,21 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             describe!("list asset {asset:?} as #{asset_id}", asset, asset_id)
         }
         Action::ListPair { ref market, ref rules } => describe_listing(formatter, market, rules),
-        Action::SetRules { pair: pair_id, ref rules } => {
-            let rules = describe_rules(rules, |price| formatter.format_price(pair_id, price));
-            describe!("set the rules of {pair}", pair).merge(": ", rules)
+        Action::SetRules { pair: pair_id, ref rules, ref expected_rules } => {
+            let format_price = |price| formatter.format_price(pair_id, price);
+            let condition = match expected_rules
+                .as_ref()
+                .map(|old| describe_rules(old, format_price))
+            {
+                Some(old) => Report::new(
+                    format!("only if they are {}", old.text),
+                    json!({"expected_rules": old.json}),
+                ),
+                None => Report::new("whatever they are by then", json!({"expected_rules": null})),
+            };
+            describe!("set the rules of {pair}", pair)
+                .merge(": ", describe_rules(rules, format_price))
+                .merge("; ", condition)
         }
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);

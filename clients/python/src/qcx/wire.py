@@ -391,6 +391,7 @@ class ActionSetRules:
     tag: ClassVar[str] = "set_rules"
     pair: PairId
     rules: MarketRules
+    expected_rules: MarketRules | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -782,6 +783,7 @@ class RejectReason(StrEnum):
     TARGET_CHANGED = "target_changed"
     FUTURE_TRANSFER_EPOCH = "future_transfer_epoch"
     TOO_MANY_FILLS = "too_many_fills"
+    RULES_CHANGED = "rules_changed"
 
 
 @dataclass(frozen=True, slots=True)

@@ -220,9 +220,10 @@ impl ShardEngine {
                 self.books.levels.add_market();
                 Ok(Outcome::Applied)
             }
-            Action::SetRules { pair, ref rules } => {
-                self.markets.set_rules(pair, rules).map(|()| Outcome::Applied)
-            }
+            Action::SetRules { pair, ref rules, ref expected_rules } => self
+                .markets
+                .set_rules(pair, rules, expected_rules.as_deref())
+                .map(|()| Outcome::Applied),
         }
     }
 }

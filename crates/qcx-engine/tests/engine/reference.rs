@@ -118,8 +118,10 @@ fn generate_action() -> impl Strategy<Value = Action> {
         2 => generate_funds()
             .prop_map(|(asset, amount)| Action::Withdraw { asset, amount, address: "x".into() }),
         1 => generate_funds().prop_map(|(asset, _)| Action::CollectFees { asset }),
-        2 => (generate_pair(), generate_rules())
-            .prop_map(|(pair, rules)| Action::SetRules { pair, rules }),
+        2 => (generate_pair(), generate_rules(), weighted(0.3, Just(Box::default())))
+            .prop_map(|(pair, rules, expected_rules)| {
+                Action::SetRules { pair, rules, expected_rules }
+            }),
         6 => generate_management_action(),
         1 => weighted(0.8, 0..20u32).prop_map(|timeout_ms| Action::SetDeadManSwitch { timeout_ms }),
     ]

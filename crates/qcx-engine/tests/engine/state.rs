@@ -29,7 +29,7 @@ fn incremental_root_matches_its_documented_definition() {
     let mut shard = TestShard::new(&GENESIS, 0);
     shard.register_account(A, &[(BASE, 1_000)]);
     let rules = Box::new(MarketRules { maker_fee_ppm: 7, ..MarketRules::default() });
-    shard.assert_applied(A, Action::SetRules { pair: PAIR, rules });
+    shard.assert_applied(A, Action::SetRules { pair: PAIR, rules, expected_rules: None });
     let catalog = (BTreeMap::<AssetId, String>::new(), shard.get_markets().listings);
     let markets_digest = HashDomain::new("qcx/1/state-markets").hash_value(&catalog);
     let mut orders = Vec::new();

@@ -9,7 +9,7 @@ const VENUE: AccountId = AccountId(0);
 fn set_rules(shard: &mut TestShard, modify: impl FnOnce(&mut MarketRules)) {
     let mut rules = Box::default();
     modify(&mut rules);
-    shard.assert_applied(VENUE, Action::SetRules { pair: PAIR, rules });
+    shard.assert_applied(VENUE, Action::SetRules { pair: PAIR, rules, expected_rules: None });
 }
 
 #[test]
@@ -127,7 +127,11 @@ fn pair_listed_at_run_time_trades_and_shares_escrow() {
     shard.assert_applied(VENUE, create_listing(market.clone()));
     shard.assert_rejected(VENUE, create_listing(market), AlreadyListed);
     let rules = Box::new(MarketRules { taker_fee_ppm: MAX_FEE_PPM + 1, ..MarketRules::default() });
-    shard.assert_rejected(VENUE, Action::SetRules { pair, rules }, InvalidRules);
+    shard.assert_rejected(
+        VENUE,
+        Action::SetRules { pair, rules, expected_rules: None },
+        InvalidRules,
+    );
 
     shard.assert_applied(B, Action::Deposit { asset, amount: Amount(5) });
     let target = shard.rest_order(A, Order { pair, ..create_buy(10, 100) });

@@ -150,7 +150,9 @@ impl ReferenceShard {
             }
             Action::ListAsset { asset, ref name } => self.add_asset(asset, name)?,
             Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules)?,
-            Action::SetRules { pair, ref rules } => self.set_rules(pair, **rules)?,
+            Action::SetRules { pair, ref rules, ref expected_rules } => {
+                self.set_rules(pair, **rules, expected_rules.as_deref())?
+            }
         }
         Ok(Outcome::Applied)
     }

@@ -202,9 +202,11 @@ impl ReferenceShard {
         &mut self,
         pair: PairId,
         rules: MarketRules,
+        expected_rules: Option<&MarketRules>,
     ) -> Result<(), RejectReason> {
         let listing = self.listings.get_mut(&pair).ok_or(UnknownPair)?;
         require_that(rules.is_valid(), InvalidRules)?;
+        require_that(listing.rules == *expected_rules.unwrap_or(&listing.rules), RulesChanged)?;
         listing.rules = rules;
         Ok(())
     }

@@ -31,8 +31,8 @@ pub struct Arguments {
 enum Command {
     /// Change a pair's status, fees or limits
     ///
-    /// The event holds all rules. Those not given keep the values that they have now, so executing an
-    /// old proposal reverts the changes made since.
+    /// The event holds all rules. Those not given keep the values that they have now. It is
+    /// rejected if another change of the pair's rules executes first.
     SetRules {
         /// Pair name, such as BTC-USD
         pair: String,
@@ -183,6 +183,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             let action = Action::SetRules {
                 pair: market.pair,
                 rules: rules.apply_changes(&market, listing.rules)?,
+                expected_rules: Some(Box::new(listing.rules)),
             };
             proposal.propose_action(session, market.shard, VENUE_ACCOUNT, action)
         }

@@ -3,7 +3,7 @@ use super::venue::describe_genesis;
 use crate::context::Context;
 use crate::report::Report;
 use anyhow::{Result, ensure};
-use qcx_cluster::{DEFAULT_GROUP_COUNT, balance_shards};
+use qcx_cluster::balance_shards;
 use qcx_protocol::genesis::{Authority, DEFAULT_CHECKPOINT_INTERVAL, GENESIS_FORMAT_VERSION};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
@@ -16,7 +16,7 @@ use std::path::PathBuf;
 /// the same cluster ID, so each operator can repeat it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  qcx genesis alpha.toml beta.toml gamma.toml delta.toml --name production \\
+  qcx genesis alpha.toml beta.toml gamma.toml delta.toml --name production --groups 2 \\
     --markets markets.csv --custodians KEY,KEY,KEY --administrators KEY,KEY,KEY")]
 pub struct Arguments {
     /// The four operator.toml files, in seat order
@@ -40,9 +40,13 @@ pub struct Arguments {
     /// Number of administrators that must approve [default: a majority]
     #[arg(long, value_name = "COUNT")]
     administrator_threshold: Option<u8>,
-    #[arg(long = "groups", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
-    #[arg(help = format!("Consensus groups over which shards are balanced [default: {DEFAULT_GROUP_COUNT} per node]"))]
-    group_count: Option<u16>,
+    /// Number of consensus groups, and so the most machines per operator that the venue can ever use
+    ///
+    /// Shards move between machines in whole groups, and this number cannot be changed later. It is
+    /// at most the number of shards. Each further group on one machine costs CPU time and latency.
+    #[arg(long = "groups", value_name = "MAX_MACHINES_PER_OPERATOR")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    group_count: u16,
     /// The directory for the two files
     #[arg(long = "output", short, value_name = "DIR", default_value = ".")]
     output_directory: PathBuf,
@@ -54,17 +58,18 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
     check_absent(&paths)?;
     let descriptors = load_descriptors(&arguments.descriptor_paths)?;
     let listing = Listing::read(&arguments.markets_path)?;
-    let node_count = descriptors.iter().map(|descriptor| descriptor.nodes.len()).max().unwrap_or(1);
-    let default_group_count =
-        u16::try_from(node_count).unwrap_or(u16::MAX).saturating_mul(DEFAULT_GROUP_COUNT);
+    let (shard_loads, group_count) = (listing.compute_shard_loads(), arguments.group_count);
+    ensure!(
+        usize::from(group_count) <= shard_loads.len(),
+        "--groups {group_count} exceeds the {} shards of {}; assign its pairs to more shards",
+        shard_loads.len(),
+        arguments.markets_path.display()
+    );
     let genesis = Genesis {
         format_version: GENESIS_FORMAT_VERSION,
         name: arguments.name,
         checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
-        shard_groups: balance_shards(
-            &listing.compute_shard_loads(),
-            arguments.group_count.unwrap_or(default_group_count),
-        ),
+        shard_groups: balance_shards(&shard_loads, group_count),
         assets: listing.assets,
         operators: std::array::from_fn(|index| descriptors[index].operator.clone()),
         custodians: create_authority(arguments.custodians, arguments.custodian_threshold),
@@ -123,7 +128,7 @@ fn create_topology(genesis: &Genesis, descriptors: &[OperatorDescriptor]) -> Res
             (&descriptor.operator.name, descriptor.nodes.len(), groups.len());
         ensure!(
             node_count <= group_count,
-            "operator {name:?} has {node_count} nodes for only {group_count} groups"
+            "operator {name:?} has {node_count} nodes for only {group_count} groups; raise --groups"
         );
         topology.nodes.extend(descriptor.nodes.iter().enumerate().map(|(index, node)| {
             NodeAddress {

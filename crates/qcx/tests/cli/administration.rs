@@ -82,3 +82,16 @@ fn an_expired_proposal_is_neither_signed_nor_merged() {
     workspace.run_command("deposit 1 BTC -a 1 --id 9 --propose new.json");
     workspace.assert_error(&format!("submit new.json old.json {key}"), 1, "expires_at");
 }
+
+#[test]
+fn a_delayed_rule_change_does_not_revert_a_later_one() {
+    let workspace = Workspace::start_cluster();
+    let format_key = |index| format!("--key qcx-local/keys/administrator-{index}.key");
+    workspace.run_command("admin set-rules BTC-USD --taker-fee-ppm 7 --propose fee.json");
+    for index in [0, 1] {
+        workspace.run_command(&format!("approve fee.json --yes {}", format_key(index)));
+    }
+    workspace.run_command("admin set-rules BTC-USD --status halted");
+    workspace.assert_rejection(&format!("submit fee.json {}", format_key(0)), "rules_changed");
+    workspace.assert_result("markets --pair BTC-USD", json!({"markets": [{"status": "halted"}]}));
+}

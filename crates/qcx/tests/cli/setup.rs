@@ -25,6 +25,8 @@ fn create_venue(workspace: &Workspace, ports: &[PortReservation]) -> String {
     );
     workspace.assert_error(&command.replace("beta", "alpha"), 1, "occurs more than once");
     workspace.assert_error(&format!("{command} --custodian-threshold 4"), 1, "threshold 4");
+    workspace.assert_error(&command.replace("--groups 2", ""), 2, "--groups");
+    workspace.assert_error(&command.replace("--groups 2", "--groups 3"), 1, "the 2 shards");
     let cluster_id = workspace.run_command(&command)["cluster_id"].take();
     workspace.assert_error(&command, 1, "already exists");
     workspace.run_command(&format!("{command} -o qcx-local"));

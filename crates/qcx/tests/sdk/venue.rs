@@ -121,8 +121,10 @@ fn pair_listed_while_running_trades_with_fees_until_halted() {
     let buy = pair.create_market_order(Side::Buy, "40").unwrap();
     taker.place_order(&pair, buy).wait().unwrap();
     let rules = Box::new(MarketRules { status: MarketStatus::Halted, ..MarketRules::default() });
-    let actions =
-        vec![Action::CollectFees { asset: USD }, Action::SetRules { pair: pair.pair, rules }];
+    let actions = vec![
+        Action::CollectFees { asset: USD },
+        Action::SetRules { pair: pair.pair, rules, expected_rules: None },
+    ];
     let outcomes = fixture.execute_approved(maker.id(), shard, actions);
     assert_eq!(outcomes, [Outcome::FeesCollected { amount: Amount::ONE }, Outcome::Applied]);
     assert_eq!(
