@@ -6,18 +6,20 @@ use crate::json_file::read_json;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Result, ensure};
+use qcx_client::Wait;
 use qcx_config::KeyFile;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::{AccountUpdate, Outcome, Record};
 use qcx_protocol::receipt::Receipt;
-use qcx_protocol::{CommitteeChain, Epoch, OrderNumber};
+use qcx_protocol::{Committee, CommitteeChain, Digest, Epoch, OrderNumber};
 use serde_json::json;
 use std::path::PathBuf;
 
 /// Verify a saved receipt offline, from the genesis file alone
 ///
-/// A committee.toml beside the genesis file exposes a forked chain of committees and retired
-/// signers. A valid receipt may certify a rejection. Before paying a withdrawal, use --withdrawal.
+/// A committee.toml beside the genesis file, or --online, exposes a forked chain of committees and
+/// retired signers. A valid receipt may certify a rejection. Before paying a withdrawal, use
+/// --withdrawal.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A file saved with --receipt
@@ -35,6 +37,9 @@ pub struct Arguments {
     /// Instead of --key, trust that committee.toml is current, and fail if the signers are retired
     #[arg(long = "offline", group = "confirmation", requires = "is_withdrawal")]
     is_offline: bool,
+    /// Ask the nodes of --cluster for the current committee, instead of trusting the local files
+    #[arg(long = "online", conflicts_with = "is_offline")]
+    is_online: bool,
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
@@ -50,15 +55,33 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let receipt: Receipt =
         read_json(path)?.map_err(|error| to_failure(format!("is not a receipt: {error}")))?;
     let cluster_id = chain.latest().cluster_id;
-    let has_current_signers = verify_signers(&receipt, chain)
+    let is_online = arguments.is_online || arguments.key_path.is_some();
+    let session = is_online.then(|| Session::open(context)).transpose()?;
+    let current = match &session {
+        Some(session) => fetch_committee(session, &receipt, cluster_id)?,
+        None => chain.latest().clone(),
+    };
+    let has_current_signers = verify_signers(&receipt, chain, &current)
         .map_err(|error| to_failure(format!("is not valid for cluster {cluster_id}: {error}")))?;
 
     let formatter = ShardFormatter::from_genesis(&genesis, receipt.update.shard);
-    let title = match has_current_signers {
-        true => "Valid receipt",
-        false => "Valid receipt, unless the retired keys that signed it have leaked",
+    let epoch = current.epoch.max(receipt.committee_changes.len() as Epoch);
+    let title = match (has_current_signers, is_online) {
+        (true, true) => "Valid receipt".to_owned(),
+        (true, false) => format!(
+            "Valid receipt (committee of epoch {epoch}; --online checks that it is not retired)"
+        ),
+        (false, _) => {
+            "Valid receipt, unless the retired keys that signed it have leaked".to_owned()
+        }
     };
-    let verdict = json!({"is_valid": true, "cluster_id": cluster_id, "has_current_signers": has_current_signers});
+    let verdict = json!({
+        "is_valid": true,
+        "cluster_id": cluster_id,
+        "latest_known_epoch": epoch,
+        // Offline, only a retirement can be proved.
+        "has_current_signers": (is_online || !has_current_signers).then_some(has_current_signers),
+    });
     let report = Report::new(title, verdict)
         .merge("\n", describe_update(&formatter, &receipt.update))
         .merge("\n", describe_certificate(&genesis, &receipt));
@@ -68,10 +91,9 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let (update, refuse) = (&receipt.update, |cause| to_failure(format!("{cause}; do not pay it")));
     let (number, withdrawal) = describe_withdrawal(&formatter, update)
         .ok_or_else(|| refuse("does not certify an executed withdrawal"))?;
-    if let Some(key_path) = &arguments.key_path {
-        let key = KeyFile::load(key_path)?.to_secret_key();
-        let debit =
-            Session::open(context)?.fetch_debit(update.shard, update.account, number, key)?;
+    if let Some((key_path, session)) = arguments.key_path.zip(session) {
+        let key = KeyFile::load(&key_path)?.to_secret_key();
+        let debit = session.fetch_debit(update.shard, update.account, number, key)?;
         let is_confirmed = debit.is_some_and(|debit| debit.update == *update);
         ensure!(is_confirmed, refuse("is not in the venue's history"));
     }
@@ -82,8 +104,20 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     Ok(report.merge("\n", withdrawal))
 }
 
+/// Each node sends its committee changes first, and a quorum of nodes includes an honest one.
+fn fetch_committee(session: &Session, receipt: &Receipt, cluster_id: Digest) -> Result<Committee> {
+    let actual_id = session.client.cluster_id();
+    ensure!(actual_id == cluster_id, "--cluster has ID {actual_id}, and --genesis {cluster_id}");
+    session.connect_shard(receipt.update.shard)?;
+    Ok(session.client.get_status().wait()?.committee)
+}
+
 /// Verifies `receipt`, and returns whether two of its signers are in the latest known committee.
-fn verify_signers(receipt: &Receipt, mut chain: CommitteeChain) -> Result<bool> {
+fn verify_signers(
+    receipt: &Receipt,
+    mut chain: CommitteeChain,
+    current: &Committee,
+) -> Result<bool> {
     receipt.verify(chain.get_committee(0)?)?;
     for (known, claimed) in chain.changes().iter().zip(&receipt.committee_changes) {
         let epoch = known.change.epoch;
@@ -94,7 +128,14 @@ fn verify_signers(receipt: &Receipt, mut chain: CommitteeChain) -> Result<bool> 
     }
     chain.apply_changes(&receipt.committee_changes)?;
     let signers = chain.get_committee(receipt.committee_changes.len() as Epoch)?;
-    Ok(signers.has_current_signers(&receipt.certificate.signatures, chain.latest()))
+    let latest = match chain.get_committee(current.epoch) {
+        Ok(known) => {
+            ensure!(known == current, "the nodes have another committee in epoch {}", known.epoch);
+            chain.latest()
+        }
+        Err(_) => current,
+    };
+    Ok(signers.has_current_signers(&receipt.certificate.signatures, latest))
 }
 
 /// A withdrawal is the only record of its update. Its ID is the same in every valid receipt of it,

@@ -134,6 +134,19 @@ fn custodian_accepts_no_debit_that_retired_keys_forged() {
     let command = format!("verify --withdrawal forged.json {key}");
     workspace.assert_error(&command, 5, "not in the venue's history");
 
+    std::fs::create_dir(workspace.get_path("outdated")).unwrap();
+    for name in ["genesis.toml", "topology.toml"] {
+        let contents = workspace.read_file(&format!("qcx-local/{name}"));
+        workspace.write_file(&format!("outdated/{name}"), contents);
+    }
+    workspace.assert_error(&format!("{command} -C outdated"), 5, "not in the venue's history");
+    for (options, epoch, has_current_signers) in [("", 0, None), ("--online", 2, Some(false))] {
+        workspace.assert_result(
+            &format!("verify forged.json -C outdated {options}"),
+            json!({"latest_known_epoch": epoch, "has_current_signers": has_current_signers}),
+        );
+    }
+
     forge_receipt(&workspace, "debit.json");
     workspace.run_command("credit-transfer debit.json --propose credit.json");
     workspace.run_command(&format!("approve credit.json --yes {key}"));
