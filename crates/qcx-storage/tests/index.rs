@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-const MAX_SPARE_AND_TEMPORARY_FILES: usize = 49;
+const MAX_SPARE_FILE_COUNT: usize = 48;
 const END_HEIGHT: u64 = 3000;
 
 /// Uniform hashes, a narrow cluster, and three hashes that fill many pages.
@@ -53,9 +53,11 @@ fn merges_keep_every_key_and_bound_the_run_count() {
     let interleaved_heights = (1..1500).flat_map(|height| [height + 1500, height]);
     insert_heights(&mut index, interleaved_heights.chain([1500])).unwrap();
     assert_matches_model(&mut index);
-    let run_count = FileName::list_files(&*disk).unwrap().len();
-    let other_file_count = disk.list_files().unwrap().len() - run_count;
-    assert!(run_count < 50 && other_file_count <= MAX_SPARE_AND_TEMPORARY_FILES, "{disk:?}");
+    let (spare_names, other_names): (Vec<_>, Vec<_>) =
+        disk.list_files().unwrap().into_iter().partition(|name| name.ends_with(".index-spare"));
+    assert!(other_names.len() < 50 && spare_names.len() <= MAX_SPARE_FILE_COUNT, "{disk:?}");
+    spare_names.iter().for_each(|name| disk.remove_file(name).unwrap());
+    assert_matches_model(&mut index);
 }
 
 #[test]

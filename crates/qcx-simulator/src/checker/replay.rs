@@ -20,6 +20,8 @@ pub(crate) struct Replay<'a> {
     shards: Vec<ReferenceShard>,
     /// The released requests with valid signatures that carry each event number.
     requests: BTreeMap<(ShardId, EventId), BTreeMap<Digest, RequestPart>>,
+    /// The occurrences of each event number in those requests that have no record yet.
+    unrecorded_counts: BTreeMap<(ShardId, EventId), usize>,
     /// Deposits minus withdrawals. The workload gives an asset the same ID in every shard.
     supplies: BTreeMap<AssetId, i128>,
     /// The debits without a credit, by source, destination and index.
@@ -30,8 +32,8 @@ impl<'a> Replay<'a> {
     pub fn new(genesis: &'a Genesis, statistics: &'a mut Statistics) -> Self {
         let shards = genesis.list_shards(crate::GROUP).into_iter();
         let shards = shards.map(|shard| ReferenceShard::new(genesis, shard)).collect();
-        let (requests, supplies, open_transfers) = Default::default();
-        Self { genesis, statistics, shards, requests, supplies, open_transfers }
+        let (requests, unrecorded_counts, supplies, open_transfers) = Default::default();
+        Self { genesis, statistics, shards, requests, unrecorded_counts, supplies, open_transfers }
     }
 
     pub fn check_batch(
@@ -47,6 +49,7 @@ impl<'a> Replay<'a> {
             for event in &request.events {
                 let id = (request.shard, get_event_id(request.account, event));
                 self.requests.entry(id).or_default().insert(request.digest(), request.clone());
+                *self.unrecorded_counts.entry(id).or_default() += 1;
             }
         }
         let mut shard_records = vec![Vec::new(); self.shards.len()];
@@ -76,6 +79,12 @@ impl<'a> Replay<'a> {
         for (account, record) in records {
             if let Some(name) = get_counter_name(&record) {
                 self.statistics.add_count(name, 1);
+            }
+            if let Record::Executed { event, .. } | Record::Skipped { event, .. } = &record {
+                let id = (shard, get_event_id(account, event));
+                let count = self.unrecorded_counts.entry(id).or_default();
+                require!(*count > 0, Authenticity, "{event:?} has more records than signed copies");
+                *count -= 1;
             }
             match record {
                 Record::Executed { sequence, event, outcome } => {

@@ -14,8 +14,6 @@ use std::sync::Arc;
 /// Every statement is compared with the log's acknowledgements. One in this many is also compared
 /// with a copy of the disk after a power loss, which is slower.
 const RECOVERY_SAMPLE_INTERVAL: u64 = 32;
-/// Without this limit, the copies would make long runs take quadratic time.
-const MAX_COPIED_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Signer {
@@ -30,7 +28,7 @@ pub(super) struct Signer {
 }
 
 fn recover_voting_state(disk: &MemoryDisk, seed: u64) -> Option<VotingState> {
-    let copy = disk.copy_contents();
+    let copy = disk.copy_files(|name| name == qcx_storage::wal::LOG_FILE_NAME);
     copy.lose_power(seed);
     let (_, records) = WriteAheadLog::open(Arc::new(copy)).ok()?;
     codec::decode::<LogRecord>(&records.last()?.1).ok()?.voting
@@ -135,9 +133,7 @@ impl Signer {
     ) -> Result<(), Violation> {
         self.statement_count += 1;
         let mut durable_view = self.durable.map(get_view);
-        if self.statement_count.is_multiple_of(RECOVERY_SAMPLE_INTERVAL)
-            && disk.get_used_bytes() <= MAX_COPIED_BYTES
-        {
+        if self.statement_count.is_multiple_of(RECOVERY_SAMPLE_INTERVAL) {
             durable_view = durable_view.min(recover_voting_state(disk, view).map(get_view));
         }
         require!(

@@ -1,6 +1,14 @@
 //! The fixed seeds that every change must pass.
 
 use qcx_simulator::*;
+use std::time::Duration;
+
+/// Only about 4% of the random scenarios reach these.
+const CHECKPOINT_PATHS: [&str; 2] = ["backfilled batches", "installed checkpoints"];
+
+fn assert_reached(runs: &[Statistics], name: &str) {
+    assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "no run has {name}");
+}
 
 fn check_seeds(
     seeds: impl IntoIterator<Item = u64>,
@@ -15,13 +23,11 @@ fn check_seeds(
 fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
     let runs = check_seeds(0..120, run_seed);
     for name in [
-        "backfilled batches",
         "damaged disks",
         "expired submissions",
         "fair-order checks",
         "fills",
         "halts on I/O errors",
-        "installed checkpoints",
         "relayed requests",
         "resubmissions",
         "view timeouts",
@@ -43,8 +49,25 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
         "unauthorized events",
         "withdrawals",
     ] {
-        assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "no run has {name}");
+        assert_reached(&runs[..60], name);
     }
+    CHECKPOINT_PATHS.into_iter().for_each(|name| assert_reached(&runs, name));
+}
+
+#[test]
+fn random_scenarios_with_a_wiped_disk_reach_the_checkpoint_paths() {
+    let runs = check_seeds(0..20, |seed| {
+        let mut scenario = Scenario::generate(seed);
+        let Scenario { steps, heal_time, .. } = &mut scenario;
+        steps.retain(|(_, step)| !matches!(step, Step::Fault(Fault::DamageDisk(..), _)));
+        steps.extend((0..40).map(|index| (*heal_time * index / 100, Step::Operation)));
+        let wipe = Fault::DamageDisk(0, DiskDamage::Wipe);
+        steps.push((*heal_time / 2, Step::Fault(wipe, Duration::ZERO)));
+        steps.sort_by_key(|&(time, _)| time);
+        scenario.config.checkpoint_interval = 20;
+        Scenario { failed_node: None, checkpoint_only_node: Some(0), ..scenario }.run(None)
+    });
+    CHECKPOINT_PATHS.into_iter().for_each(|name| assert_reached(&runs, name));
 }
 
 #[test]

@@ -39,8 +39,12 @@ impl MemoryDisk {
 
     /// Returns an independent disk with the same files and no injected fault, as for a rollback.
     pub fn copy_contents(&self) -> Self {
+        self.copy_files(|_| true)
+    }
+
+    pub fn copy_files(&self, is_selected: impl Fn(&str) -> bool) -> Self {
         let state = lock_state(&self.0);
-        let files = (state.files.iter())
+        let files = (state.files.iter().filter(|(name, _)| is_selected(name)))
             .map(|(name, file)| (name.clone(), Arc::new(Mutex::new(lock_state(file).clone()))));
         Self(Arc::new(Mutex::new(DiskState { files: files.collect(), ..DiskState::default() })))
     }
