@@ -1,6 +1,7 @@
 //! The event loop of a stage that owns no socket: log, execution, history or checkpoints.
 
 use crate::NodeError;
+use crate::lifecycle::Priority;
 use crate::mailbox::Inbox;
 use crate::peers::Lane;
 use crate::router::{Delivery, Router};
@@ -16,7 +17,8 @@ pub(crate) fn spawn_stage_thread<T: Send + 'static>(
     lane: Lane,
 ) -> Result<(), NodeError> {
     let (lifecycle, shared) = (&shared.lifecycle, shared.clone());
-    lifecycle.spawn_thread(inbox.get_thread_name(), lane.priority(), move || {
+    let priority = if lane == Lane::Bulk { Priority::Background } else { Priority::CommitPath };
+    lifecycle.spawn_thread(inbox.get_thread_name(), priority, move || {
         let mut outbox = Outbox::new();
         let dispatch_effects = |outbox: &mut Outbox| {
             let mut router = Router::new(&shared, lane);

@@ -18,6 +18,36 @@ use serde::{Deserialize, Serialize};
 
 pub const MAX_PEER_FRAME_BYTES: usize = 256 * 1024 * 1024;
 
+/// Each lane has its own connections and thread, so a large transfer never delays a vote. The
+/// history and checkpoint stages send on `Bulk`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    Consensus,
+    Bulk,
+}
+
+impl Lane {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Consensus => "consensus",
+            Self::Bulk => "bulk",
+        }
+    }
+
+    /// The consensus limit bounds the time for which decoding one frame blocks the ordering thread.
+    pub fn max_frame_bytes(self) -> usize {
+        match self {
+            Self::Consensus => 4 << 20,
+            Self::Bulk => MAX_PEER_FRAME_BYTES,
+        }
+    }
+
+    /// A frame that is too large for the consensus lane takes the bulk lane.
+    pub fn select_for_size(self, frame_bytes: usize) -> Self {
+        if frame_bytes > self.max_frame_bytes() { Self::Bulk } else { self }
+    }
+}
+
 pub trait Stage: Send {
     type Input;
 

@@ -1,5 +1,6 @@
 //! Connections between clients and frontends: ordered streams that lose their frames on a close.
 
+use crate::network::Stream;
 use crate::node::START_TIME;
 use crate::scheduler::Task;
 use crate::{NodeIndex, Simulation};
@@ -14,8 +15,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Connection {
     client: usize,
     node: NodeIndex,
-    last_arrival_at_node: Duration,
-    last_arrival_at_client: Duration,
+    to_node: Stream,
+    to_client: Stream,
 }
 
 impl Simulation {
@@ -31,7 +32,7 @@ impl Simulation {
         self.connection_count += 1;
         let id = ConnectionId { frontend_index: 0, serial: self.connection_count };
         let connection =
-            Connection { client, node, last_arrival_at_node: now, last_arrival_at_client: now };
+            Connection { client, node, to_node: Stream::default(), to_client: Stream::default() };
         self.connections.insert(id, connection);
         self.enqueue_frontend_input(node, FrontendInput::Connected(id));
     }
@@ -64,7 +65,8 @@ impl Simulation {
 
     pub(crate) fn close_after_queued_frames(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get(&id) {
-            self.scheduler.schedule_task(connection.last_arrival_at_client, Task::Disconnect(id));
+            let time = connection.to_client.last_arrival.max(self.now());
+            self.scheduler.schedule_task(time, Task::Disconnect(id));
         }
     }
 
@@ -105,22 +107,31 @@ impl Simulation {
     ) {
         let Some(id) = self.find_connection(client, operator_index) else { return };
         let frame = codec::encode(message);
-        self.hash_frame(&frame);
-        let arrival = self.draw_frame_arrival(id);
-        let connection = self.connections.get_mut(&id).expect("the connection was just found");
-        connection.last_arrival_at_node = arrival.max(connection.last_arrival_at_node);
-        self.scheduler
-            .schedule_task(connection.last_arrival_at_node, Task::DeliverToFrontend(id, frame));
+        if let Some(arrival) = self.route_frame(id, &frame, |connection| &mut connection.to_node) {
+            self.scheduler.schedule_task(arrival, Task::DeliverToFrontend(id, frame));
+        }
     }
 
     pub(crate) fn send_to_client(&mut self, id: ConnectionId, message: &NodeMessage) {
         let frame = codec::encode(message);
-        self.hash_frame(&frame);
-        let arrival = self.draw_frame_arrival(id);
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        connection.last_arrival_at_client = arrival.max(connection.last_arrival_at_client);
-        self.scheduler
-            .schedule_task(connection.last_arrival_at_client, Task::DeliverToClient(id, frame));
+        if let Some(arrival) = self.route_frame(id, &frame, |connection| &mut connection.to_client)
+        {
+            self.scheduler.schedule_task(arrival, Task::DeliverToClient(id, frame));
+        }
+    }
+
+    /// Returns the frame's arrival time, unless the connection is closed.
+    fn route_frame(
+        &mut self,
+        id: ConnectionId,
+        frame: &[u8],
+        select_stream: fn(&mut Connection) -> &mut Stream,
+    ) -> Option<Duration> {
+        self.hash_frame(frame);
+        let (now, arrival) = (self.now(), self.draw_frame_arrival(id));
+        let stream = select_stream(self.connections.get_mut(&id)?);
+        let sent_at = stream.queue_frame(frame, now, self.network.get_conditions(now));
+        Some(stream.order_arrival(arrival + (sent_at - now)))
     }
 
     pub(crate) fn receive_client_frame(&mut self, id: ConnectionId, frame: &[u8]) {

@@ -7,7 +7,7 @@ use qcx_protocol::{OperatorId, Timestamp, codec};
 use qcx_replica::frontend::{Frontend, FrontendConfig, FrontendContext, FrontendInput};
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::ordering::ProposalCompactor;
-use qcx_replica::stage::StageReport;
+use qcx_replica::stage::{Lane, StageReport};
 use qcx_replica::{Effect, Outbox, PeerMessage, Replica, ReplicaInput, SharedCommittees};
 use rand::RngExt;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -169,23 +169,26 @@ impl Simulation {
             if node.process.is_some() {
                 tracing::debug!("{effect:?}");
                 self.checker.observe_effect(node.context.operator, &node.disk, &effect);
-                self.dispatch_effect(index, effect);
+                self.dispatch_effect(index, stage.get_lane(), effect);
             }
         }
     }
 
-    fn dispatch_effect(&mut self, index: NodeIndex, effect: Effect) {
+    fn dispatch_effect(&mut self, index: NodeIndex, lane: Lane, effect: Effect) {
         match effect {
             Effect::Deliver(_, input) => self.enqueue_input(index, Input::Replica(input)),
             Effect::NotifyFrontends(group, notice) => {
                 self.enqueue_frontend_input(index, FrontendInput::Notice(group, notice))
             }
             Effect::SendToPeer(_, peer, message) => {
-                self.send_peer_message(index, &[peer], &message)
+                self.send_on_lane(index, lane, &[peer], &message)
             }
-            Effect::Broadcast(_, message) => {
-                self.send_peer_message(index, &self.nodes[index].context.operator.peers(), &message)
-            }
+            Effect::Broadcast(_, message) => self.send_on_lane(
+                index,
+                lane,
+                &self.nodes[index].context.operator.peers(),
+                &message,
+            ),
             Effect::SendToClient(connection, message) => self.send_to_client(connection, &message),
             Effect::DisconnectClient(connection) => self.close_after_queued_frames(connection),
             Effect::Halt(cause) => self.halt_node(index, &cause),
@@ -244,15 +247,25 @@ impl Simulation {
         operators: &[OperatorId],
         message: &PeerMessage,
     ) {
+        self.send_on_lane(sender, Lane::Consensus, operators, message);
+    }
+
+    fn send_on_lane(
+        &mut self,
+        sender: NodeIndex,
+        lane: Lane,
+        operators: &[OperatorId],
+        message: &PeerMessage,
+    ) {
         let frame: Rc<[u8]> = codec::encode(message).into();
         self.hash_frame(&frame);
-        let (now, kind) = (self.now(), [frame[0], frame[1]]);
+        let now = self.now();
         for (recipient, node) in self.nodes.iter().enumerate() {
             if operators.contains(&node.context.operator)
                 && (self.message_filter)(sender, recipient, message)
             {
-                for time in self.network.route_message(sender, recipient, kind, now, &mut self.rng)
-                {
+                let link = (sender, recipient);
+                for time in self.network.route_message(link, lane, &frame, now, &mut self.rng) {
                     let frame = frame.clone();
                     self.scheduler
                         .schedule_task(time, Task::DeliverToPeer { sender, recipient, frame });

@@ -2,6 +2,7 @@
 
 use crate::NodeIndex;
 use qcx_protocol::OPERATOR_COUNT;
+use qcx_replica::stage::Lane;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
@@ -13,6 +14,8 @@ const MAX_NODE_COUNT: usize = OPERATOR_COUNT + 1;
 pub struct NetworkConditions {
     pub min_delay: Duration,
     pub max_jitter: Duration,
+    /// Limits each direction of each connection. Its queue is unbounded.
+    pub bytes_per_second: Option<u32>,
     /// This and the next two fields apply between nodes. Client connections are reliable streams.
     pub loss_probability: f64,
     pub duplicate_probability: f64,
@@ -42,11 +45,40 @@ pub fn list_links_between(left: &[NodeIndex], right: &[NodeIndex]) -> Vec<(NodeI
     pairs.flat_map(|(first, second)| [(first, second), (second, first)]).collect()
 }
 
+/// One direction of a connection.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stream {
+    transmitted_at: Duration,
+    pub last_arrival: Duration,
+}
+
+impl Stream {
+    /// Returns when the frame's last byte leaves, after the frames that were queued before it.
+    pub fn queue_frame(
+        &mut self,
+        frame: &[u8],
+        now: Duration,
+        conditions: NetworkConditions,
+    ) -> Duration {
+        let Some(rate) = conditions.bytes_per_second else { return now };
+        self.transmitted_at =
+            self.transmitted_at.max(now) + Duration::from_secs(frame.len() as u64) / rate;
+        self.transmitted_at
+    }
+
+    /// Delays `arrival` until the earlier frames have arrived.
+    pub fn order_arrival(&mut self, arrival: Duration) -> Duration {
+        self.last_arrival = arrival.max(self.last_arrival);
+        self.last_arrival
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Link {
     blocked_until: Duration,
     failure: LinkFailure,
-    last_arrival: Duration,
+    /// Indexed by `Lane`.
+    streams: [Stream; 2],
 }
 
 /// The enum tags of a peer message's stage and variant: the first two bytes of its frame.
@@ -99,7 +131,7 @@ impl Network {
         }
     }
 
-    fn get_conditions(&self, now: Duration) -> NetworkConditions {
+    pub fn get_conditions(&self, now: Duration) -> NetworkConditions {
         if now < self.degraded_until { self.degraded } else { self.stable }
     }
 
@@ -119,9 +151,9 @@ impl Network {
     /// The arrival time of each copy of a message.
     pub fn route_message(
         &mut self,
-        sender: NodeIndex,
-        recipient: NodeIndex,
-        kind: MessageKind,
+        (sender, recipient): (NodeIndex, NodeIndex),
+        lane: Lane,
+        frame: &[u8],
         now: Duration,
         rng: &mut ChaCha8Rng,
     ) -> Vec<Duration> {
@@ -129,17 +161,19 @@ impl Network {
         let is_dropped = now < link.blocked_until && link.failure != LinkFailure::Buffer;
         let filter = &mut self.kind_filter;
         let is_filtered = now < filter.end
-            && *(filter.is_dropped.entry((sender, recipient, kind)))
+            && *(filter.is_dropped.entry((sender, recipient, [frame[0], frame[1]])))
                 .or_insert_with(|| rng.random_bool(filter.drop_probability));
         if is_dropped || is_filtered || rng.random_bool(conditions.loss_probability) {
             return Vec::new();
         }
         let copy_count = 1 + usize::from(rng.random_bool(conditions.duplicate_probability));
+        let lane_index = lane.select_for_size(frame.len()) as usize;
+        let stream = &mut self.links[sender][recipient].streams[lane_index];
+        let sent_at = stream.queue_frame(frame, now.max(link.blocked_until), conditions);
         let draw_copy = |_| {
-            let arrival = self.draw_arrival(now.max(link.blocked_until), rng);
-            let last_arrival = &mut self.links[sender][recipient].last_arrival;
-            *last_arrival = arrival.max(*last_arrival);
-            if conditions.is_reordering { arrival } else { *last_arrival }
+            let arrival = self.draw_arrival(sent_at, rng);
+            let ordered = self.links[sender][recipient].streams[lane_index].order_arrival(arrival);
+            if conditions.is_reordering { arrival } else { ordered }
         };
         (0..copy_count).map(draw_copy).collect()
     }

@@ -7,6 +7,7 @@ use qcx_replica::execution::ExecutionStatus;
 use qcx_replica::frontend::FrontendInput;
 use qcx_replica::history::HistoryStatus;
 use qcx_replica::ordering::{OrderingInput, OrderingStatus};
+use qcx_replica::stage::Lane;
 use qcx_replica::{Outbox, Replica, ReplicaContext, ReplicaInput, Stage};
 use qcx_storage::MemoryDisk;
 use std::time::Duration;
@@ -43,6 +44,10 @@ impl StageKind {
         Self::Checkpoints,
         Self::Verification,
     ];
+
+    pub(crate) fn get_lane(self) -> Lane {
+        if matches!(self, Self::History | Self::Checkpoints) { Lane::Bulk } else { Lane::Consensus }
+    }
 }
 
 /// The latest reports of a running node.

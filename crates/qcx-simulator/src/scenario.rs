@@ -234,6 +234,7 @@ fn draw_degradation(_: NodeIndex, rng: &mut ChaCha8Rng) -> Fault {
     Fault::DegradeNetwork(NetworkConditions {
         min_delay: choose_microseconds(rng, &[100, 2000, 50_000]),
         max_jitter: choose_milliseconds(rng, &[1, 20, 300]),
+        bytes_per_second: None,
         loss_probability: choose_value(rng, &[0.0, 0.02, 0.2, 0.5]),
         duplicate_probability: choose_value(rng, &[0.0, 0.3]),
         is_reordering: rng.random(),

@@ -1,5 +1,6 @@
 //! The connection to one peer on one lane: reconnection, heartbeats, timeouts and fair reading.
 
+use super::Lane;
 use super::handshake::Hello;
 use super::quota::{QueueQuota, QuotaCharge};
 use crate::monitoring::metrics::LinkMetrics;
@@ -76,6 +77,8 @@ impl<'a> Link<'a> {
         metrics: &'a LinkMetrics,
     ) -> Self {
         let network = &shared.config.network;
+        // The size of one peer's messages that may wait in the mailboxes of other threads.
+        let max_queued_bytes = if hello.lane == Lane::Bulk { 64 << 20 } else { 8 << 20 };
         Self {
             peer,
             shared,
@@ -85,7 +88,7 @@ impl<'a> Link<'a> {
                 max_unsent_bytes: network.max_peer_unsent_bytes,
             },
             timeout: Duration::from_millis(network.peer_timeout_ms),
-            quota: QueueQuota::new(hello.lane.max_queued_bytes(), metrics.dropped_count.clone()),
+            quota: QueueQuota::new(max_queued_bytes, metrics.dropped_count.clone()),
             hello,
             metrics,
             dialer: None,
