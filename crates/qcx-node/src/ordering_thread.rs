@@ -57,7 +57,7 @@ pub(crate) fn run_ordering_thread(
 
 impl OrderingThread<'_> {
     fn dispatch_effects(&mut self) -> Result<(), NodeError> {
-        let mut router = Router::new(self.shared, Lane::Consensus);
+        let mut router = Router::new(self.shared, Lane::Bulk);
         for effect in self.outbox.drain(..) {
             let (group, recipients, message) = match effect {
                 Effect::SendToPeer(group, peer, message) => (group, Recipients::One(peer), message),
@@ -69,7 +69,7 @@ impl OrderingThread<'_> {
             };
             self.payload.clear();
             codec::encode_into(&message, &mut self.payload);
-            if self.payload.len() <= Lane::Consensus.max_frame_bytes() {
+            if message.select_lane().select_for_size(self.payload.len()) == Lane::Consensus {
                 self.links.queue_frame(recipients, &self.payload);
             } else {
                 router.send_to_peers(group, recipients, std::mem::take(&mut self.payload));

@@ -92,7 +92,7 @@ impl<'a> Router<'a> {
 
     /// A payload that is too large for the consensus lane takes the bulk lane.
     pub fn send_to_peers(&mut self, group: GroupId, recipients: Recipients, payload: Vec<u8>) {
-        let lane = if payload.len() > self.lane.max_frame_bytes() { Lane::Bulk } else { self.lane };
+        let lane = self.lane.select_for_size(payload.len());
         let command = LinkCommand::Send(recipients, payload);
         self.get_group(group).send_link_command(lane, command, &mut self.wake_list);
     }

@@ -27,6 +27,8 @@ pub enum Lane {
 }
 
 impl Lane {
+    pub const ALL: [Self; 2] = [Self::Consensus, Self::Bulk];
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Consensus => "consensus",
@@ -107,6 +109,14 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
+    /// The lane of a message that the ordering stage sends.
+    pub fn select_lane(&self) -> Lane {
+        match self {
+            Self::Ordering(OrderingMessage::ProbeReply { lane, .. }) => *lane,
+            _ => Lane::Consensus,
+        }
+    }
+
     pub fn into_input(self, sender: OperatorId) -> ReplicaInput {
         match self {
             Self::Ordering(message) => ReplicaInput::Ordering(OrderingInput::Peer(sender, message)),

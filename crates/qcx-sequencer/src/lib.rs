@@ -9,5 +9,5 @@ mod tombstones;
 
 pub use merge::{PreparedRelease, Sequencer};
 pub use own_log::OwnLog;
-pub use peer_log::{AvailabilityCheck, PeerLog};
+pub use peer_log::{AvailabilityCheck, MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, PeerLog};
 pub use segment::*;

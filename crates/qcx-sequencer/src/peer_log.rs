@@ -5,8 +5,8 @@ use qcx_protocol::Timestamp;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-const MAX_BUFFERED_SEGMENTS: usize = 2 * MAX_UNCOMMITTED_SEGMENTS;
-const MAX_BUFFERED_ENTRIES: usize = 512 * 1024;
+pub const MAX_BUFFERED_SEGMENTS: usize = 2 * MAX_UNCOMMITTED_SEGMENTS;
+pub const MAX_BUFFERED_ENTRIES: usize = 512 * 1024;
 
 /// Incremental check that every request of a segment is available: held, released or expired.
 #[derive(Debug)]
@@ -104,6 +104,15 @@ impl PeerLog {
         let successors = self.segments.range(start.segment_count.saturating_add(1)..);
         successors
             .fold(*start, |tip, (_, next)| if next.signed.parent == tip { next.tip } else { tip })
+    }
+
+    /// The latest tip up to `end` whose segment is not buffered.
+    pub fn find_missing_ancestor(&self, end: &LogTip) -> LogTip {
+        let ancestors = self.segments.range(..=end.segment_count);
+        ancestors.rfold(
+            *end,
+            |tip, (_, previous)| if previous.tip == tip { previous.signed.parent } else { tip },
+        )
     }
 
     /// Resumes the checks in log order, and returns those that are still incomplete.

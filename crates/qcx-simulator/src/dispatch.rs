@@ -257,6 +257,7 @@ impl Simulation {
         operators: &[OperatorId],
         message: &PeerMessage,
     ) {
+        let lane = if lane == Lane::Bulk { lane } else { message.select_lane() };
         let frame: Rc<[u8]> = codec::encode(message).into();
         self.hash_frame(&frame);
         let now = self.now();

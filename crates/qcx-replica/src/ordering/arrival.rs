@@ -217,14 +217,21 @@ impl Ordering {
     /// tell loss from congestion, and would add to the latter.
     pub(super) fn fetch_lost_segments(&mut self, author: OperatorId, announced_tip: &LogTip) {
         let committed_tip = &self.tree.root_cut()[author.index()];
-        let held_tip = self.arrival.peer_logs[author.index()].find_linked_tip(committed_tip);
+        let log = &self.arrival.peer_logs[author.index()];
+        let held_tip = log.find_linked_tip(committed_tip);
         let is_complete = held_tip.incarnation == announced_tip.incarnation
             && held_tip.segment_count >= announced_tip.segment_count;
         if !is_complete
             && !self.is_lagging()
             && announced_tip.segment_count > committed_tip.segment_count
+            && let peer = &mut self.peers[author.index()]
+            && peer.probes.begin_fetch(&mut peer.segments_fetched_at, self.now)
         {
-            self.send_message(author, OrderingMessage::FetchSegments { held_tip });
+            let last_segment_count = log.find_missing_ancestor(announced_tip).segment_count;
+            self.send_message(
+                author,
+                OrderingMessage::FetchSegments { held_tip, last_segment_count },
+            );
         }
     }
 
@@ -232,13 +239,18 @@ impl Ordering {
         &mut self,
         peer: OperatorId,
         held_tip: &LogTip,
+        last_segment_count: u64,
     ) -> Result<(), PeerError> {
         if !self.peers[peer.index()].has_service_budget(self.now) {
             return Ok(());
         }
         let own_log = &self.arrival.own_log;
         let start = if own_log.contains_tip(held_tip) { held_tip } else { own_log.base_tip() };
-        let segments: Vec<_> = own_log.list_successors(start).cloned().collect();
+        let segments: Vec<_> = own_log
+            .list_successors(start)
+            .take_while(|signed| signed.parent.segment_count < last_segment_count)
+            .cloned()
+            .collect();
         let mut byte_count = 0;
         for signed in segments {
             byte_count += size_of_val(&signed) + size_of_val(signed.segment.entries());

@@ -8,6 +8,7 @@ use crate::ReplicaInput;
 use crate::checkpoints::CheckpointInput;
 use crate::history::HistoryInput;
 use crate::history::read_ahead::MAX_UNREQUESTED_REPLY_COUNT;
+use crate::stage::Lane;
 use qcx_consensus::{BlockId, View};
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
 use std::collections::BTreeMap;
@@ -40,8 +41,10 @@ struct ChainFetch {
 pub(super) struct CatchUp {
     pub has_replayed_history: bool,
     fetch: Option<ChainFetch>,
-    /// The second peer that was asked for the current fetch.
-    backup_source: Option<OperatorId>,
+    /// Whether a second peer was asked for the current fetch.
+    is_hedged: bool,
+    /// Each peer's latest request, until its reply arrives.
+    requests: [Option<ChainFetch>; OPERATOR_COUNT],
     /// Each peer's replies that came ahead of their requests, by first height. The peer does not
     /// send them again, so they are kept across a change of source.
     early_replies: [BTreeMap<Height, Vec<Arc<CertifiedBlock>>>; OPERATOR_COUNT],
@@ -151,13 +154,37 @@ impl Ordering {
             self.catch_up.source_costs[fetch.source.index()] = Duration::MAX;
         }
         self.request_checkpoint_if_useful();
-        (self.catch_up.fetch, self.catch_up.backup_source) = (None, None);
         if let Some(source) = self.select_source() {
-            self.catch_up.fetch = Some(ChainFetch { source, first_height, sent_at: self.now });
-            self.send_message(source, OrderingMessage::FetchChain { first_height });
+            self.catch_up.fetch = Some(self.request_chain(source, first_height));
+            self.catch_up.is_hedged = false;
             self.check_deadline(self.now + timeout);
             self.apply_early_reply(source, first_height);
         }
+    }
+
+    fn request_chain(&mut self, source: OperatorId, first_height: Height) -> ChainFetch {
+        self.send_message(source, OrderingMessage::FetchChain { first_height });
+        for lane in Lane::ALL {
+            self.peers[source.index()].probes.record_fetch(lane, self.now);
+        }
+        *self.catch_up.requests[source.index()].insert(ChainFetch {
+            source,
+            first_height,
+            sent_at: self.now,
+        })
+    }
+
+    fn is_chain_in_flight(&self, peer: OperatorId) -> bool {
+        let sent_at = self.catch_up.requests[peer.index()].map(|request| request.sent_at);
+        Lane::ALL
+            .into_iter()
+            .any(|lane| self.peers[peer.index()].probes.is_in_flight(lane, sent_at))
+    }
+
+    fn list_idle_sources(&self) -> impl Iterator<Item = OperatorId> {
+        self.context.operator.peers().into_iter().filter(|&peer| {
+            self.peers[peer.index()].is_reachable(self.now) && !self.is_chain_in_flight(peer)
+        })
     }
 
     fn apply_early_reply(&mut self, source: OperatorId, first_height: Height) {
@@ -175,22 +202,21 @@ impl Ordering {
     fn hedge_fetch(&mut self, ChainFetch { source, first_height, sent_at }: ChainFetch) {
         let delay = self.get_base_timeout() / 4;
         let delay = self.reputation.get_typical_delay().map_or(delay, |typical| typical.min(delay));
-        if self.catch_up.backup_source.is_none()
+        let block_count = self.get_view_lag().clamp(1, MAX_VIEW_LAG) as u32;
+        if !self.catch_up.is_hedged
             && !self.is_lagging()
-            && self.check_deadline(sent_at + delay)
-            && let Some(backup) = (self.context.operator.peers().into_iter())
-                .find(|&peer| peer != source && self.peers[peer.index()].is_reachable(self.now))
+            && self.check_deadline(sent_at + delay * block_count)
+            && let Some(backup) = { self.list_idle_sources().find(|&peer| peer != source) }
         {
-            self.catch_up.backup_source = Some(backup);
-            self.send_message(backup, OrderingMessage::FetchChain { first_height });
+            self.catch_up.is_hedged = true;
+            self.request_chain(backup, first_height);
         }
     }
 
     /// The fastest reachable peer, so that one that stalls or trickles is passed over.
     fn select_source(&mut self) -> Option<OperatorId> {
-        let peers = self.context.operator.peers().into_iter();
-        let source = (peers.filter(|peer| self.peers[peer.index()].is_reachable(self.now)))
-            .min_by_key(|peer| self.catch_up.source_costs[peer.index()])?;
+        let source =
+            self.list_idle_sources().min_by_key(|peer| self.catch_up.source_costs[peer.index()])?;
         let have_all_failed = self.catch_up.source_costs[source.index()] == Duration::MAX;
         let interval = if have_all_failed { 10 * GAP_TOLERANCE } else { SOURCE_RESET_INTERVAL };
         if self.check_deadline(self.catch_up.sources_reset_at + interval) {
@@ -203,8 +229,10 @@ impl Ordering {
 
     fn request_checkpoint_if_useful(&mut self) {
         let lag_threshold = self.context.genesis.checkpoint_interval / EVENTS_PER_LAGGING_VIEW;
-        let failure_count =
-            self.catch_up.source_costs.iter().filter(|&&cost| cost == Duration::MAX).count();
+        let failure_count = self
+            .list_idle_sources()
+            .filter(|peer| self.catch_up.source_costs[peer.index()] == Duration::MAX)
+            .count();
         let committed_height = self.chain.height;
         let is_useful = self.get_view_lag() > lag_threshold.max(MAX_VIEW_LAG)
             || committed_height == 0
@@ -238,11 +266,9 @@ impl Ordering {
         blocks: &[Arc<CertifiedBlock>],
     ) -> Result<(), PeerError> {
         // A reply that missed its timeout is still useful while no other has arrived.
-        let was_asked = self.catch_up.source_costs[sender.index()] == Duration::MAX
-            || self.catch_up.backup_source == Some(sender);
-        let Some(fetch) = (self.catch_up.fetch).filter(|fetch| {
-            fetch.first_height == first_height && (fetch.source == sender || was_asked)
-        }) else {
+        let is_match = |fetch: &ChainFetch| fetch.first_height == first_height;
+        let request = self.catch_up.requests[sender.index()].take_if(|request| is_match(request));
+        let Some((fetch, request)) = self.catch_up.fetch.filter(is_match).zip(request) else {
             self.catch_up.store_early_reply(sender, first_height, blocks);
             return Ok(());
         };
@@ -263,11 +289,11 @@ impl Ordering {
         if self.insert_chain(first_height, blocks) {
             // Blocks that came without their requests do not count.
             let delivered_count = (self.chain.height - old_height).max(1);
-            if self.catch_up.backup_source == Some(sender) {
+            if sender != fetch.source {
                 self.catch_up.source_costs[fetch.source.index()] = 2 * (self.now - fetch.sent_at);
             }
             self.catch_up.source_costs[sender.index()] =
-                (self.now - fetch.sent_at + MIN_REPLY_COST) / delivered_count as u32;
+                (self.now - request.sent_at + MIN_REPLY_COST) / delivered_count as u32;
             self.catch_up.fetch = None;
         } else if fetch.source == sender {
             self.catch_up.source_costs[sender.index()] = Duration::MAX;

@@ -4,15 +4,18 @@
 //! log, the leader attaches that log for a while, so a liar that feeds only leaders delays few views.
 
 use super::{OrderingInput, OrderingMessage, Proposal};
-use crate::{Effect, Outbox, PeerMessage, ReplicaContext, Stage};
+use crate::execution::ExecutionInput;
+use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
+use foldhash::HashMap;
 use qcx_consensus::{Block, BlockId, View};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId, Timestamp};
-use qcx_sequencer::{MAX_EXTENSION_ENTRIES, Segment};
+use qcx_sequencer::{MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, Segment};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-const MAX_CACHED_SEGMENTS: usize = 1024;
+/// A larger block takes longer to transfer than the round trip that an attachment saves.
+const MAX_ATTACHED_ENTRIES: usize = 12_000;
 /// A fetch raises a log's penalty by this, and each proposal that omits the log lowers it by 1.
 const FETCH_PENALTY: u32 = 3;
 /// After a fetch, the log is attached to `2^(penalty - MIN_PENALTY)` proposals, rounded down.
@@ -30,18 +33,28 @@ pub struct CompactProposal {
     segment_digests: [Vec<Digest>; OPERATOR_COUNT],
 }
 
-fn replace_extensions(proposal: &Proposal, extensions: Extensions) -> Proposal {
-    Proposal { block: Arc::new(Block { extensions, ..*proposal.block }), ..proposal.clone() }
+pub(super) fn omit_held_segments(block: &Block, held_counts: HeldCounts) -> Block {
+    let extensions = std::array::from_fn(|index| {
+        block.extensions[index].iter().skip(held_counts[index]).cloned().collect()
+    });
+    Block { extensions, ..*block }
+}
+
+fn prepend_segments(mut held: Extensions, block: &Block) -> Arc<Block> {
+    for (segments, attached) in held.iter_mut().zip(&block.extensions) {
+        segments.extend_from_slice(attached);
+    }
+    Arc::new(Block { extensions: held, ..*block })
 }
 
 impl CompactProposal {
     fn new(proposal: &Proposal, held_counts: HeldCounts) -> Self {
-        let mut extensions = proposal.block.extensions.clone();
         let segment_digests = std::array::from_fn(|index| {
-            let held_count = held_counts[index].min(extensions[index].len());
-            extensions[index].drain(..held_count).map(|segment| segment.digest()).collect()
+            let held = proposal.block.extensions[index].iter().take(held_counts[index]);
+            held.map(|segment| segment.digest()).collect()
         });
-        Self { proposal: replace_extensions(proposal, extensions), segment_digests }
+        let block = Arc::new(omit_held_segments(&proposal.block, held_counts));
+        Self { proposal: Proposal { block, ..proposal.clone() }, segment_digests }
     }
 
     pub fn compute_block_id(&self) -> BlockId {
@@ -58,11 +71,13 @@ impl CompactProposal {
         pinned: &Extensions,
         caches: &[SegmentCache; OPERATOR_COUNT],
     ) -> Result<Proposal, Extensions> {
-        let mut extensions: [Vec<_>; OPERATOR_COUNT] = std::array::from_fn(|index| {
-            let mut cached = pinned[index].iter().chain(&caches[index].segments);
-            let digests = self.segment_digests[index].iter();
-            digests
-                .map_while(|digest| cached.find(|segment| segment.digest() == *digest))
+        let extensions: [Vec<_>; OPERATOR_COUNT] = std::array::from_fn(|index| {
+            (self.segment_digests[index].iter().enumerate())
+                .map_while(|(position, digest)| {
+                    let pinned =
+                        pinned[index].get(position).filter(|segment| segment.digest() == *digest);
+                    pinned.or_else(|| caches[index].segments.get(digest))
+                })
                 .cloned()
                 .collect()
         });
@@ -70,30 +85,38 @@ impl CompactProposal {
         if held_counts != self.segment_digests.each_ref().map(Vec::len) {
             return Err(extensions);
         }
-        for (segments, attached) in extensions.iter_mut().zip(&self.proposal.block.extensions) {
-            segments.extend_from_slice(attached);
-        }
-        Ok(replace_extensions(&self.proposal, extensions))
+        Ok(Proposal {
+            block: prepend_segments(extensions, &self.proposal.block),
+            ..self.proposal.clone()
+        })
     }
 }
 
-/// The latest segments of one author, in the order of their arrival.
+/// The latest uncommitted segments of one author. It holds as many as a stalled group accumulates.
 #[derive(Default)]
 struct SegmentCache {
-    segments: VecDeque<Arc<Segment>>,
+    segments: HashMap<Digest, Arc<Segment>>,
+    arrival_order: VecDeque<Digest>,
     entry_count: usize,
 }
 
 impl SegmentCache {
     fn insert_segment(&mut self, segment: &Arc<Segment>) {
-        self.entry_count += segment.entries().len();
-        self.segments.push_back(segment.clone());
-        while (self.segments.len() > MAX_CACHED_SEGMENTS
-            || self.entry_count > 3 * MAX_EXTENSION_ENTRIES)
-            && let Some(oldest) = self.segments.pop_front()
-        {
-            self.entry_count -= oldest.entries().len();
+        if self.segments.insert(segment.digest(), segment.clone()).is_none() {
+            self.entry_count += segment.entries().len();
+            self.arrival_order.push_back(segment.digest());
         }
+        while (self.arrival_order.len() > MAX_BUFFERED_SEGMENTS
+            || self.entry_count > MAX_BUFFERED_ENTRIES)
+            && let Some(oldest) = self.arrival_order.pop_front()
+        {
+            self.remove_segment(oldest);
+        }
+    }
+
+    fn remove_segment(&mut self, digest: Digest) {
+        self.entry_count -=
+            self.segments.remove(&digest).map_or(0, |segment| segment.entries().len());
     }
 }
 
@@ -138,6 +161,9 @@ pub struct ProposalCompactor {
     group: GroupId,
     operator: OperatorId,
     min_entry_count: usize,
+    committed_view: View,
+    /// The segments that the latest `FetchBlock` reported as held.
+    fetched_block_prefix: Extensions,
     caches: [SegmentCache; OPERATOR_COUNT],
     peers: [PeerState; OPERATOR_COUNT],
     effects: Outbox,
@@ -150,9 +176,19 @@ impl ProposalCompactor {
         context: &ReplicaContext,
         min_entry_count: usize,
     ) -> Self {
-        let (caches, peers, effects) = Default::default();
+        let (fetched_block_prefix, caches, peers, effects) = Default::default();
         let ReplicaContext { group, operator, .. } = *context;
-        Self { stage, group, operator, min_entry_count, caches, peers, effects }
+        Self {
+            stage,
+            group,
+            operator,
+            min_entry_count,
+            committed_view: 0,
+            fetched_block_prefix,
+            caches,
+            peers,
+            effects,
+        }
     }
 
     fn send_message(&self, peer: OperatorId, message: OrderingMessage, outbox: &mut Outbox) {
@@ -160,11 +196,18 @@ impl ProposalCompactor {
     }
 
     fn send_proposal(&mut self, proposal: &Proposal, outbox: &mut Outbox) {
+        // After a timeout, attachments could make the next view time out too.
+        let may_attach =
+            proposal.tc.is_none() && proposal.block.count_entries() <= MAX_ATTACHED_ENTRIES;
         for recipient in self.operator.peers() {
             let peer = &mut self.peers[recipient.index()];
             peer.fetchable = Some(proposal.clone());
-            let compact =
-                CompactProposal::new(proposal, peer.logs.each_mut().map(LogState::begin_proposal));
+            let held_counts = if may_attach {
+                peer.logs.each_mut().map(LogState::begin_proposal)
+            } else {
+                [usize::MAX; OPERATOR_COUNT]
+            };
+            let compact = CompactProposal::new(proposal, held_counts);
             self.send_message(recipient, OrderingMessage::CompactProposal(compact.into()), outbox);
         }
     }
@@ -200,9 +243,27 @@ impl ProposalCompactor {
         }
     }
 
+    /// The segments of block `id` that this replica holds, if its compact proposal is incomplete.
+    fn find_pinned_segments(&self, id: BlockId) -> Option<&Extensions> {
+        self.peers.iter().find_map(|peer| {
+            let (compact, _) = peer.incomplete.as_ref()?;
+            (compact.proposal.block.view == id.view && compact.compute_block_id() == id)
+                .then_some(&peer.pinned)
+        })
+    }
+
     fn forward_effects(&mut self, outbox: &mut Outbox) {
-        for effect in std::mem::take(&mut self.effects) {
-            match &effect {
+        for mut effect in std::mem::take(&mut self.effects) {
+            match &mut effect {
+                Effect::SendToPeer(
+                    _,
+                    _,
+                    PeerMessage::Ordering(OrderingMessage::FetchBlock(id, held_counts)),
+                ) => {
+                    self.fetched_block_prefix =
+                        self.find_pinned_segments(*id).cloned().unwrap_or_default();
+                    *held_counts = self.fetched_block_prefix.each_ref().map(Vec::len);
+                }
                 Effect::Broadcast(_, PeerMessage::Ordering(OrderingMessage::Segment(signed))) => {
                     self.caches[self.operator.index()].insert_segment(&signed.segment);
                 }
@@ -212,6 +273,13 @@ impl ProposalCompactor {
                 ) if proposal.block.count_entries() >= self.min_entry_count => {
                     self.send_proposal(proposal, outbox);
                     continue;
+                }
+                Effect::Deliver(_, ReplicaInput::Execution(ExecutionInput::Execute(committed))) => {
+                    let block = &committed.certified.block;
+                    self.committed_view = block.view;
+                    for (cache, segments) in self.caches.iter_mut().zip(&block.extensions) {
+                        segments.iter().for_each(|segment| cache.remove_segment(segment.digest()));
+                    }
                 }
                 _ => {}
             }
@@ -246,6 +314,11 @@ impl Stage for ProposalCompactor {
             ) => {
                 self.serve_proposal(requester, view, held_counts, outbox);
             }
+            OrderingInput::Peer(sender, OrderingMessage::Block(block, proposal)) => {
+                let block = prepend_segments(self.fetched_block_prefix.clone(), &block);
+                let input = OrderingInput::Peer(sender, OrderingMessage::Block(block, proposal));
+                self.stage.handle(input, now, &mut self.effects);
+            }
             input => self.stage.handle(input, now, &mut self.effects),
         }
     }
@@ -255,6 +328,7 @@ impl Stage for ProposalCompactor {
             self.expand_proposal(author, now);
             let PeerState { incomplete, pinned, .. } = &mut self.peers[author.index()];
             if let Some((compact, is_fetched)) = incomplete
+                && compact.proposal.block.view > self.committed_view
                 && !std::mem::replace(is_fetched, true)
                 && let Err(held) = compact.expand(pinned, &self.caches)
             {

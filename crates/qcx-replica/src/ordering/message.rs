@@ -2,6 +2,7 @@
 
 use super::compaction::HeldCounts;
 use super::{CertifiedBlock, CompactProposal};
+use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, Signature, SignedRequest, Timestamp};
@@ -16,8 +17,10 @@ pub enum OrderingMessage {
     Vote(Signed<VoteStatement>),
     Timeout(Signed<TimeoutStatement>, Box<Certificates>),
     Heartbeat(Box<Heartbeat>),
+    /// Asks for the recipient's segments after `held_tip`, up to number `last_segment_count`.
     FetchSegments {
         held_tip: LogTip,
+        last_segment_count: u64,
     },
     FetchRequests(Vec<RequestKey>),
     Requests(Vec<SignedRequest>),
@@ -31,7 +34,8 @@ pub enum OrderingMessage {
     },
     /// A QC that the recipient may have too few votes to form.
     Certificate(QuorumCertificate),
-    FetchBlock(BlockId),
+    /// The reply omits the segments that the sender holds.
+    FetchBlock(BlockId, HeldCounts),
     /// With its author's latest proposal to the sender, which may prove an equivocation.
     Block(Arc<Block>, Option<Signed<ProposalStatement>>),
     CompactProposal(Box<CompactProposal>),
@@ -43,6 +47,15 @@ pub enum OrderingMessage {
     OrderVote {
         epoch: Epoch,
         block: BlockId,
+    },
+    /// Asks for a `ProbeReply` with the same fields on `lane`.
+    Probe {
+        lane: Lane,
+        sent_at: Timestamp,
+    },
+    ProbeReply {
+        lane: Lane,
+        sent_at: Timestamp,
     },
 }
 

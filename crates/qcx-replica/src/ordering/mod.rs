@@ -19,6 +19,7 @@ mod order_votes;
 mod peers;
 mod persistence;
 mod pool;
+mod probes;
 mod proposing;
 mod recovery;
 mod relay;
@@ -142,9 +143,21 @@ impl Ordering {
                 self.handle_timeout(sender, timeout, &certificates)
             }
             OrderingMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, &heartbeat),
-            OrderingMessage::FetchSegments { held_tip } => self.serve_segments(sender, &held_tip),
+            OrderingMessage::FetchSegments { held_tip, last_segment_count } => {
+                self.serve_segments(sender, &held_tip, last_segment_count)
+            }
+            OrderingMessage::Probe { lane, sent_at } => {
+                self.send_message(sender, OrderingMessage::ProbeReply { lane, sent_at });
+                Ok(())
+            }
+            OrderingMessage::ProbeReply { lane, sent_at } => {
+                self.peers[sender.index()].probes.record_reply(lane, sent_at.min(self.now));
+                Ok(())
+            }
             OrderingMessage::Certificate(qc) => self.handle_forwarded_qc(&qc),
-            OrderingMessage::FetchBlock(id) => self.serve_block(sender, id),
+            OrderingMessage::FetchBlock(id, held_counts) => {
+                self.serve_block(sender, id, held_counts)
+            }
             OrderingMessage::Block(block, proposal) => self.handle_fetched_block(block, proposal),
             OrderingMessage::FetchRequests(keys) => self.serve_requests(sender, &keys),
             OrderingMessage::Requests(requests) => self.handle_fetched_requests(sender, requests),
@@ -235,6 +248,7 @@ impl Stage for Ordering {
         }
         self.poll_verification();
         self.poll_heartbeat();
+        self.poll_probes();
         self.poll_reports();
         outbox.append(&mut self.effects);
         Some(self.wake_time)

@@ -1,6 +1,7 @@
 //! What this replica knows about each peer: liveness, heartbeats, misbehaviour and service budget.
 
 use super::message::PeerError;
+use super::probes::Probes;
 use super::recovery::Phase;
 use super::{Heartbeat, LatestStatements, Ordering, OrderingMessage};
 use qcx_consensus::{ProposalStatement, Signed, View};
@@ -27,6 +28,8 @@ pub(super) struct Peer {
     pub latest_statements: LatestStatements,
     /// The epoch of its `commit_qc`, once it has sent a heartbeat.
     pub committed_epoch: Option<Epoch>,
+    pub probes: Probes,
+    pub segments_fetched_at: Option<Timestamp>,
     epoch: Epoch,
     nonce: Option<u64>,
     /// `None` after a disconnect.

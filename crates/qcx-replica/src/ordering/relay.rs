@@ -5,7 +5,7 @@ use super::relay_quota::RelayQuota;
 use super::{Ordering, OrderingMessage};
 use crate::verification::verify_requests;
 use foldhash::{HashMap, HashSet};
-use qcx_protocol::{Digest, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{Digest, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
 use std::time::Duration;
 
@@ -22,7 +22,8 @@ struct Fetch {
     source: OperatorId,
     /// A second peer holds the request too. One of the two is honest and has admitted it.
     is_vouched: bool,
-    sent_at: Timestamp,
+    /// When each peer was last asked.
+    sent_at: [Option<Timestamp>; OPERATOR_COUNT],
     /// No fetch is repeated, from any holder, before this time.
     hedge_at: Timestamp,
 }
@@ -140,7 +141,7 @@ impl Ordering {
     /// Forgets unanswered fetches.
     pub(super) fn expire_fetches(&mut self) {
         let cutoff = self.now - Duration::from_secs(2);
-        self.relay.fetches.retain(|_, fetch| fetch.sent_at > cutoff);
+        self.relay.fetches.retain(|_, fetch| fetch.sent_at.iter().any(|&time| time > Some(cutoff)));
     }
 
     /// Fetches the unreleased requests of blocks that this replica caught up on without a vote. If
@@ -156,11 +157,22 @@ impl Ordering {
         let fetch = Fetch {
             source: self.context.operator,
             is_vouched: true,
-            sent_at: self.now,
+            sent_at: Default::default(),
             hedge_at: self.now,
         };
-        self.relay.fetches.extend(keys.iter().map(|&key| (key, fetch)));
-        self.broadcast_message(OrderingMessage::FetchRequests(keys));
+        for peer in self.context.operator.peers() {
+            let mut keys = keys.clone();
+            keys.retain(|&key| {
+                let fetch = self.relay.fetches.entry(key).or_insert(fetch);
+                fetch.is_vouched = true;
+                self.peers[peer.index()]
+                    .probes
+                    .begin_fetch(&mut fetch.sent_at[peer.index()], self.now)
+            });
+            if !keys.is_empty() {
+                self.send_message(peer, OrderingMessage::FetchRequests(keys));
+            }
+        }
     }
 
     /// Under overload, fetching every request from all three peers would double the inbound traffic.
@@ -176,7 +188,7 @@ impl Ordering {
         retry_interval: Duration,
     ) -> Vec<RequestKey> {
         let hedge_at = self.now + self.get_hedge_delay();
-        let Self { pool, chain, relay, arrival, view_state, pacemaker, now, .. } = self;
+        let Self { pool, chain, relay, arrival, view_state, pacemaker, peers, now, .. } = self;
         let is_available = |key: &RequestKey| chain.is_available(pool, key);
         let is_forging = relay.quota.is_forging(peer, *now) && !relay.is_quota_suspended;
         let has_quota = !relay.is_over_quota(peer) && !is_forging && !pool.is_full();
@@ -202,8 +214,12 @@ impl Ordering {
                 for entry in
                     check.unchecked_entries().iter().filter(|entry| !is_available(&entry.key))
                 {
-                    let new_fetch =
-                        Fetch { source: peer, is_vouched: false, sent_at: *now, hedge_at };
+                    let new_fetch = Fetch {
+                        source: peer,
+                        is_vouched: false,
+                        sent_at: Default::default(),
+                        hedge_at,
+                    };
                     let is_new = !relay.fetches.contains_key(&entry.key);
                     let fetch = relay.fetches.entry(entry.key).or_insert(new_fetch);
                     fetch.record_holder(peer, &mut relay.quota);
@@ -211,10 +227,15 @@ impl Ordering {
                         retry_at = retry_at.min(hedge_at);
                         continue;
                     }
+                    if !peers[peer.index()]
+                        .probes
+                        .begin_fetch(&mut fetch.sent_at[peer.index()], *now)
+                    {
+                        continue;
+                    }
                     if !fetch.is_vouched {
                         relay.quota.charge_fetch(peer);
                     }
-                    fetch.sent_at = *now;
                     keys.push(entry.key);
                 }
                 check.fetch_at = retry_at;

@@ -4,9 +4,12 @@
 //! the QC. If the third leads next, its view fails and the other two complain about it. So a block
 //! is fetched as soon as an honest vote names it, and a QC that a peer may lack is forwarded.
 
+use super::compaction::{HeldCounts, omit_held_segments};
 use super::message::PeerError;
 use super::{Ordering, OrderingMessage};
-use qcx_consensus::{Block, BlockId, Conflict, ProposalStatement, QuorumCertificate, Signed};
+use qcx_consensus::{
+    Block, BlockId, Conflict, ProposalStatement, QuorumCertificate, Signed, VoteStatement,
+};
 use qcx_protocol::{OperatorId, WEAK_QUORUM};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +31,7 @@ impl Ordering {
             && self.requested_block.replace(id) != Some(id)
         {
             for voter in voters.into_iter().take(WEAK_QUORUM) {
-                self.send_message(voter, OrderingMessage::FetchBlock(id));
+                self.send_message(voter, OrderingMessage::FetchBlock(id, HeldCounts::default()));
             }
         }
         if let Some(deadline) = self.view_state.forward_qc_at
@@ -40,18 +43,24 @@ impl Ordering {
         }
     }
 
-    /// A block that this replica lacks, with at least two peers that voted for it.
+    /// A block that this replica lacks, with at least two peers that voted for it. If its parent is
+    /// missing too, catch-up fetches both.
     fn find_missing_block(&self) -> Option<(BlockId, Vec<OperatorId>)> {
-        let is_missing =
-            |id: BlockId| id.view > self.tree.root().view && self.tree.get_block(id).is_none();
+        let is_missing = |VoteStatement { block, parent, .. }: VoteStatement| {
+            block.view > self.tree.root().view
+                && self.tree.get_block(block).is_none()
+                && self.tree.find_path(parent).is_some()
+        };
         let (qc, peers) = (self.pacemaker.high_qc(), self.context.operator.peers());
-        if is_missing(qc.block()) {
+        if is_missing(qc.statement) {
             let signers = qc.signatures.iter().map(|share| share.operator);
             return Some((qc.block(), signers.filter(|signer| peers.contains(signer)).collect()));
         }
-        let get_voted_block =
-            |peer| Some(self.pacemaker.get_vote(peer, self.pacemaker.view())?.statement.block);
-        let missing = peers.into_iter().filter_map(get_voted_block).filter(|&id| is_missing(id));
+        let get_voted_block = |peer| {
+            let vote = self.pacemaker.get_vote(peer, self.pacemaker.view())?;
+            is_missing(vote.statement).then_some(vote.statement.block)
+        };
+        let missing = peers.into_iter().filter_map(get_voted_block);
         let list_voters =
             |id| peers.into_iter().filter(move |&peer| get_voted_block(peer) == Some(id));
         (missing.map(|id| (id, list_voters(id).collect::<Vec<_>>())))
@@ -78,11 +87,16 @@ impl Ordering {
         if qc.view() > self.pacemaker.high_qc().view() { self.process_qc(qc) } else { Ok(()) }
     }
 
-    pub(super) fn serve_block(&mut self, peer: OperatorId, id: BlockId) -> Result<(), PeerError> {
+    pub(super) fn serve_block(
+        &mut self,
+        peer: OperatorId,
+        id: BlockId,
+        held_counts: HeldCounts,
+    ) -> Result<(), PeerError> {
         if self.peers[peer.index()].has_service_budget(self.now)
             && let Some(stored) = self.tree.get_block(id)
         {
-            let block = stored.block.clone();
+            let block = Arc::new(omit_held_segments(&stored.block, held_counts));
             let byte_count = block.segments().map(|segment| size_of_val(segment.entries())).sum();
             self.peers[peer.index()].charge_service(byte_count, self.now);
             let proposal = self.peers[block.author.index()].latest_proposal;

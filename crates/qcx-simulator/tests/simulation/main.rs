@@ -1,6 +1,7 @@
 //! Tests of the whole system in the simulator.
 
 mod availability;
+mod bandwidth;
 mod clocks;
 mod messages;
 mod operations;

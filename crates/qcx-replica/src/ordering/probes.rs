@@ -1,0 +1,71 @@
+//! Tells a lost reply from a slow one.
+//!
+//! A fetch that is repeated on a timer queues a duplicate behind the slow reply, until duplicates
+//! fill the link. So a `Probe` follows each fetch, and its `ProbeReply` queues behind the fetch's
+//! reply. A peer is asked for the same data again only after that has arrived.
+
+use super::{Ordering, OrderingMessage};
+use crate::stage::Lane;
+use qcx_protocol::Timestamp;
+use std::time::Duration;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The state of one peer, indexed by `Lane`.
+#[derive(Default)]
+pub(super) struct Probes {
+    fetched_at: [Option<Timestamp>; Lane::ALL.len()],
+    answered_until: [Timestamp; Lane::ALL.len()],
+    next_probe_at: Timestamp,
+}
+
+impl Probes {
+    /// Records a fetch whose reply may arrive on `lane`.
+    pub fn record_fetch(&mut self, lane: Lane, now: Timestamp) {
+        self.fetched_at[lane as usize] = Some(now);
+    }
+
+    /// Returns whether a fetch on the consensus lane may be sent, and then updates its `sent_at`.
+    pub fn begin_fetch(&mut self, sent_at: &mut Option<Timestamp>, now: Timestamp) -> bool {
+        let is_permitted = !self.is_in_flight(Lane::Consensus, *sent_at);
+        if is_permitted {
+            *sent_at = Some(now);
+            self.record_fetch(Lane::Consensus, now);
+        }
+        is_permitted
+    }
+
+    pub fn record_reply(&mut self, lane: Lane, sent_at: Timestamp) {
+        self.answered_until[lane as usize] = sent_at.max(self.answered_until[lane as usize]);
+    }
+
+    /// Whether the reply to a fetch that was sent at `sent_at` may still arrive on `lane`.
+    pub fn is_in_flight(&self, lane: Lane, sent_at: Option<Timestamp>) -> bool {
+        sent_at >= Some(self.answered_until[lane as usize])
+    }
+}
+
+impl Ordering {
+    pub(super) fn poll_probes(&mut self) {
+        for operator in self.context.operator.peers() {
+            let peer = &self.peers[operator.index()];
+            let lanes = Lane::ALL.map(|lane| {
+                peer.probes
+                    .is_in_flight(lane, peer.probes.fetched_at[lane as usize])
+                    .then_some(lane)
+            });
+            if lanes.iter().any(Option::is_some)
+                && peer.is_reachable(self.now)
+                && self.check_deadline(peer.probes.next_probe_at)
+            {
+                self.peers[operator.index()].probes.next_probe_at = self.now + PROBE_INTERVAL;
+                self.check_deadline(self.now + PROBE_INTERVAL);
+                // The probe also covers the fetches of this `poll`.
+                let sent_at = self.now + Duration::from_nanos(1);
+                for lane in lanes.into_iter().flatten() {
+                    self.send_message(operator, OrderingMessage::Probe { lane, sent_at });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Links on which a reply takes longer than the timeout of its fetch.
+
+use crate::*;
+
+const LAGGING_NODE: NodeIndex = 3;
+/// The load below fills about half of each link between nodes.
+const BYTES_PER_SECOND: u32 = 300_000;
+const SEND_INTERVAL: Duration = Duration::from_millis(4);
+
+fn run_load(simulation: &mut Simulation, duration: Duration) -> Result<Vec<Submission>, Violation> {
+    let (end, mut submissions) = (simulation.now() + duration, Vec::new());
+    while simulation.now() < end {
+        submissions
+            .extend((0..8).map(|index| simulation.submit_order(index % 2, OperatorSet::ALL)));
+        simulation.run_for(SEND_INTERVAL)?;
+    }
+    Ok(submissions)
+}
+
+/// Cuts one node off from its peers for 1 s, and kills another when it reconnects.
+fn check_fault_during_lag(extra_fault: Option<Fault>) -> TestResult {
+    let network = NetworkConditions {
+        bytes_per_second: Some(BYTES_PER_SECOND),
+        ..NetworkConditions::with_delay(Duration::from_micros(1500))
+    };
+    let config =
+        SimulationConfig { network, checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    let mut simulation = Simulation::start(config, None)?;
+    run_load(&mut simulation, SECOND * 2 / 5)?;
+    let links = list_links_between(&[LAGGING_NODE], &[0, 1, 2]);
+    for fault in extra_fault.into_iter().chain([Fault::Partition(links, LinkFailure::Disconnect)]) {
+        simulation.inject_fault(fault, SECOND);
+    }
+    let mut submissions = run_load(&mut simulation, SECOND)?;
+    simulation.inject_fault(Fault::Kill(2), 1000 * SECOND);
+    submissions.extend(run_load(&mut simulation, 2 * SECOND)?);
+    simulation.wait_for_clients()?;
+    for record in submissions.into_iter().map(|submission| simulation.get_record(submission)) {
+        let latency = record.completed_at.unwrap() - record.submitted_at;
+        assert!(latency < LIVENESS_LIMIT, "an order of {:?} took {latency:?}", record.submitted_at);
+    }
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn partitioned_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
+    check_fault_during_lag(None)
+}
+
+#[test]
+fn paused_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
+    check_fault_during_lag(Some(Fault::Pause { node: LAGGING_NODE, is_clock_frozen: false }))
+}
+
+#[test]
+fn replica_without_clients_catches_up_while_the_quorum_needs_it() -> TestResult {
+    check_fault_during_lag(Some(Fault::DisconnectClients(LAGGING_NODE)))
+}
