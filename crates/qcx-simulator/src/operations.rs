@@ -24,6 +24,7 @@ impl Simulation {
 
     /// Restarts the node as after `qcx recover`.
     pub fn restart_without_peer(&mut self, node: NodeIndex, lost_peer: OperatorId) {
+        self.checker.record_recovery(self.nodes[node].context.operator, lost_peer);
         self.stop_node(node, Duration::ZERO);
         self.nodes[node].lost_peer = Some(lost_peer);
     }

@@ -167,6 +167,15 @@ impl Checker {
         self.signers[operator.index()] = Signer::after_rollback();
     }
 
+    /// After two lost disks, `operator` learns only the survivors' QCs. An order vote above their
+    /// locks has committed nothing, and they discard it when `operator` restarts.
+    pub fn record_recovery(&mut self, operator: OperatorId, lost_peer: OperatorId) {
+        let survivors = operator.peers().into_iter().filter(|&peer| peer != lost_peer);
+        let view =
+            survivors.map(|peer| self.signers[peer.index()].get_locked_view()).fold(0, Ord::max);
+        self.signers[operator.index()].forget_order_votes_above(view);
+    }
+
     pub fn observe_effect(&mut self, operator: OperatorId, disk: &MemoryDisk, effect: &Effect) {
         if self.is_honest(operator)
             && let Err(Violation { check, description }) = self.check_effect(operator, disk, effect)

@@ -43,6 +43,15 @@ impl Signer {
         self.votes.last_key_value().map_or(0, |(&view, _)| view).max(self.timeout_view)
     }
 
+    /// The highest QC that the operator has promised to report.
+    pub fn get_locked_view(&self) -> View {
+        self.votes.values().map(|vote| vote.parent.view).fold(self.order_vote_view, View::max)
+    }
+
+    pub fn forget_order_votes_above(&mut self, view: View) {
+        self.order_vote_view = self.order_vote_view.min(view);
+    }
+
     pub fn check_effect(&mut self, disk: &MemoryDisk, effect: &Effect) -> Result<(), Violation> {
         match effect {
             Effect::Deliver(_, ReplicaInput::Log(LogInput::Append { sequence, record })) => {
