@@ -9,6 +9,10 @@ use qcx_sequencer::*;
 use rand::Rng;
 use std::time::Duration;
 
+/// An uncommitted segment of this age indicates a stall.
+const STALL_AGE: Duration = Duration::from_millis(200);
+const MAX_SEGMENT_BACKOFF: Duration = Duration::from_millis(25);
+
 pub(super) struct Arrival {
     pub own_log: OwnLog,
     /// Indexed by operator. This replica's entry stays empty.
@@ -156,13 +160,21 @@ impl Ordering {
         if self.find_certified_tip().is_some_and(|tip| !self.arrival.own_log.contains_tip(&tip)) {
             self.reopen_arrival_log();
         }
-        let interval = Duration::from_micros(self.config.segment_interval_us);
+        let interval = self.get_segment_interval();
         if self.needs_segment() && self.check_deadline(self.arrival.sealed_at + interval) {
             self.seal_segment();
             if self.arrival.own_log.has_unsealed_entries() {
                 self.check_deadline(self.now + interval);
             }
         }
+    }
+
+    /// Grows while nothing commits, because every proposal names all the uncommitted segments.
+    fn get_segment_interval(&self) -> Duration {
+        let own_log = &self.arrival.own_log;
+        let oldest_sealed_at = own_log.get_successor_time(own_log.base_tip()).unwrap_or(self.now);
+        let backoff = ((self.now - (oldest_sealed_at + STALL_AGE)) / 8).min(MAX_SEGMENT_BACKOFF);
+        Duration::from_micros(self.config.segment_interval_us) + backoff
     }
 
     /// Whether there are entries to publish, or the horizon waits for this log's watermark.
