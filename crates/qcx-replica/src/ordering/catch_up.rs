@@ -20,6 +20,8 @@ const GAP_TOLERANCE: Duration = Duration::from_millis(2);
 const SOURCE_RESET_INTERVAL: Duration = Duration::from_secs(1);
 /// Charged even for a reply that came early, so that small early replies do not look fast.
 const MIN_REPLY_COST: Duration = Duration::from_micros(100);
+/// An earlier probe could overtake a reply that the peer reads from its disk.
+const HISTORY_READ_TIME: Duration = Duration::from_millis(100);
 const CHECKPOINT_FETCH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPLY_BYTES: usize = 2 * 1024 * 1024;
 const MIN_BLOCK_BYTES: usize = 512;
@@ -148,7 +150,9 @@ impl Ordering {
         }
         let timeout = 3 * self.get_base_timeout().min(Duration::from_millis(150));
         if let Some(fetch) = self.catch_up.fetch {
-            if !self.check_deadline(fetch.sent_at + timeout) {
+            if self.is_chain_in_flight(fetch.source)
+                && !self.check_deadline(fetch.sent_at + timeout)
+            {
                 return self.hedge_fetch(fetch);
             }
             self.catch_up.source_costs[fetch.source.index()] = Duration::MAX;
@@ -165,7 +169,7 @@ impl Ordering {
     fn request_chain(&mut self, source: OperatorId, first_height: Height) -> ChainFetch {
         self.send_message(source, OrderingMessage::FetchChain { first_height });
         for lane in Lane::ALL {
-            self.peers[source.index()].probes.record_fetch(lane, self.now);
+            self.peers[source.index()].probes.record_fetch(lane, self.now + HISTORY_READ_TIME);
         }
         *self.catch_up.requests[source.index()].insert(ChainFetch {
             source,
@@ -175,7 +179,8 @@ impl Ordering {
     }
 
     fn is_chain_in_flight(&self, peer: OperatorId) -> bool {
-        let sent_at = self.catch_up.requests[peer.index()].map(|request| request.sent_at);
+        let sent_at =
+            self.catch_up.requests[peer.index()].map(|request| request.sent_at + HISTORY_READ_TIME);
         Lane::ALL
             .into_iter()
             .any(|lane| self.peers[peer.index()].probes.is_in_flight(lane, sent_at))
