@@ -10,12 +10,14 @@ use qcx_workload::Workload;
 use qcx_workload::driver::{LoadOptions, LoadResult, Phase};
 use std::time::{Duration, Instant};
 
+/// The bound of the liveness promise.
+const MAX_WAIT_WITH_QUORUM_MS: f64 = 2000.0;
+
 #[derive(clap::Args)]
 #[command(mut_group("source", |group| group.required(false)))]
 #[command(mut_arg("profile", |profile| profile.help("A generated workload [default: small]")))]
 #[command(mut_arg("seconds", |seconds| seconds.default_value("60").help("Length of the timed phase")))]
 #[command(mut_arg("probes_per_second", |probes| probes.default_value("300")))]
-#[command(mut_arg("checkpoint_interval", |interval| interval.default_value("50000")))]
 pub struct Arguments {
     /// The faults to draw from, separated by commas
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
@@ -24,6 +26,9 @@ pub struct Arguments {
     /// Longest duration of one fault
     #[arg(long, value_name = "N", default_value_t = 4000)]
     max_fault_ms: u32,
+    /// Do not fail if an event waits over 2 s while a quorum is possible, as on a busy machine
+    #[arg(long)]
+    no_liveness_check: bool,
     #[command(flatten)]
     source: WorkloadOptions,
     #[command(flatten)]
@@ -35,7 +40,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { faults, max_fault_ms, source, cluster, driver, output } = arguments;
+    let Arguments { faults, max_fault_ms, no_liveness_check, source, cluster, driver, output } =
+        arguments;
     let round_trip = cluster.get_conditions()?.round_trip;
     output.create_files()?;
     eprintln!("seed {}", source.seed);
@@ -62,10 +68,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         nemesis.advance_time(&mut testbed, started_at.elapsed().as_secs_f64(), false)?;
     }
 
-    let failures = testbed.list_exited_nodes(None)?;
+    let mut failures = testbed.list_exited_nodes(None)?;
     let genesis = &testbed.cluster.genesis.clone();
     drop(testbed);
     let max_wait_with_quorum_ms = 1000.0 * compute_max_wait(&workload, &result, &nemesis.episodes);
+    if max_wait_with_quorum_ms > MAX_WAIT_WITH_QUORUM_MS && !no_liveness_check {
+        failures.push(format!(
+            "an event waited {max_wait_with_quorum_ms:.0} ms while a quorum was possible; the \
+             limit is {MAX_WAIT_WITH_QUORUM_MS} ms"
+        ));
+    }
     let chaos = Some(ChaosReport { episodes: nemesis.episodes, max_wait_with_quorum_ms });
     let (source, workload, result, clock_tolerance) = (&source, &workload, &result, Duration::ZERO);
     Run { source, workload, genesis, result, round_trip, clock_tolerance }

@@ -176,6 +176,7 @@ impl CheckpointStage {
         self.published.publish_checkpoint(&self.context, manifest, file)?;
         self.committed_height = height;
         self.status.installed_count += 1;
+        tracing::info!(height, "downloaded a checkpoint");
         let inputs = [
             ReplicaInput::History(HistoryInput::Installed(Box::new(execution.header))),
             ReplicaInput::Execution(ExecutionInput::Install(Box::new(execution))),
