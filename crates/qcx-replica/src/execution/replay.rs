@@ -65,7 +65,7 @@ struct RoutedBlock {
 
 impl RoutedBlock {
     fn new(cluster_id: Digest, block: Arc<CertifiedBlock>, time: Timestamp) -> Self {
-        // A request from the write-ahead log has no verdict.
+        // A block that was committed from the write-ahead log has no verdicts.
         complete_verdicts(cluster_id, &block.requests, &Workers::default());
         let (mut routes, mut event_count) = (Vec::with_capacity(block.requests.len()), 0);
         for (request, request_index) in block.requests.iter().zip(0..) {

@@ -14,6 +14,7 @@ use std::io;
 
 /// Work is counted in leaves that are decoded and hashed. A disk read costs as much as this many.
 pub const READ_COST: usize = 100;
+const TYPICAL_LEAF_BYTES: usize = 128;
 /// Reading the next batch is faster than searching the index for this many keys.
 const MIN_TARGETS_PER_SCAN: usize = 4;
 
@@ -176,9 +177,14 @@ impl Search {
             return Ok(());
         };
         let results = &cached.results;
-        *cost += results.leaves.len();
+        *cost += self.targets.len() + if cached.was_searched() { 0 } else { results.leaves.len() };
+        let mut leaf_indexes =
+            Vec::from_iter(self.targets.keys().flat_map(|&owner| cached.find_leaves(owner)));
+        leaf_indexes.sort_unstable();
         let mut leaves = Vec::new();
-        for (leaf_index, bytes) in (0..).zip(&results.leaves) {
+        for leaf_index in leaf_indexes {
+            let bytes = &results.leaves[leaf_index as usize];
+            *cost += 1 + bytes.len() / TYPICAL_LEAF_BYTES;
             if self.reply_bytes < MAX_LOOKUP_REPLY_LEAF_BYTES && self.advance_target(bytes, height)
             {
                 let proof = cached.prove_leaf(leaf_index);

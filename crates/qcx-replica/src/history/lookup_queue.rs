@@ -5,7 +5,7 @@ use super::store::BatchStore;
 use crate::{ConnectionId, Effect, Outbox};
 use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
 use qcx_protocol::{Height, Timestamp};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// For both limits, a lookup counts once for each of its feeds.
@@ -29,6 +29,7 @@ struct QueuedLookup {
 #[derive(Default)]
 struct ConnectionQueue {
     lookups: VecDeque<QueuedLookup>,
+    calls: BTreeSet<CallId>,
     total_weight: usize,
 }
 
@@ -54,6 +55,10 @@ impl LookupQueue {
         now: Timestamp,
         outbox: &mut Outbox,
     ) {
+        // A client that timed out repeats its call, and still accepts the reply to the first copy.
+        if self.queues.get(&connection).is_some_and(|queue| queue.calls.contains(&call)) {
+            return;
+        }
         let queued_count = self.queues.get(&connection).map_or(0, |queue| queue.total_weight);
         let weight = search.target_count().max(1);
         // The limit shrinks as the queue fills, so a few connections cannot exclude the others.
@@ -68,6 +73,7 @@ impl LookupQueue {
         let lookup = QueuedLookup { call, search, weight, expires_at: now + LOOKUP_TIMEOUT };
         let queue = self.queues.entry(connection).or_default();
         queue.lookups.push_back(lookup);
+        queue.calls.insert(call);
         queue.total_weight += weight;
         self.lookup_count += weight;
     }
@@ -83,6 +89,7 @@ impl LookupQueue {
         let (mut cost, mut blocked_count) = (0, 0);
         while cost < MAX_COST_PER_POLL {
             let active_count = self.schedule.len().min(MAX_ACTIVE_CONNECTION_COUNT);
+            store.cache.is_busy = active_count > 0;
             let connection = self.schedule.pop_front()?;
             let lookup = &mut self.queues.get_mut(&connection).expect("it is scheduled").lookups[0];
             let (call, search) = (lookup.call, &mut lookup.search);
@@ -114,7 +121,9 @@ impl LookupQueue {
 
     fn remove_first_lookup(&mut self, connection: ConnectionId) {
         let queue = self.queues.get_mut(&connection).expect("it was scheduled");
-        let weight = queue.lookups.pop_front().map_or(0, |lookup| lookup.weight);
+        let QueuedLookup { call, weight, .. } =
+            queue.lookups.pop_front().expect("no queue is empty");
+        queue.calls.remove(&call);
         queue.total_weight -= weight;
         self.lookup_count -= weight;
         if queue.lookups.is_empty() {

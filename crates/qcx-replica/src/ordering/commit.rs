@@ -183,7 +183,9 @@ impl Ordering {
                 incomplete.min_log_sequence = incomplete.min_log_sequence.min(pooled.log_sequence);
                 pooled.request
             });
-            let request = pooled.or(attached);
+            // A copy from local history has its verdict, unlike one from the write-ahead log.
+            let has_verdict = attached.as_ref().is_some_and(|request| request.verdict().is_some());
+            let request = pooled.filter(|_| !has_verdict).or(attached);
             if request.is_none() {
                 incomplete.missing_indexes.insert(key, index);
             }

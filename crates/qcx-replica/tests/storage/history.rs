@@ -12,6 +12,7 @@ use qcx_replica::{
     ConnectionId, Effect, PeerMessage, ReplicaContext, ReplicaInput, SharedCommittees,
 };
 use qcx_storage::{Disk, MemoryDisk};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -60,10 +61,11 @@ fn find_archived_height(effects: &[Effect]) -> Option<Height> {
 }
 
 fn send_lookup(history: &mut History, serial: u64, lookup: Lookup) {
+    static NEXT_CALL: AtomicU64 = AtomicU64::new(0);
     let connection = ConnectionId { frontend_index: 0, serial };
     history.send_input(HistoryInput::Lookup {
         connection,
-        call: 0,
+        call: NEXT_CALL.fetch_add(1, Ordering::Relaxed),
         lookup,
         executed_height: HEIGHT,
     });
