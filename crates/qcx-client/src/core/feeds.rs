@@ -140,6 +140,17 @@ impl Feeds {
         feed.update_lookup(context, lookups, &mut self.shared, id);
     }
 
+    pub fn create_own_lookup(&self, context: &Context, id: FeedId) -> Lookup {
+        let (feed, shard) = (&self.feeds[&id], id.shard());
+        let first_index = feed.next_index.expect("a feed with a lookup has a next_index");
+        match feed.get_reader(context, id) {
+            Some(FeedReader { account, key }) => {
+                Lookup::AccountFeed { shard, account, key, first_index }
+            }
+            None => Lookup::MarketFeed { shard, first_index },
+        }
+    }
+
     /// Returns the ranges of a shared lookup. If there are too many, `call` selects among them.
     pub fn list_gaps(
         &self,
@@ -273,7 +284,7 @@ impl Feed {
                 self.lookup = FeedLookup::Shared;
                 let first_shard = context.sessions.get_first_shard_of_group(shard);
                 if !shared.contains_key(&first_shard) {
-                    lookups.start_gap_lookup(context, first_shard);
+                    lookups.start_lookup(context, LookupTarget::Gaps(first_shard), None);
                 }
                 shared.entry(first_shard).or_default().insert(id);
             }
@@ -282,13 +293,7 @@ impl Feed {
         } else if !matches!(self.lookup, FeedLookup::Own { .. }) {
             self.cancel_lookup(lookups, shared, id);
             self.lookup = FeedLookup::Own { first_index };
-            let lookup = match self.get_reader(context, id) {
-                Some(FeedReader { account, key }) => {
-                    Lookup::AccountFeed { shard, account, key, first_index }
-                }
-                None => Lookup::MarketFeed { shard, first_index },
-            };
-            lookups.start_lookup(context, LookupTarget::Feed(id), lookup);
+            lookups.start_lookup(context, LookupTarget::Feed(id), None);
         }
     }
 

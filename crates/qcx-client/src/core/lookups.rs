@@ -45,7 +45,8 @@ pub(super) struct MissReports {
 
 struct PendingLookup {
     target: LookupTarget,
-    lookup: Lookup,
+    /// Only for `LookupTarget::Outcome`.
+    lookup: Option<Lookup>,
     attempt_count: u32,
     /// The recipient of the latest attempt.
     operator: OperatorId,
@@ -85,7 +86,12 @@ impl Lookups {
     }
 
     /// Replaces any lookup of `target`. The lookup continues until `cancel_lookup`.
-    pub fn start_lookup(&mut self, context: &mut Context, target: LookupTarget, lookup: Lookup) {
+    pub fn start_lookup(
+        &mut self,
+        context: &mut Context,
+        target: LookupTarget,
+        lookup: Option<Lookup>,
+    ) {
         self.cancel_lookup(target);
         let call = context.sessions.allocate_call();
         let pending = PendingLookup {
@@ -104,17 +110,14 @@ impl Lookups {
         }
     }
 
-    pub fn start_gap_lookup(&mut self, context: &mut Context, first_shard: ShardId) {
-        self.start_lookup(context, LookupTarget::Gaps(first_shard), Lookup::Feeds(Vec::new()));
-    }
-
     pub fn cancel_lookup(&mut self, target: LookupTarget) {
         if let Some(call) = self.calls.remove(&target) {
             self.table.remove(call);
         }
     }
 
-    /// Each attempt for `LookupTarget::Gaps` takes the current gaps from `feeds`.
+    /// Each attempt takes the current indexes from `feeds`, so that it fetches no update that has
+    /// arrived since the lookup started.
     pub fn send_lookups(&mut self, context: &mut Context, feeds: &Feeds) {
         self.table.start_attempts(|call, pending| {
             if std::mem::take(&mut pending.is_awaiting_response) {
@@ -131,8 +134,11 @@ impl Lookups {
                 return context.now;
             };
             let lookup = match pending.target {
+                LookupTarget::Outcome(_) => {
+                    pending.lookup.clone().expect("an outcome has a lookup")
+                }
+                LookupTarget::Feed(id) => feeds.create_own_lookup(context, id),
                 LookupTarget::Gaps(shard) => Lookup::Feeds(feeds.list_gaps(context, shard, call)),
-                _ => pending.lookup.clone(),
             };
             let message = ClientMessage::Lookup { call, lookup };
             context.sessions.send_message(shard, OperatorSet::from_iter([operator]), &message);

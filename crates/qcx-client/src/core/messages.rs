@@ -228,7 +228,7 @@ impl ClientCore {
                 );
             }
             Some((LookupTarget::Gaps(shard), _)) if batch_count.is_some() => {
-                self.lookups.start_gap_lookup(&mut self.context, shard);
+                self.lookups.start_lookup(&mut self.context, LookupTarget::Gaps(shard), None);
             }
             Some((LookupTarget::Gaps(shard), reports)) => {
                 self.feeds.on_gap_lookup_miss(&mut self.context, &mut self.lookups, shard, reports);

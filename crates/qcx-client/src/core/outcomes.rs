@@ -173,7 +173,7 @@ impl ClientCore {
         let EventId { space: NumberSpace { shard, account, authorizer }, number } = id;
         let key = self.context.sessions.get_key(key).public_key();
         let lookup = Lookup::Outcome { shard, account, key, authorizer, number };
-        self.lookups.start_lookup(&mut self.context, LookupTarget::Outcome(id), lookup);
+        self.lookups.start_lookup(&mut self.context, LookupTarget::Outcome(id), Some(lookup));
     }
 
     pub(super) fn on_outcome_missing(&mut self, id: EventId, reports: MissReports) {

@@ -122,3 +122,25 @@ fn gaps_of_two_feeds_share_one_lookup() {
     assert_feeds_complete(&venue);
     assert_eq!(venue.core.statistics().lookup_count, 1);
 }
+
+#[test]
+fn repeated_lookup_fetches_no_update_that_has_arrived_live() {
+    let mut venue = create_subscribed_venue();
+    let is_reply = |message: &NodeMessage| matches!(message, NodeMessage::LookupReply { .. });
+    venue.update_replicas(|replica| {
+        replica.set_filter(move |message| (!is_reply(&message)).then_some(message))
+    });
+    venue.core.synchronize_feed(ACCOUNT_FEED);
+    sell_to_trader(&mut venue, 1..10);
+    venue.update_replicas(|replica| {
+        replica.set_filter(|message| {
+            if let NodeMessage::LookupReply { batches, .. } = &message {
+                assert_eq!(batches.len(), 0);
+            }
+            Some(message)
+        })
+    });
+    venue.run_milliseconds(500);
+    assert!(venue.core.statistics().lookup_count > 1);
+    assert_feeds_complete(&venue);
+}

@@ -14,7 +14,7 @@ use std::num::NonZeroU64;
 pub enum HistoryInput {
     /// From execution, in height order. Heights repeat after a restart and skip after an install.
     Append(Box<CertifiedBatch>),
-    /// From execution, authorized. The answer covers at least the batches up to `executed_height`.
+    /// From execution, authorized. The answer covers the batches up to `executed_height`.
     Lookup {
         connection: ConnectionId,
         call: CallId,

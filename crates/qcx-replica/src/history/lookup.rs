@@ -80,7 +80,7 @@ impl Search {
         let owner = target.key.owner();
         match target.candidates.last() {
             Some(&height) => self.located.insert((height, owner)),
-            None if target.cursor == 0 => return,
+            None if !(1..=self.executed_height).contains(&target.cursor) => return,
             None => self.unlocated.insert(owner),
         };
         self.targets.insert(owner, target);
@@ -112,7 +112,7 @@ impl Search {
             return self.finish_search();
         }
         let scan_height = self.scan_height.take().filter(|&height| {
-            height <= certified_height && self.unlocated.len() >= MIN_TARGETS_PER_SCAN
+            height <= self.executed_height && self.unlocated.len() >= MIN_TARGETS_PER_SCAN
         });
         let result = match (scan_height, self.unlocated.first(), self.located.first()) {
             (Some(height), ..) | (None, None, Some(&(height, _))) => {
@@ -154,6 +154,8 @@ impl Search {
                 let heights = result.searched_heights;
                 target.cursor = if is_descending { heights.start - 1 } else { heights.end };
                 target.candidates = result.candidates;
+                // The client receives later batches live.
+                target.candidates.retain(|&height| height <= self.executed_height);
             }
             None if is_descending => {
                 let older_range = store.index.indexed_heights().overlapping(0..cursor).next_back();
