@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
-pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 4_000_000;
+pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 2_000_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
