@@ -30,7 +30,7 @@ pub(crate) fn spawn_stage_thread<T: Send + 'static>(
             inbox.wait(deadline)?;
             for Delivery { input, permit: _permit } in inbox.drain() {
                 stage.handle(input, shared.clock.now(), &mut outbox);
-                // The receipts of one block must not wait for the execution of the next.
+                // The reply to one input must not wait for the handling of the next.
                 dispatch_effects(&mut outbox)?;
             }
         }

@@ -173,10 +173,6 @@ impl Execution {
             ExecutionInput::Execute(block) => {
                 self.certifier.record_commit(block.height);
                 self.queue.push_block(block, now);
-                // A replay takes all queued blocks together, in `poll`.
-                if self.replay.is_none() {
-                    self.execute_next_block(now, now, outbox)?;
-                }
             }
             ExecutionInput::SetReady(is_ready) => self.is_ready = is_ready,
             ExecutionInput::Peer(sender, message) => match message {
@@ -444,6 +440,21 @@ impl Stage for Execution {
         if self.is_halted {
             return None;
         }
+        self.reads.expire_reads(now, outbox);
+        self.compute_read_answers(outbox);
+        self.status.answered_read_count += self.reads.send_answers(&self.context, outbox) as u64;
+        let group = self.context.group;
+        let deadlines = [
+            self.reads.get_poll_deadline(now),
+            self.broadcast_signatures(now, outbox),
+            self.certify_batches(now, outbox),
+            self.retransmission.answer_requests(&self.certifier, now, outbox),
+            self.reporter.report_status(self.get_status(), now, |status| {
+                outbox.push(Effect::Report(group, StageReport::Execution(Box::new(status))));
+            }),
+        ];
+        // Last, so that its receipts leave at once; and one per poll, so that the attestations which
+        // arrive meanwhile are handled before the next block.
         let queue_deadline = match self.execute_next_block(now, now, outbox) {
             Ok(true) => Some(now),
             Ok(false) => self.queue.get_deadline(now),
@@ -456,21 +467,7 @@ impl Stage for Execution {
             let changes = self.state.list_account_keys().into();
             self.notify_frontends(FrontendNotice::Keys { changes, is_complete: true }, outbox);
         }
-        self.reads.expire_reads(now, outbox);
-        self.compute_read_answers(outbox);
-        self.status.answered_read_count += self.reads.send_answers(&self.context, outbox) as u64;
-        let group = self.context.group;
-        let deadlines = [
-            queue_deadline,
-            self.reads.get_poll_deadline(now),
-            self.broadcast_signatures(now, outbox),
-            self.certify_batches(now, outbox),
-            self.retransmission.answer_requests(&self.certifier, now, outbox),
-            self.reporter.report_status(self.get_status(), now, |status| {
-                outbox.push(Effect::Report(group, StageReport::Execution(Box::new(status))));
-            }),
-        ];
         self.report_progress(outbox);
-        deadlines.into_iter().flatten().min()
+        deadlines.into_iter().flatten().chain(queue_deadline).min()
     }
 }
