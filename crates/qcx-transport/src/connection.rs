@@ -11,7 +11,7 @@ use qcx_protocol::{PublicKey, codec};
 use rustix::net::sockopt;
 use serde::Serialize;
 use std::cell::RefCell;
-use std::io::{self, BufRead, ErrorKind, IoSliceMut, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, UNIX_EPOCH};
@@ -251,7 +251,7 @@ impl Connection {
                 let size = self.tls.writer().write(self.outbound.as_slice())?;
                 self.outbound.consume_bytes(size);
             }
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut RecordWriter(&self.socket)) {
                 Ok(0) => return Err(TransportError::Closed),
                 Ok(_) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
@@ -268,6 +268,23 @@ impl Connection {
         self.tls.send_close_notify();
         self.flush()?;
         Ok(self.socket.shutdown(Shutdown::Write)?)
+    }
+}
+
+/// Writes a single record with `send`, which skips the file layer that `writev` passes through.
+struct RecordWriter<'a>(&'a TcpStream);
+
+impl Write for RecordWriter<'_> {
+    fn write(&mut self, record: &[u8]) -> io::Result<usize> {
+        self.0.write(record)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        if let [record] = records { self.write(record) } else { self.0.write_vectored(records) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
     }
 }
 
