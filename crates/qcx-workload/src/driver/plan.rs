@@ -26,34 +26,53 @@ pub struct AccountPlan {
     pub account: AccountId,
     /// Has an entry for each shard in which the account deposits or trades.
     pub deposits: BTreeMap<ShardId, Vec<Deposit>>,
-    row_counts: BTreeMap<ShardId, u64>,
+    costs: BTreeMap<ShardId, u64>,
 }
 
 impl AccountPlan {
-    fn count_rows(&self) -> u64 {
-        self.row_counts.values().sum()
+    fn sum_costs(&self) -> u64 {
+        self.costs.values().sum()
     }
 
     fn split_by_shard(self) -> impl Iterator<Item = Self> {
-        let Self { account, deposits, row_counts } = self;
+        let Self { account, deposits, costs } = self;
         deposits.into_iter().map(move |(shard, deposits)| Self {
             account,
             deposits: [(shard, deposits)].into(),
-            row_counts: row_counts.get(&shard).map(|&count| (shard, count)).into_iter().collect(),
+            costs: costs.get(&shard).map(|&count| (shard, count)).into_iter().collect(),
         })
     }
 }
 
-fn list_accounts(workload: &Workload, shards: &HashMap<PairId, ShardId>) -> Vec<AccountPlan> {
-    let mut row_counts = HashMap::<(AccountId, ShardId), u64>::default();
+/// The relative CPU time of a load thread. The preload only breaks ties, because it is not timed.
+const PRELOAD_ROW_COST: u64 = 1;
+const TIMED_ROW_COST: u64 = 16;
+const SIGNATURE_COST: u64 = 64;
+
+fn list_accounts(workload: &Workload, shards: &HashMap<PairId, ShardId>, options: &LoadOptions) -> Vec<AccountPlan> {
+    let mut costs = HashMap::<(AccountId, ShardId), u64>::default();
+    // For each account, the send time and the event count of its latest request.
+    let mut requests = HashMap::<AccountId, (Duration, usize)>::default();
     for row in &workload.rows {
-        *row_counts.entry((row.account, shards[&row.pair])).or_default() += 1;
+        let cost = costs.entry((row.account, shards[&row.pair])).or_default();
+        if row.is_preload() {
+            *cost += PRELOAD_ROW_COST;
+            continue;
+        }
+        let due_at = Duration::from_micros(row.time_us.unsigned_abs());
+        let (send_at, event_count) = requests.entry(row.account).or_default();
+        if due_at >= *send_at || *event_count == options.max_events_per_request {
+            (*send_at, *event_count) = (due_at + options.send_interval, 0);
+            *cost += SIGNATURE_COST;
+        }
+        *event_count += 1;
+        *cost += TIMED_ROW_COST;
     }
     let mut accounts = BTreeMap::<AccountId, AccountPlan>::new();
-    for ((account, shard), row_count) in row_counts {
+    for ((account, shard), cost) in costs {
         let plan = accounts.entry(account).or_default();
         plan.deposits.entry(shard).or_default();
-        plan.row_counts.insert(shard, row_count);
+        plan.costs.insert(shard, cost);
     }
     for deposit in &workload.deposits {
         let plan = accounts.entry(deposit.account).or_default();
@@ -69,29 +88,29 @@ fn merge_accounts(mut plans: Vec<AccountPlan>) -> Vec<AccountPlan> {
         let is_same_account = plan.account == retained.account;
         if is_same_account {
             retained.deposits.append(&mut plan.deposits);
-            retained.row_counts.append(&mut plan.row_counts);
+            retained.costs.append(&mut plan.costs);
         }
         is_same_account
     });
-    plans.sort_by_cached_key(|plan| Reverse(plan.count_rows()));
+    plans.sort_by_cached_key(|plan| Reverse(plan.sum_costs()));
     plans
 }
 
 /// Adds each of `accounts`, busiest first, to the least loaded of `part_count` parts. An account
-/// with more rows than the mean part is divided by shard.
+/// with a higher cost than the mean part is divided by shard.
 fn balance_accounts(accounts: Vec<AccountPlan>, part_count: usize) -> Vec<Vec<AccountPlan>> {
-    let mean_row_count =
-        accounts.iter().map(AccountPlan::count_rows).sum::<u64>() / part_count as u64;
+    let mean_cost =
+        accounts.iter().map(AccountPlan::sum_costs).sum::<u64>() / part_count as u64;
     let (busy_accounts, mut plans): (Vec<_>, Vec<_>) =
-        accounts.into_iter().partition(|plan| plan.count_rows() > mean_row_count);
+        accounts.into_iter().partition(|plan| plan.sum_costs() > mean_cost);
     plans.extend(busy_accounts.into_iter().flat_map(AccountPlan::split_by_shard));
-    plans.sort_by_cached_key(|plan| Reverse(plan.count_rows()));
+    plans.sort_by_cached_key(|plan| Reverse(plan.sum_costs()));
     let mut parts = vec![Vec::new(); part_count];
     let mut loads: BinaryHeap<_> = (0..part_count).map(|index| Reverse((0, index))).collect();
     for plan in plans {
         let mut least_loaded = loads.peek_mut().expect("part_count is positive");
         let Reverse((load, index)) = &mut *least_loaded;
-        *load += plan.count_rows() + 1;
+        *load += plan.sum_costs() + 1;
         parts[*index].push(plan);
     }
     parts.into_iter().map(merge_accounts).collect()
@@ -114,7 +133,7 @@ fn select_share(
         };
         let is_selected = |shard| find_cell(shard).unwrap_or(0) == index % cells.len();
         accounts.retain_mut(|plan| {
-            plan.row_counts.retain(|&shard, _| is_selected(shard));
+            plan.costs.retain(|&shard, _| is_selected(shard));
             plan.deposits.retain(|&shard, _| is_selected(shard));
             !plan.deposits.is_empty()
         });
@@ -129,7 +148,7 @@ pub fn plan_threads(
     target: &LoadTarget,
     options: &LoadOptions,
 ) -> Vec<ThreadPlan> {
-    let mut accounts = list_accounts(workload, shards);
+    let mut accounts = list_accounts(workload, shards, options);
     if let Some(share) = options.share {
         accounts = select_share(accounts, target, share);
     }
@@ -172,14 +191,14 @@ mod tests {
 
     #[test]
     fn only_an_account_above_the_mean_is_divided() {
-        let create_plan = |account, row_count| AccountPlan {
+        let create_plan = |account, cost| AccountPlan {
             account: AccountId(account),
             deposits: (0..4).map(|shard| (ShardId(shard), Vec::new())).collect(),
-            row_counts: (0..4).map(|shard| (ShardId(shard), row_count)).collect(),
+            costs: (0..4).map(|shard| (ShardId(shard), cost)).collect(),
         };
         let parts = balance_accounts(vec![create_plan(1, 100), create_plan(2, 50)], 2);
         let describe =
-            |plan: &AccountPlan| (plan.account.0, plan.deposits.len(), plan.count_rows());
+            |plan: &AccountPlan| (plan.account.0, plan.deposits.len(), plan.sum_costs());
         let parts: Vec<Vec<_>> =
             parts.iter().map(|part| part.iter().map(describe).collect()).collect();
         assert_eq!(parts, [vec![(2, 4, 200), (1, 1, 100)], vec![(1, 3, 300)]]);
