@@ -416,3 +416,8 @@ fn measure_encoding(value: &impl serde::Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("protocol types always encode")
 }
+
+/// Frees what a burst allocated, because each access to a sparse table misses the cache.
+fn shrink_table<K: Eq + std::hash::Hash, V>(table: &mut foldhash::HashMap<K, V>) {
+    table.shrink_to(8 * table.len().max(16));
+}

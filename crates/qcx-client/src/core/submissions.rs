@@ -1,6 +1,7 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
+use super::shrink_table;
 use super::pipeline::{
     DigestIndex, PartLocations, Pipeline, SentSubmission, SignedPart, Submission,
 };
@@ -20,7 +21,7 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Submissions {
     /// Holds no empty pipeline.
-    pipelines: HashMap<NumberSpace, Pipeline>,
+    pipelines: HashMap<NumberSpace, Box<Pipeline>>,
     digests: DigestIndex,
     flush_queue: Vec<NumberSpace>,
     retry_budgets: BTreeMap<GroupId, RetryBudget>,
@@ -33,7 +34,7 @@ impl Submissions {
     }
 
     pub fn is_chain_refused(&self, space: NumberSpace) -> bool {
-        self.pipelines.get(&space).is_some_and(Pipeline::is_chain_refused)
+        self.pipelines.get(&space).is_some_and(|pipeline| pipeline.is_chain_refused())
     }
 
     pub fn enqueue_submission(&mut self, space: NumberSpace, submission: Submission) {
@@ -206,6 +207,8 @@ impl Submissions {
             }
         }
         self.resume_throttled_requests(context);
+        shrink_table(&mut self.pipelines);
+        self.digests.shrink();
         overdue
     }
 

@@ -170,6 +170,7 @@ impl<'a> Worker<'a> {
             return self.run_event_loop(phase, state, &mut *source);
         }
         self.result.refusal_counts.clear();
+        self.submissions.shrink_to_fit();
         let (initial_counts, initial_cpu_time) = (self.count_signed(), measure_thread_cpu_time());
         let outcome = self.run_event_loop(phase, state, &mut *source);
         let counts = self.count_signed();
