@@ -249,8 +249,7 @@ impl BatchOutput {
             accounts.prefetch(routing.account);
             routing.signer.take_if(|key| accounts[routing.account].get_scopes(key).read);
         }
-        self.feed_records
-            .sort_unstable_by_key(|record| (record.routing.account, record.bytes.start));
+        self.feed_records.sort_by_cached_key(|record| record.routing.account);
         for records in split_into_leaves(&self.feed_records, |routing| routing.is_standalone) {
             let routing = &records[0].routing;
             let account = &mut accounts[routing.account];

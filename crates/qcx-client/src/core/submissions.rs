@@ -1,11 +1,11 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
-use super::shrink_table;
 use super::pipeline::{
     DigestIndex, PartLocations, Pipeline, SentSubmission, SignedPart, Submission,
 };
 use super::retry_budget::RetryBudget;
+use super::shrink_table;
 use super::signing::{Draft, DraftClass, count_joinable_drafts, send_request};
 use super::types::*;
 use foldhash::HashMap;

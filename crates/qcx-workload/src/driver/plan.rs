@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use qcx_protocol::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
 
 /// The part of a workload that one thread sends.
 #[derive(Clone, Default)]
@@ -49,7 +50,11 @@ const PRELOAD_ROW_COST: u64 = 1;
 const TIMED_ROW_COST: u64 = 16;
 const SIGNATURE_COST: u64 = 64;
 
-fn list_accounts(workload: &Workload, shards: &HashMap<PairId, ShardId>, options: &LoadOptions) -> Vec<AccountPlan> {
+fn list_accounts(
+    workload: &Workload,
+    shards: &HashMap<PairId, ShardId>,
+    options: &LoadOptions,
+) -> Vec<AccountPlan> {
     let mut costs = HashMap::<(AccountId, ShardId), u64>::default();
     // For each account, the send time and the event count of its latest request.
     let mut requests = HashMap::<AccountId, (Duration, usize)>::default();
@@ -99,8 +104,7 @@ fn merge_accounts(mut plans: Vec<AccountPlan>) -> Vec<AccountPlan> {
 /// Adds each of `accounts`, busiest first, to the least loaded of `part_count` parts. An account
 /// with a higher cost than the mean part is divided by shard.
 fn balance_accounts(accounts: Vec<AccountPlan>, part_count: usize) -> Vec<Vec<AccountPlan>> {
-    let mean_cost =
-        accounts.iter().map(AccountPlan::sum_costs).sum::<u64>() / part_count as u64;
+    let mean_cost = accounts.iter().map(AccountPlan::sum_costs).sum::<u64>() / part_count as u64;
     let (busy_accounts, mut plans): (Vec<_>, Vec<_>) =
         accounts.into_iter().partition(|plan| plan.sum_costs() > mean_cost);
     plans.extend(busy_accounts.into_iter().flat_map(AccountPlan::split_by_shard));
@@ -197,8 +201,7 @@ mod tests {
             costs: (0..4).map(|shard| (ShardId(shard), cost)).collect(),
         };
         let parts = balance_accounts(vec![create_plan(1, 100), create_plan(2, 50)], 2);
-        let describe =
-            |plan: &AccountPlan| (plan.account.0, plan.deposits.len(), plan.sum_costs());
+        let describe = |plan: &AccountPlan| (plan.account.0, plan.deposits.len(), plan.sum_costs());
         let parts: Vec<Vec<_>> =
             parts.iter().map(|part| part.iter().map(describe).collect()).collect();
         assert_eq!(parts, [vec![(2, 4, 200), (1, 1, 100)], vec![(1, 3, 300)]]);

@@ -27,8 +27,8 @@ impl DigestIndex {
     }
 
     pub fn shrink(&mut self) {
- crate::core::shrink_table(&mut self.0);
- }
+        crate::core::shrink_table(&mut self.0);
+    }
 
     pub fn list_parts(&self, digest: Digest) -> &[(NumberSpace, RequestSerial)] {
         self.0.get(&digest).map_or(&[], |locations| locations)
