@@ -52,7 +52,7 @@ impl Lifecycle {
                 tracing::warn!(%error, "cannot lower the thread's priority");
             }
             if let Err(error) = lifecycle.placement.place_current_thread(&name) {
-                tracing::warn!(%error, "cannot apply threads.cpus to the thread");
+                tracing::warn!(%error, "cannot set the thread's CPU or scheduling policy");
             }
             let result = panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|payload| {
                 Err(NodeError::Panicked { thread: name, message: describe_panic(&*payload) })

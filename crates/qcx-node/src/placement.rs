@@ -1,7 +1,7 @@
-//! Gives a node's busiest threads a CPU each; see journal/thread-placement.md.
+//! Gives a node's threads their CPUs and scheduling classes; see journal/thread-placement.md.
 
 use qcx_protocol::GroupId;
-use qcx_transport::pin_current_thread;
+use qcx_transport::{SchedulingClass, pin_current_thread};
 use std::io;
 
 /// The default leaves every thread to the scheduler.
@@ -27,23 +27,22 @@ impl ThreadPlacement {
         self.assignments.iter().find(|(name, _)| *name == owner).map(|&(_, cpu)| cpu)
     }
 
-    pub fn place_current_thread(&self, thread_name: &str) -> io::Result<()> {
-        // History must keep up with execution, so it cannot wait for idle time.
-        let is_deferrable = thread_name.starts_with("checkpoint-");
-        match self.find_cpu(thread_name) {
-            Some(cpu) => pin_current_thread(cpu),
-            None if is_deferrable && !self.assignments.is_empty() => use_idle_policy(),
-            None => Ok(()),
+    fn find_class(&self, thread_name: &str) -> Option<SchedulingClass> {
+        match thread_name.split('-').next()? {
+            "log" => Some(SchedulingClass::Device),
+            "ordering" | "frontend" | "execution" => Some(SchedulingClass::EventLoop),
+            // A pinned thread cannot move away from a background thread, so it must preempt it.
+            "checkpoint" if !self.assignments.is_empty() => Some(SchedulingClass::Idle),
+            // History must keep up with execution, so it cannot wait for idle time.
+            "checkpoint" | "history" => Some(SchedulingClass::Batch),
+            _ => None,
         }
     }
-}
 
-/// A pinned thread cannot move away from a background thread, so it must preempt it at once.
-#[expect(unsafe_code)]
-fn use_idle_policy() -> io::Result<()> {
-    // SAFETY: all zeros is a valid `sched_param`, and the call only reads it.
-    let result = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    pub fn place_current_thread(&self, thread_name: &str) -> io::Result<()> {
+        self.find_cpu(thread_name).map_or(Ok(()), pin_current_thread)?;
+        self.find_class(thread_name).map_or(Ok(()), SchedulingClass::apply_to_current_thread)
+    }
 }
 
 #[cfg(test)]

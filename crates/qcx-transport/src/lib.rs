@@ -11,7 +11,6 @@
 //! Readiness is edge-triggered: the loop must not sleep while [`Connection::is_readable`] is true
 //! for a connection that it intends to read.
 
-mod affinity;
 mod clock;
 mod connection;
 mod dialer;
@@ -19,13 +18,14 @@ mod error;
 mod frame_buffer;
 mod pacer;
 mod poller;
+mod scheduling;
 mod tls;
 
-pub use affinity::pin_current_thread;
 pub use clock::Clock;
 pub use connection::{Connection, ConnectionLimits};
 pub use dialer::Dialer;
 pub use error::TransportError;
 pub use pacer::ReadPacer;
 pub use poller::{Poller, has_pending_events};
+pub use scheduling::{SchedulingClass, pin_current_thread};
 pub use tls::{TlsAcceptor, TlsConnector, TlsIdentity};

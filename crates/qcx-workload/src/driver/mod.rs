@@ -15,7 +15,7 @@ use crate::{AccountKeys, Workload};
 use foldhash::HashMap;
 use qcx_client::{Clock, VerificationCache};
 use qcx_protocol::*;
-use qcx_transport::pin_current_thread;
+use qcx_transport::{SchedulingClass, pin_current_thread};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use worker::Worker;
@@ -146,6 +146,7 @@ impl<'a> RunContext<'a> {
                     let builder = std::thread::Builder::new().name("load".to_owned());
                     builder.spawn_scoped(scope, move || {
                         cpu.copied().map_or(Ok(()), pin_current_thread)?;
+                        SchedulingClass::EventLoop.apply_to_current_thread()?;
                         worker.run_phase(phase, state)
                     })
                 })
