@@ -103,9 +103,10 @@ pub(crate) fn create_files(
     qcx_config::save_genesis(&directory.join("genesis.toml"), &genesis)?;
     let topology = Topology { nodes: nodes.iter().map(NodeInfo::to_address).collect() };
     qcx_config::save_topology(&directory.join("topology.toml"), &topology)?;
-    let machine_core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    // The clients run on the same machine, and need about a quarter of it.
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from) * 3 / 4;
     for (index, node) in nodes.iter().enumerate() {
-        let mut config = create_node_config(node, (machine_core_count / nodes.len()).max(1));
+        let mut config = create_node_config(node, (core_count / nodes.len()).max(1));
         let cpu_count = spec.cpus.len() / nodes.len();
         let cpus: Vec<_> =
             spec.cpus[index * cpu_count..][..cpu_count].iter().map(|&cpu| cpu as i64).collect();

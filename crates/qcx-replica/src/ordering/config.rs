@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct OrderingConfig {
     /// Minimum time between two segments of the arrival log.
     pub segment_interval_us: u64,
-    /// Minimum time between two proposals while requests keep arriving. Each block costs every
+    /// Minimum time between two proposals under heavy load. Each block costs every
     /// node a write to each of its active clients, so faster views only take CPU from orders.
     pub block_interval_us: u64,
     /// Minimum time between two batches of the verification stage.
@@ -44,7 +44,7 @@ impl Default for OrderingConfig {
     fn default() -> Self {
         Self {
             segment_interval_us: 500,
-            block_interval_us: 1500,
+            block_interval_us: 2500,
             verification_interval_us: 1000,
             min_compact_entry_count: 128,
             relay_delay_us: 1000,

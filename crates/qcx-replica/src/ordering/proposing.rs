@@ -9,8 +9,8 @@ use std::time::Duration;
 
 /// How long an otherwise idle leader waits for a quorum of logs. Fewer logs release nothing.
 const QUORUM_WAIT: Duration = Duration::from_millis(1);
-/// With fewer pending requests, blocks are cheap and `block_interval_us` does not apply.
-const BUSY_REQUEST_COUNT: usize = 32;
+/// With fewer pending events, blocks are cheap and `block_interval_us` shrinks in proportion.
+const BUSY_EVENT_COUNT: u32 = 1024;
 
 impl Ordering {
     /// Proposes if this replica leads the view and there is work. Returns whether it did.
@@ -28,9 +28,10 @@ impl Ordering {
         {
             return false;
         }
-        let block_interval = Duration::from_micros(self.config.block_interval_us);
-        if self.pool.request_count() >= BUSY_REQUEST_COUNT
-            && !self.check_deadline(self.last_proposal_at + block_interval)
+        let event_count = self.pool.event_count().min(BUSY_EVENT_COUNT.into()) as u32;
+        let max_interval = Duration::from_micros(self.config.block_interval_us);
+        if !self
+            .check_deadline(self.last_proposal_at + max_interval * event_count / BUSY_EVENT_COUNT)
         {
             return false;
         }
