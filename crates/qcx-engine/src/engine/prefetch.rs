@@ -14,6 +14,7 @@ use crate::market::MarketIndex;
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::request::Request;
 use qcx_protocol::{AccountId, AssetId, OrderNumber, RequestPart, Timestamp};
+use std::borrow::BorrowMut;
 
 /// A window's cache lines must stay in the level 2 cache until it executes.
 const REQUESTS_PER_WINDOW: usize = 32;
@@ -23,17 +24,19 @@ const EVENTS_PER_WINDOW: usize = 64;
 /// order, and faster when the state is larger than the processor's caches. The engines must
 /// belong to one venue.
 pub fn execute_requests<'a>(
-    engines: &mut [ShardEngine],
+    engines: &mut [impl BorrowMut<ShardEngine>],
     requests: impl IntoIterator<Item = (usize, &'a RequestPart)>,
     time: Timestamp,
 ) {
+    let mut engines: Vec<&mut ShardEngine> =
+        engines.iter_mut().map(BorrowMut::borrow_mut).collect();
     let requests: Vec<_> = requests.into_iter().collect();
     for mut requests in requests.chunks(REQUESTS_PER_WINDOW) {
         requests.iter().for_each(|(_, request)| prefetch::<Request>(request));
         let signed_requests = requests.iter().map(|&(_, request)| request);
         let mut approvers = verify_approval_batch(&engines[0].venue, signed_requests).into_iter();
         while !requests.is_empty() {
-            let request_count = prefetch_window(engines, requests);
+            let request_count = prefetch_window(&engines, requests);
             let window;
             (window, requests) = requests.split_at(request_count);
             for (&(index, request), approver) in window.iter().zip(&mut approvers) {
@@ -44,7 +47,7 @@ pub fn execute_requests<'a>(
 }
 
 /// Prefetches for a non-empty prefix of `requests` and returns its length.
-fn prefetch_window(engines: &[ShardEngine], requests: &[(usize, &RequestPart)]) -> usize {
+fn prefetch_window(engines: &[&mut ShardEngine], requests: &[(usize, &RequestPart)]) -> usize {
     let (mut request_count, mut event_count) = (0, 0);
     while let Some(&(index, request)) =
         requests.get(request_count).filter(|_| event_count < EVENTS_PER_WINDOW)
@@ -59,7 +62,7 @@ fn prefetch_window(engines: &[ShardEngine], requests: &[(usize, &RequestPart)]) 
     for &(index, request) in &requests[..request_count] {
         let events = request.events.iter();
         lookups.extend(
-            events.filter_map(|event| EventLookup::new(&engines[index], request.account, event)),
+            events.filter_map(|event| EventLookup::new(engines[index], request.account, event)),
         );
     }
     lookups.retain_mut(EventLookup::prefetch_account);

@@ -46,7 +46,10 @@ impl Supplies {
         Ok(())
     }
 
-    pub fn check_balances(&self, engines: &[ShardEngine]) -> Result<(), Violation> {
+    pub fn check_balances<'a>(
+        &self,
+        engines: impl IntoIterator<Item = &'a ShardEngine>,
+    ) -> Result<(), Violation> {
         let mut remainders = self.clone();
         for engine in engines {
             for (asset, amount) in engine.create_snapshot().list_holdings() {

@@ -79,7 +79,7 @@ impl Replay {
         self.unchecked_event_count += executed.event_count;
         if self.unchecked_event_count >= EVENTS_PER_CONSERVATION_CHECK {
             self.unchecked_event_count = 0;
-            self.supplies.check_balances(self.state.engines())?;
+            self.supplies.check_balances(self.state.iter_engines())?;
         }
         Ok(())
     }
@@ -101,8 +101,8 @@ impl Replay {
     }
 
     pub fn finish_audit(self) -> Result<AuditReport, Violation> {
-        self.supplies.check_balances(self.state.engines())?;
-        for engine in self.state.engines() {
+        self.supplies.check_balances(self.state.iter_engines())?;
+        for engine in self.state.iter_engines() {
             // Decoding checks the engine's invariants, such as that escrow covers each open order.
             ShardSnapshot::decode(&self.venue, &engine.create_snapshot().encode())?;
         }

@@ -1,6 +1,6 @@
 //! The deterministic state machine of a group: blocks in, headers and leaves out.
 
-use super::partition::{PartitionOutput, Scratch, ShardWork, split_shards};
+use super::partition::{BoxedEngine, PartitionOutput, Scratch, ShardWork, split_shards};
 use super::replay::replay_blocks;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
@@ -29,7 +29,7 @@ pub struct GroupState {
     /// The epoch of the committee that `engines` have.
     engine_epoch: Epoch,
     /// In shard order.
-    engines: Vec<ShardEngine>,
+    engines: Vec<BoxedEngine>,
     /// For each shard of the venue, its index in `engines`.
     engine_indices: Vec<Option<usize>>,
     /// One for each engine.
@@ -49,7 +49,7 @@ impl GroupState {
             group,
             header: None,
             engine_epoch: 0,
-            engines: shards.iter().map(|&shard| ShardEngine::new(&venue, shard)).collect(),
+            engines: shards.iter().map(|&shard| ShardEngine::new(&venue, shard).into()).collect(),
             engine_indices: venue_shards.map(|shard| shards.binary_search(&shard).ok()).collect(),
             work: vec![ShardWork::default(); shards.len()],
             scratches: Vec::new(),
@@ -177,17 +177,17 @@ impl GroupState {
     /// At genesis, which needs no snapshot.
     pub fn create_snapshot(&self) -> ExecutionSnapshot {
         let header = self.header.expect("create_snapshot was called before the first block");
-        let shards = self.engines.iter().map(ShardEngine::create_snapshot).collect();
+        let shards = self.iter_engines().map(ShardEngine::create_snapshot).collect();
         ExecutionSnapshot { height: header.height, header, shards }
     }
 
     /// Replaces the state with that of `snapshot`. After an error, the state is unchanged.
     pub fn install_snapshot(&mut self, snapshot: ExecutionSnapshot) -> Result<(), SnapshotError> {
-        snapshot.check_shards(self.group, self.engines.iter().map(ShardEngine::shard))?;
+        snapshot.check_shards(self.group, self.iter_engines().map(ShardEngine::shard))?;
         let ExecutionSnapshot { header, shards, .. } = snapshot;
         let jobs = shards.into_iter().map(|shard| {
             let venue = self.venue.clone();
-            move || ShardEngine::restore(&venue, shard)
+            move || Box::new(ShardEngine::restore(&venue, shard))
         });
         let engines = self.workers.run_jobs(jobs.collect());
         let (expected, actual) = (header.state_root, compute_state_root(&engines));
@@ -212,12 +212,12 @@ impl GroupState {
     }
 
     /// In shard order.
-    pub fn engines(&self) -> &[ShardEngine] {
-        &self.engines
+    pub fn iter_engines(&self) -> impl ExactSizeIterator<Item = &ShardEngine> {
+        self.engines.iter().map(Box::as_ref)
     }
 
     pub fn find_engine(&self, shard: ShardId) -> Option<&ShardEngine> {
-        self.find_engine_index(shard).map(|index| &self.engines[index])
+        self.find_engine_index(shard).map(|index| &*self.engines[index])
     }
 
     fn find_engine_index(&self, shard: ShardId) -> Option<usize> {
@@ -226,12 +226,12 @@ impl GroupState {
 
     /// Returns the earliest consensus time at which a shard changes without a request.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.engines.iter().filter_map(ShardEngine::next_deadline).min()
+        self.iter_engines().filter_map(ShardEngine::next_deadline).min()
     }
 
     /// Returns one addition for each key that may send events, in each shard.
     pub fn list_account_keys(&self) -> Vec<KeyChange> {
-        let keys = self.engines.iter().flat_map(ShardEngine::list_keys);
+        let keys = self.iter_engines().flat_map(ShardEngine::list_keys);
         keys.map(|(account, key)| KeyChange { account, key, is_added: true }).collect()
     }
 
@@ -277,6 +277,6 @@ impl GroupState {
 }
 
 /// Shard roots are the tree's leaf hashes. Their hash domain differs from that of its nodes.
-fn compute_state_root(engines: &[ShardEngine]) -> Digest {
-    MerkleTree::new(engines.iter().map(ShardEngine::state_root)).root()
+fn compute_state_root(engines: &[BoxedEngine]) -> Digest {
+    MerkleTree::new(engines.iter().map(|engine| engine.state_root())).root()
 }

@@ -12,6 +12,9 @@ use qcx_protocol::{Digest, PublicKey, ShardId, SignedRequest, Timestamp};
 /// Scratch buffers are freed after a block whose leaves exceed this size.
 const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
 
+/// An engine has several kilobytes, and moves to a worker thread and back in every block.
+pub type BoxedEngine = Box<ShardEngine>;
+
 /// A shard's part of the current block.
 #[derive(Clone, Default)]
 pub struct ShardWork {
@@ -54,7 +57,7 @@ impl PartitionOutput {
 
 /// Owns its part of the group's state while it executes.
 pub struct Partition {
-    pub engines: Vec<ShardEngine>,
+    pub engines: Vec<BoxedEngine>,
     pub work: Vec<ShardWork>,
     pub scratch: Scratch,
 }
@@ -74,7 +77,7 @@ impl Partition {
             // Also for a shard without requests, because one of its deadlines may be due.
             engine.finish_batch(time, &mut self.scratch.leaves);
         }
-        self.scratch.hasher.update_roots(&mut self.engines);
+        self.scratch.hasher.update_roots(self.engines.iter_mut().map(Box::as_mut));
         let output = collect_output(&self.scratch.leaves);
         if self.scratch.leaves.as_bytes().len() > MAX_RETAINED_LEAF_BYTES {
             self.scratch = Scratch::default();
@@ -109,7 +112,7 @@ fn collect_output(buffer: &LeafBuffer) -> PartitionOutput {
 /// Moves all of `engines` and `work`, in order, to at most `max_count` partitions with similar event
 /// counts.
 pub fn split_shards(
-    engines: &mut Vec<ShardEngine>,
+    engines: &mut Vec<BoxedEngine>,
     work: &mut Vec<ShardWork>,
     scratches: &mut Vec<Scratch>,
     max_count: usize,

@@ -3,11 +3,12 @@
 //! Their headers and leaves are stored, so only the engines' state is computed. Each shard executes
 //! a whole run of blocks by itself, and the state root is compared at the end of the run.
 
+use super::partition::BoxedEngine;
 use crate::checkpoints::Snapshot;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::verification::complete_verdicts;
 use crate::workers::Workers;
-use qcx_engine::{LeafBuffer, ShardEngine, StateHasher};
+use qcx_engine::{LeafBuffer, StateHasher};
 use qcx_protocol::header::Header;
 use qcx_protocol::{Digest, Height, ShardId, Timestamp};
 use std::collections::BTreeMap;
@@ -88,7 +89,7 @@ impl RoutedBlock {
 /// Applies `blocks` to `engines`, which are in shard order, and returns the number of events.
 pub fn replay_blocks(
     cluster_id: Digest,
-    engines: &mut Vec<ShardEngine>,
+    engines: &mut Vec<BoxedEngine>,
     blocks: &[CommittedBlock],
     workers: &Workers,
 ) -> u64 {
@@ -106,7 +107,7 @@ pub fn replay_blocks(
     blocks.iter().map(|block| block.event_count).sum()
 }
 
-fn replay_shard(mut engine: ShardEngine, blocks: &[RoutedBlock]) -> ShardEngine {
+fn replay_shard(mut engine: BoxedEngine, blocks: &[RoutedBlock]) -> BoxedEngine {
     let mut leaves = LeafBuffer::default();
     for routed @ RoutedBlock { block, time, .. } in blocks {
         let routes = routed.get_routes(engine.shard()).iter();
@@ -118,6 +119,6 @@ fn replay_shard(mut engine: ShardEngine, blocks: &[RoutedBlock]) -> ShardEngine 
         engine.finish_batch(*time, &mut leaves);
         leaves.clear();
     }
-    StateHasher::default().update_roots([&mut engine]);
+    StateHasher::default().update_roots([&mut *engine]);
     engine
 }
