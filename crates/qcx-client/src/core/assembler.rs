@@ -147,21 +147,7 @@ impl Assembler {
         let Some(mut candidate) = self.candidates.remove(&header) else { return };
         let signed_header = SignedHeader { header, signatures: candidate.iter_shares().collect() };
         match context.verifier.certify_header(signed_header, &mut context.statistics) {
-            Ok(certificate) => {
-                let mut certified = CertifiedHeader::new(certificate);
-                for batch in candidate.batches.into_iter().flatten() {
-                    self.quotas[batch.node].byte_count -= batch.byte_count;
-                    certified.verify_new_leaves(context, batch.node, &batch.leaves, output);
-                }
-                self.certified.insert(header, certified);
-                self.certification_order.push_back(header);
-                if self.certification_order.len() > MAX_CERTIFIED_HEADERS
-                    && let Some(oldest) = self.certification_order.pop_front()
-                {
-                    self.certified.remove(&oldest);
-                }
-                self.stall_deadlines.pop_front_if(|(_, stalled)| *stalled == header);
-            }
+            Ok(certificate) => self.release_candidate(context, candidate, certificate, output),
             Err(error) => {
                 if let CertificateError::InvalidSignature(operator) = error {
                     for batch in candidate.batches[operator.index()].drain(..) {
@@ -172,6 +158,41 @@ impl Assembler {
                 self.candidates.insert(header, candidate);
             }
         }
+    }
+
+    /// Appends the buffered leaves that a certificate from history makes final to `output`.
+    pub fn apply_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: Arc<Certificate>,
+        output: &mut Vec<VerifiedLeaf>,
+    ) {
+        if let Some(candidate) = self.candidates.remove(certificate.header()) {
+            self.release_candidate(context, candidate, certificate, output);
+        }
+    }
+
+    fn release_candidate(
+        &mut self,
+        context: &mut Context,
+        candidate: Candidate,
+        certificate: Arc<Certificate>,
+        output: &mut Vec<VerifiedLeaf>,
+    ) {
+        let header = *certificate.header();
+        let mut certified = CertifiedHeader::new(certificate);
+        for batch in candidate.batches.into_iter().flatten() {
+            self.quotas[batch.node].byte_count -= batch.byte_count;
+            certified.verify_new_leaves(context, batch.node, &batch.leaves, output);
+        }
+        self.certified.insert(header, certified);
+        self.certification_order.push_back(header);
+        if self.certification_order.len() > MAX_CERTIFIED_HEADERS
+            && let Some(oldest) = self.certification_order.pop_front()
+        {
+            self.certified.remove(&oldest);
+        }
+        self.stall_deadlines.pop_front_if(|(_, stalled)| *stalled == header);
     }
 
     fn enforce_quota(&mut self, context: &Context, node: NodeIndex) {
@@ -261,19 +282,19 @@ impl CertifiedHeader {
     }
 }
 
-/// Verifies the batches of a lookup reply, up to the first invalid header.
+/// Verifies the batches of a lookup reply, up to the first invalid header. Returns their certificates.
 pub(super) fn verify_history(
     context: &mut Context,
     node: NodeIndex,
     batches: Vec<ProvenLeaves>,
     output: &mut Vec<VerifiedLeaf>,
-) {
-    let mut byte_count = 0;
+) -> Vec<Arc<Certificate>> {
+    let (mut certificates, mut byte_count) = (Vec::new(), 0);
     for ProvenLeaves { header, leaves } in batches.into_iter().take(MAX_LOOKUP_REPLY_BATCHES) {
         if byte_count >= MAX_LOOKUP_REPLY_LEAF_BYTES
             || !context.check_epoch(node, header.header.epoch)
         {
-            return;
+            break;
         }
         byte_count += leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
         if !context.verifier.confirm_header(context.sessions.get_operator(node), &header.header) {
@@ -281,8 +302,10 @@ pub(super) fn verify_history(
         }
         let Ok(certificate) = context.verifier.certify_header(header, &mut context.statistics)
         else {
-            return context.report_fault(node, NodeFault::InvalidSignature);
+            context.report_fault(node, NodeFault::InvalidSignature);
+            break;
         };
+        certificates.push(certificate.clone());
         CertifiedHeader::new(certificate).verify_new_leaves(
             context,
             node,
@@ -290,4 +313,5 @@ pub(super) fn verify_history(
             output,
         );
     }
+    certificates
 }

@@ -62,9 +62,17 @@ impl ClientCore {
                 let miss =
                     if batches.is_empty() { LookupMiss::Absent } else { LookupMiss::Inconclusive };
                 let (batch_count, delivered_count) = (batches.len(), self.feeds.delivered_count());
-                verify_history(context, node, batches, &mut self.leaf_buffer);
+                let certificates = verify_history(context, node, batches, &mut self.leaf_buffer);
                 let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
                 self.dispatch_leaves(is_outcome_lookup);
+                for certificate in certificates {
+                    self.assembler.apply_certificate(
+                        &mut self.context,
+                        certificate,
+                        &mut self.leaf_buffer,
+                    );
+                }
+                self.dispatch_leaves(false);
                 let has_progressed = self.feeds.delivered_count() > delivered_count;
                 self.on_lookup_response(node, call, miss, has_progressed.then_some(batch_count));
             }

@@ -70,6 +70,29 @@ fn last_update_is_found_with_two_signatures_or_with_none() {
 }
 
 #[test]
+fn one_lookup_certifies_every_leaf_of_a_batch_with_two_signatures() {
+    let mut venue = Venue::new();
+    venue.core.subscribe_market(SHARD, FeedStart::Live).unwrap();
+    let has_replied = std::rc::Rc::new(std::cell::Cell::new(false));
+    for (node, replica) in venue.replicas.iter_mut().enumerate() {
+        let has_replied = has_replied.clone();
+        replica.set_filter(move |message| match &message {
+            NodeMessage::Batch(_) if node < 2 => None,
+            NodeMessage::LookupReply { batches, .. }
+                if batches.is_empty() || has_replied.replace(true) =>
+            {
+                None
+            }
+            _ => Some(message),
+        });
+    }
+    let submission = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(500);
+    venue.get_execution(submission);
+    venue.assert_feed_complete(MARKET_FEED, 1);
+}
+
+#[test]
 fn subscription_resumes_from_an_index() {
     let mut venue = create_subscribed_venue();
     venue.core.unsubscribe_feed(ACCOUNT_FEED).unwrap();
