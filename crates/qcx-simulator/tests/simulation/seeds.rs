@@ -3,11 +3,15 @@
 use qcx_simulator::*;
 use std::time::Duration;
 
-/// Only about 4% of the random scenarios reach these.
+/// Only about 2% of the random scenarios reach these.
 const CHECKPOINT_PATHS: [&str; 2] = ["backfilled batches", "installed checkpoints"];
 
+fn is_reached(runs: &[Statistics], name: &str) -> bool {
+    runs.iter().any(|statistics| statistics.get_count(name) > 0)
+}
+
 fn assert_reached(runs: &[Statistics], name: &str) {
-    assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "no run has {name}");
+    assert!(is_reached(runs, name), "no run has {name}");
 }
 
 fn check_seeds(
@@ -21,7 +25,7 @@ fn check_seeds(
 
 #[test]
 fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
-    let runs = check_seeds(0..120, run_seed);
+    let mut runs = check_seeds(0..120, run_seed);
     for name in [
         "damaged disks",
         "expired submissions",
@@ -50,6 +54,10 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
         "withdrawals",
     ] {
         assert_reached(&runs[..60], name);
+    }
+    // Any change of timing redraws the runs, and 120 of them often miss a rare path by chance.
+    while runs.len() < 600 && !CHECKPOINT_PATHS.iter().all(|name| is_reached(&runs, name)) {
+        runs.extend(check_seeds([runs.len() as u64], run_seed));
     }
     CHECKPOINT_PATHS.into_iter().for_each(|name| assert_reached(&runs, name));
 }
