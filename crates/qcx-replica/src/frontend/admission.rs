@@ -263,7 +263,7 @@ impl Admission {
         }
         let thresholds = compute_thresholds(
             &self.config,
-            state.effective_backlog + unreported_count,
+            (state.effective_backlog + unreported_count) << state.load.limit_halving_count,
             throughput,
         );
         let delay_threshold = state

@@ -58,6 +58,8 @@ pub struct OrderingLoad {
     pub is_accepting: bool,
     /// Events that this replica holds and has not yet certified.
     pub backlog_event_count: u64,
+    /// How many times the limits on the backlog are halved, because the replica has just restarted.
+    pub limit_halving_count: u32,
     /// The arrival-log clock minus the local clock.
     pub clock_offset: Duration,
     /// Committed consensus time. A request that expires before it can never execute.

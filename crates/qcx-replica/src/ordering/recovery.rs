@@ -139,6 +139,7 @@ impl Ordering {
             self.append_log_record(high_block);
         }
         tracing::info!(group = %self.context.group, height = self.chain.height, "voting");
+        self.reporting.start_height = self.chain.height;
         self.reopen_arrival_log();
         self.enter_current_view();
         self.next_heartbeat_at = self.now;

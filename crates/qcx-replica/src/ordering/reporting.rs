@@ -5,7 +5,7 @@ use crate::Effect;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
 use qcx_consensus::count_complaints;
-use qcx_protocol::{OperatorId, Timestamp};
+use qcx_protocol::{Height, OperatorId, Timestamp};
 use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
@@ -13,11 +13,19 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Hard memory bounds. The frontends shed load well before either is reached.
 const MAX_BACKLOG_EVENTS: u64 = 500_000;
 const MAX_UNARCHIVED_EVENTS: u64 = 4_000_000;
+/// After an outage, clients send their queues at once, and no batch has shown the drain rate yet.
+/// The backlog limits therefore start low, and double each interval once blocks commit.
+const INITIAL_LIMIT_HALVING_COUNT: u32 = 3;
+const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Reporting {
     pub has_admitted: bool,
     pub view_timeout_count: u64,
+    /// The committed height at which the replica began to vote.
+    pub start_height: Height,
+    /// When a block above `start_height` first committed.
+    resumed_at: Option<Timestamp>,
     load: OrderingLoad,
     load_sent_at: Timestamp,
     status: Option<OrderingStatus>,
@@ -37,11 +45,25 @@ impl Ordering {
             && self.chain.count_events_above(self.chain.archived_height) < MAX_UNARCHIVED_EVENTS
     }
 
+    fn update_limit_halving_count(&mut self) -> u32 {
+        let Reporting { start_height, resumed_at, .. } = &mut self.reporting;
+        if *start_height == 0 {
+            return 0;
+        }
+        if self.chain.height == *start_height {
+            return INITIAL_LIMIT_HALVING_COUNT;
+        }
+        let elapsed = self.now - *resumed_at.get_or_insert(self.now);
+        let doubling_count = elapsed.div_duration_f64(LIMIT_DOUBLING_INTERVAL) as u32;
+        INITIAL_LIMIT_HALVING_COUNT.saturating_sub(doubling_count)
+    }
+
     pub(super) fn poll_reports(&mut self) {
         let group = self.context.group;
         let load = OrderingLoad {
             is_accepting: self.is_accepting(),
             backlog_event_count: self.count_backlog_events(),
+            limit_halving_count: self.update_limit_halving_count(),
             clock_offset: self.arrival.clock_offset,
             horizon: self.chain.sequencer.horizon(),
         };
