@@ -111,8 +111,8 @@ BUGS = {
     ),
     "execution-ignores-verdict": (
         "qcx-replica/src/execution/group_state.rs",
-        "&& request.verdict() == Some(true)",
-        "",
+        "if request.verdict() == Some(true)",
+        "if true",
     ),
     "order-vote-after-timeout": (SAFETY, "view <= self.last_timeout_view ||", ""),
     "order-vote-before-fsync": (

@@ -39,6 +39,9 @@ pub struct CheckpointStage {
     committed_height: Height,
     discovery: Discovery,
     download: Option<Download>,
+    download_count: u64,
+    /// The last value of `OrderingInput::SetDownloading`.
+    is_download_reported: bool,
     peer_requests: RequestQueues<PeerRequest>,
     status: CheckpointStatus,
     reporter: StatusReporter<CheckpointStatus>,
@@ -67,6 +70,8 @@ impl CheckpointStage {
             published,
             discovery: Discovery::default(),
             download: None,
+            download_count: 0,
+            is_download_reported: false,
             peer_requests: RequestQueues::new(config.serve_bytes_per_second),
             status: CheckpointStatus::default(),
             reporter: StatusReporter::default(),
@@ -89,6 +94,7 @@ impl CheckpointStage {
                 if let Some(manifest) = self.discovery.take_manifest(self.committed_height) {
                     tracing::info!(manifest.height, "downloading a checkpoint");
                     self.download = Some(Download::new(manifest, now));
+                    self.download_count += 1;
                 }
             }
             CheckpointMessage::Chunk { height, index, bytes } => {
@@ -231,6 +237,12 @@ impl CheckpointStage {
             self.serve_peers(now, outbox),
             self.report_status(now, outbox),
         ];
+        // Downloads that keep failing must not suspend the fetching of blocks.
+        let is_active = self.download.is_some() && self.download_count == 1;
+        if std::mem::replace(&mut self.is_download_reported, is_active) != is_active {
+            let input = ReplicaInput::Ordering(OrderingInput::SetDownloading(is_active));
+            outbox.push(Effect::Deliver(self.context.group, input));
+        }
         Ok(deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now)))
     }
 }

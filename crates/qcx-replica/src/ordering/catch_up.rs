@@ -42,6 +42,7 @@ struct ChainFetch {
 #[derive(Default)]
 pub(super) struct CatchUp {
     pub has_replayed_history: bool,
+    pub is_downloading: bool,
     fetch: Option<ChainFetch>,
     /// Whether a second peer was asked for the current fetch.
     is_hedged: bool,
@@ -133,6 +134,10 @@ impl Ordering {
                     first_height,
                 }));
             }
+            return;
+        }
+        // The checkpoint replaces the blocks below it, and fetching those would slow its download.
+        if self.catch_up.is_downloading && self.recovery.is_rejoining() {
             return;
         }
         if !self.has_gap() {

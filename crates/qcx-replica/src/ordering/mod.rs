@@ -218,6 +218,7 @@ impl Stage for Ordering {
                 self.discard_log_records();
             }
             OrderingInput::LocalChain(blocks) => self.handle_local_chain(&blocks),
+            OrderingInput::SetDownloading(is_active) => self.catch_up.is_downloading = is_active,
             OrderingInput::Install(snapshot) => self.install_snapshot(*snapshot),
         }
         outbox.append(&mut self.effects);

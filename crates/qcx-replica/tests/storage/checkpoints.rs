@@ -101,9 +101,11 @@ fn run_fetch(
 
 fn assert_installed(disk: &MemoryDisk, inputs: &[ReplicaInput], expected: Height) {
     let [
+        ReplicaInput::Ordering(OrderingInput::SetDownloading(true)),
         ReplicaInput::History(HistoryInput::Installed(header)),
         ReplicaInput::Execution(ExecutionInput::Install(execution)),
         ReplicaInput::Ordering(OrderingInput::Install(ordering)),
+        ReplicaInput::Ordering(OrderingInput::SetDownloading(false)),
     ] = inputs
     else {
         panic!("unexpected inputs: {inputs:?}");
