@@ -13,12 +13,13 @@ use crate::peers::{Lane, LinkCommand};
 use crate::placement::ThreadPlacement;
 use crate::router::Delivery;
 use prometheus::Histogram;
-use qcx_protocol::{GroupId, SignedRequest};
+use qcx_protocol::GroupId;
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendStatus;
 use qcx_replica::history::HistoryInput;
 use qcx_replica::log_writer::LogInput;
+use qcx_replica::verification::VerificationInput;
 use qcx_transport::Clock;
 use std::io;
 use std::sync::Arc;
@@ -43,7 +44,7 @@ pub(crate) struct GroupHandle {
     pub ordering: Arc<Mailbox<OrderingCommand>>,
     pub bulk: Arc<Mailbox<LinkCommand>>,
     pub log: Arc<Mailbox<Delivery<LogInput>>>,
-    pub verification: Arc<Mailbox<Delivery<Vec<SignedRequest>>>>,
+    pub verification: Arc<Mailbox<Delivery<VerificationInput>>>,
     pub execution: Arc<Mailbox<Delivery<ExecutionInput>>>,
     pub history: Arc<Mailbox<Delivery<HistoryInput>>>,
     pub checkpoints: Arc<Mailbox<Delivery<CheckpointInput>>>,
@@ -58,7 +59,7 @@ pub(crate) struct GroupInboxes {
     pub ordering: Inbox<OrderingCommand>,
     pub bulk: Inbox<LinkCommand>,
     pub log: Inbox<Delivery<LogInput>>,
-    pub verification: Inbox<Delivery<Vec<SignedRequest>>>,
+    pub verification: Inbox<Delivery<VerificationInput>>,
     pub execution: Inbox<Delivery<ExecutionInput>>,
     pub history: Inbox<Delivery<HistoryInput>>,
     pub checkpoints: Inbox<Delivery<CheckpointInput>>,

@@ -6,11 +6,10 @@ use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInpu
 use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
 use crate::log_writer::{LogInput, LogRecord, LogWriter, VotingState};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
-use crate::verification::Verification;
+use crate::verification::{Verification, VerificationInput};
 use crate::workers::Workers;
 use crate::{ReplicaContext, Stage};
 use qcx_consensus::Certificates;
-use qcx_protocol::SignedRequest;
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_storage::{Disk, LogError, WriteAheadLog};
 use serde::{Deserialize, Serialize};
@@ -44,7 +43,7 @@ pub enum ReplicaError {
 pub struct Replica {
     pub ordering: Box<dyn Stage<Input = OrderingInput>>,
     pub log: Box<dyn Stage<Input = LogInput>>,
-    pub verification: Box<dyn Stage<Input = Vec<SignedRequest>>>,
+    pub verification: Box<dyn Stage<Input = VerificationInput>>,
     pub execution: Box<dyn Stage<Input = ExecutionInput>>,
     pub history: Box<dyn Stage<Input = HistoryInput>>,
     pub checkpoints: Box<dyn Stage<Input = CheckpointInput>>,

@@ -12,8 +12,9 @@ use crate::frontend::FrontendNotice;
 use crate::history::{HistoryInput, HistoryMessage};
 use crate::log_writer::LogInput;
 use crate::ordering::{OrderingInput, OrderingMessage};
+use crate::verification::VerificationInput;
 use qcx_protocol::message::NodeMessage;
-use qcx_protocol::{GroupId, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{GroupId, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_PEER_FRAME_BYTES: usize = 256 * 1024 * 1024;
@@ -94,7 +95,7 @@ pub enum StageReport {
 pub enum ReplicaInput {
     Ordering(OrderingInput),
     Log(LogInput),
-    Verification(Vec<SignedRequest>),
+    Verification(VerificationInput),
     Execution(ExecutionInput),
     History(HistoryInput),
     Checkpoint(CheckpointInput),

@@ -69,6 +69,11 @@ impl Sequencer {
         self.merge.is_settled(key, &self.tombstones)
     }
 
+    /// Whether a committed log holds the request and it is not settled.
+    pub fn is_pending(&self, key: &RequestKey) -> bool {
+        self.merge.pending.contains_key(key)
+    }
+
     /// The requests that two committed logs hold, and whose fair time is above the horizon.
     pub fn iter_scheduled_keys(&self) -> impl Iterator<Item = RequestKey> {
         let pending = self.merge.pending.iter();

@@ -2,6 +2,7 @@
 
 use super::expiry_limit::ExpiryLimit;
 use super::message::PeerError;
+use super::pool::PoolState;
 use super::{AdmittedRequest, Ordering, OrderingMessage};
 use qcx_consensus::{Conflict, Signed};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
@@ -22,7 +23,7 @@ pub(super) struct Arrival {
     /// The log clock minus the local clock. It never decreases.
     pub clock_offset: Duration,
     peer_clock_offsets: [Duration; OPERATOR_COUNT],
-    expiry_limit: ExpiryLimit,
+    pub expiry_limit: ExpiryLimit,
     sealed_at: Timestamp,
 }
 
@@ -59,18 +60,22 @@ impl Ordering {
         }
     }
 
-    /// Adds a request to the pool and to the arrival log, unless it is known.
+    /// Adds a request to the pool and to the arrival log, unless it is already logged.
     pub(super) fn log_request(&mut self, request: SignedRequest, received_at: Timestamp) {
         let key = RequestKey::from(&request);
         if self.chain.sequencer.is_settled(&key) {
             self.chain.supply_request(&request);
         } else if self.arrival.expiry_limit.admit_expiry(key.expires_at, self.now)
-            && self.pool.insert(&request, self.persistence.next_sequence)
+            && let previous_state =
+                self.pool.insert(&request, PoolState::Logged, self.persistence.next_sequence)
+            && previous_state != Some(PoolState::Logged)
         {
             self.arrival.own_log.append_entry(key, received_at + self.arrival.clock_offset);
             self.log_quota.credit_requests(1);
             self.queue_for_verification(&request);
-            self.queue_for_persistence(request);
+            if previous_state.is_none() {
+                self.queue_for_persistence(request);
+            }
         }
     }
 
@@ -87,7 +92,7 @@ impl Ordering {
         self.arrival.own_log = OwnLog::new(self.rng.next_u64(), base_tip);
         self.pool.remove_matching(|key| self.chain.sequencer.is_settled(key));
         let log_clock = self.now + self.arrival.clock_offset;
-        let mut keys = self.pool.list_keys_by_arrival();
+        let mut keys = self.pool.list_logged_keys();
         self.arrival.expiry_limit.filter_pooled_keys(&mut keys, self.now);
         for (index, key) in (0..).zip(keys) {
             self.arrival.own_log.append_entry(key, log_clock + Duration::from_nanos(index));

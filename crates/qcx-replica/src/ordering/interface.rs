@@ -1,6 +1,7 @@
 //! What the ordering stage exchanges with the other stages.
 
 use super::OrderingMessage;
+use crate::verification::RelayedRequest;
 use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{Cut, LogTip, Sequencer};
@@ -14,6 +15,8 @@ pub enum OrderingInput {
     /// From the driver, before each `poll`: every admitted request with a `received_at` up to this
     /// time has been delivered. With idle frontends, it is the current time.
     IntakeWatermark(Timestamp),
+    /// From verification: fetched requests, each with its verdict.
+    Verified(Vec<RelayedRequest>),
     Peer(OperatorId, OrderingMessage),
     /// From the driver: the connection to a peer opened or closed. Only a hint.
     PeerLink {

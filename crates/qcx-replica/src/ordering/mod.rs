@@ -21,6 +21,7 @@ mod persistence;
 mod pool;
 mod probes;
 mod proposing;
+mod quarantine;
 mod recovery;
 mod relay;
 mod relay_quota;
@@ -61,6 +62,7 @@ pub struct Ordering {
     arrival: arrival::Arrival,
     log_quota: log_quota::LogQuota,
     relay: relay::Relay,
+    quarantine: quarantine::Quarantine,
     requested_block: Option<BlockId>,
     safety: SafetyState,
     pacemaker: Pacemaker,
@@ -102,6 +104,7 @@ impl Ordering {
             arrival: arrival::Arrival::new(rng.next_u64(), snapshot.cut[operator.index()]),
             log_quota: Default::default(),
             relay: Default::default(),
+            quarantine: Default::default(),
             requested_block: None,
             safety: SafetyState::default(),
             pacemaker: Pacemaker::new(group, operator, Certificates::genesis(group)),
@@ -203,6 +206,7 @@ impl Stage for Ordering {
         match input {
             OrderingInput::Admit(requests) => self.admit_requests(requests),
             OrderingInput::IntakeWatermark(watermark) => self.arrival.intake_watermark = watermark,
+            OrderingInput::Verified(requests) => self.handle_verified_requests(requests),
             OrderingInput::Peer(sender, message) => self.receive_peer_message(sender, message),
             OrderingInput::PeerLink { peer, is_connected } => self.update_link(peer, is_connected),
             OrderingInput::Durable { sequence } => self.release_durable_messages(sequence),
@@ -247,6 +251,7 @@ impl Stage for Ordering {
                 self.prepare_commit();
             }
         }
+        self.poll_quarantine();
         self.poll_verification();
         self.poll_heartbeat();
         self.poll_probes();

@@ -105,14 +105,13 @@ impl Ordering {
     }
 
     /// The peer that should not lead: a dead or lagging one, else a slow or lying one, else one
-    /// whose proposals would overdraw its relay quota further or that relays invalid signatures.
-    /// The last two can be induced in an honest peer, so they must not displace another complaint.
+    /// whose proposals would overdraw its relay quota further. The last can be induced in an honest
+    /// peer, so it must not displace another complaint.
     pub(super) fn select_complaint(&self) -> Option<OperatorId> {
         let peers = self.context.operator.peers();
         (peers.into_iter().find(|peer| !self.peers[peer.index()].is_responsive(self.now)))
             .or_else(|| self.reputation.get_complaint(self.context.operator, self.now))
             .or_else(|| peers.into_iter().find(|&peer| self.relay.is_over_quota(peer)))
-            .or_else(|| peers.into_iter().find(|&peer| self.relay.quota.is_forging(peer, self.now)))
             .filter(|_| self.config.leader_reputation)
     }
 
@@ -129,6 +128,7 @@ impl Ordering {
         }
         let horizon = self.chain.sequencer.horizon();
         self.pool.remove_matching(|key| key.expires_at < horizon);
+        self.release_invalid_requests();
         self.expire_fetches();
         self.fetch_scheduled_requests();
         self.halt_if_retired();

@@ -1,5 +1,6 @@
 //! Durable before sent: a vote or timeout leaves only after the record that covers it is synced.
 
+use super::pool::PoolState;
 use super::recovery::Phase;
 use super::{Ordering, OrderingMessage};
 use crate::ReplicaInput;
@@ -40,7 +41,7 @@ impl Ordering {
     pub(super) fn load_log_records(&mut self, records: Vec<(u64, LogRecord)>) {
         for (sequence, record) in records {
             for request in &record.requests {
-                self.pool.insert(request, sequence);
+                self.pool.insert(request, PoolState::Logged, sequence);
             }
             for block in record.blocks {
                 self.tree.insert_block(block.compute_id(), block).log_sequence = Some(sequence);

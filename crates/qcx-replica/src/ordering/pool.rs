@@ -8,68 +8,133 @@ use std::collections::hash_map::Entry;
 /// One block can release the union of three honest pools, and must fit in `MAX_PEER_FRAME_BYTES`.
 const MAX_POOL_BYTES: usize = crate::stage::MAX_PEER_FRAME_BYTES / 4;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PoolState {
+    Logged,
+    /// Fetched, and not yet verified.
+    Quarantined,
+    /// Fetched, with an invalid signature. It does not count as load.
+    Invalid,
+}
+
 #[derive(Debug)]
 pub(super) struct PooledRequest {
     pub request: SignedRequest,
     /// The write-ahead log record that holds, or will hold, the request.
     pub log_sequence: u64,
     arrival_index: u64,
+    state: PoolState,
+}
+
+#[derive(Debug, Default)]
+struct PoolLoad {
+    request_count: usize,
+    event_count: u64,
+    byte_count: usize,
+}
+
+impl PoolLoad {
+    fn add_request(&mut self, request: &SignedRequest) {
+        self.request_count += 1;
+        self.event_count += request.event_count() as u64;
+        self.byte_count += request.as_bytes().len();
+    }
+
+    fn subtract_request(&mut self, PooledRequest { request, state, .. }: &PooledRequest) {
+        if *state != PoolState::Invalid {
+            self.request_count -= 1;
+            self.event_count -= request.event_count() as u64;
+            self.byte_count -= request.as_bytes().len();
+        }
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct RequestPool {
     requests: HashMap<RequestKey, PooledRequest>,
-    event_count: u64,
-    byte_count: usize,
+    load: PoolLoad,
     arrival_count: u64,
 }
 
 impl RequestPool {
     pub fn request_count(&self) -> usize {
-        self.requests.len()
+        self.load.request_count
     }
 
     pub fn event_count(&self) -> u64 {
-        self.event_count
+        self.load.event_count
     }
 
     /// Whether admission and the fetches for peers' logs must pause.
     pub fn is_full(&self) -> bool {
-        self.byte_count >= MAX_POOL_BYTES
+        self.load.byte_count >= MAX_POOL_BYTES
     }
 
     pub fn get(&self, key: &RequestKey) -> Option<&SignedRequest> {
         self.requests.get(key).map(|pooled| &pooled.request)
     }
 
-    /// Returns false if the request is already present.
-    pub fn insert(&mut self, request: &SignedRequest, log_sequence: u64) -> bool {
-        let Entry::Vacant(entry) = self.requests.entry(request.into()) else { return false };
-        let arrival_index = self.arrival_count;
-        entry.insert(PooledRequest { request: request.clone(), log_sequence, arrival_index });
-        self.arrival_count += 1;
-        self.event_count += request.event_count() as u64;
-        self.byte_count += request.as_bytes().len();
-        true
+    pub fn is_quarantined(&self, key: &RequestKey) -> bool {
+        self.requests.get(key).is_some_and(|pooled| pooled.state == PoolState::Quarantined)
+    }
+
+    /// Returns the previous state if the request was present. Only `Logged` replaces that state.
+    pub fn insert(
+        &mut self,
+        request: &SignedRequest,
+        state: PoolState,
+        log_sequence: u64,
+    ) -> Option<PoolState> {
+        let pooled = match self.requests.entry(request.into()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let arrival_index = self.arrival_count;
+                entry.insert(PooledRequest {
+                    request: request.clone(),
+                    log_sequence,
+                    arrival_index,
+                    state,
+                });
+                self.arrival_count += 1;
+                self.load.add_request(request);
+                return None;
+            }
+        };
+        let previous_state = pooled.state;
+        if state == PoolState::Logged && previous_state != state {
+            self.load.subtract_request(pooled);
+            self.load.add_request(request);
+            // A frontend that deferred `request` waits for the verdict of that copy.
+            (pooled.request, pooled.state) = (request.clone(), state);
+        }
+        Some(previous_state)
+    }
+
+    /// Has no effect on a request that was logged meanwhile.
+    pub fn mark_invalid(&mut self, key: &RequestKey) {
+        if let Some(pooled @ PooledRequest { state: PoolState::Quarantined, .. }) =
+            self.requests.get_mut(key)
+        {
+            self.load.subtract_request(pooled);
+            pooled.state = PoolState::Invalid;
+        }
     }
 
     pub fn remove(&mut self, key: &RequestKey) -> Option<PooledRequest> {
-        let pooled = self.requests.remove(key)?;
-        self.event_count -= pooled.request.event_count() as u64;
-        self.byte_count -= pooled.request.as_bytes().len();
-        Some(pooled)
+        self.requests.remove(key).inspect(|pooled| self.load.subtract_request(pooled))
     }
 
     pub fn remove_matching(&mut self, is_match: impl Fn(&RequestKey) -> bool) {
         for (_, pooled) in self.requests.extract_if(|key, _| is_match(key)) {
-            self.event_count -= pooled.request.event_count() as u64;
-            self.byte_count -= pooled.request.as_bytes().len();
+            self.load.subtract_request(&pooled);
         }
         self.requests.shrink_to(4 * self.requests.len().max(2048));
     }
 
-    pub fn list_keys_by_arrival(&self) -> Vec<RequestKey> {
-        let mut entries: Vec<_> = self.requests.iter().collect();
+    /// In order of arrival.
+    pub fn list_logged_keys(&self) -> Vec<RequestKey> {
+        let mut entries: Vec<_> =
+            self.requests.iter().filter(|(_, pooled)| pooled.state == PoolState::Logged).collect();
         entries.sort_unstable_by_key(|(_, pooled)| pooled.arrival_index);
         entries.into_iter().map(|(key, _)| *key).collect()
     }

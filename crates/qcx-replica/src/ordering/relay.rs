@@ -1,18 +1,15 @@
-//! Fetches, verifies and logs the requests that peers have logged and this replica lacks.
+//! Fetches the requests that peers have logged and this replica lacks.
 
 use super::message::PeerError;
 use super::relay_quota::RelayQuota;
 use super::{Ordering, OrderingMessage};
-use crate::verification::verify_requests;
 use foldhash::{HashMap, HashSet};
-use qcx_protocol::{Digest, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
 use std::time::Duration;
 
 const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
-const VERIFICATION_BATCH_SIZE: usize = 64;
-const MAX_SINGLE_VERIFICATIONS_PER_REPLY: usize = 64;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
 /// From this pool size on, a request is fetched from one holder at a time.
 const CONGESTED_EVENT_COUNT: u64 = 10_000;
@@ -20,7 +17,9 @@ const CONGESTED_EVENT_COUNT: u64 = 10_000;
 #[derive(Clone, Copy)]
 struct Fetch {
     source: OperatorId,
-    /// A second peer holds the request too. One of the two is honest and has admitted it.
+    /// The operator whose log introduced the request, or this replica if that log is committed.
+    author: OperatorId,
+    /// A second peer holds the request too. One of the two is honest and has accepted it.
     is_vouched: bool,
     /// When each peer was last asked.
     sent_at: [Option<Timestamp>; OPERATOR_COUNT],
@@ -51,6 +50,11 @@ pub(super) struct Relay {
 impl Relay {
     pub fn is_over_quota(&self, peer: OperatorId) -> bool {
         self.quota.has_debt(peer) && !self.is_quota_suspended
+    }
+
+    pub fn charge_invalid_signature(&mut self, author: OperatorId, now: Timestamp) {
+        self.quota.charge_invalid_signature(author);
+        self.schedule_scan(now);
     }
 
     fn schedule_scan(&mut self, time: Timestamp) {
@@ -127,9 +131,8 @@ impl Ordering {
     fn update_quota_suspension(&mut self) {
         let cutoff = self.now - self.get_base_timeout();
         let (relay, sequencer) = (&mut self.relay, &self.chain.sequencer);
-        let has_debtor = OperatorId::ALL
-            .into_iter()
-            .any(|peer| relay.quota.has_debt(peer) || relay.quota.is_forging(peer, self.now));
+        let has_debtor =
+            self.context.operator.peers().into_iter().any(|peer| relay.quota.has_debt(peer));
         relay.awaited_request.take_if(|(key, _)| !has_debtor || sequencer.is_settled(key));
         if has_debtor && relay.awaited_request.is_none() {
             relay.awaited_request = sequencer.iter_scheduled_keys().min().zip(Some(self.now));
@@ -156,6 +159,7 @@ impl Ordering {
         keys.truncate(MAX_FETCH_KEYS);
         let fetch = Fetch {
             source: self.context.operator,
+            author: self.context.operator,
             is_vouched: true,
             sent_at: Default::default(),
             hedge_at: self.now,
@@ -187,11 +191,10 @@ impl Ordering {
         peer: OperatorId,
         retry_interval: Duration,
     ) -> Vec<RequestKey> {
-        let hedge_at = self.now + self.get_hedge_delay();
+        let (own_operator, hedge_at) = (self.context.operator, self.now + self.get_hedge_delay());
         let Self { pool, chain, relay, arrival, view_state, pacemaker, peers, now, .. } = self;
         let is_available = |key: &RequestKey| chain.is_available(pool, key);
-        let is_forging = relay.quota.is_forging(peer, *now) && !relay.is_quota_suspended;
-        let has_quota = !relay.is_over_quota(peer) && !is_forging && !pool.is_full();
+        let has_quota = !relay.is_over_quota(peer) && !pool.is_full();
         if has_quota {
             relay.quota.allow_log_bodies(peer);
         } else if view_state.candidates.iter().any(|candidate| candidate.author == peer) {
@@ -199,11 +202,14 @@ impl Ordering {
         }
         let candidates =
             view_state.candidates.iter_mut().filter(|candidate| candidate.author == peer);
-        let proposal_checks = candidates.flat_map(|candidate| &mut candidate.checks);
-        let log_checks = arrival.peer_logs[peer.index()].resume_checks(is_available);
+        let proposal_checks = candidates
+            .flat_map(|candidate| &mut candidate.checks)
+            .map(|(author, check)| (*author, check));
+        let log_checks =
+            arrival.peer_logs[peer.index()].resume_checks(is_available).map(|check| (peer, check));
         let mut keys = Vec::new();
         let mut scanned_count = 0;
-        for check in proposal_checks.chain(log_checks.take_while(|_| has_quota)) {
+        for (author, check) in proposal_checks.chain(log_checks.take_while(|_| has_quota)) {
             if scanned_count >= MAX_SEGMENT_ENTRIES {
                 relay.schedule_scan(*now);
                 break;
@@ -214,8 +220,11 @@ impl Ordering {
                 for entry in
                     check.unchecked_entries().iter().filter(|entry| !is_available(&entry.key))
                 {
+                    let author =
+                        if chain.sequencer.is_pending(&entry.key) { own_operator } else { author };
                     let new_fetch = Fetch {
                         source: peer,
+                        author,
                         is_vouched: false,
                         sent_at: Default::default(),
                         hedge_at,
@@ -251,54 +260,31 @@ impl Ordering {
     pub(super) fn handle_fetched_requests(
         &mut self,
         sender: OperatorId,
-        mut requests: Vec<SignedRequest>,
+        requests: Vec<SignedRequest>,
     ) -> Result<(), PeerError> {
-        let mut unverified = Vec::new();
-        requests.retain(|request| {
-            let key = RequestKey::from(request);
-            let Some(fetch) = self.relay.fetches.remove(&key) else { return false };
-            if !fetch.is_vouched && !self.chain.is_available(&self.pool, &key) {
-                if !self.relay.quota.charge_body(sender, request) {
-                    self.relay.fetches.insert(key, fetch);
-                    return false;
-                }
-                unverified.push(request.clone());
+        let is_leader =
+            self.view_state.candidates.iter().any(|candidate| candidate.author == sender);
+        for request in requests {
+            let key = RequestKey::from(&request);
+            let Some(fetch) = self.relay.fetches.remove(&key) else { continue };
+            if request.find_group(&self.context.genesis) != Some(self.context.group) {
+                return Err(PeerError::Malformed("logged request is for a shard of another group"));
             }
-            true
-        });
+            let is_accepted = fetch.is_vouched
+                || self.chain.is_available(&self.pool, &key)
+                || ((is_leader || !self.quarantine.is_full(fetch.author))
+                    && self.relay.quota.charge_body(sender, &request));
+            if is_accepted {
+                self.relay.relayed_count += 1;
+                self.quarantine_request(fetch.author, request);
+            } else {
+                self.relay.fetches.insert(key, fetch);
+            }
+        }
         if self.relay.quota.has_debt(sender) {
             self.relay.schedule_scan(self.now);
         }
-        let group = Some(self.context.group);
-        if unverified.iter().any(|request| request.find_group(&self.context.genesis) != group) {
-            return Err(PeerError::Malformed("logged request is for a shard of another group"));
-        }
-        let skipped = self.verify_fetched_requests(sender, &unverified);
-        requests.retain(|request| !skipped.contains(&request.digest()));
-        self.relay.relayed_count += requests.len() as u64;
-        for (index, request) in (0..).zip(requests) {
-            self.log_request(request, self.now + Duration::from_nanos(index));
-        }
         Ok(())
-    }
-
-    /// An honest peer may have deferred an invalid signature, so such a request is logged too, at a
-    /// higher cost. Returns the requests that were skipped because too many others were invalid.
-    fn verify_fetched_requests(
-        &mut self,
-        sender: OperatorId,
-        requests: &[SignedRequest],
-    ) -> HashSet<Digest> {
-        let (mut batches, mut single_count) = (requests.chunks(VERIFICATION_BATCH_SIZE), 0);
-        while single_count < MAX_SINGLE_VERIFICATIONS_PER_REPLY
-            && let Some(batch) = batches.next()
-        {
-            single_count += verify_requests(&self.context.cluster_id, &Vec::from_iter(batch));
-        }
-        if single_count > 0 {
-            self.relay.quota.charge_invalid_reply(sender, single_count, self.now);
-        }
-        batches.flatten().map(SignedRequest::digest).collect()
     }
 
     pub(super) fn serve_requests(

@@ -2,24 +2,24 @@
 //!
 //! A peer's log is fetched while its balance is positive. Its proposal is always fetched, because
 //! a client can exhaust an honest leader's quota too, but may overdraw the balance only by
-//! `OVERDRAFT` per view. A peer in debt draws a complaint, so it soon stops leading.
+//! `OVERDRAFT` per view. A peer in debt draws a complaint, so it soon stops leading. More invalid
+//! signatures than a few cheating accounts explain put a peer in debt for 100 s, or less under load.
 
 use qcx_consensus::View;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
 use std::time::Duration;
 
 /// In units, like the other constants. A unit is one event, or `BYTES_PER_UNIT` of a large request.
 const UNITS_PER_SECOND: f64 = 20_000.0;
 const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
-const UNITS_PER_SINGLE_VERIFICATION: f64 = 16.0;
-const MAX_INVALID_REPLIES: f64 = 32.0;
-const FORGERY_COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
-/// Longer than the complaint, so that one more invalid reply renews it.
-const FORGIVENESS_INTERVAL: Duration = Duration::from_secs(10);
-/// Bounds both the balance and the debt.
+const FORGERY_DEBT: f64 = 2_000_000.0;
+/// Bounds both the balance and the debt from valid requests.
 const MAX_BALANCE: f64 = 100_000.0;
 const OVERDRAFT: f64 = 32_768.0;
 const BYTES_PER_UNIT: usize = 256;
+
+const MAX_INVALID_SIGNATURES: f64 = 4096.0;
+const INVALID_SIGNATURES_PER_SECOND: f64 = 16.0;
 
 #[derive(Clone, Copy, Default)]
 struct PeerQuota {
@@ -27,14 +27,14 @@ struct PeerQuota {
     /// The units of bodies that are still accepted from the peer.
     body_allowance: f64,
     proposal_view: View,
-    /// Replies with an invalid signature. One is forgiven each `FORGIVENESS_INTERVAL`.
-    invalid_reply_count: f64,
-    forgery_complaint_end: Timestamp,
+    /// Decreases by `INVALID_SIGNATURES_PER_SECOND`.
+    invalid_signature_count: f64,
 }
 
 impl PeerQuota {
     fn add_units(&mut self, unit_count: f64) {
-        self.balance = (self.balance + unit_count).clamp(-MAX_BALANCE, MAX_BALANCE);
+        self.balance =
+            (self.balance + unit_count).clamp(self.balance.min(-MAX_BALANCE), MAX_BALANCE);
     }
 }
 
@@ -49,12 +49,11 @@ impl RelayQuota {
     }
 
     pub fn credit_time(&mut self, elapsed: Duration) {
-        let unit_count = elapsed.as_secs_f64() * UNITS_PER_SECOND;
+        let seconds = elapsed.as_secs_f64();
         for quota in &mut self.peers {
-            quota.add_units(unit_count);
-            quota.invalid_reply_count = (quota.invalid_reply_count
-                - elapsed.div_duration_f64(FORGIVENESS_INTERVAL))
-            .max(0.0);
+            quota.add_units(seconds * UNITS_PER_SECOND);
+            quota.invalid_signature_count =
+                (quota.invalid_signature_count - seconds * INVALID_SIGNATURES_PER_SECOND).max(0.0);
         }
     }
 
@@ -69,26 +68,13 @@ impl RelayQuota {
         self.peers[peer.index()].add_units(-1.0);
     }
 
-    /// Charges for a reply in which finding the invalid signatures took `verification_count` single
-    /// verifications.
-    pub fn charge_invalid_reply(
-        &mut self,
-        peer: OperatorId,
-        verification_count: usize,
-        now: Timestamp,
-    ) {
-        let quota = &mut self.peers[peer.index()];
-        quota.add_units(-UNITS_PER_SINGLE_VERIFICATION * verification_count as f64);
-        quota.invalid_reply_count = (quota.invalid_reply_count + 1.0).min(MAX_INVALID_REPLIES);
-        if quota.invalid_reply_count == MAX_INVALID_REPLIES {
-            quota.forgery_complaint_end = now + FORGERY_COMPLAINT_PERIOD;
+    pub fn charge_invalid_signature(&mut self, author: OperatorId) {
+        let quota = &mut self.peers[author.index()];
+        if quota.invalid_signature_count < MAX_INVALID_SIGNATURES {
+            quota.invalid_signature_count += 1.0;
+        } else {
+            quota.balance = -FORGERY_DEBT;
         }
-    }
-
-    /// Whether `peer` has lately sent more invalid replies than a few cheating accounts explain.
-    /// Its log is then not fetched, because each invalid signature fails a batch at every replica.
-    pub fn is_forging(&self, peer: OperatorId, now: Timestamp) -> bool {
-        now < self.peers[peer.index()].forgery_complaint_end
     }
 
     pub fn refund_fetch(&mut self, peer: OperatorId) {

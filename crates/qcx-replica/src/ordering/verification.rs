@@ -2,7 +2,7 @@
 
 use super::Ordering;
 use crate::ReplicaInput;
-use crate::verification::select_verifiers;
+use crate::verification::{VerificationInput, select_verifiers};
 use qcx_protocol::{SignedRequest, Timestamp};
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ impl Ordering {
         {
             self.verification.sent_at = self.now;
             let requests = std::mem::take(&mut self.verification.requests);
-            self.deliver_input(ReplicaInput::Verification(requests));
+            self.deliver_input(ReplicaInput::Verification(VerificationInput::Attest(requests)));
         }
     }
 }

@@ -9,7 +9,8 @@ use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, TipStatement};
 /// A justified proposal of the current view that waits for its ancestors or request bodies.
 pub(super) struct Candidate {
     pub author: OperatorId,
-    pub checks: Vec<AvailabilityCheck>,
+    /// With the author of each segment.
+    pub checks: Vec<(OperatorId, AvailabilityCheck)>,
     id: BlockId,
     proposal: Proposal,
     /// Set once the parent is known and the log tips are verified.
@@ -125,7 +126,7 @@ impl Ordering {
             candidate.cut = Some(cut);
         }
         let is_available = |key: &RequestKey| self.chain.is_available(&self.pool, key);
-        candidate.checks.retain_mut(|check| !check.resume(is_available));
+        candidate.checks.retain_mut(|(_, check)| !check.resume(is_available));
         Ok(candidate.cut.filter(|_| candidate.checks.is_empty()))
     }
 
@@ -152,7 +153,9 @@ impl Ordering {
                     unpublished.push(segment);
                 }
                 if !is_own && !received.is_some_and(AvailabilityCheck::is_complete) {
-                    candidate.checks.push(AvailabilityCheck::new(segment.clone(), fetch_at));
+                    candidate
+                        .checks
+                        .push((author, AvailabilityCheck::new(segment.clone(), fetch_at)));
                 }
             }
             if !is_authenticated {

@@ -13,27 +13,27 @@ const MAX_BATCH_SIZE: usize = 512;
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
 
-/// Sets the verdict of every request. Returns how many were verified singly because of invalid
-/// signatures, which is 0 only if all are valid.
-pub fn verify_requests(cluster_id: &Digest, requests: &[&SignedRequest]) -> usize {
-    let mut single_count = 0;
+/// Returns whether all signatures are valid. Sets the verdicts if so, or if `batch` has one request.
+pub fn verify_together(cluster_id: &Digest, batch: &[&SignedRequest]) -> bool {
+    // Fiat-Shamir: a digest covers key, message and signature, so no signer can predict `rng`.
+    let digests: Vec<_> = batch.iter().map(|request| request.digest().0).collect();
+    let mut rng = ChaCha20Rng::from_seed(COEFFICIENT_DOMAIN.hash_bytes(digests.as_flattened()).0);
+    let items: Vec<_> = batch.iter().map(|request| request.as_signed_bytes()).collect();
+    let is_valid = verify_batch(SignatureDomain::Request, cluster_id, &items, &mut rng);
+    if is_valid || batch.len() == 1 {
+        batch.iter().for_each(|request| request.set_verdict(is_valid));
+    }
+    is_valid
+}
+
+/// Sets the verdict of every request.
+pub fn verify_requests(cluster_id: &Digest, requests: &[&SignedRequest]) {
     for batch in requests.chunks(MAX_BATCH_SIZE) {
-        // Fiat-Shamir: a digest covers key, message and signature, so no signer can predict `rng`.
-        let digests: Vec<_> = batch.iter().map(|request| request.digest().0).collect();
-        let mut rng =
-            ChaCha20Rng::from_seed(COEFFICIENT_DOMAIN.hash_bytes(digests.as_flattened()).0);
-        let items: Vec<_> = batch.iter().map(|request| request.as_signed_bytes()).collect();
-        let is_valid = verify_batch(SignatureDomain::Request, cluster_id, &items, &mut rng);
-        if is_valid || batch.len() == 1 {
-            batch.iter().for_each(|request| request.set_verdict(is_valid));
-            single_count += usize::from(!is_valid);
-        } else {
+        if !verify_together(cluster_id, batch) && batch.len() > 1 {
             let parts = batch.chunks(batch.len().div_ceil(SPLIT_FACTOR));
-            let count: usize = parts.map(|part| verify_requests(cluster_id, part)).sum();
-            single_count += if batch.len() > SPLIT_FACTOR { count } else { batch.len() };
+            parts.for_each(|part| verify_requests(cluster_id, part));
         }
     }
-    single_count
 }
 
 /// Verifies the requests that have no verdict.

@@ -6,11 +6,13 @@
 
 mod attestations;
 mod batch;
+mod relayed;
 mod stage;
 
 pub(crate) use attestations::Attestations;
 pub(crate) use batch::{complete_verdicts, verify_requests};
-pub use stage::Verification;
+pub use relayed::RelayedRequest;
+pub use stage::{Verification, VerificationInput};
 
 use qcx_protocol::{OperatorId, SignedRequest};
 

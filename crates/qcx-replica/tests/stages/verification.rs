@@ -7,8 +7,9 @@ use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
 use qcx_replica::execution::{Execution, ExecutionInput, ExecutionMessage, GroupState};
 use qcx_replica::frontend::FrontendConfig;
-use qcx_replica::verification::Verification;
-use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
+use qcx_replica::ordering::OrderingInput;
+use qcx_replica::verification::{RelayedRequest, Verification, VerificationInput};
+use qcx_replica::{Effect, Outbox, PeerMessage, ReplicaInput, Stage};
 use std::time::Duration;
 
 #[test]
@@ -56,13 +57,35 @@ fn only_valid_signatures_are_attested() {
         let context = harness.venue.create_replica_context(0);
         let (mut stage, mut outbox) =
             (Verification::new(&context, worker_count).unwrap(), Outbox::new());
-        stage.handle(requests, START_TIME, &mut outbox);
+        stage.handle(VerificationInput::Attest(requests), START_TIME, &mut outbox);
         assert_eq!(stage.poll(START_TIME, &mut outbox), None);
         let [Effect::Broadcast(_, PeerMessage::Execution(message))] = &outbox[..] else {
             panic!("{outbox:?}")
         };
         assert!(matches!(message, ExecutionMessage::Attestations(digests) if *digests == expected));
     }
+}
+
+#[test]
+fn relayed_forgeries_are_verified_in_small_steps_and_delay_no_other_author() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let valid = harness.sign_orders(1, 100);
+    let [_, forger, honest_author, _] = OperatorId::ALL;
+    let forged = valid.iter().map(|request| (forger, corrupt_signature(request)));
+    let requests = forged.chain(valid.iter().map(|request| (honest_author, request.clone())));
+    let requests = requests.map(|(author, request)| RelayedRequest { author, request }).collect();
+    let mut stage = Verification::new(&harness.venue.create_replica_context(0), 0).unwrap();
+    let mut outbox = Outbox::new();
+    stage.handle(VerificationInput::Relayed(requests), START_TIME, &mut outbox);
+    while stage.poll(START_TIME, &mut outbox).is_some() {}
+    let steps = outbox.iter().map(|effect| match effect {
+        Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Verified(step))) => {
+            Vec::from_iter(step.iter().map(|relayed| relayed.request.verdict().unwrap()))
+        }
+        _ => panic!("{effect:?}"),
+    });
+    let expected = [&[true; 100][..]].into_iter().chain([false; 100].chunks(8));
+    assert_eq!(Vec::from_iter(steps), Vec::from_iter(expected));
 }
 
 #[test]

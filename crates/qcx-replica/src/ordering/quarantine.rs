@@ -1,0 +1,96 @@
+//! Decides when a fetched request enters this replica's log; see journal/relayed-forgeries.md.
+//!
+//! A fetched request is pooled at once, so no vote waits for its verification. It is logged only if
+//! its signature is valid, so a forger cannot make an honest log repeat a forgery.
+
+use super::Ordering;
+use super::pool::PoolState;
+use crate::ReplicaInput;
+use crate::verification::{RelayedRequest, VerificationInput};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const MAX_UNVERIFIED_PER_AUTHOR: usize = 2 * MAX_SEGMENT_ENTRIES;
+/// Lets the peers reach their own verdicts, so that their execution stages need not verify.
+const INVALID_RELEASE_DELAY: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(super) struct Quarantine {
+    /// Requests that wait for the intake watermark to reach their arrival times.
+    arrivals: VecDeque<(RelayedRequest, Timestamp)>,
+    unverified_counts: [usize; OPERATOR_COUNT],
+    /// With the times of their verdicts.
+    invalid_keys: Vec<(RequestKey, Timestamp)>,
+}
+
+impl Quarantine {
+    pub fn is_full(&self, author: OperatorId) -> bool {
+        self.unverified_counts[author.index()] >= MAX_UNVERIFIED_PER_AUTHOR
+    }
+}
+
+impl Ordering {
+    pub(super) fn quarantine_request(&mut self, author: OperatorId, request: SignedRequest) {
+        let sequence = self.persistence.next_sequence;
+        if self.chain.sequencer.is_settled(&RequestKey::from(&request)) {
+            self.chain.supply_request(&request);
+        } else if request.expires_at <= self.arrival.expiry_limit.get_limit(self.now)
+            && self.pool.insert(&request, PoolState::Quarantined, sequence).is_none()
+        {
+            self.queue_for_persistence(request.clone());
+            self.quarantine.unverified_counts[author.index()] += 1;
+            self.quarantine.arrivals.push_back((RelayedRequest { author, request }, self.now));
+        }
+    }
+
+    /// A late frontend may hold the client's own copy, whose earlier timestamp must be the logged one.
+    pub(super) fn poll_quarantine(&mut self) {
+        let mut requests = Vec::new();
+        while let Some(&(_, arrived_at)) = self.quarantine.arrivals.front()
+            && self.check_intake_deadline(arrived_at)
+            && let Some((relayed, _)) = self.quarantine.arrivals.pop_front()
+        {
+            if self.pool.is_quarantined(&RequestKey::from(&relayed.request)) {
+                requests.push(relayed);
+            } else {
+                self.quarantine.unverified_counts[relayed.author.index()] -= 1;
+            }
+        }
+        if !requests.is_empty() {
+            self.deliver_input(ReplicaInput::Verification(VerificationInput::Relayed(requests)));
+        }
+    }
+
+    pub(super) fn handle_verified_requests(&mut self, requests: Vec<RelayedRequest>) {
+        for (index, RelayedRequest { author, request }) in (0..).zip(requests) {
+            self.quarantine.unverified_counts[author.index()] -= 1;
+            let key = RequestKey::from(&request);
+            if request.verdict() == Some(true) {
+                let received_at = self.arrival.intake_watermark + Duration::from_nanos(index);
+                self.log_request(request, received_at);
+            } else {
+                self.relay.charge_invalid_signature(author, self.now);
+                self.pool.mark_invalid(&key);
+                self.quarantine.invalid_keys.push((key, self.now));
+            }
+        }
+    }
+
+    /// Logs the invalid requests that a committed log holds. Their release has no effect, and
+    /// removes them from the sequencer, which would otherwise scan them in every block.
+    pub(super) fn release_invalid_requests(&mut self) {
+        for (key, verified_at) in std::mem::take(&mut self.quarantine.invalid_keys) {
+            let Some(request) = self.pool.get(&key) else { continue };
+            if verified_at + INVALID_RELEASE_DELAY <= self.now
+                && self.chain.sequencer.is_pending(&key)
+                && self.is_accepting()
+            {
+                self.log_request(request.clone(), self.now);
+            } else {
+                self.quarantine.invalid_keys.push((key, verified_at));
+            }
+        }
+    }
+}
