@@ -7,14 +7,14 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use nix::sys::socket::{self, ControlMessageOwned, MsgFlags};
 use nix::sys::time::TimeSpec;
-use qcx_protocol::{PublicKey, codec};
+use qcx_protocol::{PublicKey, Timestamp, codec};
 use rustix::net::sockopt;
 use serde::Serialize;
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 /// The most bytes that one system call transfers.
 const IO_CHUNK_BYTES: usize = 256 * 1024;
@@ -165,12 +165,12 @@ impl Connection {
         Ok(socket::setsockopt(&self.socket, socket::sockopt::ReceiveTimestampns, &true)?)
     }
 
-    /// Like `receive`, for one TLS record. Also returns how long ago the last byte that it read
-    /// arrived, or zero if that is unknown.
-    pub fn receive_record(&mut self) -> Result<(usize, Duration), TransportError> {
+    /// Like `receive`, for one TLS record. Also returns the wall time at which the last byte that it
+    /// read arrived, if that is known.
+    pub fn receive_record(&mut self) -> Result<(usize, Option<Timestamp>), TransportError> {
         let mut prefix = [0; PEEK_BYTES];
         let Ok(peeked_size @ RECORD_HEADER_BYTES..) = self.socket.peek(&mut prefix) else {
-            return Ok((self.receive(PEEK_BYTES)?, Duration::ZERO));
+            return Ok((self.receive(PEEK_BYTES)?, None));
         };
         let record_size =
             RECORD_HEADER_BYTES + usize::from(u16::from_be_bytes([prefix[3], prefix[4]]));
@@ -184,17 +184,17 @@ impl Connection {
                 MsgFlags::empty(),
             )
             .map_err(io::Error::from)?;
-            let age = match message.cmsgs().into_iter().flatten().next() {
+            let arrived_at = match message.cmsgs().into_iter().flatten().next() {
                 Some(ControlMessageOwned::ScmTimestampns(time)) => {
-                    (UNIX_EPOCH + Duration::from(time)).elapsed().unwrap_or_default()
+                    Some(Timestamp::ZERO + Duration::from(time))
                 }
-                _ => Duration::ZERO,
+                _ => None,
             };
             let size = message.bytes;
             self.is_readable =
                 peeked_size > size || peeked_size == PEEK_BYTES || self.is_read_closed;
             self.decrypt_records(&ciphertext[..size])?;
-            Ok((size, age))
+            Ok((size, arrived_at))
         })
     }
 

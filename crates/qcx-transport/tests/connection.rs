@@ -199,7 +199,9 @@ fn records_that_are_read_late_have_an_age_and_arrive_intact() {
             let events = poller.events().filter(|event| event.token().0 == SERVER);
             events.for_each(|event| server.handle_event(event));
             if server.is_readable() {
-                max_age = max_age.max(server.receive_record().unwrap().1);
+                if let (_, Some(arrived_at)) = server.receive_record().unwrap() {
+                    max_age = max_age.max(clock.now() - clock.convert_wall_time(arrived_at));
+                }
                 received.extend(server.next_frame().unwrap().map(<[u8]>::to_vec));
             }
         }

@@ -176,16 +176,16 @@ impl<'a> ClientTable<'a> {
         let (mut total_size, mut frame_error, mut read_result) = (0, None, Ok(()));
         for record_index in 0..=MAX_TIMED_RECORD_COUNT {
             let is_timed = is_late && record_index < MAX_TIMED_RECORD_COUNT;
+            // A thread is most often preempted when a system call returns.
+            let read_at = self.shared.clock.now();
             let result = if is_timed {
                 client.connection.receive_record()
             } else {
-                client
-                    .connection
-                    .receive(MAX_READ_BYTES_PER_CLIENT)
-                    .map(|size| (size, Duration::ZERO))
+                client.connection.receive(MAX_READ_BYTES_PER_CLIENT).map(|size| (size, None))
             };
-            let (size, age) = result.as_ref().copied().unwrap_or_default();
-            let received_at = self.shared.clock.now() - age;
+            let (size, arrived_at) = result.as_ref().copied().unwrap_or_default();
+            let received_at =
+                arrived_at.map_or(read_at, |time| self.shared.clock.convert_wall_time(time));
             frame_error = client
                 .decode_messages(|message| handle_message(connection_id, message, received_at))
                 .err();
