@@ -4,6 +4,9 @@
 //! range. The horizon is the third largest watermark. When B is released, three logs reach its
 //! fair time. Two of them are honest, and so already hold every A that all honest replicas
 //! received before B, which gives A the smaller fair time.
+//!
+//! A leader that omits a prompt log could still give A a stalled replica's timestamp. So the horizon
+//! waits one block for the fourth log, if that log can lower a fair time by `MIN_AWAITED_DECREASE`.
 
 use crate::tombstones::Tombstones;
 use crate::{RequestKey, Segment};
@@ -11,12 +14,14 @@ use foldhash::{HashMap, HashMapExt};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize, Serializer};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 type PerOperator = [Timestamp; OPERATOR_COUNT];
 
 /// Marks a log that does not hold the request. Logged times are capped below it.
 const ABSENT: Timestamp = Timestamp::MAX;
 const LATEST: Timestamp = Timestamp(ABSENT.0 - 1);
+const MIN_AWAITED_DECREASE: Duration = Duration::from_millis(1);
 
 /// Replicated state: equal committed logs give an equal order and an equal encoding.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,6 +41,9 @@ pub struct PreparedRelease {
 struct MergeState {
     watermarks: PerOperator,
     horizon: Timestamp,
+    /// The third largest watermark before the current block's segments. `None` between blocks.
+    #[serde(skip)]
+    previous_complete_until: Option<Timestamp>,
     next_deadline: Option<Timestamp>,
     #[serde(serialize_with = "serialize_sorted")]
     pending: HashMap<RequestKey, PerOperator>,
@@ -56,6 +64,11 @@ fn select_second_smallest([a, b, c, d]: PerOperator) -> Timestamp {
 impl Sequencer {
     pub fn horizon(&self) -> Timestamp {
         self.merge.horizon
+    }
+
+    /// Whether the next block advances the horizon even if it is empty.
+    pub fn is_awaiting_block(&self) -> bool {
+        self.merge.horizon < self.merge.get_complete_until()
     }
 
     /// The smallest horizon at which a pending request is released or expires.
@@ -125,7 +138,28 @@ impl MergeState {
         key.expires_at < self.horizon || tombstones.contains(key)
     }
 
+    fn get_complete_until(&self) -> Timestamp {
+        select_second_smallest(self.watermarks)
+    }
+
+    /// The latest horizon at which the slowest log cannot yet correct an overtake.
+    fn compute_horizon_limit(&self) -> Timestamp {
+        let (watermark, slowest_index) =
+            self.watermarks.into_iter().zip(0..).fold((ABSENT, 0), Ord::min);
+        if watermark + MIN_AWAITED_DECREASE >= self.get_complete_until() {
+            return Timestamp::MAX;
+        }
+        let incomplete = self.pending.values().filter(|times| times[slowest_index] == ABSENT);
+        let limits = incomplete.filter_map(|&times| {
+            let min_fair_time = times.into_iter().fold(ABSENT, Ord::min).max(watermark);
+            Some(min_fair_time + MIN_AWAITED_DECREASE)
+                .filter(|&limit| limit < select_second_smallest(times))
+        });
+        limits.fold(Timestamp::MAX, Ord::min)
+    }
+
     fn apply_segment(&mut self, author: OperatorId, segment: &Segment, tombstones: &Tombstones) {
+        self.previous_complete_until.get_or_insert(self.get_complete_until());
         for entry in segment.entries() {
             let timestamp = entry.timestamp.min(LATEST);
             if let Some(timestamps) = self.pending.get_mut(&entry.key) {
@@ -143,8 +177,9 @@ impl MergeState {
     }
 
     fn release_requests(&mut self) -> Vec<RequestKey> {
+        let floor = self.previous_complete_until.take().unwrap_or(Timestamp::MAX).max(self.horizon);
         // After the clocks step back, the logs are incomplete between this time and the horizon.
-        let complete_until = select_second_smallest(self.watermarks);
+        let complete_until = self.get_complete_until().min(self.compute_horizon_limit().max(floor));
         let horizon = self.horizon.max(complete_until);
         self.horizon = horizon;
         let mut released = Vec::new();

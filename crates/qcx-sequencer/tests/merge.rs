@@ -32,6 +32,27 @@ fn release_needs_two_logs_and_three_watermarks() {
     assert_eq!(sequencer.next_deadline(), Some(Timestamp(EXPIRY + 1)));
 }
 
+/// Log 0 is prompt and omitted, log 1 is prompt, log 2 stalled and log 3 favors request 2.
+#[test]
+fn horizon_waits_one_block_for_a_log_that_can_correct_an_overtake() {
+    const MS: u64 = 1_000_000;
+    for (is_log_included, expected_order) in [(true, [1, 2]), (false, [2, 1])] {
+        let mut sequencer = Sequencer::default();
+        let prompt_entries = [(0, MS), (1, 2 * MS), (2, 4 * MS)];
+        apply_entries(&mut sequencer, 1, &prompt_entries, 9 * MS);
+        apply_entries(&mut sequencer, 2, &[(0, MS), (1, 8 * MS), (2, 8 * MS)], 9 * MS);
+        apply_entries(&mut sequencer, 3, &[(2, 0)], u64::MAX);
+        assert_eq!(release_ids(&mut sequencer), [0]);
+        let mut sequencer: Sequencer = codec::decode(&codec::encode(&sequencer)).unwrap();
+        assert!(sequencer.is_awaiting_block());
+        if is_log_included {
+            apply_entries(&mut sequencer, 0, &prompt_entries, 9 * MS);
+        }
+        assert_eq!(release_ids(&mut sequencer), expected_order);
+        assert!(!sequencer.is_awaiting_block());
+    }
+}
+
 #[test]
 fn one_log_never_counts_twice() {
     let mut sequencer = Sequencer::default();

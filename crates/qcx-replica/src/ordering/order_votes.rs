@@ -30,7 +30,9 @@ impl Ordering {
         let is_useful = self.config.order_votes
             && qc.statement.epoch == epoch
             && block.view > self.recovery.last_skipped_view
-            && self.tree.get_block(block).is_some_and(|stored| !stored.block.is_empty());
+            && self.tree.get_block(block).is_some_and(|stored| {
+                !stored.block.is_empty() || self.chain.sequencer.is_awaiting_block()
+            });
         let is_permitted = is_useful && self.safety.record_order_vote(block.view).is_ok();
         if is_permitted {
             self.publish_when_durable(OrderingMessage::OrderVote { epoch, block }, block);

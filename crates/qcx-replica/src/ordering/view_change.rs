@@ -84,7 +84,8 @@ impl Ordering {
         (base * (1 << self.count_failed_views().min(8))).min(MAX_BACKOFF_TIMEOUT).max(base)
     }
 
-    /// Whether a certified block with segments still needs a further view in order to commit.
+    /// Whether a certified block with segments still needs a further view in order to commit, or
+    /// to release its requests.
     pub(super) fn has_uncommitted_segments(&self) -> bool {
         let committed_view = self.pacemaker.commit_target().view.max(self.tree.root().view);
         let mut id = self.pacemaker.high_qc().block();
@@ -94,7 +95,7 @@ impl Ordering {
                 _ => return true,
             }
         }
-        false
+        self.chain.sequencer.is_awaiting_block()
     }
 
     /// Whether a peer that has timed out or is rejoining, or a new epoch, needs this view to end.
