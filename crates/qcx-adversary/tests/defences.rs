@@ -185,7 +185,7 @@ fn relay_stops_fetching_a_forging_peers_log() -> TestResult {
 #[test]
 fn relayed_invalid_signatures_do_not_protect_a_slow_leader() -> TestResult {
     let mut experiment = start_attack(Strategy::FrameRelay, create_config())?;
-    experiment.send_pairs(create_load(1000))?;
+    assert_eq!(experiment.send_pairs(create_load(1000))?.honest_exclusion, 0.0);
     let measurement = experiment.send_pairs(create_load(600))?;
     assert!(measurement.adversary_exclusion > 0.99, "{measurement:?}");
     assert!(measurement.max <= MAX_LATENCY, "{measurement:?}");

@@ -9,7 +9,7 @@ pub const MAX_BUFFERED_SEGMENTS: usize = 2 * MAX_UNCOMMITTED_SEGMENTS;
 pub const MAX_BUFFERED_ENTRIES: usize = 512 * 1024;
 
 /// Incremental check that every request of a segment is available: held, released or expired.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct AvailabilityCheck {
     segment: Arc<Segment>,
     available_count: usize,

@@ -139,6 +139,9 @@ impl Ordering {
         }
         relay.is_quota_suspended = !self.config.relay_quota
             || relay.awaited_request.is_some_and(|(_, time)| time < cutoff);
+        if relay.is_quota_suspended {
+            relay.quota.cancel_forgery_debts();
+        }
     }
 
     /// Forgets unanswered fetches.
@@ -200,11 +203,10 @@ impl Ordering {
         } else if view_state.candidates.iter().any(|candidate| candidate.author == peer) {
             relay.quota.allow_proposal_bodies(peer, pacemaker.view());
         }
-        let candidates =
-            view_state.candidates.iter_mut().filter(|candidate| candidate.author == peer);
-        let proposal_checks = candidates
+        let proposal_checks = (view_state.candidates.iter_mut())
             .flat_map(|candidate| &mut candidate.checks)
-            .map(|(author, check)| (*author, check));
+            .filter(|check| check.holder == peer)
+            .map(|check| (check.author, &mut check.availability));
         let log_checks =
             arrival.peer_logs[peer.index()].resume_checks(is_available).map(|check| (peer, check));
         let mut keys = Vec::new();

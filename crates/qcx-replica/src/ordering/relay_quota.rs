@@ -2,8 +2,10 @@
 //!
 //! A peer's log is fetched while its balance is positive. Its proposal is always fetched, because
 //! a client can exhaust an honest leader's quota too, but may overdraw the balance only by
-//! `OVERDRAFT` per view. A peer in debt draws a complaint, so it soon stops leading. More invalid
-//! signatures than a few cheating accounts explain put a peer in debt for 100 s, or less under load.
+//! `OVERDRAFT` per view. A peer in debt draws a complaint, so it soon stops leading.
+//!
+//! Invalid signatures beyond an allowance put a peer in debt for 100 s, or less under load. Cheating
+//! accounts can do that to an honest peer, so the debt is cancelled once it stalls the horizon.
 
 use qcx_consensus::View;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
@@ -18,7 +20,9 @@ const MAX_BALANCE: f64 = 100_000.0;
 const OVERDRAFT: f64 = 32_768.0;
 const BYTES_PER_UNIT: usize = 256;
 
-const MAX_INVALID_SIGNATURES: f64 = 4096.0;
+/// In signatures. Time refills the allowance up to the first value, a cancelled debt to the second.
+const INVALID_ALLOWANCE: f64 = 128.0;
+const RAISED_INVALID_ALLOWANCE: f64 = 16_384.0;
 const INVALID_SIGNATURES_PER_SECOND: f64 = 16.0;
 
 #[derive(Clone, Copy, Default)]
@@ -27,8 +31,7 @@ struct PeerQuota {
     /// The units of bodies that are still accepted from the peer.
     body_allowance: f64,
     proposal_view: View,
-    /// Decreases by `INVALID_SIGNATURES_PER_SECOND`.
-    invalid_signature_count: f64,
+    invalid_allowance: f64,
 }
 
 impl PeerQuota {
@@ -52,8 +55,8 @@ impl RelayQuota {
         let seconds = elapsed.as_secs_f64();
         for quota in &mut self.peers {
             quota.add_units(seconds * UNITS_PER_SECOND);
-            quota.invalid_signature_count =
-                (quota.invalid_signature_count - seconds * INVALID_SIGNATURES_PER_SECOND).max(0.0);
+            let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
+            quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
         }
     }
 
@@ -70,10 +73,16 @@ impl RelayQuota {
 
     pub fn charge_invalid_signature(&mut self, author: OperatorId) {
         let quota = &mut self.peers[author.index()];
-        if quota.invalid_signature_count < MAX_INVALID_SIGNATURES {
-            quota.invalid_signature_count += 1.0;
+        if quota.invalid_allowance >= 1.0 {
+            quota.invalid_allowance -= 1.0;
         } else {
             quota.balance = -FORGERY_DEBT;
+        }
+    }
+
+    pub fn cancel_forgery_debts(&mut self) {
+        for quota in self.peers.iter_mut().filter(|quota| quota.balance < -MAX_BALANCE) {
+            (quota.balance, quota.invalid_allowance) = (0.0, RAISED_INVALID_ALLOWANCE);
         }
     }
 
@@ -115,6 +124,22 @@ mod tests {
     use qcx_protocol::event::{Action, Event};
     use qcx_protocol::request::Request;
     use qcx_protocol::*;
+
+    #[test]
+    fn cancelled_forgery_debt_takes_many_more_invalid_signatures_to_renew() {
+        let (mut quota, author) = (RelayQuota::default(), OperatorId::ALL[1]);
+        quota.credit_time(Duration::from_secs(60));
+        for expected_count in [128, 16_384] {
+            let free_signatures = (0..).take_while(|_| {
+                quota.charge_invalid_signature(author);
+                !quota.has_debt(author)
+            });
+            assert_eq!(free_signatures.count(), expected_count);
+            quota.credit_time(Duration::from_secs(60));
+            assert!(quota.has_debt(author));
+            quota.cancel_forgery_debts();
+        }
+    }
 
     #[test]
     fn leader_in_debt_supplies_one_overdraft_per_view() {

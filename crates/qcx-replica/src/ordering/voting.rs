@@ -6,11 +6,17 @@ use qcx_consensus::*;
 use qcx_protocol::OperatorId;
 use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, TipStatement};
 
+pub(super) struct SegmentCheck {
+    pub author: OperatorId,
+    /// The peer to fetch from: the leader, or one that has voted.
+    pub holder: OperatorId,
+    pub availability: AvailabilityCheck,
+}
+
 /// A justified proposal of the current view that waits for its ancestors or request bodies.
 pub(super) struct Candidate {
     pub author: OperatorId,
-    /// With the author of each segment.
-    pub checks: Vec<(OperatorId, AvailabilityCheck)>,
+    pub checks: Vec<SegmentCheck>,
     id: BlockId,
     proposal: Proposal,
     /// Set once the parent is known and the log tips are verified.
@@ -126,8 +132,30 @@ impl Ordering {
             candidate.cut = Some(cut);
         }
         let is_available = |key: &RequestKey| self.chain.is_available(&self.pool, key);
-        candidate.checks.retain_mut(|(_, check)| !check.resume(is_available));
+        candidate.checks.retain_mut(|check| !check.availability.resume(is_available));
+        self.add_voters_as_holders(candidate);
         Ok(candidate.cut.filter(|_| candidate.checks.is_empty()))
+    }
+
+    /// A leader may serve a request to one voter only. If it is invalid, that voter never logs it.
+    fn add_voters_as_holders(&mut self, Candidate { author, checks, id, .. }: &mut Candidate) {
+        for holder in self.context.operator.peers() {
+            if !checks.is_empty()
+                && self
+                    .pacemaker
+                    .get_vote(holder, id.view)
+                    .is_some_and(|vote| vote.statement.block == *id)
+                && checks.iter().all(|check| check.holder != holder)
+            {
+                let fetch_at = self.schedule_fetch();
+                let copies = checks.iter().filter(|check| check.holder == *author).map(|check| {
+                    let mut availability = check.availability.clone();
+                    availability.fetch_at = fetch_at;
+                    SegmentCheck { author: check.author, holder, availability }
+                });
+                checks.extend(Vec::from_iter(copies));
+            }
+        }
     }
 
     /// Checks that each log's author wrote the proposed segments, and lists those to fetch for.
@@ -153,9 +181,12 @@ impl Ordering {
                     unpublished.push(segment);
                 }
                 if !is_own && !received.is_some_and(AvailabilityCheck::is_complete) {
-                    candidate
-                        .checks
-                        .push((author, AvailabilityCheck::new(segment.clone(), fetch_at)));
+                    let availability = AvailabilityCheck::new(segment.clone(), fetch_at);
+                    candidate.checks.push(SegmentCheck {
+                        author,
+                        holder: block.author,
+                        availability,
+                    });
                 }
             }
             if !is_authenticated {
