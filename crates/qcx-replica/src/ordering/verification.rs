@@ -17,6 +17,7 @@ impl Ordering {
         let is_needed = select_verifiers(request).into_iter().any(|verifier| {
             verifier == self.context.operator
                 || !self.peers[verifier.index()].is_responsive(self.now)
+                || self.relay.is_over_quota(verifier)
         });
         if is_needed {
             self.verification.requests.push(request.clone());
