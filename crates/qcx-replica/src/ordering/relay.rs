@@ -129,7 +129,7 @@ impl Ordering {
     /// Suspends the quota while the horizon is stalled: a client can put an honest peer in debt
     /// while a liar withholds the only other watermark.
     fn update_quota_suspension(&mut self) {
-        let cutoff = self.now - self.get_base_timeout();
+        let timeout = self.get_base_timeout();
         let (relay, sequencer) = (&mut self.relay, &self.chain.sequencer);
         let has_debtor =
             self.context.operator.peers().into_iter().any(|peer| relay.quota.has_debt(peer));
@@ -137,8 +137,13 @@ impl Ordering {
         if has_debtor && relay.awaited_request.is_none() {
             relay.awaited_request = sequencer.iter_scheduled_keys().min().zip(Some(self.now));
         }
-        relay.is_quota_suspended = !self.config.relay_quota
-            || relay.awaited_request.is_some_and(|(_, time)| time < cutoff);
+        // A slow view stalls the horizon too, but it also leaves this replica's log uncommitted.
+        let own_log = &self.arrival.own_log;
+        let is_committing = (own_log.get_successor_time(own_log.base_tip()))
+            .is_none_or(|sealed_at| self.now - sealed_at < timeout / 2);
+        let is_stalled = relay.awaited_request.is_some_and(|(_, time)| self.now - time > timeout);
+        relay.is_quota_suspended =
+            !self.config.relay_quota || (is_stalled && (is_committing || relay.is_quota_suspended));
         if relay.is_quota_suspended {
             relay.quota.cancel_forgery_debts();
         }

@@ -22,7 +22,7 @@ const BYTES_PER_UNIT: usize = 256;
 
 /// In signatures. Time refills the allowance up to the first value, a cancelled debt to the second.
 const INVALID_ALLOWANCE: f64 = 128.0;
-const RAISED_INVALID_ALLOWANCE: f64 = 16_384.0;
+const RAISED_INVALID_ALLOWANCE: f64 = 2048.0;
 const INVALID_SIGNATURES_PER_SECOND: f64 = 16.0;
 
 #[derive(Clone, Copy, Default)]
@@ -129,7 +129,7 @@ mod tests {
     fn cancelled_forgery_debt_takes_many_more_invalid_signatures_to_renew() {
         let (mut quota, author) = (RelayQuota::default(), OperatorId::ALL[1]);
         quota.credit_time(Duration::from_secs(60));
-        for expected_count in [128, 16_384] {
+        for expected_count in [128, 2048] {
             let free_signatures = (0..).take_while(|_| {
                 quota.charge_invalid_signature(author);
                 !quota.has_debt(author)
