@@ -20,9 +20,9 @@ pub(super) struct Probes {
 }
 
 impl Probes {
-    /// Records a fetch whose reply may arrive on `lane`.
-    pub fn record_fetch(&mut self, lane: Lane, now: Timestamp) {
-        self.fetched_at[lane as usize] = Some(now);
+    /// Records a fetch whose reply may arrive on `lane`. Probes continue until one follows `time`.
+    pub fn record_fetch(&mut self, lane: Lane, time: Timestamp) {
+        self.fetched_at[lane as usize] = self.fetched_at[lane as usize].max(Some(time));
     }
 
     /// Returns whether a fetch on the consensus lane may be sent, and then updates its `sent_at`.
