@@ -27,7 +27,7 @@ const MAX_REPLY_BYTES: usize = 2 * 1024 * 1024;
 const MIN_BLOCK_BYTES: usize = 512;
 const MAX_REPLY_BLOCKS: usize = MAX_REPLY_BYTES / MIN_BLOCK_BYTES;
 const MAX_UNEXECUTED_EVENTS: u64 = 200_000;
-/// A replica this many views behind the known commits stops admitting and relaying.
+/// A replica this many views behind the known commits fetches only the chain.
 const MAX_VIEW_LAG: View = 128;
 /// Converts the checkpoint interval from events to the lag at which a checkpoint may be faster.
 const EVENTS_PER_LAGGING_VIEW: u64 = 4000;

@@ -4,8 +4,8 @@ use super::{OperatorStatus, Ordering, OrderingStatus};
 use crate::Effect;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
-use qcx_consensus::count_complaints;
 use qcx_protocol::{Height, OperatorId, Timestamp};
+use qcx_consensus::{View, count_complaints};
 use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
@@ -17,6 +17,8 @@ const MAX_UNARCHIVED_EVENTS: u64 = 4_000_000;
 /// The backlog limits therefore start low, and double each interval once blocks commit.
 const INITIAL_LIMIT_HALVING_COUNT: u32 = 3;
 const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(300);
+/// A replica that refuses requests during a short catch-up must fetch them before it can vote.
+const MAX_ADMISSION_VIEW_LAG: View = 512;
 
 #[derive(Default)]
 pub(super) struct Reporting {
@@ -39,7 +41,7 @@ impl Ordering {
 
     pub(super) fn is_accepting(&self) -> bool {
         self.is_voting()
-            && !self.is_lagging()
+            && self.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
             && !self.pool.is_full()
             && self.count_backlog_events() < MAX_BACKLOG_EVENTS
             && self.chain.count_events_above(self.chain.archived_height) < MAX_UNARCHIVED_EVENTS
