@@ -4,8 +4,8 @@ use super::{OperatorStatus, Ordering, OrderingStatus};
 use crate::Effect;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
-use qcx_protocol::{Height, OperatorId, Timestamp};
 use qcx_consensus::{View, count_complaints};
+use qcx_protocol::{Height, OperatorId, Timestamp};
 use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);

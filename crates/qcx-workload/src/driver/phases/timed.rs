@@ -3,7 +3,7 @@
 use super::{TaskSource, WakeResult};
 use crate::driver::LoadError;
 use crate::driver::worker::{OriginState, PendingSubmission, Worker};
-use qcx_client::SubmitOptions;
+use qcx_client::{InputError, SubmitOptions};
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_protocol::*;
@@ -60,7 +60,11 @@ impl TaskSource for ScheduledRows {
         }
         while self.next_probe_at <= now {
             self.next_probe_at = self.next_probe_at + self.probe_interval;
-            start_probe(worker, now)?;
+            match start_probe(worker, now) {
+                // An outage can fill the client's queue, and the run's record must survive that.
+                Err(LoadError::Client(InputError::TooManyPending(_))) => {}
+                result => result?,
+            }
         }
         Ok(Some(self.next_send_at))
     }
