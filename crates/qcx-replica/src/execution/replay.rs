@@ -14,6 +14,9 @@ use qcx_protocol::{Digest, Height, ShardId, Timestamp};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// Ordering stays a bounded distance ahead, so it would be idle during a run of all queued blocks.
+const MAX_RUN_REQUEST_COUNT: usize = 16_384;
+
 pub struct Replay {
     /// The newest header in history.
     pub last_header: Header,
@@ -28,7 +31,7 @@ impl Replay {
         Self { last_header, newest_snapshot: None, stored_headers: BTreeMap::new() }
     }
 
-    /// Returns the last header of the longest run at the start of `blocks`: stored blocks of one
+    /// Returns the last header of the run at the start of `blocks`: stored blocks of one
     /// epoch that follow `executed_height`, of which only the last may be at a checkpoint height.
     pub fn take_run<'a>(
         &mut self,
@@ -36,6 +39,7 @@ impl Replay {
         blocks: impl Iterator<Item = &'a CommittedBlock>,
     ) -> Option<Header> {
         let mut last_header: Option<Header> = None;
+        let mut request_count = 0;
         for (block, height) in blocks.zip(executed_height + 1..=self.last_header.height) {
             let is_in_run = self.stored_headers.get(&height).is_some_and(|header| {
                 (header.height, header.time) == (block.height, block.time)
@@ -45,7 +49,8 @@ impl Replay {
                 break;
             }
             last_header = self.stored_headers.remove(&height);
-            if block.snapshot.is_some() {
+            request_count += block.certified.requests.len();
+            if block.snapshot.is_some() || request_count >= MAX_RUN_REQUEST_COUNT {
                 break;
             }
         }
