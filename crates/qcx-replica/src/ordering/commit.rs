@@ -17,6 +17,8 @@ use std::time::Duration;
 const RETAINED_BLOCK_COUNT: usize = 32;
 /// Replaying a block costs about as much as replaying this many events.
 const BLOCK_REPLAY_COST: u64 = 50;
+/// Small blocks replay with little parallelism, so their number is limited too.
+const MAX_BLOCKS_PER_CHECKPOINT: u64 = 8000;
 /// Above 400,000 events/s, checkpoints are spaced by time, so that their cost stays bounded.
 const MIN_NANOSECONDS_PER_CHECKPOINT_EVENT: u64 = 2500;
 
@@ -216,7 +218,8 @@ impl Ordering {
         });
         chain.height += 1;
         chain.delivered_event_count += event_count;
-        chain.cost_since_checkpoint += event_count + BLOCK_REPLAY_COST;
+        let min_cost = self.context.genesis.checkpoint_interval / MAX_BLOCKS_PER_CHECKPOINT;
+        chain.cost_since_checkpoint += min_cost.max(event_count + BLOCK_REPLAY_COST);
         let (height, time) = (chain.height, chain.sequencer.horizon());
         let committed =
             CommittedBlock { height, time, certified, snapshot: self.create_due_snapshot(epoch) };
