@@ -22,6 +22,8 @@ type PerOperator = [Timestamp; OPERATOR_COUNT];
 const ABSENT: Timestamp = Timestamp::MAX;
 const LATEST: Timestamp = Timestamp(ABSENT.0 - 1);
 const MIN_AWAITED_DECREASE: Duration = Duration::from_millis(1);
+/// A log that is further below the horizon is absent, not omitted.
+const MAX_AWAITED_LAG: Duration = Duration::from_millis(250);
 
 /// Replicated state: equal committed logs give an equal order and an equal encoding.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -146,7 +148,9 @@ impl MergeState {
     fn compute_horizon_limit(&self) -> Timestamp {
         let (watermark, slowest_index) =
             self.watermarks.into_iter().zip(0..).fold((ABSENT, 0), Ord::min);
-        if watermark + MIN_AWAITED_DECREASE >= self.get_complete_until() {
+        if watermark + MIN_AWAITED_DECREASE >= self.get_complete_until()
+            || watermark + MAX_AWAITED_LAG < self.horizon
+        {
             return Timestamp::MAX;
         }
         let incomplete = self.pending.values().filter(|times| times[slowest_index] == ABSENT);

@@ -2,6 +2,7 @@ use proptest::prelude::*;
 use qcx_protocol::{Digest, OperatorId, Timestamp, codec};
 use qcx_sequencer::{Entry, RequestKey, Segment, Sequencer};
 
+const MS: u64 = 1_000_000;
 const EXPIRY: u64 = 1_000_000_000;
 
 fn create_key(id: u8) -> RequestKey {
@@ -35,7 +36,6 @@ fn release_needs_two_logs_and_three_watermarks() {
 /// Log 0 is prompt and omitted, log 1 is prompt, log 2 stalled and log 3 favors request 2.
 #[test]
 fn horizon_waits_one_block_for_a_log_that_can_correct_an_overtake() {
-    const MS: u64 = 1_000_000;
     for (is_log_included, expected_order) in [(true, [1, 2]), (false, [2, 1])] {
         let mut sequencer = Sequencer::default();
         let prompt_entries = [(0, MS), (1, 2 * MS), (2, 4 * MS)];
@@ -51,6 +51,17 @@ fn horizon_waits_one_block_for_a_log_that_can_correct_an_overtake() {
         assert_eq!(release_ids(&mut sequencer), expected_order);
         assert!(!sequencer.is_awaiting_block());
     }
+}
+
+#[test]
+fn horizon_does_not_wait_for_a_dead_operators_log() {
+    let mut sequencer = Sequencer::default();
+    (0..3).for_each(|author| apply_entries(&mut sequencer, author, &[], 300 * MS));
+    sequencer.release_requests();
+    for (author, time) in [(0, 301), (1, 305), (2, 305)] {
+        apply_entries(&mut sequencer, author, &[(1, time * MS)], 305 * MS);
+    }
+    assert_eq!(release_ids(&mut sequencer), [1]);
 }
 
 #[test]
