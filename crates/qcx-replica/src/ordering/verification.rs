@@ -3,7 +3,7 @@
 use super::Ordering;
 use crate::ReplicaInput;
 use crate::verification::{VerificationInput, select_verifiers};
-use qcx_protocol::{SignedRequest, Timestamp};
+use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -14,12 +14,13 @@ pub(super) struct VerificationQueue {
 
 impl Ordering {
     pub(super) fn queue_for_verification(&mut self, request: &SignedRequest) {
-        let is_needed = select_verifiers(request).into_iter().any(|verifier| {
-            verifier == self.context.operator
-                || !self.peers[verifier.index()].is_responsive(self.now)
-                || self.relay.is_over_quota(verifier)
-        });
-        if is_needed {
+        let is_available = |&operator: &OperatorId| {
+            operator == self.context.operator
+                || (self.peers[operator.index()].is_responsive(self.now)
+                    && !self.relay.is_over_quota(operator))
+        };
+        if select_verifiers(request, is_available).any(|verifier| verifier == self.context.operator)
+        {
             self.verification.requests.push(request.clone());
         }
     }

@@ -14,11 +14,29 @@ pub(crate) use batch::{complete_verdicts, verify_requests};
 pub use relayed::RelayedRequest;
 pub use stage::{Verification, VerificationInput};
 
-use qcx_protocol::{OperatorId, SignedRequest};
+use qcx_protocol::{OperatorId, SignedRequest, WEAK_QUORUM};
 
-/// The two operators that verify and attest `request`.
-pub(crate) fn select_verifiers(request: &SignedRequest) -> [OperatorId; 2] {
-    const PAIRS: [[usize; 2]; 6] = [[0, 1], [2, 3], [0, 2], [1, 3], [0, 3], [1, 2]];
-    PAIRS[usize::from(request.first_signature_byte()) % PAIRS.len()]
-        .map(|index| OperatorId::ALL[index])
+/// The two operators that verify and attest `request`, of those for which `is_available` holds.
+pub(crate) fn select_verifiers(
+    request: &SignedRequest,
+    is_available: impl Fn(&OperatorId) -> bool,
+) -> impl Iterator<Item = OperatorId> {
+    const PAIRS: [[usize; 2]; 12] = [
+        [0, 1],
+        [2, 3],
+        [0, 2],
+        [1, 3],
+        [0, 3],
+        [1, 2],
+        [1, 0],
+        [3, 2],
+        [2, 0],
+        [3, 1],
+        [3, 0],
+        [2, 1],
+    ];
+    let pair_index = usize::from(request.first_signature_byte()) % PAIRS.len();
+    // The adjacent pair holds the other two operators.
+    let indexes = PAIRS[pair_index].into_iter().chain(PAIRS[pair_index ^ 1]);
+    indexes.map(|index| OperatorId::ALL[index]).filter(is_available).take(WEAK_QUORUM)
 }
