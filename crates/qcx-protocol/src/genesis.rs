@@ -16,7 +16,7 @@ const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 pub struct Genesis {
     pub format_version: u32,
     pub name: String,
-    /// Approximate number of events between two checkpoints of a group.
+    /// Approximate number of events between two checkpoints of a busy group.
     pub checkpoint_interval: u64,
     /// The group of each shard, indexed by `ShardId`. Groups are numbered from 0 without gaps.
     pub shard_groups: Vec<GroupId>,

@@ -17,7 +17,7 @@ use std::time::Duration;
 const RETAINED_BLOCK_COUNT: usize = 32;
 /// Replaying a block costs about as much as replaying this many events.
 const BLOCK_REPLAY_COST: u64 = 50;
-/// Small blocks replay with little parallelism, so their number is limited too.
+/// Keeps the replay short under a light load, which may run on a machine with few cores.
 const MAX_BLOCKS_PER_CHECKPOINT: u64 = 8000;
 /// Above 400,000 events/s, checkpoints are spaced by time, so that their cost stays bounded.
 const MIN_NANOSECONDS_PER_CHECKPOINT_EVENT: u64 = 2500;
