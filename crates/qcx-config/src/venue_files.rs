@@ -34,7 +34,7 @@ fn validate_topology(topology: &Topology) -> Result<(), String> {
     for node in &topology.nodes {
         let operator = node.operator;
         for address in [&node.client_address, &node.peer_address] {
-            if !is_host_and_port(address) {
+            if split_address(address).is_none() {
                 return Err(format!("address {address:?} of operator {operator} is not host:port"));
             }
         }
@@ -45,8 +45,8 @@ fn validate_topology(topology: &Topology) -> Result<(), String> {
     Ok(())
 }
 
-fn is_host_and_port(address: &str) -> bool {
-    address.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && !host.contains([' ', '/']) && port.parse::<NonZeroU16>().is_ok()
-    })
+/// Returns `None` unless `address` has the form `host:port`.
+pub fn split_address(address: &str) -> Option<(&str, NonZeroU16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    (!host.is_empty() && !host.contains([' ', '/'])).then_some((host, port.parse().ok()?))
 }

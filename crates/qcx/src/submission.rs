@@ -80,6 +80,17 @@ pub struct Submission {
     pub approvals: Vec<Approval>,
 }
 
+/// `expected_rules` comes from the venue's state, so it differs when a command is repeated.
+fn is_same_command(executed: &Action, submitted: &Action) -> bool {
+    match (executed, submitted) {
+        (
+            Action::SetRules { pair, rules, .. },
+            Action::SetRules { pair: other_pair, rules: other_rules, .. },
+        ) => (pair, rules) == (other_pair, other_rules),
+        _ => executed == submitted,
+    }
+}
+
 impl Submission {
     /// A rejection or an ID conflict is the report's `failure`, not an error.
     pub fn execute(
@@ -90,7 +101,7 @@ impl Submission {
         let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
         let execution = self.wait_for_execution(session)?;
         let mut report = describe_receipt(session, &execution);
-        let is_conflict = *execution.event() != self.event;
+        let is_conflict = !is_same_command(&execution.event().action, &self.event.action);
         report.json["is_resubmission"] = json!(execution.is_resubmission || is_conflict);
         report.json["is_id_conflict"] = json!(is_conflict);
         if is_conflict {

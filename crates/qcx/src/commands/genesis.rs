@@ -1,4 +1,4 @@
-use super::operator::{OperatorDescriptor, check_absent, split_address};
+use super::operator::{OperatorDescriptor, check_absent};
 use super::venue::describe_genesis;
 use crate::context::Context;
 use crate::report::Report;
@@ -104,7 +104,7 @@ fn load_descriptors(paths: &[PathBuf]) -> Result<Vec<OperatorDescriptor>> {
             descriptor.nodes.iter().flat_map(|node| [&node.client_address, &node.peer_address])
         {
             ensure!(
-                split_address(address).is_some(),
+                qcx_config::split_address(address).is_some(),
                 "{}: address {address:?} is not HOST:PORT",
                 path.display()
             );

@@ -90,8 +90,8 @@ fn create_config(arguments: &Arguments) -> Result<NodeConfig> {
 /// A public address may belong to a NAT or a load balancer, so the node listens on all interfaces,
 /// unless the public address is a loopback address.
 fn to_listen_address(public_address: &str) -> Result<SocketAddr> {
-    let (host, port) = public_address.rsplit_once(':').unwrap_or_default();
-    let port = port.parse()?;
+    let (host, port) = qcx_config::split_address(public_address).context("expected HOST:PORT")?;
+    let port = port.get();
     Ok(match public_address.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address,
         Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),

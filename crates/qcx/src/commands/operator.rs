@@ -5,7 +5,6 @@ use qcx_config::KeyFile;
 use qcx_protocol::committee::Operator;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 /// Generate an operator's private keys and its public descriptor for `qcx genesis`
@@ -41,13 +40,8 @@ pub struct NodeDescriptor {
     pub peer_address: String,
 }
 
-pub fn split_address(address: &str) -> Option<(&str, NonZeroU16)> {
-    let (host, port) = address.rsplit_once(':')?;
-    (!host.is_empty() && !host.contains([' ', '/'])).then_some((host, port.parse().ok()?))
-}
-
 fn parse_node(text: &str) -> Result<NodeDescriptor, &'static str> {
-    let peer_address = split_address(text)
+    let peer_address = qcx_config::split_address(text)
         .and_then(|(host, port)| Some(format!("{host}:{}", port.checked_add(1)?)))
         .ok_or("expected HOST:PORT with a port from 1 to 65534")?;
     Ok(NodeDescriptor { client_address: text.to_owned(), peer_address })

@@ -91,7 +91,10 @@ fn a_delayed_rule_change_does_not_revert_a_later_one() {
     for index in [0, 1] {
         workspace.run_command(&format!("approve fee.json --yes {}", format_key(index)));
     }
-    workspace.run_command("admin set-rules BTC-USD --status halted");
+    for is_resubmission in [false, true] {
+        let command = "admin set-rules BTC-USD --status halted --id 1";
+        workspace.assert_result(command, json!({"is_resubmission": is_resubmission}));
+    }
     workspace.assert_rejection(&format!("submit fee.json {}", format_key(0)), "rules_changed");
     workspace.assert_result("markets --pair BTC-USD", json!({"markets": [{"status": "halted"}]}));
 }
