@@ -111,7 +111,13 @@ pub(crate) fn run_acceptor(
             if let Some(mut handshake) = acceptor.handshakes.remove(&event.token()) {
                 let address = handshake.address;
                 handshake.connection.handle_event(event);
-                if let Err(error) = acceptor.advance_handshake(event.token(), handshake, &poller) {
+                // After a long wait in the backlog, the remote side has often timed out. A key
+                // exchange for it would delay the next connection until that one times out too.
+                if event.is_read_closed() && handshake.remaining_bytes == MAX_HANDSHAKE_BYTES {
+                    acceptor.record_failure(address, &TransportError::Closed.into());
+                } else if let Err(error) =
+                    acceptor.advance_handshake(event.token(), handshake, &poller)
+                {
                     acceptor.record_failure(address, &error);
                 }
             }

@@ -145,19 +145,22 @@ impl Link {
         Ok(connection.queue_message(message)?)
     }
 
-    /// Writes the queued messages, or connects if the link is closed.
+    /// Writes the queued messages, or connects if the link is closed and `connect_budget` allows.
     pub fn flush(
         &mut self,
         now: Timestamp,
         core: &ClientCore,
         registry: &Registry,
+        connect_budget: &mut usize,
     ) -> Result<(), TransportError> {
         self.is_enabled = core.is_node_needed(self.node);
         if let Some(connection) = &mut self.connection {
             connection.flush()?;
         } else if self.is_enabled
+            && *connect_budget > 0
             && let Some(mut connection) = self.dialer.poll_connect(now)?
         {
+            *connect_budget -= 1;
             connection.register(registry, self.token)?;
             self.connection = Some(connection);
             self.is_authenticated = false;

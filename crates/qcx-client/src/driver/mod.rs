@@ -15,6 +15,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// Handshakes advance only between polls, so thousands of connects in one poll would all time out.
+const MAX_CONNECTS_PER_POLL: usize = 32;
+
 /// Numbers a driver's cores from 0, in the order of `Driver::add_core`.
 pub type CoreIndex = usize;
 
@@ -115,10 +118,11 @@ impl Driver {
         mut handle_event: impl FnMut(CoreIndex, ClientEvent),
     ) -> io::Result<()> {
         let mut deadline = self.clock.now() + timeout;
+        let mut connect_budget = MAX_CONNECTS_PER_POLL;
         for index in self.active_cores.drain(..) {
             let driven = &mut self.cores[index];
             driven.is_active = false;
-            driven.send_outputs(self.clock.now(), self.poller.registry());
+            driven.send_outputs(self.clock.now(), self.poller.registry(), &mut connect_budget);
             driven.deliver_events(|event| {
                 deadline = Timestamp::ZERO;
                 handle_event(index, event);
@@ -152,7 +156,7 @@ impl DrivenCore {
         }
     }
 
-    fn send_outputs(&mut self, now: Timestamp, registry: &Registry) {
+    fn send_outputs(&mut self, now: Timestamp, registry: &Registry, connect_budget: &mut usize) {
         self.core.flush(now);
         while let Some(output) = self.core.pop_output() {
             let (node, result) = match output {
@@ -166,7 +170,7 @@ impl DrivenCore {
             }
         }
         for link in &mut self.links {
-            if let Err(error) = link.flush(now, &self.core, registry) {
+            if let Err(error) = link.flush(now, &self.core, registry, connect_budget) {
                 link.close(now, &mut self.core, error.into());
             }
         }
