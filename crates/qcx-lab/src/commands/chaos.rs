@@ -1,9 +1,9 @@
 //! `qcx-lab chaos`
 
-use crate::options::{DriverOptions, WorkloadOptions};
-use crate::report::{ChaosReport, Observations, OutputOptions, Run};
+use super::local_run::LocalRunOptions;
+use crate::report::{ChaosReport, Observations};
+use crate::testbed::Testbed;
 use crate::testbed::nemesis::{ChaosFault, Episode, Nemesis};
-use crate::testbed::{ClusterOptions, Testbed};
 use anyhow::Result;
 use clap::ValueEnum;
 use qcx_workload::Workload;
@@ -14,8 +14,6 @@ use std::time::{Duration, Instant};
 const MAX_WAIT_WITH_QUORUM_MS: f64 = 2000.0;
 
 #[derive(clap::Args)]
-#[command(mut_group("source", |group| group.required(false)))]
-#[command(mut_arg("profile", |profile| profile.help("A generated workload [default: small]")))]
 #[command(mut_arg("seconds", |seconds| seconds.default_value("60").help("Length of the timed phase")))]
 #[command(mut_arg("probes_per_second", |probes| probes.default_value("300")))]
 pub struct Arguments {
@@ -30,28 +28,18 @@ pub struct Arguments {
     #[arg(long)]
     no_liveness_check: bool,
     #[command(flatten)]
-    source: WorkloadOptions,
-    #[command(flatten)]
-    cluster: ClusterOptions,
-    #[command(flatten)]
-    driver: DriverOptions,
-    #[command(flatten)]
-    output: OutputOptions,
+    common: LocalRunOptions,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { faults, max_fault_ms, no_liveness_check, source, cluster, driver, output } =
-        arguments;
-    let round_trip = cluster.get_conditions()?.round_trip;
-    output.create_files()?;
-    eprintln!("seed {}", source.seed);
-    let workload = source.load_workload()?;
+    let Arguments { faults, max_fault_ms, no_liveness_check, common } = arguments;
+    let round_trip = common.cluster.get_conditions()?.round_trip;
+    let (workload, options) = common.prepare_run()?;
     let end_us = workload.rows.last().map_or(0, |row| row.time_us);
-    let mut testbed = Testbed::create(&cluster, &workload.listing, |_| true)?;
+    let mut testbed = Testbed::create(&common.cluster, &workload.listing, |_| true)?;
 
     let max_fault_duration = Duration::from_millis(max_fault_ms.into());
-    let mut nemesis = Nemesis::new(faults, max_fault_duration, source.seed);
-    let options = driver.to_load_options(&source);
+    let mut nemesis = Nemesis::new(faults, max_fault_duration, common.source.seed);
     let options =
         LoadOptions { stall_timeout: options.stall_timeout + max_fault_duration, ..options };
     let mut started_at = Instant::now();
@@ -68,9 +56,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         nemesis.advance_time(&mut testbed, started_at.elapsed().as_secs_f64(), false)?;
     }
 
-    let mut failures = testbed.list_exited_nodes(None)?;
-    let genesis = &testbed.cluster.genesis.clone();
-    drop(testbed);
+    let mut failures = Vec::new();
     let max_wait_with_quorum_ms = 1000.0 * compute_max_wait(&workload, &result, &nemesis.episodes);
     if max_wait_with_quorum_ms > MAX_WAIT_WITH_QUORUM_MS && !no_liveness_check {
         failures.push(format!(
@@ -79,9 +65,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ));
     }
     let chaos = Some(ChaosReport { episodes: nemesis.episodes, max_wait_with_quorum_ms });
-    let (source, workload, result, clock_tolerance) = (&source, &workload, &result, Duration::ZERO);
-    Run { source, workload, genesis, result, round_trip, clock_tolerance }
-        .check_and_report(&output, Observations { chaos, failures, ..Observations::default() })
+    let observations = Observations { chaos, failures, ..Observations::default() };
+    common.finish_run(testbed, &workload, &result, observations)
 }
 
 /// Returns the longest time, in seconds, for which an event waited while a quorum was possible

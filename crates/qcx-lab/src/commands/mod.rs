@@ -6,6 +6,7 @@ mod check;
 mod fairness;
 mod gateway;
 mod load;
+mod local_run;
 mod markets;
 mod node;
 mod overtakes;

@@ -1,17 +1,15 @@
 //! `qcx-lab procedure`
 
-use crate::options::{DriverOptions, WorkloadOptions};
-use crate::report::{Observations, OutputOptions, Run};
+use super::local_run::LocalRunOptions;
+use crate::report::Observations;
+use crate::testbed::Testbed;
 use crate::testbed::procedures::{Procedure, WARM_UP_EVENT_COUNT, audit_nodes};
-use crate::testbed::{ClusterOptions, Testbed};
 use anyhow::{Result, ensure};
 use qcx_workload::driver::{LoadOptions, Phase};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 #[derive(clap::Args)]
-#[command(mut_group("source", |group| group.required(false)))]
-#[command(mut_arg("profile", |profile| profile.help("A generated workload [default: small]")))]
 #[command(mut_arg("seconds", |seconds| seconds.default_value("300").help("Longest length of the timed phase")))]
 #[command(mut_arg("probes_per_second", |probes| probes.default_value("100")))]
 #[command(mut_arg("checkpoint_interval", |interval| interval.default_value("50000")))]
@@ -19,28 +17,20 @@ use std::time::{Duration, Instant};
 pub struct Arguments {
     procedure: Procedure,
     #[command(flatten)]
-    source: WorkloadOptions,
-    #[command(flatten)]
-    cluster: ClusterOptions,
-    #[command(flatten)]
-    driver: DriverOptions,
-    #[command(flatten)]
-    output: OutputOptions,
+    common: LocalRunOptions,
 }
 
 /// The load runs for `WARM_UP_EVENT_COUNT` events before the procedure, and as many after it.
-pub fn run(Arguments { procedure, source, cluster, driver, output }: Arguments) -> Result<()> {
+pub fn run(Arguments { procedure, common }: Arguments) -> Result<()> {
     ensure!(
-        cluster.get_conditions()? == Default::default(),
+        common.cluster.get_conditions()? == Default::default(),
         "procedures do not support --rtt-ms and --loss-percent"
     );
-    output.create_files()?;
-    eprintln!("seed {}", source.seed);
-    let workload = source.load_workload()?;
-    let mut testbed = Testbed::create(&cluster, &workload.listing, |_| false)?;
+    let (workload, options) = common.prepare_run()?;
+    let mut testbed = Testbed::create(&common.cluster, &workload.listing, |_| false)?;
     procedure.configure_nodes(&testbed.cluster)?;
     let topology_file = Some(testbed.cluster.directory.join("topology.toml"));
-    let options = LoadOptions { topology_file, ..driver.to_load_options(&source) };
+    let options = LoadOptions { topology_file, ..options };
     let (mut has_run, mut final_count) = (false, None);
     let result = testbed.run_workload(&workload, &options, |testbed, progress| {
         let completed_count = progress.completed_count;
@@ -59,7 +49,7 @@ pub fn run(Arguments { procedure, source, cluster, driver, output }: Arguments) 
         Ok(())
     })?;
 
-    let mut failures = testbed.list_exited_nodes(None)?;
+    let mut failures = Vec::new();
     if !options.is_stop_requested.load(Relaxed) {
         failures.push("the load ended before the procedure; raise --seconds".to_owned());
     }
@@ -68,10 +58,6 @@ pub fn run(Arguments { procedure, source, cluster, driver, output }: Arguments) 
         failures.push(format!("{refused_count} events were refused"));
     }
     failures.extend(audit_nodes(&testbed.cluster).err().map(|error| format!("{error:#}")));
-    let genesis = &testbed.cluster.genesis.clone();
-    drop(testbed);
-    let (source, workload, result) = (&source, &workload, &result);
-    let (round_trip, clock_tolerance) = (Duration::ZERO, Duration::ZERO);
-    Run { source, workload, genesis, result, round_trip, clock_tolerance }
-        .check_and_report(&output, Observations { failures, ..Observations::default() })
+    let observations = Observations { failures, ..Observations::default() };
+    common.finish_run(testbed, &workload, &result, observations)
 }

@@ -94,8 +94,11 @@ fn describe_result(result: &LoadResult) -> Report {
          Latency      {latency}",
         result.duration
     );
-    for (cause, count) in result.refusal_counts.iter().chain(&result.failure_counts) {
-        text += &format!("\n{count} times: {cause}");
+    for (cause, count) in &result.refusal_counts {
+        text += &format!("\n{count} refusals, each by one node or the SDK: {cause}");
+    }
+    for (cause, count) in &result.failure_counts {
+        text += &format!("\n{count} failures: {cause}");
     }
     let json = json!({
         "events_offered": offered_count,
