@@ -6,7 +6,7 @@ import { BUYER, SELLER, Venue, assertIncludes } from "./harness.js";
 
 /** Only `BUYER`, the last client, may withdraw. */
 function permitWithdrawals(config) {
-  return config.replace(/can_withdraw = false\s*$/, "can_withdraw = true\n");
+  return config.replace(/(.*can_withdraw) = false/s, "$1 = true");
 }
 
 async function listAvailableAmounts(venue) {

@@ -33,7 +33,6 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { faults, max_fault_ms, no_liveness_check, common } = arguments;
-    let round_trip = common.cluster.get_conditions()?.round_trip;
     let (workload, options) = common.prepare_run()?;
     let end_us = workload.rows.last().map_or(0, |row| row.time_us);
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |_| true)?;

@@ -7,7 +7,7 @@ use crate::testbed::procedures::{Procedure, WARM_UP_EVENT_COUNT, audit_nodes};
 use anyhow::{Result, ensure};
 use qcx_workload::driver::{LoadOptions, Phase};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 #[derive(clap::Args)]
 #[command(mut_arg("seconds", |seconds| seconds.default_value("300").help("Longest length of the timed phase")))]
