@@ -21,12 +21,18 @@ Ignoring old QCs unconditionally would stall a group in which two seats change b
 because its highest QC is then that old. So the rule starts from the epoch that two peers report as committed.
 
 What remains is inherent: a verifier with an outdated committee and no honest connection cannot tell
-retired keys from current ones.
+retired keys from current ones. `qcx verify` nevertheless reported `has_current_signers: true`. It now reports
+null offline and names the epoch that it knows, and `--online` asks the nodes.
 
 ## Approvals
 
 An approval signs an expiry. The engine checks it after deduplication. Checked before, the resubmission of
 an executed deposit would be reported as unauthorized, and a custodian could deposit again under a new number.
+
+Approvals do not cover `after`, so their holder chooses the order. Deposits commute, and a listing or a deposit
+that comes too early is rejected. But a delayed fee change reopened a pair that had been halted meanwhile.
+Signing `after` would not prevent that, because the halt did not exist when the fee change was approved.
+So `set_rules` names the rules that it replaces.
 
 ## The fill limit
 

@@ -79,6 +79,22 @@ Peer links needed no change: 1 s of silence ends one, an attempt lasts 500 ms an
 | rustls | A custom verifier must check the handshake signature itself. Both do, and the key is read only after the handshake. |
 | blake3 | `hash_many` is an internal API. The version is pinned, and a test compares it with the public one. |
 | lz4_flex | It forbids unsafe code, and qcx limits the declared size before it decompresses. |
+| the two Ed25519 verifiers | Both document ZIP-215, including non-canonical points. The vectors test only the one that the processor selects. Batch coefficients come from a node's seed or a hash of the items. |
+| rustls, second reading | Nodes disable resumption and tickets. The SDK checks the node's key before it uses a frame. The library renews traffic keys and bounds key updates and empty records itself. The gateway resumes sessions, which carry no identity. |
+| fjall | A batch with `SyncData` is durable and recovers atomically, and a failed sync poisons the database. Reads use no snapshot and can see part of a batch; the store's overlay covers those keys. |
+| object_store | With `with_fsync`, a local upload is synced before its rename. An empty upload completes. A missing object is `NotFound`, so an unmounted archive becomes a gap. That this is permanent was a wrong guess: a test shows that the next start finds the files. |
+
+A later reader found four wrong assumptions in the gateway. Each has a test that failed first.
+
+| finding | fix |
+| --- | --- |
+| `fixer` panics on a time that does not exist, such as February 30. One such ExpireTime stopped the gateway for all clients. | Framing refuses it. |
+| `fixer` never verifies CheckSum, so it accepted an order with a corrupted quantity. | Framing verifies it. |
+| Without a data dictionary, `fixer` accepts an order with two quantities. | A repeated tag is rejected. |
+| fjall truncates its journal at the first entry that does not decode, and reports nothing. Client order IDs were lost, so repeated requests could execute again. | The gateway refuses to start if its log does not continue from the store. |
+
+Variants of every file that users write (gateway, node, topology, genesis and operator TOML; keys, tokens, receipts,
+proposals and the three CSV files) were read alike or refused with their cause.
 
 ## Second review
 
@@ -158,6 +174,17 @@ A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs
 - The gateway checker's first version reported repeated requests as changed. It did not expect `duplicate` inside a rejection, or
   the null `credit_receipt_id` that `openapi.json` specifies for a repeated transfer. It now requires both, and the same record passes.
 
+## The weakened checks, judged again
+
+| check | now |
+| --- | --- |
+| `Authenticity` | Restored. An event may have no more records than validly signed copies, so an executed forged copy is found even beside an authorized one. |
+| The 4 MiB limit | Removed. The check copies only the write-ahead log, whose size is bounded. |
+| The index file count | Restored: fewer than 50 files besides the spares, and the index is complete after the spares are deleted. |
+| 120 seeds | 24 of the 26 paths are required in the first 60 again. Random scenarios rarely install a checkpoint or backfill, so 20 more with a wiped disk must. 17 of them did. |
+| The 20 s exemption | As strict for every call of the original workload, which had no key that could be unauthorized. For the others, a denial before the last expiry could be wrong. |
+| The sequencer's promptness | Equal to the original unless the liar raises and then lowers its watermark, and then equal to that of a silent operator. The original rule cannot return: planted, it fails `timestamps_below_the_horizon_wait_for_three_logs_after_the_clocks_step_back`. |
+
 ## Open
 
 - `9f8eb2b` raised the simulated p99 under `frame-relay` from 13.8 to 63.5 ms. The likely cause, not traced, is that the framed
@@ -166,7 +193,8 @@ A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs
 - An invalid request with two holders is not verified on arrival, so it fails a batch of the verification stage.
   The relay quota bounds the rate. The CPU cost is not measured.
 - During catch-up, a liar can make a replica keep three early chain replies of the largest frame size.
-- Approvals do not cover `after`, so whoever holds two can submit them in either order.
+- By reading, fjall refuses to open after a power loss that tears one value but keeps its batch's end marker.
+- The gateway notices batches that fjall dropped only if its write-ahead log has a later record and a gap before it.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.
 - A peer's largest frame is still decoded, and freed on the receiving stage's thread.
