@@ -27,8 +27,10 @@ use std::time::Duration;
 
 const SYNC_DELAY: Duration = Duration::from_millis(50);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Paces index merges to about 100 MiB/s.
-const MERGE_INTERVAL: Duration = Duration::from_millis(10);
+/// An index merge writes 1 MiB per interval, or per this many appended bytes if that is sooner.
+/// A faster merge would delay the fsyncs of the write-ahead log.
+const MERGE_INTERVAL: Duration = Duration::from_millis(50);
+const APPENDED_BYTES_PER_MERGE_STEP: u64 = 3 << 19;
 const REINDEX_INTERVAL: Duration = Duration::from_millis(2);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -54,6 +56,8 @@ pub struct HistoryStage {
     sync_at: Option<Timestamp>,
     space_check_at: Timestamp,
     index_work_at: Timestamp,
+    /// The value of `appended_bytes` at the latest merge step.
+    appended_bytes_at_merge: u64,
     status: HistoryStatus,
     reporter: StatusReporter<HistoryStatus>,
     has_started: bool,
@@ -88,6 +92,7 @@ impl HistoryStage {
             sync_at: None,
             space_check_at: Timestamp::ZERO,
             index_work_at: Timestamp::ZERO,
+            appended_bytes_at_merge: 0,
             status: HistoryStatus::default(),
             reporter: StatusReporter::default(),
             has_started: false,
@@ -415,7 +420,9 @@ impl HistoryStage {
         if unindexed_heights.is_none() && !self.store.index.has_merge_work() {
             return Ok(None);
         }
-        if now >= self.index_work_at {
+        let appended_bytes = self.store.appended_bytes - self.appended_bytes_at_merge;
+        if now >= self.index_work_at || appended_bytes >= APPENDED_BYTES_PER_MERGE_STEP {
+            self.appended_bytes_at_merge = self.store.appended_bytes;
             self.store.index.merge_runs(self.min_free_bytes)?;
             self.index_work_at = now + MERGE_INTERVAL;
             if let Some(heights) = unindexed_heights {
