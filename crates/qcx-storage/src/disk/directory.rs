@@ -142,6 +142,10 @@ impl FileReader for OpenFile {
         result.map_err(add_context("read", &self.path))?;
         Ok(bytes)
     }
+
+    fn disable_readahead(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)?)
+    }
 }
 
 impl FileWriter for OpenFile {

@@ -60,6 +60,11 @@ pub trait FileReader: Send + Sync {
 
     /// Fails with `UnexpectedEof` if the range exceeds the file.
     fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>>;
+
+    /// Makes each read transfer only its own range from the device.
+    fn disable_readahead(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub trait FileWriter: Send {

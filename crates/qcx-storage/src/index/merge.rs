@@ -46,7 +46,7 @@ impl MergeInput {
         }
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(disk.open_reader(&self.run.to_file_name())?),
+            None => self.file.insert(self.run.open_file(disk)?),
         };
         let end = self.run.page_count.min(self.next_page + PAGES_PER_READ);
         self.entries.extend(self.run.read_pages(&**file, self.next_page..end)?);

@@ -46,6 +46,13 @@ pub struct Run {
 }
 
 impl Run {
+    /// Readahead on all inputs of a merge would occupy the device for tens of milliseconds.
+    pub fn open_file(&self, disk: &dyn Disk) -> io::Result<Box<dyn FileReader>> {
+        let file = disk.open_reader(&self.to_file_name())?;
+        file.disable_readahead()?;
+        Ok(file)
+    }
+
     pub fn to_file_name(&self) -> String {
         FileName::IndexRun { heights: self.heights.clone(), page_count: self.page_count }
             .to_string()
@@ -53,7 +60,7 @@ impl Run {
 
     /// Fingerprints are uniform, so interpolation finds the page without an in-memory directory.
     pub fn find_heights(&self, disk: &dyn Disk, fingerprint: u64) -> io::Result<Vec<u64>> {
-        let file = disk.open_reader(&self.to_file_name())?;
+        let file = self.open_file(disk)?;
         let (mut pages, mut bounds) = (0..self.page_count, 0..1 << FINGERPRINT_BITS);
         let mut probe_count = 0;
         while !pages.is_empty() {
