@@ -67,9 +67,11 @@ pub struct HistoryStage {
 impl HistoryStage {
     pub fn open(
         context: ReplicaContext,
-        config: HistoryConfig,
+        mut config: HistoryConfig,
         disk: Arc<dyn Disk>,
     ) -> io::Result<Self> {
+        // Replicas then flush and merge their indexes at different times, so a quorum stays fast.
+        config.memtable_entry_count -= config.memtable_entry_count / 16 * context.operator.index();
         let store = BatchStore::open(disk.clone(), &config)?;
         let stored_height = store.records.get_last_height();
         Ok(Self {
