@@ -149,9 +149,8 @@ what the lagging node received in the 4 s after it resumed, in MB:
   queues behind the other four kinds. Older blocks use the bulk lane.
 - Nothing commits meanwhile, so proposals grow with the backlog. A fetched `Block` averaged 1.7 and 2.7 MB.
 
-The likely cause is therefore redundant traffic on the consensus lane of a slow link. The service budget
-allows 250 MB/s per peer, which is above these links' capacity. Not tried: sending every `Chain` reply on the
-bulk lane, and scaling the hedge delay with the size of the last reply.
+That pointed at the `Chain` replies, which was only a small part of the cause.
+[fetch-retransmission.md](fetch-retransmission.md) has the reproduction and the fix.
 
 ### Power loss at all four operators
 
