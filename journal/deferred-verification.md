@@ -15,9 +15,8 @@ shortest, so a block now waits 10 µs per missing verdict. That lowered the p99 
 
 ## Costs
 
-- Catch-up and restart verify every signature. The 2,000,000-order catch-up took 6.8 s instead of 3.0, and a node
-  wiped at peak had not voted after 24 s instead of 14. Those are single runs on a host of varying load. Storing
-  the verdicts with the certificate would remove this.
+- Catch-up and restart verified every signature. The 2,000,000-order catch-up took 6.8 s instead of 3.0, and a node
+  wiped at peak had not voted after 24 s instead of 14. [Certified verdicts](restart-time.md#verdicts) removed this.
 - An invalid signature in a log no longer proves that its author lies, so the author is not muted.
 
 The second cost broke `--fault forge`, which the simulator cannot show because it charges nothing for CPU.

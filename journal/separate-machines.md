@@ -159,7 +159,7 @@ The clients then sent their backlog at up to 1,500,000 events/s. A client buffer
 gap in a feed and fetches the rest from history. A market maker has a feed in each of 64 shards, and a lookup
 for one feed decodes the results of whole batches. In one run, all four history threads were saturated for
 minutes: one read 570 MB/s to answer 90 lookups/s. The feeds had not caught up after 8 minutes, so that run
-has no record. Serving all of a client's feeds in one pass over the batches was not tried.
+has no record. [feed-catch-up.md](feed-catch-up.md) has the causes and the fix.
 
 ## Bugs found
 

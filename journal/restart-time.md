@@ -1,0 +1,83 @@
+# Restarting within the liveness bound
+
+When the quorum needed a restarted node, 26 of 122 recoveries took over 2 s. One node that replayed 3,350,000
+events of the peak took 16.5 s. It verified every signature, computed every header and loaded its checkpoint
+mostly on one thread. Chaos runs hid this with a checkpoint interval of 50,000, and did not fail on a long wait.
+
+Cell runs use four 8-vCPU servers and two generators at peak. Nodes get SIGKILL, and their files are dropped
+from the page cache. The builds have no LTO, and other changes landed between them. Servers lost up to 1.4 cores to
+steal time.
+
+## Verdicts
+
+| option | result |
+| --- | --- |
+| Execute as if all were valid, and compare with the certified header | Not built. A wrong guess needs a rollback, and a liar can force one per block. |
+| Store the verdicts without a commitment | Not built. A backfilled record would carry a peer's word. |
+| `requests_digest` inverts the digest of each invalid request, and the record lists them (chosen) | The certificate authenticates the list. A batch without invalid requests has the same header as before. |
+
+A peer sends the certificates before each chain reply from its history. Execution skips verification if two operators
+signed a header by which all requests are valid. A wiped node verified 2 to 6 signatures for over 1,300,000 events.
+A fetched block with an invalid request is still verified in full.
+
+## Steps
+
+| change | effect |
+| --- | --- |
+| Stored verdicts, no leaves or per-block roots, one job per shard for a run of blocks, parallel decoding | 16.5 s to 3.3 s with a cold page cache and 2.3 to 2.5 s with a warm one, on a busy machine. The parts were not measured alone. |
+| One request for several shards (made for other reasons) | 3,500,000 events replayed in 1.9 s on a server. |
+| A run ends at 16,384 requests, so ordering is not idle meanwhile | 1,430,000 events, alternating: 1.00, 1.02, 1.03 s against 0.89, 0.99, 0.92 s. |
+| A checkpoint interval of 2,000,000 instead of 4,000,000 | Halves the longest replay. The peak now has a checkpoint every 8 s, and each raises the p99 of its second. |
+| At most 8,000 blocks between checkpoints | See the chaos runs. |
+| Backlog limits that start at an eighth | After all four restarted, nodes served after 2.8 to 3.3 s without it and 1.3 to 1.7 s with it, in two runs each. |
+
+The restart of 0.9 s uses 5 s of CPU time, so eight vCPUs could take 0.6 s. The checkpoint takes 0.3 s of it. Zeroing new pages is
+17% of the profile, and most of the remainder is matching. Voting before execution has caught up was not built:
+ordering is at most 200,000 events ahead, and a receipt needs the execution anyway.
+
+The faster restart exposed a stall. All four nodes voted after 0.7 s and admitted different parts of the clients'
+queues, 238,000 requests in all. Every view then timed out for over 25 s. [Probes](fetch-retransmission.md) for repeated fetches
+ended that. The first commit still took 1.6 s, until the limits started low.
+
+An interval of 1,000,000 gave 1.5, 1.8 and 1.8 s at its longest replay, against 1.5 to 2.4 s. It doubles the checkpoints again,
+and the slowest event still took 3.1 s while the clients' queues drained, so it is not the default.
+
+## Chaos runs
+
+`chaos --rate 5000 --seconds 300` with all four nodes on eight vCPUs, so a node has no worker threads. Longest wait
+with a quorum, in ms:
+
+| version | `--faults crash-all --seed 11` | all faults |
+| --- | --- | --- |
+| before, with the default interval | 5,863 | |
+| interval of 2,000,000 | 2,519 | 3,142 |
+| also at most 8,000 blocks | 1,932 | 1,394 (same seed), 1,590, 1,386 |
+
+The block limit came from the guess that small blocks are expensive. A profile showed no such cost, only
+serial replay. The limit probably helps because it shortens the interval under a light load. The wait includes the SDK's backoff
+of up to 1 s.
+
+## An empty disk
+
+Seconds until the node served, one run each:
+
+| case | before | after | on a contended host |
+| --- | --- | --- | --- |
+| `catch-up`, one machine | 6.8 | 3.6, 2.9, 3.6 | 7.5 |
+| `peak`, one machine | over 24 | 5.3, 5.8 | 14, and once not within 14 |
+| `peak`, one cell | 50 | 2.9, 5.1, 4.4 | |
+
+A rejoining node no longer fetches blocks during its first download. That was not measured alone. With `threads.cpus`,
+the checkpoint thread has idle priority, and a download took 3 s instead of 0.4 on a saturated machine.
+
+The p99 of some seconds still exceeds twice the healthy one. For `catch-up` it was 29 ms in the second of the wipe and 43 in
+that of the next kill, against 6. On tmpfs without the second kill, it was 26 and then at most 7, against 4. For `peak` it
+reached 120 on the shared disk and 36 on tmpfs, against 11 to 35. So the kills and the shared disk cause most of it.
+On a cell it reached 128, 163 and 1,160 against 35 to 81. In the last run, a remaining server lost 1.4 cores to steal time.
+
+## Open
+
+- One shard is loaded and replayed on one thread. With 2,000,000 orders that took 2.2 s, half of it in page faults,
+  and 1.6 s for 1,000,000 events.
+- With one node dead and another restarted at peak, 66,000 to 106,000 of 4,500,000 events overtook one that was sent up to 2.8 s
+  earlier. The likely cause, not traced, is that the SDK retries all requests when a third session opens.
