@@ -8,7 +8,7 @@ use crate::ledger::BalanceEntry;
 use crate::market::{Catalog, MarketIndex, Units};
 use crate::output::append_encoding;
 use crate::state_root::RecordVec;
-use crate::waiting::WaitingSlots;
+use crate::waiting::{WaitingSlots, get_predecessor};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::rules::MAX_FEE_PPM;
 use qcx_protocol::{Amount, AssetId, Sequence, ShardId, Timestamp};
@@ -139,7 +139,8 @@ impl ShardState {
         )?;
         let mut waiting = self.waiting.list_requests();
         require(
-            waiting.all(|request| request.after.is_some() && request.shard == self.shard),
+            waiting
+                .all(|request| get_predecessor(request).is_some() && request.shard == self.shard),
             "a waiting request has a predecessor in this shard",
         )?;
         self.validate_balances(venue)?;

@@ -102,3 +102,16 @@ fn corrupt_snapshot_is_refused_or_still_consistent() {
         }
     }
 }
+
+#[test]
+fn snapshot_with_a_waiting_request_without_events_is_refused() {
+    let mut shard = TestShard::with_escrow(10_000);
+    let request = shard.create_request(A, [Action::CancelAll { pair: PAIR }]);
+    let request = Request { after: Some(OrderNumber(999)), ..request };
+    shard.execute_block(std::slice::from_ref(&request));
+    let (mut bytes, encoding) = (shard.engine.create_snapshot().encode(), codec::encode(&request));
+    let start = bytes.windows(encoding.len()).position(|window| window == encoding).unwrap();
+    let empty_request = Request { events: Vec::new(), ..request };
+    bytes.splice(start..start + encoding.len(), codec::encode(&empty_request));
+    assert!(ShardSnapshot::decode(&shard.venue, &bytes).is_err());
+}
