@@ -30,6 +30,10 @@ impl BlockQueue {
         self.blocks.push_back((block, now));
     }
 
+    pub fn has_overdue_block(&self, now: Timestamp) -> bool {
+        self.blocks.front().is_some_and(|&(_, queued_at)| queued_at + MAX_WAIT <= now)
+    }
+
     pub fn iter_blocks(&self) -> impl Iterator<Item = &CommittedBlock> {
         self.blocks.iter().map(|(block, _)| block)
     }

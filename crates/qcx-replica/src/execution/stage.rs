@@ -173,6 +173,10 @@ impl Execution {
             ExecutionInput::Execute(block) => {
                 self.certifier.record_commit(block.height);
                 self.queue.push_block(block, now);
+                // A flood of other inputs can make polls less frequent than blocks.
+                if self.is_serving() && self.queue.has_overdue_block(now) {
+                    self.execute_next_block(now, now, outbox)?;
+                }
             }
             ExecutionInput::SetReady(is_ready) => self.is_ready = is_ready,
             ExecutionInput::Peer(sender, message) => match message {

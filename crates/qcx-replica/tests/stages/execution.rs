@@ -10,9 +10,10 @@ use qcx_replica::execution::*;
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::history::HistoryInput;
 use qcx_replica::ordering::{CommittedBlock, OrderingInput};
-use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+use qcx_replica::{ConnectionId, Effect, ReplicaInput, Stage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
 
 const SHARD_COUNT: u16 = 12;
 const ACCOUNT_COUNT: u64 = 4;
@@ -299,4 +300,20 @@ fn lookup_needs_a_key_that_may_read_the_account() {
         effect,
         Effect::SendToClient(_, NodeMessage::LookupReply { batches, .. }) if batches.is_empty()
     )));
+}
+
+/// Many reads or peer messages make each iteration of the stage's thread long.
+#[test]
+fn execution_keeps_up_when_several_blocks_arrive_for_each_poll() {
+    let mut harness = ExecutionHarness::new();
+    let (stage, mut outbox) = (&mut harness.replicas[0].stage, Vec::new());
+    for height in 1..=200 {
+        let now = START_TIME + Duration::from_millis(height);
+        stage.handle(ExecutionInput::Execute(create_block(height, Vec::new())), now, &mut outbox);
+        if height % 4 == 0 {
+            stage.poll(now, &mut outbox);
+        }
+        let lag = height - stage.get_status().executed_height;
+        assert!(lag <= 20, "{lag} blocks are queued at height {height}");
+    }
 }
