@@ -53,6 +53,10 @@ impl BlockTree {
         self.blocks.get(&id)
     }
 
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.values().map(|stored| &*stored.block)
+    }
+
     pub fn insert_certificate(&mut self, qc: QuorumCertificate) {
         self.certificates.entry(qc.block()).or_insert(qc);
     }

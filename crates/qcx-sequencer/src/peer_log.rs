@@ -115,6 +115,15 @@ impl PeerLog {
         )
     }
 
+    /// Makes each check resume at its first request that is no longer held.
+    pub fn rewind_checks(&mut self, is_dropped: impl Fn(&RequestKey) -> bool) {
+        for BufferedSegment { check, .. } in self.segments.values_mut() {
+            let checked = check.segment.entries()[..check.available_count].iter();
+            check.available_count = checked.take_while(|entry| !is_dropped(&entry.key)).count();
+        }
+        self.first_incomplete = 0;
+    }
+
     /// Resumes the checks in log order, and returns those that are still incomplete.
     pub fn resume_checks(
         &mut self,

@@ -74,8 +74,8 @@ impl RequestPool {
         self.requests.get(key).map(|pooled| &pooled.request)
     }
 
-    pub fn is_quarantined(&self, key: &RequestKey) -> bool {
-        self.requests.get(key).is_some_and(|pooled| pooled.state == PoolState::Quarantined)
+    pub fn has_state(&self, key: &RequestKey, state: PoolState) -> bool {
+        self.requests.get(key).is_some_and(|pooled| pooled.state == state)
     }
 
     /// Returns the previous state if the request was present. Only `Logged` replaces that state.

@@ -7,6 +7,8 @@ use super::Ordering;
 use super::pool::PoolState;
 use crate::ReplicaInput;
 use crate::verification::{RelayedRequest, VerificationInput};
+use foldhash::HashSet;
+use qcx_consensus::Block;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey};
 use std::collections::VecDeque;
@@ -15,6 +17,8 @@ use std::time::Duration;
 const MAX_UNVERIFIED_PER_AUTHOR: usize = 2 * MAX_SEGMENT_ENTRIES;
 /// Lets the peers reach their own verdicts, so that their execution stages need not verify.
 const INVALID_RELEASE_DELAY: Duration = Duration::from_millis(400);
+/// In consensus time, so that a stall drops nothing.
+const INVALID_RETENTION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Quarantine {
@@ -52,7 +56,7 @@ impl Ordering {
             && self.check_intake_deadline(arrived_at)
             && let Some((relayed, _)) = self.quarantine.arrivals.pop_front()
         {
-            if self.pool.is_quarantined(&RequestKey::from(&relayed.request)) {
+            if self.pool.has_state(&RequestKey::from(&relayed.request), PoolState::Quarantined) {
                 requests.push(relayed);
             } else {
                 self.quarantine.unverified_counts[relayed.author.index()] -= 1;
@@ -92,5 +96,28 @@ impl Ordering {
                 self.quarantine.invalid_keys.push((key, verified_at));
             }
         }
+    }
+
+    /// Drops the old invalid requests that no block names. Until its expiry, each would retain
+    /// memory outside the pool's limit, and all later records of the write-ahead log.
+    pub(super) fn drop_invalid_requests(&mut self) {
+        let Self { quarantine, chain, tree, pool, arrival, .. } = self;
+        let time = self.now.min(chain.sequencer.horizon() - arrival.clock_offset);
+        let old_keys = quarantine.invalid_keys.iter().filter(|&(key, verified_at)| {
+            *verified_at + INVALID_RETENTION <= time
+                && pool.has_state(key, PoolState::Invalid)
+                && !chain.sequencer.is_pending(key)
+        });
+        let mut keys: HashSet<_> = old_keys.map(|&(key, _)| key).collect();
+        if keys.is_empty() {
+            return;
+        }
+        for segment in tree.iter_blocks().flat_map(Block::segments) {
+            segment.entries().iter().for_each(|entry| _ = keys.remove(&entry.key));
+        }
+        quarantine.invalid_keys.retain(|(key, _)| !keys.contains(key));
+        pool.remove_matching(|key| keys.contains(key));
+        arrival.peer_logs.iter_mut().for_each(|log| log.rewind_checks(|key| keys.contains(key)));
+        self.schedule_fetch();
     }
 }

@@ -4,10 +4,12 @@ use crate::*;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::request::Request;
 use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::{Amount, AssetId, PairId, SignedRequest, Timestamp};
+use qcx_protocol::{Amount, AssetId, Digest, PairId, SignedRequest, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage;
 use qcx_sequencer::*;
+use qcx_storage::Disk;
+use qcx_storage::wal::LOG_FILE_NAME;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -200,5 +202,37 @@ fn relay_quota_counts_the_bytes_of_large_events() -> TestResult {
         });
         assert_eq!(has_fetched, is_fetch_expected);
     }
+    Ok(())
+}
+
+/// The forgery's segment never commits, because the liar withholds its other request.
+#[test]
+fn uncommitted_forgery_does_not_retain_the_write_ahead_log() -> TestResult {
+    let mut script = Script::start()?;
+    script.set_filter(|sender, _, _| sender != LIAR);
+    let number = script.simulation.reserve_number(0);
+    let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
+    let mut request = Request::clone(script.simulation.sign_request(0, event, None).first_part());
+    request.expires_at = request.expires_at + 100 * SECOND;
+    let forgery = SignedRequest::sign(request, &Digest::ZERO, &derive_test_key("liar", 0)).unwrap();
+    let key = RequestKey::from(&forgery);
+    let keys = [key, RequestKey { digest: Digest::ZERO, ..key }];
+    let segment = script.create_segment(script.liar_tip, 0, &keys);
+    script.send_message(0, OrderingMessage::Segment(segment.into()));
+    script.simulation.run_for(SECOND / 50)?;
+    script.send_message(0, OrderingMessage::Requests(vec![forgery]));
+    script.simulation.run_for(SECOND / 50)?;
+    script.messages.take();
+    let mut log_sizes = Vec::new();
+    for _ in 0..150 {
+        commit_orders(&mut script.simulation, 1)?;
+        script.simulation.run_for(SECOND / 10)?;
+        log_sizes.push(script.simulation.get_disk(0).read_file(LOG_FILE_NAME).unwrap().len());
+    }
+    assert_eq!(log_sizes[149], log_sizes[49]);
+    // The dropped body must not count as available for a later vote.
+    assert!(script.messages.take().iter().any(|(_, _, message)| {
+        matches!(message, OrderingMessage::FetchRequests(keys) if keys.contains(&key))
+    }));
     Ok(())
 }
