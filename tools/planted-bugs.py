@@ -110,7 +110,7 @@ BUGS = {
         ">= WEAK_QUORUM - 1",
     ),
     "execution-ignores-verdict": (
-        "qcx-replica/src/execution/group_state.rs",
+        "qcx-replica/src/execution/partition.rs",
         "if request.verdict() == Some(true)",
         "if true",
     ),

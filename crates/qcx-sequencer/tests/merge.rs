@@ -119,7 +119,13 @@ proptest! {
             ([0u64..90, 0..90, 0..90], prop::collection::vec((0u8..16, 0u64..300), 0..8), 0u64..400),
             0..8,
         ),
+        // The horizon waits for an omitted log only if timestamps differ by a millisecond.
+        time_unit in prop::sample::select(&[1, MS / 4, 2 * MS]),
     ) {
+        let apply_entries = |sequencer: &mut Sequencer, author, entries: &[(u8, u64)], watermark: u64| {
+            let entries = Vec::from_iter(entries.iter().map(|&(id, time)| (id, time * time_unit)));
+            apply_entries(sequencer, author, &entries, watermark * time_unit);
+        };
         let times: Vec<_> = arrivals.iter().map(|(sent, delays)| delays.map(|delay| sent + delay)).collect();
         let (mut sequencer, mut watermarks, mut order) = (Sequencer::default(), [0; 3], Vec::new());
         for (steps, lies, liar_watermark) in blocks.into_iter().chain([([300; 3], Vec::new(), 0)]) {
@@ -135,6 +141,9 @@ proptest! {
             let snapshot = codec::encode(&sequencer);
             sequencer = codec::decode(&snapshot).unwrap();
             prop_assert_eq!(codec::encode(&sequencer), snapshot);
+        }
+        if time_unit > 1 && sequencer.is_awaiting_block() {
+            order.extend(release_ids(&mut sequencer));
         }
         prop_assert_eq!(order.len(), times.len());
         for (index, &earlier) in order.iter().enumerate() {

@@ -70,7 +70,7 @@ impl Manifest {
         });
         let ordering_chunks = parts.next().unwrap_or_default();
         let (execution, ordering) = workers.run_pair(
-            || ExecutionSnapshot::decode_chunks(&context.genesis, context.group, parts, workers),
+            || ExecutionSnapshot::decode(&context.genesis, context.group, parts, workers),
             || codec::decode(&ordering_chunks.concat()).map_err(io::Error::other),
         );
         Ok(Snapshot { ordering: ordering?, execution: execution.map_err(io::Error::other)? })

@@ -1,6 +1,8 @@
 //! The deterministic state machine of a group: blocks in, headers and leaves out.
 
-use super::partition::{BoxedEngine, PartitionOutput, Scratch, ShardWork, split_shards};
+use super::partition::{
+    BoxedEngine, PartitionOutput, Scratch, ShardWork, get_executable_parts, split_shards,
+};
 use super::replay::replay_blocks;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
@@ -161,8 +163,7 @@ impl GroupState {
             work.event_count = 0;
         }
         for (request, request_index) in requests.iter().zip(0..) {
-            let parts = if request.verdict() == Some(true) { request.parts() } else { &[] };
-            for (part, part_index) in parts.iter().zip(0..) {
+            for (part, part_index) in get_executable_parts(request).iter().zip(0..) {
                 if let Some(engine_index) = self.find_engine_index(part.shard) {
                     let work = &mut self.work[engine_index];
                     work.part_indices.push((request_index, part_index));

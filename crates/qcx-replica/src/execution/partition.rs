@@ -7,13 +7,18 @@ use crate::frontend::KeyChange;
 use bytes::Bytes;
 use qcx_engine::{LeafBuffer, Recipients, ShardEngine, StateHasher};
 use qcx_protocol::merkle::hash_leaf;
-use qcx_protocol::{Digest, PublicKey, ShardId, SignedRequest, Timestamp};
+use qcx_protocol::{Digest, PublicKey, RequestPart, ShardId, SignedRequest, Timestamp};
 
 /// Scratch buffers are freed after a block whose leaves exceed this size.
 const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
 
 /// An engine has several kilobytes, and moves to a worker thread and back in every block.
 pub type BoxedEngine = Box<ShardEngine>;
+
+/// Returns no part unless the request's signature is known to be valid.
+pub fn get_executable_parts(request: &SignedRequest) -> &[RequestPart] {
+    if request.verdict() == Some(true) { request.parts() } else { &[] }
+}
 
 /// A shard's part of the current block.
 #[derive(Clone, Default)]

@@ -3,7 +3,7 @@
 //! Their headers and leaves are stored, so only the engines' state is computed. Each shard executes
 //! a whole run of blocks by itself, and the state root is compared at the end of the run.
 
-use super::partition::BoxedEngine;
+use super::partition::{BoxedEngine, get_executable_parts};
 use crate::checkpoints::Snapshot;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::verification::complete_verdicts;
@@ -75,8 +75,7 @@ impl RoutedBlock {
         complete_verdicts(cluster_id, &block.requests, &Workers::default());
         let (mut routes, mut event_count) = (Vec::with_capacity(block.requests.len()), 0);
         for (request, request_index) in block.requests.iter().zip(0..) {
-            let parts = if request.verdict() == Some(true) { request.parts() } else { &[] };
-            for (part, part_index) in parts.iter().zip(0..) {
+            for (part, part_index) in get_executable_parts(request).iter().zip(0..) {
                 routes.push((part.shard, request_index, part_index));
                 event_count += part.events.len() as u64;
             }

@@ -51,17 +51,8 @@ impl ExecutionSnapshot {
     }
 
     /// Decodes and validates the results of `encode_part`, which the caller has authenticated.
+    /// Each of `parts` is split into chunks.
     pub fn decode(
-        genesis: &Genesis,
-        group: GroupId,
-        parts: &[impl AsRef<[u8]>],
-    ) -> Result<Self, SnapshotError> {
-        let parts = parts.iter().map(|part| vec![Bytes::copy_from_slice(part.as_ref())]);
-        Self::decode_chunks(genesis, group, parts, &Workers::default())
-    }
-
-    /// Like `decode`, for parts that are split into chunks.
-    pub(crate) fn decode_chunks(
         genesis: &Genesis,
         group: GroupId,
         mut parts: impl Iterator<Item = Vec<Bytes>>,

@@ -55,6 +55,14 @@ fn encode_state(state: &GroupState) -> Vec<Vec<u8>> {
     encode_parts(&state.create_snapshot())
 }
 
+fn decode_snapshot(
+    venue: &TestVenue,
+    parts: &[impl AsRef<[u8]>],
+) -> Result<ExecutionSnapshot, SnapshotError> {
+    let parts = parts.iter().map(|part| vec![part.as_ref().to_vec().into()]);
+    ExecutionSnapshot::decode(&venue.genesis, GROUP, parts, &Default::default())
+}
+
 fn encode_parts(snapshot: &ExecutionSnapshot) -> Vec<Vec<u8>> {
     (0..snapshot.part_count()).map(|index| snapshot.encode_part(index)).collect()
 }
@@ -92,8 +100,7 @@ fn state_restored_from_an_encoded_snapshot_continues_identically() {
     list_headers(&mut original, earlier);
     let snapshot = original.create_snapshot();
     let expected = list_headers(&mut original, later);
-    let decoded =
-        ExecutionSnapshot::decode(&venue.genesis, GROUP, &encode_parts(&snapshot)).unwrap();
+    let decoded = decode_snapshot(&venue, &encode_parts(&snapshot)).unwrap();
     let mut restored = GroupState::restore(&venue.genesis, decoded).unwrap();
     assert_eq!(list_headers(&mut restored, later), expected);
     assert_eq!(encode_state(&restored), encode_state(&original));
@@ -111,7 +118,7 @@ fn snapshot_with_missing_reordered_or_stale_parts_is_refused() {
         );
         encode_state(&state)
     });
-    let decode_parts = |parts: &[&Vec<u8>]| ExecutionSnapshot::decode(&venue.genesis, GROUP, parts);
+    let decode_parts = |parts: &[&Vec<u8>]| decode_snapshot(&venue, parts);
     for selection in [&[][..], &[&parts[0], &parts[1]], &[&parts[0], &parts[2], &parts[1]]] {
         assert_eq!(decode_parts(selection).unwrap_err(), SnapshotError::WrongShards(GROUP));
     }

@@ -52,6 +52,8 @@ impl<'a> Replay<'a> {
                 *self.unrecorded_counts.entry(id).or_default() += 1;
             }
         }
+        let requests = batch.block.requests.iter().filter(|request| request.parts().len() > 1);
+        self.statistics.add_count("multi-shard requests", requests.count() as u64);
         let mut shard_records = vec![Vec::new(); self.shards.len()];
         for leaf in &batch.leaves {
             if let Ok(Leaf::Account(AccountUpdate { shard, account, records, .. })) =

@@ -32,6 +32,7 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
         "fair-order checks",
         "fills",
         "halts on I/O errors",
+        "multi-shard requests",
         "relayed requests",
         "resubmissions",
         "view timeouts",
