@@ -185,6 +185,33 @@ A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs
 | The 20 s exemption | As strict for every call of the original workload, which had no key that could be unauthorized. For the others, a denial before the last expiry could be wrong. |
 | The sequencer's promptness | Equal to the original unless the liar raises and then lowers its watermark, and then equal to that of a silent operator. The original rule cannot return: planted, it fails `timestamps_below_the_horizon_wait_for_three_logs_after_the_clocks_step_back`. |
 
+## Fifth review
+
+A reader who wrote none of it read the changes since `a3de85b`: request parts, certified verdicts, parallel replay, the
+horizon's wait, relay quarantine, probes and slow start. None forks a group or executes a forgery. Three defects
+each got a failing test first.
+
+| defect | fix |
+| --- | --- |
+| One relayed forgery in a segment that never commits stayed pooled until its expiry, up to 120 s, and no later record of the write-ahead log was freed. In the test, the file doubled between 5 s and 15 s. | It is dropped after 2 s of consensus time unless a block names it, and the availability checks are rewound. Logging it instead would let the forger frame this replica. |
+| Execution ran one block per poll, so it fell behind without bound while reads made polls less frequent than blocks. | A block that has waited 20 ms runs when the next one arrives. |
+| A snapshot could hold a waiting request without events, which panics on restore. It needs a signed checkpoint. | Decoding refuses it. |
+
+A wrong guess: two entries of one pipeline in the SDK's flush queue would break its `after` chain. No flush leaves such an entry behind.
+
+| change | verdict |
+| --- | --- |
+| `Equivocation` forgets order votes after two lost disks | Weaker, and necessary: nobody can show the replica a QC that no survivor holds. Every quorum includes a survivor, so those order votes committed nothing. Only `restart_without_peer` applies it; `Agreement` and `Finality` are unchanged. |
+| Seeds continue up to 600 until a checkpoint is installed and a batch backfilled | As strict for the invariants: seeds 0 to 119 still run, and a further seed can only fail. Weaker as a measure of how often random runs reach those paths, which the 20 scenarios with a wiped disk offset. |
+| `Authenticity`, the 4 MiB limit, the index files, `requests_digest` with verdicts, `frame-relay` | Stricter. The checker verifies signatures itself and reads no verdict. |
+| Two simulated lanes | Stricter: bulk and consensus messages can now overtake each other. |
+| Chaos fails above 2 s, at the default checkpoint interval | Stricter for liveness. A run without `--checkpoint-interval 50000` has fewer checkpoints than before. The CI test keeps its interval and its former checks, and skips the new one. |
+| The load skips a probe while the SDK's queue is full | Weaker only where the run used to end without any check. Skipped probes are not counted. |
+| `request_parts.rs` replaces `shared_signature.rs` | As strict: every changed byte and every truncation must fail. |
+| History tests use distinct call IDs; a FIX test has a valid checksum | As strict. The old inputs are now a repeated call and an invalid message. |
+| Replay compares the state root instead of the whole header | Weaker: a replay that differs only in state outside that root is found later, by the peers' headers. |
+| The fair-order property test | It never reached the horizon's wait, because its times were nanoseconds. It now does, and 50,000 cases pass. The sequencer's model check still does not. |
+
 ## Open
 
 - `9f8eb2b` raised the simulated p99 under `frame-relay` from 13.8 to 63.5 ms. The likely cause, not traced, is that the framed
@@ -201,3 +228,7 @@ A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs
 - A rejected `fok` or `too_many_fills` order reads the resting orders that it crosses, and can be repeated.
 - A cancellation that was sent before the refusal arrived still waits for its predecessor.
 - The limit per address applies after the TLS handshake, so one address can still evict handshakes.
+- By reading, a restart logs the forgeries that were in quarantine, so peers can charge them to the restarted replica.
+- By reading, replicas log a committed forgery at different times. A liar can use that stall to have its forgery debt cancelled.
+- Any client's lookups can fill the results cache to 384 MiB for each group of a node.
+- A liar that alone still holds a checkpoint can send one chunk every 3 s. A rejoining replica fetches no block meanwhile.
