@@ -140,19 +140,27 @@ delays that the trader knows from the physical layout help, so the SDK does not 
 
 ## Each defence off, on real processes
 
-`qcx-lab bench --profile peak --seconds 12` on Zen 3 at `2ea5777`, one run each. The healthy p99 was 29 ms.
+`qcx-lab bench --profile peak --seconds 9` on 32 Zen 3 cores at `9b7a58f`, without LTO. The table was run three times, each
+fault directly before its run with the defence off. The virtual CPUs waited for the host for 215, 23 and 3 s in the
+three passes. The six healthy runs had a p99 of 153, 28, 28, 29, 25 and 22 ms, and the first a maximum of 330.
 
-| fault | setting that is off | p99 in ms, on | off |
-| --- | --- | --- | --- |
-| `slow-leader` | `leader_reputation` | 48 (p50 14) | 64 (p50 28) |
-| `slow-leader` | the adaptive timer (`min_view_timeout_ms=1000`) | 48 | no result within 50 s |
-| `censor` | `leader_reputation` | 57 | 35 |
-| `equivocate` | `leader_reputation` | 51 | 32 |
-| `equivocate` | `block_repair` | 51 | 66 |
-| `reorder` | `leader_reputation` | 26 | 30 |
-| `forge` | `leader_reputation` | 21% refused | 17% refused |
-| `flood` | `log_quota` | 102 | 32 |
-| `inflate-blocks` | `relay_quota` | 28 | 27 |
+| fault | p99 in ms | max in ms | setting that is off | p99 in ms |
+| --- | --- | --- | --- | --- |
+| `slow-leader` | 41, 48, 44 (p50 10 to 11) | 79, 75, 63 | `leader_reputation` | 66, 61, 58 (p50 25 to 28) |
+| `reorder` | 42, 30, 27 | 61, 49, 45 | `leader_reputation` | 34, 31, 28 |
+| `censor` | 34, 28, 28 | 48, 42, 38 | `leader_reputation` | 41, 29, 26 |
+| `equivocate` | 37, 30, 27 | 63, 45, 38 | `leader_reputation` | 37, 35, 28 |
+| | | | `block_repair` | 170, 33, 30 |
+| `forge` | **253**, 40, 37 | **416**, 76, 55 | `relay_quota` | 21% refused, 99, 127 |
+| `flood` | 79, 35, 32 | 124, 58, 47 | `log_quota` | 38, 32, 35 |
 
-Three rows are better with the defence off. We have not found out why. [deferred-verification.md](deferred-verification.md)
-covers `forge`.
+Every event was certified, and no other run refused any. The first `forge` run misses both limits. The host is the likely
+cause, but we did not trace it. [relayed-forgeries.md](relayed-forgeries.md) covers `forge`.
+
+Single runs at `2ea5777` had been better with the defence off: `censor` 57 against 35, `equivocate` 51 against 32 and
+`flood` 102 against 32. None of that repeats in the two quiet passes, and the first pass shows differences as large
+in both directions. So we attribute it to the host. At this load, reputation gains nothing measurable against `reorder` or
+`censor`, nor the log quota against `flood`.
+
+Two rows of `2ea5777` were not repeated. `slow-leader` without the adaptive timer (`min_view_timeout_ms=1000`) gave no
+result within 50 s. `inflate-blocks` had a p99 of 28 ms with `relay_quota` and 27 without.

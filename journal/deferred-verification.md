@@ -26,7 +26,7 @@ At peak on Zen 3:
 | --- | --- |
 | before deferral | p99 69 ms |
 | the relay quota alone (`2ea5777`) | p50 248 ms, 21% refused |
-| the log is not fetched after 32 replies with invalid signatures (`9f8eb2b`, kept) | p99 246, 223 and 212 ms; nothing refused |
+| the log is not fetched after 32 replies with invalid signatures (`9f8eb2b`) | p99 246, 223 and 212 ms; nothing refused |
 | that limit reached after two large replies (`947f307`, reverted) | 2 to 6% refused in three runs, with more steal time; the cause is unknown |
 
-Relay verifies on the ordering thread. Moving that to the verification stage is the next thing to try.
+[relayed-forgeries.md](relayed-forgeries.md) has the design that replaced these.

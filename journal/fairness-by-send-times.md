@@ -29,7 +29,43 @@ The product has the fifth row's design, but only for a read that is over 1 ms la
 holds no watermark back and reads with one system call. Each sleep costs one more. A record gets the time of
 its last byte, or a client could reserve a position with a header. In
 [18 alternating pairs of runs](../docs/threat-model.md#on-real-processes) it had 56 overtakes against 334, and 4 runs with
-an overtake against 10. Its median latency was higher in 12 of the pairs. The remaining overtakes were not traced.
+an overtake against 10. Its median latency was higher in 12 of the pairs.
+
+## Tracing the remaining overtakes
+
+A temporary patch recorded each request's kernel time, read time, log time and committed timestamp on every node. We provoked stalls
+with fewer cores and with busy loops. Times are in ms after A was sent. Every traced case had a late honest timestamp of A.
+
+| Cause | Example | Change |
+| --- | --- | --- |
+| The relay logged A while the frontend held its own copy. | Received at 0.04, logged at 2.64. | A fetched request waits for the intake watermark. |
+| The frontend was preempted between its read and its clock reading. | Read at 0.29, timestamp 3.40. | The clock is read first, and kernel times are converted with the closest of three pairs of readings. |
+| TCP merged A with a later packet. | The first record of a late read had the time 2.46. | None. |
+| A reached the node only when the node resumed reading, after ten or more unread records. We infer that the client's congestion window was full. | Written at 0.03, received at 3.51. | None. It was the most frequent cause under heavy contention. |
+
+We had suspected log clock jumps driven by the liar. The clock offset was 0 in every trace.
+
+The last two causes are in the kernel, so the merge must tolerate one late timestamp. It does if both prompt honest logs
+are committed, and `reorder` omits one. Two ways to wait for it:
+
+- The late replica withholds its watermark. Not built: two late replicas would wait for each other in every burst.
+- The sequencer holds the horizon for one block, if the slowest log could still lower a fair time by over 1 ms (chosen). The
+  next block has another leader.
+
+Overtakes under `reorder`, of 100,000 pairs at a gap of 2 ms, in alternating runs. The three changes were measured together.
+
+| Machine | Before | After |
+| --- | --- | --- |
+| 8 cores | 0, 1, 0 | 0, 0, 0 |
+| 4 cores | 0, 1, 0 | 0, 0, 0 |
+| 8 cores and three busy loops | 0, 10, 4 | 0, 0, 1 |
+
+At peak without a fault, p99 was 28, 26 and 26 ms with the wait, and 262, 27 and 23 ms without it. The 262 was
+the machine's first run and was not traced. p50 was 11.6, 10.2 and 10.8 ms against 12.2, 9.8 and 10.5.
+
+Both clusters that we traced afterwards had **two** stalled honest nodes. In the table's, one had merged packets and the other's
+log was 4.5 ms late. In [seven overtakes under `censor`](../docs/threat-model.md#on-real-processes), two frontends had stalled for about 10 ms.
+Only one honest log then shows the gap, and no merge rule can tell it from a liar's.
 
 ## Chaos runs
 

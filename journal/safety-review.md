@@ -214,11 +214,9 @@ A wrong guess: two entries of one pipeline in the SDK's flush queue would break 
 
 ## Open
 
-- `9f8eb2b` raised the simulated p99 under `frame-relay` from 13.8 to 63.5 ms. The likely cause, not traced, is that the framed
-  honest peer's log is not fetched until the relay quota is suspended.
 - A liar, or enough cheating accounts, can have an honest operator skipped as leader while no other is dead or slow.
-- An invalid request with two holders is not verified on arrival, so it fails a batch of the verification stage.
-  The relay quota bounds the rate. The CPU cost is not measured.
+- An account's deferred invalid signatures, up to 1,024 once for each frontend, fail batches of the verification and
+  execution stages. The delay is not measured on real processes.
 - During catch-up, a liar can make a replica keep three early chain replies of the largest frame size.
 - By reading, fjall refuses to open after a power loss that tears one value but keeps its batch's end marker.
 - The gateway notices batches that fjall dropped only if its write-ahead log has a later record and a gap before it.

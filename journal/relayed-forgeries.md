@@ -1,0 +1,48 @@
+# Forgeries in a peer's log
+
+After [deferred verification](deferred-verification.md), `--fault forge` at peak had a p99 of 212 to 246 ms. A profile on
+Zen 5 (p99 210 ms) showed two costs on each honest node:
+
+- Signatures took up to 32% of the ordering thread, against about 7% before the attack.
+- The liar's repeated attestations took up to 20% of the execution thread, against 5%. We had not suspected this.
+
+An honest replica also logged the forgeries that it had fetched, so its peers charged it for them. Under
+`frame-relay` it was excluded 5% of the time. No limit can separate the two, because it forwards as much as it accepts.
+
+| Option | Result |
+| --- | --- |
+| Refuse invalid bodies | Not built. One cheating account would stall an honest log and fail that leader's views. |
+| The author retracts its entry | Not built. Proposals that already name the entry still need the body. |
+| Mute the author beyond what an honest log can hold | Not built. That bound is 16,384 requests for each frontend. |
+| Pool at once, verify on the verification thread, log only valid requests, and charge the log's author (chosen) | Below. |
+
+## Steps
+
+`bench --profile peak --seconds 9 --fault forge`, one run for each figure. Only rows of one CPU are comparable.
+
+| Version | CPU | p99 in ms | Healthy |
+| --- | --- | --- | --- |
+| Before, under `perf` | Zen 5 | 210; a second run refused 5% | |
+| The chosen option, and one attestation for each executed request, under `perf` | Zen 5 | 67 | |
+| Both other replicas verify in place of a peer in debt | Zen 3 | 49, 55; 47 over 45 s | 26 to 40 |
+| Only one does, and the horizon does not wait for an absent log (`9b7a58f`) | Zen 3 | [253, 40, 37](byzantine-defences.md#each-defence-off-on-real-processes) | 22 to 29, once 153 |
+
+The changes within a row were not measured separately, and unrelated speed work landed between the rows.
+
+## Wrong guesses
+
+- **Forgeries are harmless once they leave the ordering thread.** Without the quota, p99 is still 99 to 196 ms.
+  An entry that one log holds stays in the sequencer, which copies it for every block, and single
+  verifications double the verification thread's load. So a committed forgery is logged 400 ms after its verdict, which releases
+  it, and the allowance is 128 signatures.
+- **Not logging a forgery costs nothing.** `forge-attestations` serves its forgeries to one voter, whose log the others
+  had used to find them. The liar's views then timed out: simulated p99 40 ms instead of 12. Voters now count as holders, which gives 12.5.
+
+An allowance of 128 lets nine new accounts put an honest peer in debt. So a debt that stalls the horizon is cancelled, and the
+next takes 2,048 signatures. A slow view does not count as such a stall, or the forger could cancel its own debt.
+
+## Costs and gains in the simulator
+
+With 100,000 pairs, p99 under `frame-relay` fell from 63 to 9.2 ms (healthy: 8.6), and no honest operator was excluded. Under
+`client-conflicting-content` it rose from 15.7 to 17.5 ms. Each of its requests now passes through the verification stage, and can make
+the horizon [wait a block](fairness-by-send-times.md#tracing-the-remaining-overtakes). We did not separate the two.
