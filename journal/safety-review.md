@@ -209,7 +209,8 @@ A wrong guess: two entries of one pipeline in the SDK's flush queue would break 
 | The load skips a probe while the SDK's queue is full | Weaker only where the run used to end without any check. Skipped probes are not counted. |
 | `request_parts.rs` replaces `shared_signature.rs` | As strict: every changed byte and every truncation must fail. |
 | History tests use distinct call IDs; a FIX test has a valid checksum | As strict. The old inputs are now a repeated call and an invalid message. |
-| Replay compares the state root instead of the whole header | Weaker: a replay that differs only in state outside that root is found later, by the peers' headers. |
+| The regular expression in `funds.test.js` | As strict: it still changes only the last client. |
+| Replay compares the state root instead of the whole header | Weaker: a replay that differs only in state outside that root is found later, by the peers' headers. Its checkpoint cannot spread, because a download needs two signers, and the simulator compares every checkpoint byte for byte. |
 | The fair-order property test | It never reached the horizon's wait, because its times were nanoseconds. It now does, and 50,000 cases pass. The sequencer's model check still does not. |
 
 ## Open
