@@ -161,6 +161,46 @@ for one feed decodes the results of whole batches. In one run, all four history 
 minutes: one read 570 MB/s to answer 90 lookups/s. The feeds had not caught up after 8 minutes, so that run
 has no record. [feed-catch-up.md](feed-catch-up.md) has the causes and the fix.
 
+## Scaling at a p99 of 50 ms
+
+The second series measured capacity, with fewer than 64 clients on the smaller clusters. Besides the rows in
+the manual, it held 400,000/s on 8 servers (p99 61 ms) and, at `688e1f5`, 250,000/s on 4 (117 ms). Two runs at
+300,000/s on 4 refused 13% and 16%. The check of its run at 1,600,000/s exceeded 32 GiB and did not finish.
+
+Commit `98038e4` was measured with 64 clients at every size. One cell with two generators first ran each of
+these settings once, for 10 s with 300,000 resting orders. All runs held, with no violation.
+
+| events/s | clients | send interval in ms | p50, p99 in ms | packets/s per generator |
+| --- | --- | --- | --- | --- |
+| 150,000 | 8 | 4 | 23, 40 | 7,500 |
+| 150,000 | 64 | 1 | 34, 60 | |
+| 150,000 | 64 | 2 | 36, 62 | 40,000 |
+| 150,000 | 64 | 4 | 37, 67 | 29,000 |
+| 150,000 | 64 | 8 | 30, 52 | |
+| 150,000 | 64 | 12 | 29, 49 | |
+| 100,000 | 64 | 4 | 24, 61 | 25,000 |
+| 100,000 | 64 | 8 | 30, 48 | |
+| 200,000 | 64 | 4 | 33, 65 | 34,000 |
+| 250,000 | 64 | 8 | 55, 101 | |
+
+Up to 200,000/s, the p99 depended more on the client count than on the event rate. The likely cause is the
+tunnel's cost per packet. A fixed total of 64 clients therefore favours large clusters, where a cell serves
+only 8. To offset some of that, the 60 s runs on 4 and 8 servers used a send interval of 8 ms.
+
+| run that missed 50 ms | evidence |
+| --- | --- |
+| 32 servers, 84 ms | One generator lost 4.1 of its 8 cores to steal time. Its p99 was 155 ms, against 57 for the other generator of the same cell. The p99.9 of the send lag rose from 6 to 31 ms. Two more cells had 61 to 78 ms, and servers with 1.0 to 1.3 cores of steal time. |
+| 8 servers, 59 ms | One cell's generators measured 35 and 48 ms, and the other's 66 and 67. Their servers lost 0.6 and 1.9 cores in total. |
+| 4 servers at 150,000/s, 90 ms | It ran on the slower of those two cells, where one server then lost 1.3 cores. |
+
+This is a correlation: one cell had 41 ms although a server lost 1.2 cores, and no run was repeated with the
+slow machines replaced. Even in the run with 49.2 ms, three of eight cells exceeded 50 at one generator or both.
+The best run of the second series had 50.2 ms on other machines, so these runs show no gain in latency.
+
+A third run on 32 servers has no result. A script's wait condition was wrong, and it started the next
+clusters on the same machines before the timed phase. That also used up the machine time for a search over
+rates, so 8, 16 and 32 servers each ran at one rate only.
+
 ## Bugs found
 
 | symptom | cause | fix |
