@@ -201,6 +201,29 @@ A third run on 32 servers has no result. A script's wait condition was wrong, an
 clusters on the same machines before the timed phase. That also used up the machine time for a search over
 rates, so 8, 16 and 32 servers each ran at one rate only.
 
+## The third series: faults on four servers
+
+This followed [the probes](fetch-retransmission.md), the faster replay and the shared feed lookups, so the gains
+are of all these together.
+
+| at peak | second series | third series |
+| --- | --- | --- |
+| slowest event while a server is replaced | 6,224 ms, 3% refused | 109 to 315 ms, none refused |
+| the new node votes after | 50 s | 4.3 to 7.0 s |
+| slowest event with a power loss and restart at one operator | 190 and 7,382 ms | 128 to 201 ms |
+| that node votes after | 35 and 38 s | 5.8 to 6.6 s |
+| power losses at all four that were checked in full | 3 of 5 | 4 of 5 |
+
+- One of the second series' two incomplete runs reported 69 missing feed updates. Its nodes were erased, so that gap
+  was never diagnosed. No run of the third series had a missing update.
+- The unchecked run of the third series was the first. A generator exited without a record, because one of its random reads
+  or resubmissions met a full client queue. It now skips those. The second run, on an intermediate build, had no violation.
+- Two replacement runs have no check, because a generator's set-up missed the start time.
+- Two runs erased a node's disk without replacing its machine. Their slowest events took 139 and 102 ms.
+- Without a fault, the two cells had a p99 of 43 and 59 ms. On the second, a cut-off site gave 118 ms, which is at the
+  limit of twice that. Its slowest server lost 1.1 cores to steal time and was needed for every quorum.
+- The two maxima above 250 ms were not traced. In both, the cell still committed about 30 blocks in its slowest half second.
+
 ## Bugs found
 
 | symptom | cause | fix |
