@@ -177,6 +177,19 @@ test("killing the gateway and a node under load duplicates and loses nothing", a
     for (const { reason } of await workers) assert(reason instanceof TypeError, reason);
     await venue.startGateway();
   }
+  // Every kill above can fall between two batches. Without a quorum, a stored order has no answer.
+  const nodeConfig = fs.readFileSync(venue.getPath("nodes/node-2/node.toml"), "utf8");
+  const statusUrl = `http://${nodeConfig.match(/status_listen_address = "(.+)"/)[1]}/status`;
+  const countPendingRequests = async () =>
+    (await (await fetch(statusUrl)).json()).groups[0].ordering.pending_request_count;
+  await waitUntil(async () => (await countPendingRequests()) === 0);
+  venue.signalNode(0, "SIGSTOP");
+  const stalledWorker = assert.rejects(sendUntilKilled(), TypeError);
+  await waitUntil(async () => (await countPendingRequests()) > 0);
+  await venue.gateway.sendSignal("SIGKILL");
+  await stalledWorker;
+  venue.signalNode(0, "SIGCONT");
+  await venue.startGateway();
 
   let interruptedCount = 0;
   for (let index = 0; index < sentCount; index++) {
