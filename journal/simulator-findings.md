@@ -41,3 +41,38 @@ Before order votes and deferred verification, 100,008 plain seeds (`fb19a65` wit
 100,008 Twins seeds (`9f0cbf7`) passed; [the adversaries' seeds](byzantine-defences.md#thirty-thousand-seeds) had 10 failures.
 The first sweep with both mechanisms had 50,000 plain seeds, 20,000 Twins seeds and 600 seeds of each of 31 adversaries,
 and found only bug 11. After its fix, 85,000 plain seeds, 20,000 Twins seeds and 20,120 adversary runs passed.
+
+Sweeps at `2ea5777` (100,000 plain seeds), `67fd9e8` (10,000), `d15cdf7` (8,000), `9b7a58f` without `d206a5a` (6,000) and
+`98038e4` (5,000), each with Twins and adversary seeds, found nothing.
+
+## The check of 656ace5
+
+A reader who wrote none of the code made [the long runs](../docs/testing.md#results-of-long-runs). The 100,000 seeds had
+882,645 faults and 36,073,132 events. Of their liveness probes, 65 took over 1 s and 2 over 1.5 s. No run on real processes had a
+wrong answer. These are all the failures, and none was fixed.
+
+### Chaos with a round trip of 30 ms misses the 2 s bound
+
+    qcx-lab chaos --seconds 300 --rate 5000 --groups 2 --rtt-ms 30 --loss-percent 1 --seed 1029250739
+
+| change to that command | longest wait with a quorum, s |
+| --- | --- |
+| none | 2.9, 3.3, 3.6, 3.7 |
+| `--checkpoint-interval 1000000` | 3.1 |
+| `--checkpoint-interval 200000` | 1.6, 1.6, 1.8 |
+| `--checkpoint-interval 50000` | 1.1 |
+| every fault but `crash-all` | 0.8, 0.9 |
+
+The cause is replay. In the first run, recovery from `crash-all` took 0.95 s at 27 s and 2.35 s at 235 s. The venue then had 1,200,000 events
+in only 3,600 blocks per group, so neither the event count nor the limit of 8,000 blocks had caused a checkpoint. Eight replicas replayed
+from genesis on eight cores in 1.4 to 2.1 s. Without the delay, blocks are more frequent, and the two 30-minute runs passed.
+Untried: one checkpoint rule that adds the replay costs of blocks, requests and events, instead of two separate limits.
+
+### On separate machines
+
+| observation | cause |
+| --- | --- |
+| Gateway requests waited 2.4 to 2.8 s after three consecutive kills of everything. | Each 2-vCPU machine replayed four groups of about 7,000 blocks. With two groups, no restart cost over 1.5 s. |
+| Under `forge`, three waits were 2.1 to 2.2 s. | Each followed the restart of an honest node, which the quorum then needs. |
+| Under `forge`, an SDK event waited 49 s. | A power loss and four kills of honest nodes, one for 16 s, fell within 40 s, and a restart took up to 4.7 s. The last queued events completed about 9 s after the last restart. That tail was not traced. |
+| Requests waited 3.5 s and 6.7 s after a power loss of the gateway's machine. | No reset reaches a client that only waits. In the second case, eight requests completed 20.1 s after they were sent, which is the client's timeout, and the others 1.4 s after the restart. After the first case, at `98038e4`, the client's REST connections got TCP keepalive. |
