@@ -1,6 +1,7 @@
 # The latency at peak
 
-The goal was a p99 of 10 ms. The first pass reached 56 to 99 ms, and the [second](#second-pass) 34 to 38. Figures are p50 / p99 in ms at peak, and single runs
+The goal was a p99 of 10 ms. The first pass reached 56 to 99 ms, the [second](#second-pass) 34 to 38,
+and the [third](#third-pass) 16 to 29 on Zen 5. Figures are p50 / p99 in ms at peak, and single runs
 unless three are listed. Single runs on these machines differ by a factor of two, so they only hint.
 
 ## Wrong guesses
@@ -95,5 +96,66 @@ Both alternatives are in `bd02398`, and were removed.
 
 At the mean, the p50 of about 8 ms on a quiet Zen 5 is 0.5 of send interval, 0.8 to the proposal's cut, a view of
 1.9 with its wait and order votes, 1.3 of execution, and delivery. A burst of four times the peak needs more than
-32 cores. Client sockets are the largest cost. Not built: one request for several shards, which would halve
-the log entries, and speculative execution.
+32 cores. Client sockets are the largest cost. Not built in this pass: one request for several shards, and
+speculative execution.
+
+## Third pass
+
+A trace of every block, from its horizon to the clients, showed which step caused each slow receipt. Three rounds of
+6 s on Zen 3, with one seed per round, almost no steal time and no LTO. Each row adds to the one above it.
+
+| change | commit | p50 | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| before | `a3de85b` | 10.6, 10.4, 9.9 | 31, 26, 27 | 46, 35, 34 |
+| [One request for several shards](request-parts.md) | `49397f1` | 12.6, 13.4, 12.0 | 38, 51, 28 | 48, 54, 36 |
+| Fixes unrelated to speed; twice as many checkpoints | `c0c0ef5` | 13.8, 13.5, 11.2 | 39, 32, 29 | 45, 37, 35 |
+| Handle attestations before the next block | `3890716` | 10.7, 10.9, 10.4 | 29, 25, 25 | 35, 37, 37 |
+| `send` instead of `writev` | `accf98c` | 10.9, 10.6, 11.1 | 28, 24, 27 | 37, 41, 44 |
+| Balance load threads by signatures | `738d134` | 12.0, 10.9, 10.0 | 32, 26, 25 | 44, 44, 34 |
+| Shrink the client's tables | `6ecc26c` | 11.2, 9.7, 10.5 | 28, 26, 25 | 33, 39, 31 |
+| Sort records by a cached key | `91b4c84` | 10.4, 9.9, 10.3 | 30, 23, 26 | 39, 27, 38 |
+| [Short time slices](thread-placement.md#time-slices) | `dd5ff63` | 11.7, 11.2, 10.4 | 27, 23, 27 | 33, 28, 34 |
+| Longer block interval, two frontends, smaller jobs | `26cf75a` | 10.6, 8.7, 10.1 | 27, 23, 25 | 38, 30, 29 |
+| Boxed engines | `7485675` | 10.4, 9.8, 10.0 | 27, 24, 24 | 33, 32, 30 |
+| Fixes unrelated to speed | `76e9061` | 10.6, 9.1, 10.2 | 27, 24, 25 | 33, 38, 29 |
+| Pace index merges by appends | `5181119` | 10.4, 10.0, 9.6 | 26, 25, 26 | 41, 38, 38 |
+| No readahead for index runs | `1170b9f` | 10.1, 8.9, 9.3 | 25, 22, 25 | 30, 25, 29 |
+| Stagger the replicas' index flushes | `98038e4` | 10.4, 9.0, 9.3 | 25, 22, 24 | 30, 27, 28 |
+
+Most rows are within noise. The clear gains were two defects:
+
+- Execution ran a block while the attestations for it were still in its mailbox. Once it lagged, it verified
+  up to half of all signatures again, and lagged more.
+- An index merge opened 16 files on a disk with 8 MiB of readahead, at the same height on all four replicas. The
+  log's fsync then took up to 29 ms. We blamed the merge's writes first, and pacing them did not help.
+
+The redesign from which we expected most made latency worse by itself. It probably shortened the views and so exposed
+the first defect; we did not time that fix without it. It stays for its disk use, about 133 bytes per event instead of 194.
+
+Alternating 60 s runs of `a3de85b` and `656ace5` on a contended Zen 3 had a p99 of 60, 116 and 46 (steal 151, 34, 55)
+against 76, 29 and 34 (steal 316, 21, 44). On Zen 5 the host's load changed as much as the code did: one binary had
+a p50 of 15.7, and of 11.0 half an hour later.
+
+### Tried without gain
+
+Single Zen 5 runs. None of these was committed, except the first.
+
+| attempt | result |
+| --- | --- |
+| Trim proposals to their horizon (`8e19e9c`), at 30 ms with loss | 155 / 222 against 161 / 214 |
+| Fat LTO with one codegen unit | 16.0 / 47 against 17.7 / 44 at 600,000/s; the build took 6.5 minutes instead of 2.4 |
+| Reno instead of BBR | 11.0 / 29, within the range of the runs around it |
+| Prefault the clients' whole record | 7.3 / 15.9 against 7.0 / 14.6 |
+| Shorter block and read intervals | 6.8 / 20 against 7.3 / 15.9 |
+
+### The limits that remain
+
+- **Peak.** On a quiet Zen 5, the mean event waits 0.5 ms to be sent and 1.3 for a horizon, which is 0.7 old at the
+  proposal. Consensus takes 2.2, including two fsyncs of 0.5. Execution takes 1.7 and delivery 1.2. No step
+  dominates, and smaller blocks cost CPU that the bursts need.
+- **Capacity and one signature per event.** The machine is saturated. At 750,000/s an event costs 33 µs, and
+  1,000,000/s with slack for bursts needs about 22.
+- **2 ms round trip.** Six hops add 6 ms, and the user-space proxy takes 3.7 cores of the same machine.
+- **30 ms with loss.** Some client's connection is nearly always waiting for a retransmission. A leader or voter
+  that lacks its request waits too, so a view takes about 45 ms instead of 30. Not built: pushing a request to a peer
+  whose watermark has passed it.

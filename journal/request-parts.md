@@ -10,7 +10,8 @@ signature, a path of up to 129 bytes, a digest, four log entries and two attesta
 | One request with a part per shard (chosen) | One request per signature. A request with one part has the same bytes as before. |
 
 We expected to save 3.5 of 23 cores. In one pair of Zen 5 runs it was about 1, because the event loops spent the
-rest on more iterations. [peak-latency.md](peak-latency.md#third-pass) has the alternating runs.
+rest on more iterations. [peak-latency.md](peak-latency.md#third-pass) has the alternating runs, in which it
+raised the p50 by 2 to 3 ms until a defect in execution was fixed.
 
 ## Costs
 
