@@ -130,11 +130,11 @@ Most rows are within noise. The clear gains were two defects:
   log's fsync then took up to 29 ms. We blamed the merge's writes first, and pacing them did not help.
 
 The redesign from which we expected most made latency worse by itself. It probably shortened the views and so exposed
-the first defect; we did not time that fix without it. It stays for its disk use, about 133 bytes per event instead of 194.
+the first defect; we did not time that fix without it. It stays for its disk use: over the whole pass, that fell from 194 to 133 bytes per event.
 
 Alternating 60 s runs of `a3de85b` and `656ace5` on a contended Zen 3 had a p99 of 60, 116 and 46 (steal 151, 34, 55)
 against 76, 29 and 34 (steal 316, 21, 44). On Zen 5 the host's load changed as much as the code did: one binary had
-a p50 of 15.7, and of 11.0 half an hour later.
+a p50 of 15.7, and of 11.0 about 25 minutes later.
 
 ### Tried without gain
 
