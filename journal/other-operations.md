@@ -39,3 +39,9 @@ machine had a p99 of 332 ms, which was not traced.
 - 20,000 old IDs from all over the history take 33 s, about 7 ms of each node per ID. By reading, each lookup
   decompresses and hashes a whole batch. Less needs records that can be read in parts, with their Merkle nodes.
 - Idle CPU grows from 0.8% to 2.8% of a core with the state. The heap reserve, which is touched every 500 ms, is a guess.
+
+## An abort at exit
+
+A command that failed right after it created its client could end with SIGABRT instead of its exit code: 69 of 3,000
+parallel runs of `qcx balance` with an unknown shard. The SDK's thread was detached, and AWS-LC lets no thread
+start to use its generator once the process exits. Dropping the last `Client` now joins that thread, and none of 6,000 runs aborted.

@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 /// Commands between two polls, so that a busy caller does not starve the sockets.
@@ -19,12 +20,14 @@ const MAX_COMMANDS_PER_POLL: usize = 4096;
 type Command = Box<dyn FnOnce(&mut Worker) + Send>;
 pub(super) type Reply<T> = oneshot::Sender<Result<T, ClientError>>;
 
-/// Dropping the handle stops the thread.
+/// Dropping the handle stops and joins the thread. AWS-LC aborts the process if a thread begins its
+/// first handshake while the process exits.
 pub(super) struct WorkerHandle {
     commands: Sender<Command>,
     waker: Arc<mio::Waker>,
     /// Set by the first command after the worker last emptied the queue. Saves system calls.
     is_notified: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
 }
 
 impl WorkerHandle {
@@ -33,15 +36,21 @@ impl WorkerHandle {
         let core_index = driver.add_core(core);
         let (commands, receiver) = channel();
         let is_notified = Arc::new(AtomicBool::new(false));
-        let handle = Self { commands, waker: driver.waker(), is_notified: is_notified.clone() };
+        let mut handle = Self {
+            commands,
+            waker: driver.waker(),
+            is_notified: is_notified.clone(),
+            thread: None,
+        };
         let (submissions, reads, subscribers) = Default::default();
         let worker =
             Worker { driver, core_index, submissions, reads, subscribers, is_running: true };
-        std::thread::Builder::new().name("qcx-client".to_owned()).spawn(move || {
+        let thread = thread::Builder::new().name("qcx-client".to_owned()).spawn(move || {
             if let Err(error) = worker.run_loop(&receiver, &is_notified) {
                 tracing::error!(%error, "the client's event loop failed");
             }
         })?;
+        handle.thread = Some(thread);
         Ok(handle)
     }
 
@@ -59,6 +68,13 @@ impl WorkerHandle {
 impl Drop for WorkerHandle {
     fn drop(&mut self) {
         self.send_command(|worker| worker.is_running = false);
+        // A command can own the last clone of the client, and a thread cannot join itself.
+        if let Some(thread) =
+            self.thread.take_if(|thread| thread.thread().id() != thread::current().id())
+            && thread.join().is_err()
+        {
+            tracing::error!("the client's thread panicked");
+        }
     }
 }
 
