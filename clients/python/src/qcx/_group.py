@@ -24,6 +24,8 @@ _LOOKUP_FAILOVER_SECONDS = 0.2
 _MIN_READ_LEAD_NS = 2_000_000
 _MAX_READ_LEAD_NS = 500_000_000
 
+ShardLookup = wire.LookupOutcome | wire.LookupAccountFeed | wire.LookupMarketFeed
+
 
 class Group:
     def __init__(self, group_id: int, venue: Venue, get_topology: Callable[[], Topology]) -> None:
@@ -209,7 +211,7 @@ class Group:
             return None
         return reply.answer
 
-    async def fetch_receipts(self, lookup: wire.Lookup, is_found: Callable[[], bool]) -> int:
+    async def fetch_receipts(self, lookup: ShardLookup, is_found: Callable[[], bool]) -> int:
         """Asks the nodes in turn and publishes their receipts, until `is_found()` holds.
 
         Returns the number of operators that replied with an empty list. A slow node's call stays
