@@ -4,6 +4,7 @@
 //! counter allocates nothing. Lower ranges are delta-encoded, at 1 to 4 bytes each for usual gaps.
 
 use super::prefetch;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use triomphe::Arc;
@@ -76,7 +77,7 @@ impl NumberSet {
         let lower = Arc::make_mut(self.lower.get_or_insert_default());
         if number > highest.last {
             lower.push(std::mem::replace(highest, singleton));
-        } else {
+        } else if !lower.try_insert_in_place(number) {
             lower.insert(singleton, highest);
         }
         true
@@ -122,8 +123,8 @@ impl NumberSet {
 impl LowerRanges {
     fn contains(&self, number: u64) -> bool {
         let chunk = self.chunks.get(self.chunks.partition_point(|chunk| chunk.last < number));
-        let mut ranges = chunk.into_iter().flat_map(Chunk::iter);
-        number < self.floor || ranges.any(|range| (range.first..=range.last).contains(&number))
+        let range = chunk.and_then(|chunk| chunk.iter().find(|range| range.last >= number));
+        number < self.floor || range.is_some_and(|range| range.first <= number)
     }
 
     fn push(&mut self, range: Range) {
@@ -141,6 +142,16 @@ impl LowerRanges {
         self.chunks.insert(index, chunk);
     }
 
+    /// Succeeds if `number`, which is not contained, changes only the interior of one chunk.
+    fn try_insert_in_place(&mut self, number: u64) -> bool {
+        let index = self.chunks.partition_point(|chunk| chunk.last < number);
+        let Some(chunk) = self.chunks.get_mut(index) else { return false };
+        self.range_count -= u64::from(chunk.range_count);
+        let is_inserted = chunk.first < number && chunk.try_insert(number);
+        self.range_count += u64::from(chunk.range_count);
+        is_inserted
+    }
+
     /// Re-encodes the chunks next to `singleton`, merging it with the ranges that it touches.
     fn insert(&mut self, singleton: Range, highest: &mut Range) {
         let number = singleton.first;
@@ -150,13 +161,7 @@ impl LowerRanges {
         let mut ranges: Vec<_> = self.chunks.range(start..end).flat_map(Chunk::iter).collect();
         self.range_count -= ranges.len() as u64;
         ranges.insert(ranges.partition_point(|range| range.first < number), singleton);
-        ranges.dedup_by(|next, previous| {
-            let is_adjacent = previous.last + 1 == next.first;
-            if is_adjacent {
-                previous.last = next.last;
-            }
-            is_adjacent
-        });
+        let mut ranges = Vec::from_iter(merge_adjacent(ranges));
         if let Some(range) = ranges.pop_if(|range| range.last + 1 == highest.first) {
             highest.first = range.first;
         }
@@ -173,6 +178,13 @@ impl LowerRanges {
             }
         }
     }
+}
+
+fn merge_adjacent(ranges: impl IntoIterator<Item = Range>) -> impl Iterator<Item = Range> {
+    ranges.into_iter().coalesce(|previous, next| {
+        let merged = Range { first: previous.first, last: next.last };
+        if previous.last + 1 == next.first { Ok(merged) } else { Err((previous, next)) }
+    })
 }
 
 /// Splits in halves on overflow, which leaves room for further insertions in both.
@@ -222,29 +234,74 @@ impl Chunk {
         true
     }
 
+    /// Re-encodes only the ranges next to `number`, which is in a gap between two of them.
+    fn try_insert(&mut self, number: u64) -> bool {
+        let mut decoder = self.iter();
+        let mut before_previous = decoder;
+        let mut previous = decoder.next().expect("a chunk has a range");
+        let next = loop {
+            let before_next = decoder;
+            match decoder.next().expect("number is below the chunk's last") {
+                range if range.first > number => break range,
+                range => (before_previous, previous) = (before_next, range),
+            }
+        };
+        let size = self.size - before_previous.bytes.len() as u8;
+        let (last, range_count) = (before_previous.position, self.range_count - 2);
+        let mut chunk = Self { last, size, range_count, ..*self };
+        let ranges = [previous, Range { first: number, last: number }, next];
+        // Decoding requires room for `MAX_RANGE_BYTES` at the start of the last range.
+        let has_room = merge_adjacent(ranges).all(|range| chunk.try_push(range))
+            && usize::from(chunk.size) + decoder.bytes.len() + MAX_RANGE_BYTES <= CHUNK_BYTES + 1;
+        if has_room {
+            chunk.bytes[usize::from(chunk.size)..][..decoder.bytes.len()]
+                .copy_from_slice(decoder.bytes);
+            *self = Self { last: self.last, size: chunk.size + decoder.bytes.len() as u8, ..chunk };
+        }
+        has_room
+    }
+
     fn push_varint(&mut self, value: u128) {
         let unused = &mut self.bytes[usize::from(self.size)..];
         self.size += postcard::to_slice(&value, unused).expect("space was checked").len() as u8;
     }
 
-    fn iter(&self) -> impl Iterator<Item = Range> {
-        decode_ranges(self.first, &self.bytes[..usize::from(self.size)])
+    fn iter(&self) -> RangeDecoder<'_> {
+        RangeDecoder { position: self.first, bytes: &self.bytes[..usize::from(self.size)] }
     }
 }
 
 /// Ends at the first malformed range.
-fn decode_ranges(mut position: u64, mut bytes: &[u8]) -> impl Iterator<Item = Range> {
-    std::iter::from_fn(move || {
-        let (tag, mut length): (u128, u64);
-        (tag, bytes) = postcard::take_from_bytes(bytes).ok()?;
-        length = 0;
-        if tag & 1 == 1 {
-            (length, bytes) = postcard::take_from_bytes(bytes).ok()?;
-        }
-        let first = position.checked_add(u64::try_from(tag >> 1).ok()?)?;
-        position = first.checked_add(length)?;
-        Some(Range { first, last: position })
-    })
+#[derive(Clone, Copy)]
+struct RangeDecoder<'a> {
+    /// The end of the preceding range.
+    position: u64,
+    bytes: &'a [u8],
+}
+
+impl RangeDecoder<'_> {
+    #[inline]
+    fn take_varint(&mut self) -> Option<u128> {
+        let value;
+        (value, self.bytes) = match self.bytes {
+            &[byte @ ..0x80, ref remainder @ ..] => (byte.into(), remainder),
+            bytes => postcard::take_from_bytes(bytes).ok()?,
+        };
+        Some(value)
+    }
+}
+
+impl Iterator for RangeDecoder<'_> {
+    type Item = Range;
+
+    #[inline]
+    fn next(&mut self) -> Option<Range> {
+        let tag = self.take_varint()?;
+        let length = if tag & 1 == 1 { u64::try_from(self.take_varint()?).ok()? } else { 0 };
+        let first = self.position.checked_add(u64::try_from(tag >> 1).ok()?)?;
+        self.position = first.checked_add(length)?;
+        Some(Range { first, last: self.position })
+    }
 }
 
 impl From<Chunk> for (u64, Vec<u8>) {
@@ -257,7 +314,7 @@ impl TryFrom<(u64, Vec<u8>)> for Chunk {
     type Error = &'static str;
 
     fn try_from((first, bytes): (u64, Vec<u8>)) -> Result<Self, Self::Error> {
-        let mut ranges = decode_ranges(first, &bytes);
+        let mut ranges = RangeDecoder { position: first, bytes: &bytes };
         let mut chunk = Self::new(ranges.next().ok_or("number chunk is empty")?);
         let is_canonical = ranges.all(|range| range.first > chunk.last && chunk.try_push(range))
             && chunk.first == first
