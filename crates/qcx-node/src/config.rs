@@ -5,6 +5,7 @@ use qcx_config::ConfigError;
 use qcx_protocol::GroupId;
 use qcx_replica::ReplicaConfig;
 use qcx_replica::frontend::FrontendConfig;
+use qcx_transport::IdlePoller;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -49,7 +50,7 @@ pub enum LogFormat {
 }
 
 /// An absent count is derived from `core_count`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadConfig {
     /// This node's share of the machine. The default is every core that the process may use.
@@ -57,6 +58,16 @@ pub struct ThreadConfig {
     pub frontend_count: Option<NonZeroU16>,
     /// CPUs that no other node uses. The busiest threads are pinned to one each.
     pub cpus: Vec<usize>,
+    /// How long `cpus` poll instead of halting after a request arrives. 0 saves that CPU time, but
+    /// can double the latency in a virtual machine; see journal/thread-placement.md.
+    pub idle_poll_ms: u16,
+}
+
+impl Default for ThreadConfig {
+    fn default() -> Self {
+        let idle_poll_ms = IdlePoller::DEFAULT_DURATION.as_millis() as u16;
+        Self { core_count: None, frontend_count: None, cpus: Vec::new(), idle_poll_ms }
+    }
 }
 
 impl ThreadConfig {

@@ -69,7 +69,7 @@ impl Node {
 
         let (groups, frontend_count) =
             (identity.groups.clone(), config.threads.get_frontend_count());
-        let mut shared = Shared::new(config, identity, frontend_count);
+        let mut shared = Shared::new(config, identity, frontend_count)?;
         let capacity = ClientCapacity::reserve_descriptors(&shared)?;
         let frontend_inboxes: Vec<_> =
             (0..frontend_count).map(|_| shared.add_frontend()).collect::<io::Result<_>>()?;

@@ -20,17 +20,19 @@ use qcx_replica::frontend::FrontendStatus;
 use qcx_replica::history::HistoryInput;
 use qcx_replica::log_writer::LogInput;
 use qcx_replica::verification::VerificationInput;
-use qcx_transport::Clock;
+use qcx_transport::{Clock, IdlePoller};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 pub(crate) struct Shared {
     pub config: NodeConfig,
     pub identity: NodeIdentity,
     pub clock: Clock,
     pub lifecycle: Arc<Lifecycle>,
+    pub idle_poller: IdlePoller,
     pub intake: Intake,
     pub metrics: Metrics,
     pub client_metrics: ClientMetrics,
@@ -74,21 +76,28 @@ pub(crate) struct FrontendHandle {
 
 impl Shared {
     /// The caller then adds each group and each frontend.
-    pub fn new(config: NodeConfig, identity: NodeIdentity, frontend_count: usize) -> Self {
+    pub fn new(
+        config: NodeConfig,
+        identity: NodeIdentity,
+        frontend_count: usize,
+    ) -> io::Result<Self> {
+        let (clock, poll_duration) =
+            (Clock::start(), Duration::from_millis(config.threads.idle_poll_ms.into()));
         let metrics = Metrics::default();
         let placement =
             ThreadPlacement::new(&config.threads.cpus, &identity.groups, frontend_count);
-        Self {
+        Ok(Self {
+            idle_poller: IdlePoller::start(&config.threads.cpus, poll_duration, clock)?,
             intake: Intake::new(frontend_count, identity.groups.len()),
             client_metrics: metrics.register_clients(),
             config,
             identity,
-            clock: Clock::start(),
+            clock,
             lifecycle: Arc::new(Lifecycle::new(placement)),
             metrics,
             groups: Vec::new(),
             frontends: Vec::new(),
-        }
+        })
     }
 
     pub fn add_group(&mut self, group: GroupId) -> io::Result<GroupInboxes> {

@@ -25,7 +25,7 @@ pub enum SchedulingClass {
 }
 
 impl SchedulingClass {
-    /// Keeps the nice level, and any other policy than the default that the thread has inherited.
+    /// Keeps the nice level. Only `Idle` replaces an inherited policy other than the default.
     #[expect(unsafe_code)]
     pub fn apply_to_current_thread(self) -> io::Result<()> {
         let check_result = |result| nix::errno::Errno::result(result).map(drop);
@@ -36,7 +36,7 @@ impl SchedulingClass {
         check_result(unsafe {
             libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0)
         })?;
-        if attributes.sched_policy != libc::SCHED_OTHER.cast_unsigned() {
+        if self != Self::Idle && attributes.sched_policy != libc::SCHED_OTHER.cast_unsigned() {
             return Ok(());
         }
         let (policy, slice_us) = match self {

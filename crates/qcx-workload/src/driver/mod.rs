@@ -15,7 +15,7 @@ use crate::{AccountKeys, Workload};
 use foldhash::HashMap;
 use qcx_client::{Clock, VerificationCache};
 use qcx_protocol::*;
-use qcx_transport::{SchedulingClass, pin_current_thread};
+use qcx_transport::{IdlePoller, SchedulingClass, pin_current_thread};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use worker::Worker;
@@ -137,6 +137,7 @@ impl<'a> RunContext<'a> {
             unfinished_thread_count: workers.len().into(),
             ..PhaseState::default()
         };
+        let idle_poller = IdlePoller::start(&self.options.cpus, 2 * PROGRESS_INTERVAL, self.clock)?;
         std::thread::scope(|scope| {
             let threads = workers
                 .iter_mut()
@@ -154,6 +155,7 @@ impl<'a> RunContext<'a> {
                 .inspect_err(|_| state.is_cancelled.store(true, Relaxed))?;
             let mut is_phase_finished = false;
             while !is_phase_finished {
+                idle_poller.record_activity();
                 std::thread::sleep(PROGRESS_INTERVAL);
                 is_phase_finished = threads.iter().any(|thread| thread.is_finished());
                 let completed_count = state.completed_count.load(Relaxed);
