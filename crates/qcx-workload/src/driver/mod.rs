@@ -23,6 +23,8 @@ use worker::Worker;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// Time for the threads to start before the first scheduled row.
 const START_DELAY: Duration = Duration::from_millis(20);
+/// The preload runs at saturation and uses up each process's heap reserve, which takes time to refill.
+const START_DELAY_PER_PRELOAD_ROW: Duration = Duration::from_nanos(500);
 
 /// What all threads of a run share.
 struct RunContext<'a> {
@@ -111,7 +113,10 @@ impl<'a> RunContext<'a> {
     fn choose_start_time(&self, phase: Phase) -> Result<Timestamp, LoadError> {
         let now = self.clock.now();
         match (phase, self.options.share) {
-            (Phase::Timed, None) => Ok(now + START_DELAY),
+            (Phase::Timed, None) => {
+                let preload_row_count = self.workload.count_preload_rows() as u32;
+                Ok(now + START_DELAY + START_DELAY_PER_PRELOAD_ROW * preload_row_count)
+            }
             (Phase::Timed, Some(share)) if share.start_at >= now => Ok(share.start_at),
             (Phase::Timed, Some(share)) => Err(LoadError::LateStart(now - share.start_at)),
             _ => Ok(now),
