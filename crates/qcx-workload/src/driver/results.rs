@@ -71,7 +71,12 @@ impl Worker<'_> {
                 };
                 return Err(LoadError::Setup { account, shard, cause });
             }
-            (PendingSubmission::Row(PendingRow { mut sample, scheduled_at, .. }), result) => {
+            (
+                PendingSubmission::Row(PendingRow {
+                    mut sample, scheduled_at, submitted_at, ..
+                }),
+                result,
+            ) => {
                 match result {
                     Ok(execution) => {
                         sample.receipt_latency_us = to_latency_us(now - scheduled_at);
@@ -79,6 +84,13 @@ impl Worker<'_> {
                             to_latency_us(now - execution.sent_at.unwrap_or(scheduled_at));
                         sample.is_rejected = matches!(execution.outcome(), Outcome::Rejected(_));
                         sample.is_resubmission = execution.is_resubmission;
+                        // The SDK's congestion window outlasts the refusal that reduced it.
+                        if execution
+                            .sent_at
+                            .is_some_and(|time| self.was_send_delayed(submitted_at, time))
+                        {
+                            self.record_delay(sample.row_index);
+                        }
                     }
                     Err(failure) => self.count_failure(&failure),
                 }
@@ -94,23 +106,29 @@ impl Worker<'_> {
     }
 
     pub fn complete_row(&mut self, sample: EventSample) {
-        let row = &self.context.workload.rows[sample.row_index as usize];
-        let (shard, account) = self.get_row_origin(sample.row_index);
         let now = self.last_completion_at;
-        let state = self.get_origin_mut((shard, account));
+        let state = self.get_origin_mut(self.get_row_origin(sample.row_index));
         state.last_progress_at = now;
         let was_delayed = state.was_refused;
         state.pending_row_count -= 1;
         if state.pending_row_count == 0 {
             state.was_refused = false;
         }
-        if was_delayed && self.context.options.is_recording {
-            self.result.log.record_delay(shard, (account, Authorizer::Account, row.number));
+        if was_delayed {
+            self.record_delay(sample.row_index);
         }
-        if !row.is_preload() {
+        if !self.context.workload.rows[sample.row_index as usize].is_preload() {
             self.result.samples.push(sample);
         }
         self.unreported_count += 1;
+    }
+
+    fn record_delay(&mut self, row_index: u32) {
+        if self.context.options.is_recording {
+            let (shard, account) = self.get_row_origin(row_index);
+            let number = self.context.workload.rows[row_index as usize].number;
+            self.result.log.record_delay(shard, (account, Authorizer::Account, number));
+        }
     }
 
     fn on_refused(&mut self, id: (CoreIndex, SubmissionId), operator: OperatorId) {

@@ -10,6 +10,7 @@ use qcx_protocol::query::{AccountQuery, Query};
 use qcx_reference::SendInterval;
 use qcx_reference::log::ClientId;
 use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeMap;
 
 /// The longest wait of the event loop, which bounds the delay at the end of a phase.
 const MAX_WAIT: Duration = Duration::from_millis(10);
@@ -56,6 +57,7 @@ impl OriginState {
 pub struct PendingRow {
     pub sample: EventSample,
     pub scheduled_at: Timestamp,
+    pub submitted_at: Timestamp,
     pub refusers: OperatorSet,
 }
 
@@ -71,7 +73,8 @@ pub struct Worker<'a> {
     pub driver: Driver,
     topology_watcher: Option<FileWatcher>,
     pub origins: HashMap<OriginId, OriginState>,
-    pub submissions: HashMap<(CoreIndex, SubmissionId), PendingSubmission>,
+    /// IDs are consecutive, so a tree has fewer cache misses than a hash table.
+    pub submissions: BTreeMap<(CoreIndex, SubmissionId), PendingSubmission>,
     /// The start time of each pending read.
     pub reads: HashMap<(CoreIndex, ReadId), Timestamp>,
     /// The latest feed index and sequence numbers that reads have shown.
@@ -79,6 +82,8 @@ pub struct Worker<'a> {
     pub sequences: HashMap<ShardId, Sequence>,
     /// The rows submitted since the last flush, and whether the SDK sends each without delay.
     unflushed_rows: Vec<(u32, bool)>,
+    /// When each flush of recorded rows ended.
+    flush_end_times: Vec<Timestamp>,
     /// Completed tasks that `PhaseState::completed_count` does not include yet.
     pub unreported_count: u64,
     pub last_completion_at: Timestamp,
@@ -100,11 +105,12 @@ impl<'a> Worker<'a> {
             driver: Driver::with_clock(context.clock)?,
             topology_watcher: context.options.topology_file.clone().map(FileWatcher::new),
             origins: HashMap::default(),
-            submissions: HashMap::default(),
+            submissions: BTreeMap::new(),
             reads: HashMap::default(),
             feed_ends: HashMap::default(),
             sequences: HashMap::default(),
             unflushed_rows: Vec::new(),
+            flush_end_times: Vec::new(),
             unreported_count: 0,
             last_completion_at: Timestamp::ZERO,
             last_error: None,
@@ -170,7 +176,6 @@ impl<'a> Worker<'a> {
             return self.run_event_loop(phase, state, &mut *source);
         }
         self.result.refusal_counts.clear();
-        self.submissions.shrink_to_fit();
         let (initial_counts, initial_cpu_time) = (self.count_signed(), measure_thread_cpu_time());
         let outcome = self.run_event_loop(phase, state, &mut *source);
         let counts = self.count_signed();
@@ -286,7 +291,8 @@ impl<'a> Worker<'a> {
             self.count_refusal("TargetNotSent");
             return self.complete_row(EventSample { is_refused: true, ..sample });
         }
-        let pending = PendingRow { sample, scheduled_at, refusers: OperatorSet::EMPTY };
+        let pending =
+            PendingRow { sample, scheduled_at, submitted_at: now, refusers: OperatorSet::EMPTY };
         let (is_chained, can_overtake) = (!is_repeated, !self.context.options.is_ordered);
         let options = SubmitOptions { is_chained, can_overtake, ..SubmitOptions::default() };
         match self.driver.core_mut(client).submit_event(origin, event, options) {
@@ -318,7 +324,14 @@ impl<'a> Worker<'a> {
                 SendInterval { started_at, completed_at: is_sent.then_some(completed_at) };
             self.result.log.record_send(interval, shard, account, &row.to_event());
         }
+        self.flush_end_times.extend(self.unflushed_rows.first().map(|_| completed_at));
         self.unflushed_rows.clear();
+    }
+
+    /// Whether `sent_at` is after the end of the first flush since `submitted_at`.
+    pub fn was_send_delayed(&self, submitted_at: Timestamp, sent_at: Timestamp) -> bool {
+        let index = self.flush_end_times.partition_point(|&time| time <= submitted_at);
+        self.flush_end_times.get(index).is_some_and(|&time| time < sent_at)
     }
 
     /// Records an event that is not a row. It is exempt from the fair-order check.
