@@ -1,7 +1,7 @@
 //! The deterministic state machine of a group: blocks in, headers and leaves out.
 
 use super::partition::{
-    BoxedEngine, PartitionOutput, Scratch, ShardWork, get_executable_parts, split_shards,
+    BoxedEngine, PartitionOutput, Scratch, ShardRouter, ShardWork, split_shards,
 };
 use super::replay::replay_blocks;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
@@ -32,8 +32,7 @@ pub struct GroupState {
     engine_epoch: Epoch,
     /// In shard order.
     engines: Vec<BoxedEngine>,
-    /// For each shard of the venue, its index in `engines`.
-    engine_indices: Vec<Option<usize>>,
+    router: ShardRouter,
     /// One for each engine.
     work: Vec<ShardWork>,
     scratches: Vec<Scratch>,
@@ -45,15 +44,14 @@ impl GroupState {
     /// Creates the genesis state. `genesis` must have passed `Genesis::validate`.
     pub fn new(genesis: &Genesis, group: GroupId) -> Self {
         let (venue, shards) = (Venue::new(genesis), genesis.list_shards(group));
-        let venue_shards = (0..genesis.shard_groups.len() as u16).map(ShardId);
         Self {
             cluster_id: genesis.compute_cluster_id(),
             group,
             header: None,
             engine_epoch: 0,
             engines: shards.iter().map(|&shard| ShardEngine::new(&venue, shard).into()).collect(),
-            engine_indices: venue_shards.map(|shard| shards.binary_search(&shard).ok()).collect(),
-            work: vec![ShardWork::default(); shards.len()],
+            router: ShardRouter::new(genesis, &shards),
+            work: Vec::new(),
             scratches: Vec::new(),
             workers: Workers::default(),
             min_events_per_thread: 1,
@@ -87,7 +85,7 @@ impl GroupState {
     ) -> ExecutedBatch {
         let epoch = self.set_committees(committees);
         complete_verdicts(self.cluster_id, &block.requests, &self.workers);
-        let event_count = self.distribute_requests(&block.requests);
+        let event_count = self.router.distribute_requests(&block.requests, &mut self.work);
         let PartitionOutput { leaves, leaf_hashes, recipients, market_leaves, key_changes } =
             self.execute_partitions(block, event_count, time);
         let tree = MerkleTree::new(leaf_hashes);
@@ -116,7 +114,8 @@ impl GroupState {
         stored_header: Header,
     ) -> u64 {
         self.set_committees(committees);
-        let event_count = replay_blocks(self.cluster_id, &mut self.engines, blocks, &self.workers);
+        let event_count =
+            replay_blocks(self.cluster_id, &self.router, &mut self.engines, blocks, &self.workers);
         self.header =
             Some(Header { state_root: compute_state_root(&self.engines), ..stored_header });
         event_count
@@ -153,25 +152,6 @@ impl GroupState {
             output
         });
         outputs.reduce(PartitionOutput::append_output).unwrap_or_default()
-    }
-
-    /// Fills `work` and returns the number of events. A request with an invalid signature, or for
-    /// a shard of another group, has no effect.
-    fn distribute_requests(&mut self, requests: &[SignedRequest]) -> usize {
-        for work in &mut self.work {
-            work.part_indices.clear();
-            work.event_count = 0;
-        }
-        for (request, request_index) in requests.iter().zip(0..) {
-            for (part, part_index) in get_executable_parts(request).iter().zip(0..) {
-                if let Some(engine_index) = self.find_engine_index(part.shard) {
-                    let work = &mut self.work[engine_index];
-                    work.part_indices.push((request_index, part_index));
-                    work.event_count += part.events.len();
-                }
-            }
-        }
-        self.work.iter().map(|work| work.event_count).sum()
     }
 
     /// # Panics
@@ -218,11 +198,7 @@ impl GroupState {
     }
 
     pub fn find_engine(&self, shard: ShardId) -> Option<&ShardEngine> {
-        self.find_engine_index(shard).map(|index| &*self.engines[index])
-    }
-
-    fn find_engine_index(&self, shard: ShardId) -> Option<usize> {
-        *self.engine_indices.get(usize::from(shard.0))?
+        self.router.find_engine_index(shard).map(|index| &*self.engines[index])
     }
 
     /// Returns the earliest consensus time at which a shard changes without a request.

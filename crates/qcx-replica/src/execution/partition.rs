@@ -7,7 +7,8 @@ use crate::frontend::KeyChange;
 use bytes::Bytes;
 use qcx_engine::{LeafBuffer, Recipients, ShardEngine, StateHasher};
 use qcx_protocol::merkle::hash_leaf;
-use qcx_protocol::{Digest, PublicKey, RequestPart, ShardId, SignedRequest, Timestamp};
+use qcx_protocol::{Digest, Genesis, PublicKey, RequestPart, ShardId, SignedRequest, Timestamp};
+use std::sync::Arc;
 
 /// Scratch buffers are freed after a block whose leaves exceed this size.
 const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
@@ -16,16 +17,61 @@ const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
 pub type BoxedEngine = Box<ShardEngine>;
 
 /// Returns no part unless the request's signature is known to be valid.
-pub fn get_executable_parts(request: &SignedRequest) -> &[RequestPart] {
+fn get_executable_parts(request: &SignedRequest) -> &[RequestPart] {
     if request.verdict() == Some(true) { request.parts() } else { &[] }
 }
 
 /// A shard's part of the current block.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct ShardWork {
     /// Indices into the block's requests, and into their parts.
     pub part_indices: Vec<(usize, usize)>,
     pub event_count: usize,
+}
+
+/// Assigns the parts of requests to a group's engines. Cloning is cheap.
+#[derive(Clone)]
+pub struct ShardRouter {
+    /// For each shard of the venue, the index of its engine.
+    engine_indices: Arc<[Option<usize>]>,
+    engine_count: usize,
+}
+
+impl ShardRouter {
+    /// `shards` are those of the group, in order.
+    pub fn new(genesis: &Genesis, shards: &[ShardId]) -> Self {
+        let venue_shards = (0..genesis.shard_groups.len() as u16).map(ShardId);
+        let engine_indices = venue_shards.map(|shard| shards.binary_search(&shard).ok()).collect();
+        Self { engine_indices, engine_count: shards.len() }
+    }
+
+    pub fn find_engine_index(&self, shard: ShardId) -> Option<usize> {
+        *self.engine_indices.get(usize::from(shard.0))?
+    }
+
+    /// Fills `work` and returns the number of events. A request with an invalid signature, or for
+    /// a shard of another group, has no effect.
+    pub fn distribute_requests(
+        &self,
+        requests: &[SignedRequest],
+        work: &mut Vec<ShardWork>,
+    ) -> usize {
+        work.resize_with(self.engine_count, ShardWork::default);
+        for work in work.iter_mut() {
+            work.part_indices.clear();
+            work.event_count = 0;
+        }
+        for (request, request_index) in requests.iter().zip(0..) {
+            for (part, part_index) in get_executable_parts(request).iter().zip(0..) {
+                if let Some(engine_index) = self.find_engine_index(part.shard) {
+                    let work = &mut work[engine_index];
+                    work.part_indices.push((request_index, part_index));
+                    work.event_count += part.events.len();
+                }
+            }
+        }
+        work.iter().map(|work| work.event_count).sum()
+    }
 }
 
 /// Buffers that one partition reuses between blocks.

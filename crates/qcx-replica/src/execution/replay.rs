@@ -3,14 +3,14 @@
 //! Their headers and leaves are stored, so only the engines' state is computed. Each shard executes
 //! a whole run of blocks by itself, and the state root is compared at the end of the run.
 
-use super::partition::{BoxedEngine, get_executable_parts};
+use super::partition::{BoxedEngine, ShardRouter, ShardWork};
 use crate::checkpoints::Snapshot;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::verification::complete_verdicts;
 use crate::workers::Workers;
 use qcx_engine::{LeafBuffer, StateHasher};
 use qcx_protocol::header::Header;
-use qcx_protocol::{Digest, Height, ShardId, Timestamp};
+use qcx_protocol::{Digest, Height, Timestamp};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -58,66 +58,51 @@ impl Replay {
     }
 }
 
-/// A shard, the index of a request in its block, and the index of a part in that request.
-type Route = (ShardId, u32, u16);
-
 struct RoutedBlock {
     block: Arc<CertifiedBlock>,
     time: Timestamp,
-    /// The parts of the validly signed requests, sorted.
-    routes: Vec<Route>,
+    /// One for each engine.
+    work: Vec<ShardWork>,
     event_count: u64,
-}
-
-impl RoutedBlock {
-    fn new(cluster_id: Digest, block: Arc<CertifiedBlock>, time: Timestamp) -> Self {
-        // A block that was committed from the write-ahead log has no verdicts.
-        complete_verdicts(cluster_id, &block.requests, &Workers::default());
-        let (mut routes, mut event_count) = (Vec::with_capacity(block.requests.len()), 0);
-        for (request, request_index) in block.requests.iter().zip(0..) {
-            for (part, part_index) in get_executable_parts(request).iter().zip(0..) {
-                routes.push((part.shard, request_index, part_index));
-                event_count += part.events.len() as u64;
-            }
-        }
-        routes.sort_by_key(|route| route.0);
-        Self { block, time, routes, event_count }
-    }
-
-    fn get_routes(&self, shard: ShardId) -> &[Route] {
-        let routes = &self.routes[self.routes.partition_point(|route| route.0 < shard)..];
-        &routes[..routes.partition_point(|route| route.0 == shard)]
-    }
 }
 
 /// Applies `blocks` to `engines`, which are in shard order, and returns the number of events.
 pub fn replay_blocks(
     cluster_id: Digest,
+    router: &ShardRouter,
     engines: &mut Vec<BoxedEngine>,
     blocks: &[CommittedBlock],
     workers: &Workers,
 ) -> u64 {
     let jobs = blocks.iter().map(|block| {
-        let (certified, time) = (block.certified.clone(), block.time);
-        move || RoutedBlock::new(cluster_id, certified, time)
+        let (block, time, router) = (block.certified.clone(), block.time, router.clone());
+        move || {
+            // A block that was committed from the write-ahead log has no verdicts.
+            complete_verdicts(cluster_id, &block.requests, &Workers::default());
+            let mut work = Vec::new();
+            let event_count = router.distribute_requests(&block.requests, &mut work) as u64;
+            RoutedBlock { block, time, work, event_count }
+        }
     });
     let blocks: Arc<[RoutedBlock]> = workers.run_jobs(jobs.collect()).into();
-    let jobs = engines.drain(..).map(|engine| {
-        let (blocks, shard) = (blocks.clone(), engine.shard());
-        let request_count = blocks.iter().map(|block| block.get_routes(shard).len()).sum();
-        (request_count, move || replay_shard(engine, &blocks))
+    let jobs = engines.drain(..).enumerate().map(|(index, engine)| {
+        let blocks = blocks.clone();
+        let event_count = blocks.iter().map(|block| block.work[index].event_count).sum();
+        (event_count, move || replay_shard(engine, index, &blocks))
     });
     *engines = workers.run_weighted_jobs(jobs.collect());
     blocks.iter().map(|block| block.event_count).sum()
 }
 
-fn replay_shard(mut engine: BoxedEngine, blocks: &[RoutedBlock]) -> BoxedEngine {
+fn replay_shard(
+    mut engine: BoxedEngine,
+    engine_index: usize,
+    blocks: &[RoutedBlock],
+) -> BoxedEngine {
     let mut leaves = LeafBuffer::default();
-    for routed @ RoutedBlock { block, time, .. } in blocks {
-        let routes = routed.get_routes(engine.shard()).iter();
-        let requests = routes.map(|&(_, request, part)| {
-            (0, &block.requests[request as usize].parts()[usize::from(part)])
-        });
+    for RoutedBlock { block, time, work, .. } in blocks {
+        let indices = work[engine_index].part_indices.iter();
+        let requests = indices.map(|&(request, part)| (0, &block.requests[request].parts()[part]));
         qcx_engine::execute_requests(std::slice::from_mut(&mut engine), requests, *time);
         // The leaves are discarded, but their number advances the feed indexes.
         engine.finish_batch(*time, &mut leaves);
