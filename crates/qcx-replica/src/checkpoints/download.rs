@@ -6,7 +6,7 @@
 use super::Manifest;
 use crate::transfer::MAX_QUEUED_REQUESTS;
 use bytes::Bytes;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ struct PeerWindow {
     /// The timeout of each outstanding request, by chunk index.
     deadlines: BTreeMap<u32, Timestamp>,
     backoff_until: Timestamp,
+    /// Whether its latest answer lacked the chunk.
+    has_failed: bool,
 }
 
 pub struct Download {
@@ -51,8 +53,10 @@ impl Download {
         self.missing_indexes.is_empty()
     }
 
-    pub fn is_expired(&self, now: Timestamp) -> bool {
+    /// After two peers have failed, the third could be a liar that prolongs the download.
+    pub fn has_failed(&self, now: Timestamp) -> bool {
         now >= self.expires_at
+            || self.windows.iter().filter(|window| window.has_failed).count() >= WEAK_QUORUM
     }
 
     /// Returns false if `bytes` is neither the chunk nor empty.
@@ -68,7 +72,8 @@ impl Download {
         if !self.missing_indexes.contains(&index) {
             return true;
         }
-        if !self.manifest.verify_chunk(index as usize, &bytes) {
+        window.has_failed = !self.manifest.verify_chunk(index as usize, &bytes);
+        if window.has_failed {
             window.backoff_until = now + FAILURE_BACKOFF;
             return bytes.is_empty();
         }
@@ -80,7 +85,7 @@ impl Download {
 
     /// Returns the chunks to request from `peer` now.
     pub fn select_chunks(&mut self, peer: OperatorId, now: Timestamp) -> Vec<u32> {
-        let PeerWindow { deadlines, backoff_until } = &mut self.windows[peer.index()];
+        let PeerWindow { deadlines, backoff_until, .. } = &mut self.windows[peer.index()];
         deadlines.retain(|_, deadline| *deadline > now);
         let free_count = if now < *backoff_until { 0 } else { WINDOW_SIZE - deadlines.len() };
         let indexes: Vec<u32> = (self.missing_indexes.range(self.next_index..))

@@ -17,6 +17,10 @@ use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// Downloads that are slow or keep failing must not suspend the fetching of blocks for longer.
+const MAX_FETCH_SUSPENSION: Duration = Duration::from_secs(4);
 
 #[derive(PartialEq)]
 enum PeerRequest {
@@ -39,7 +43,7 @@ pub struct CheckpointStage {
     committed_height: Height,
     discovery: Discovery,
     download: Option<Download>,
-    download_count: u64,
+    first_download_at: Option<Timestamp>,
     /// The last value of `OrderingInput::SetDownloading`.
     is_download_reported: bool,
     peer_requests: RequestQueues<PeerRequest>,
@@ -70,7 +74,7 @@ impl CheckpointStage {
             published,
             discovery: Discovery::default(),
             download: None,
-            download_count: 0,
+            first_download_at: None,
             is_download_reported: false,
             peer_requests: RequestQueues::new(config.serve_bytes_per_second),
             status: CheckpointStatus::default(),
@@ -94,7 +98,7 @@ impl CheckpointStage {
                 if let Some(manifest) = self.discovery.take_manifest(self.committed_height) {
                     tracing::info!(manifest.height, "downloading a checkpoint");
                     self.download = Some(Download::new(manifest, now));
-                    self.download_count += 1;
+                    self.first_download_at.get_or_insert(now);
                 }
             }
             CheckpointMessage::Chunk { height, index, bytes } => {
@@ -153,7 +157,7 @@ impl CheckpointStage {
         if let Some(download) = self.download.take_if(|download| download.is_complete()) {
             self.install_checkpoint(download, outbox)?;
         }
-        self.download.take_if(|download| download.is_expired(now));
+        self.download.take_if(|download| download.has_failed(now));
         let Some(download) = &mut self.download else { return Ok(None) };
         let (group, height) = (self.context.group, download.manifest.height);
         for peer in self.context.operator.peers() {
@@ -237,8 +241,8 @@ impl CheckpointStage {
             self.serve_peers(now, outbox),
             self.report_status(now, outbox),
         ];
-        // Downloads that keep failing must not suspend the fetching of blocks.
-        let is_active = self.download.is_some() && self.download_count == 1;
+        let is_active = self.download.is_some()
+            && self.first_download_at.is_some_and(|time| now < time + MAX_FETCH_SUSPENSION);
         if std::mem::replace(&mut self.is_download_reported, is_active) != is_active {
             let input = ReplicaInput::Ordering(OrderingInput::SetDownloading(is_active));
             outbox.push(Effect::Deliver(self.context.group, input));

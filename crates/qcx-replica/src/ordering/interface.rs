@@ -40,7 +40,7 @@ pub enum OrderingInput {
     },
     /// From history, in answer to `HistoryInput::ReadChain` by this replica. Empty if absent.
     LocalChain(Vec<Arc<CertifiedBlock>>),
-    /// From checkpoints: whether the first download since the start is in progress.
+    /// From checkpoints: whether a download is in progress, until a few seconds after the first.
     SetDownloading(bool),
     /// From checkpoints: a verified checkpoint is durable locally, and execution has been sent its
     /// part. Ignored unless it is above the height delivered to execution.

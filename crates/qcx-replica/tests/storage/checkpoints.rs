@@ -1,5 +1,6 @@
 use crate::chain::{CONTEXTS, Chain, create_order};
 use crate::driver::{Driver, TICK};
+use bytes::Bytes;
 use qcx_protocol::event::Side;
 use qcx_protocol::{Height, OperatorId};
 use qcx_replica::checkpoints::*;
@@ -207,4 +208,44 @@ fn a_download_survives_message_loss_and_the_removal_of_its_checkpoint() {
         }
     });
     assert_installed(&disk, &inputs, 2);
+}
+
+/// Peer 1 offers the checkpoint at height 3 and sends a chunk only in answer to every 12th request,
+/// which is about every 2 s. `filter_honest_chunk` is like the filter of `run_fetch`.
+fn run_slow_fetch(
+    filter_honest_chunk: fn(&mut Checkpoints, &mut Bytes) -> bool,
+) -> Vec<ReplicaInput> {
+    let mut request_count = 0;
+    run_fetch(&MemoryDisk::new(), [3; 3], 5500, |peer, server, message| match message {
+        CheckpointMessage::Chunk { .. } if peer == 1 => {
+            request_count += 1;
+            request_count % 12 == 0
+        }
+        CheckpointMessage::Chunk { height: 3, bytes, .. } => filter_honest_chunk(server, bytes),
+        _ => true,
+    })
+}
+
+#[test]
+fn a_download_is_replaced_once_two_peers_lack_its_checkpoint() {
+    let inputs = run_slow_fetch(|server, bytes| {
+        server.send_input(CheckpointInput::Store(SNAPSHOTS[3].clone()));
+        server.send_input(CheckpointInput::Archived { height: 4 });
+        bytes.clear();
+        true
+    });
+    let last_input = inputs.last();
+    assert!(
+        matches!(last_input, Some(ReplicaInput::Ordering(OrderingInput::Install(state))) if state.height == 4),
+        "{last_input:?}"
+    );
+}
+
+#[test]
+fn a_slow_download_does_not_suspend_the_fetching_of_blocks() {
+    let inputs = run_slow_fetch(|_, _| false);
+    assert!(
+        matches!(inputs[..], [_, ReplicaInput::Ordering(OrderingInput::SetDownloading(false))]),
+        "{inputs:?}"
+    );
 }
