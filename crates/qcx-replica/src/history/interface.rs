@@ -61,6 +61,8 @@ pub struct HistoryConfig {
     pub segment_bytes: u64,
     /// Index entries are written in runs of this many. An event has about two.
     pub memtable_entry_count: usize,
+    /// Limits the batches that are cached while lookups are queued. A node divides it among its groups.
+    pub lookup_cache_bytes: usize,
     /// The replica refuses requests while the disk has less space available.
     pub min_free_bytes: u64,
     /// Limits the old blocks that one peer receives while it catches up.
@@ -74,6 +76,7 @@ impl Default for HistoryConfig {
         Self {
             segment_bytes: 256 << 20,
             memtable_entry_count: 1 << 18,
+            lookup_cache_bytes: 384 << 20,
             min_free_bytes: 1 << 30,
             chain_bytes_per_second: convert_mebibytes(400),
             backfill_bytes_per_second: convert_mebibytes(48),

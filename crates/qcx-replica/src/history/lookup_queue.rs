@@ -89,7 +89,7 @@ impl LookupQueue {
         let (mut cost, mut blocked_count) = (0, 0);
         while cost < MAX_COST_PER_POLL {
             let active_count = self.schedule.len().min(MAX_ACTIVE_CONNECTION_COUNT);
-            store.cache.is_busy = active_count > 0;
+            store.cache.set_connection_count(active_count);
             let connection = self.schedule.pop_front()?;
             let lookup = &mut self.queues.get_mut(&connection).expect("it is scheduled").lookups[0];
             let (call, search) = (lookup.call, &mut lookup.search);

@@ -3,10 +3,12 @@
 mod backfill;
 mod batch;
 mod header_chain;
+mod index_maintenance;
 mod interface;
 mod keys;
 mod lookup;
 mod lookup_queue;
+mod peer_server;
 pub(crate) mod read_ahead;
 mod replay_reader;
 mod results_cache;

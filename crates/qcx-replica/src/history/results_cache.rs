@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// The limits are exceeded only by a single larger batch.
 const MAX_IDLE_BYTES: usize = 16 << 20;
-/// After an outage, all clients ask for the same few seconds of history.
-const MAX_BUSY_BYTES: usize = 384 << 20;
+/// After an outage, all clients ask for the same few seconds of history. One connection reads each
+/// batch once, so it adds only its share of `max_bytes`.
+const CONNECTIONS_PER_FULL_CACHE: usize = 32;
 const BATCH_OVERHEAD_BYTES: usize = 32 << 10;
 /// The handle of a leaf, its two nodes of the tree and its entry in `owners`.
 const LEAF_OVERHEAD_BYTES: usize = 120;
@@ -47,16 +48,25 @@ impl CachedResults {
     }
 }
 
-#[derive(Default)]
 pub struct ResultsCache {
-    /// Whether lookups are queued.
-    pub is_busy: bool,
+    max_bytes: usize,
+    /// Connections that have queued lookups.
+    connection_count: usize,
     entries: BTreeMap<Height, CachedResults>,
     insertion_order: VecDeque<Height>,
     byte_count: usize,
 }
 
 impl ResultsCache {
+    pub fn new(max_bytes: usize) -> Self {
+        let (entries, insertion_order) = Default::default();
+        Self { max_bytes, connection_count: 0, entries, insertion_order, byte_count: 0 }
+    }
+
+    pub fn set_connection_count(&mut self, connection_count: usize) {
+        self.connection_count = connection_count;
+    }
+
     pub fn get_results(&self, height: Height) -> Option<&CachedResults> {
         self.entries.get(&height)
     }
@@ -70,7 +80,9 @@ impl ResultsCache {
         let leaf_sizes = results.leaves.iter().map(|leaf| leaf.len() + LEAF_OVERHEAD_BYTES);
         let byte_count = BATCH_OVERHEAD_BYTES + shared_byte_count + leaf_sizes.sum::<usize>();
         self.byte_count += byte_count;
-        while self.byte_count > if self.is_busy { MAX_BUSY_BYTES } else { MAX_IDLE_BYTES }
+        let share_count = self.connection_count.min(CONNECTIONS_PER_FULL_CACHE);
+        let limit = MAX_IDLE_BYTES.max(self.max_bytes / CONNECTIONS_PER_FULL_CACHE * share_count);
+        while self.byte_count > limit
             && let Some(oldest) = self.insertion_order.pop_front()
         {
             self.byte_count -= self.entries.remove(&oldest).expect("it was inserted").byte_count;
@@ -80,5 +92,42 @@ impl ResultsCache {
             height,
             CachedResults { results, tree: OnceCell::new(), owners: OnceCell::new(), byte_count },
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::header::{Header, SignedHeader};
+    use qcx_protocol::{Digest, GroupId, Timestamp};
+
+    /// Returns the MiB that remain of 1 GiB of inserted batches.
+    fn fill_cache(connection_count: usize) -> usize {
+        let mut cache = ResultsCache::new(384 << 20);
+        cache.set_connection_count(connection_count);
+        for height in 0..1024 {
+            let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
+            let (epoch, group, time) = (0, GroupId(0), Timestamp::ZERO);
+            let header = Header {
+                epoch,
+                group,
+                height,
+                parent,
+                block,
+                requests_digest,
+                time,
+                outcomes_root,
+                state_root,
+            };
+            let certificate = SignedHeader { header, signatures: Vec::new() };
+            let results = BatchResults { certificate, leaves: Vec::new() };
+            cache.insert_results(results, (1 << 20) - BATCH_OVERHEAD_BYTES);
+        }
+        cache.byte_count >> 20
+    }
+
+    #[test]
+    fn one_connection_cannot_fill_the_cache() {
+        assert_eq!([0, 1, 16, 128].map(fill_cache), [16, 16, 192, 384]);
     }
 }

@@ -1,24 +1,24 @@
 //! Appends batches as they arrive. All other work runs in `poll`, in steps of bounded size.
 
 use super::backfill::Backfill;
+use super::index_maintenance::IndexMaintenance;
 use super::lookup::Search;
 use super::lookup_queue::LookupQueue;
-use super::read_ahead::ReadAhead;
+use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
-use super::store::{BatchStore, MAX_READ_BYTES, StoredChain};
+use super::store::{BatchStore, StoredChain, ignore_read_error};
 use super::*;
 use crate::checkpoints::CheckpointInput;
-use crate::execution::{CertifiedBatch, ExecutionInput, ExecutionMessage};
+use crate::execution::{CertifiedBatch, ExecutionInput};
 use crate::frontend::FrontendNotice;
-use crate::ordering::{OrderingInput, OrderingMessage};
+use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
-use crate::transfer::RequestQueues;
 use crate::workers::Workers;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_protocol::{Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
 use std::io;
 use std::ops::Range;
@@ -27,12 +27,6 @@ use std::time::Duration;
 
 const SYNC_DELAY: Duration = Duration::from_millis(50);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// An index merge writes 1 MiB per interval, or per this many appended bytes if that is sooner.
-/// A faster merge would delay the fsyncs of the write-ahead log.
-const MERGE_INTERVAL: Duration = Duration::from_millis(50);
-const APPENDED_BYTES_PER_MERGE_STEP: u64 = 3 << 19;
-const REINDEX_INTERVAL: Duration = Duration::from_millis(2);
-const READ_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct HistoryStage {
     context: ReplicaContext,
@@ -48,16 +42,10 @@ pub struct HistoryStage {
     backfill: Backfill,
     local_chain_requests: Vec<Height>,
     replay_reader: ReplayReader,
-    peer_chain_requests: RequestQueues<()>,
-    read_aheads: [ReadAhead; OPERATOR_COUNT],
-    batch_requests: RequestQueues<Range<Height>>,
-    header_requests: RequestQueues<Range<Height>>,
-    certificate_requests: RequestQueues<Range<Height>>,
+    peer_server: PeerServer,
+    index_maintenance: IndexMaintenance,
     sync_at: Option<Timestamp>,
     space_check_at: Timestamp,
-    index_work_at: Timestamp,
-    /// The value of `appended_bytes` at the latest merge step.
-    appended_bytes_at_merge: u64,
     status: HistoryStatus,
     reporter: StatusReporter<HistoryStatus>,
     has_started: bool,
@@ -76,6 +64,8 @@ impl HistoryStage {
         let stored_height = store.records.get_last_height();
         Ok(Self {
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
+            peer_server: PeerServer::new(context.group, &config),
+            index_maintenance: IndexMaintenance::new(config.min_free_bytes),
             context,
             disk,
             min_free_bytes: config.min_free_bytes,
@@ -86,15 +76,8 @@ impl HistoryStage {
             lookups: LookupQueue::default(),
             local_chain_requests: Vec::new(),
             replay_reader: ReplayReader::default(),
-            peer_chain_requests: RequestQueues::new(config.chain_bytes_per_second),
-            read_aheads: Default::default(),
-            batch_requests: RequestQueues::new(config.backfill_bytes_per_second),
-            header_requests: RequestQueues::new(config.backfill_bytes_per_second),
-            certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
             sync_at: None,
             space_check_at: Timestamp::ZERO,
-            index_work_at: Timestamp::ZERO,
-            appended_bytes_at_merge: 0,
             status: HistoryStatus::default(),
             reporter: StatusReporter::default(),
             has_started: false,
@@ -153,16 +136,15 @@ impl HistoryStage {
                 if requester == self.context.operator {
                     self.local_chain_requests.push(first_height);
                 } else {
-                    self.read_aheads[requester.index()].record_request(first_height);
-                    self.peer_chain_requests.push_request(requester, ());
+                    self.peer_server.push_chain_request(requester, first_height);
                 }
             }
             HistoryInput::ReadCertificates { requester, first_height, last_height } => {
                 let heights = first_height..last_height.saturating_add(1);
-                self.certificate_requests.push_request(requester, heights);
+                self.peer_server.certificate_requests.push_request(requester, heights);
             }
             HistoryInput::Peer(peer, HistoryMessage::BatchRequest { first_height, end_height }) => {
-                self.batch_requests.push_request(peer, first_height..end_height);
+                self.peer_server.batch_requests.push_request(peer, first_height..end_height);
             }
             HistoryInput::Peer(peer, HistoryMessage::Batches { first_height, records }) => {
                 if let Some(heights) = self.backfill.accept_response(peer, first_height, now) {
@@ -173,7 +155,8 @@ impl HistoryStage {
                 peer,
                 HistoryMessage::HeaderRequest { first_height, last_height },
             ) => {
-                self.header_requests
+                self.peer_server
+                    .header_requests
                     .push_request(peer, first_height..last_height.saturating_add(1));
             }
             HistoryInput::Peer(peer, HistoryMessage::Headers { first_height, headers }) => {
@@ -341,59 +324,6 @@ impl HistoryStage {
         }
     }
 
-    fn serve_peer_chains(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        self.peer_chain_requests.serve_requests(now, |peer, ()| {
-            let read_ahead = &mut self.read_aheads[peer.index()];
-            let Some(first_height) = read_ahead.get_due_height() else { return 0 };
-            let chain = self.store.read_chain(first_height, MAX_READ_BYTES, &Workers::default());
-            let StoredChain { certificates, blocks, byte_count } = ignore_read_error(chain);
-            // With the headers, the peer need not verify the signatures of the requests.
-            if !certificates.is_empty() {
-                let message = PeerMessage::Execution(ExecutionMessage::Headers(certificates));
-                outbox.push(Effect::SendToPeer(self.context.group, peer, message));
-            }
-            let heights = first_height..first_height + blocks.len() as Height;
-            read_ahead.record_reply(heights, byte_count >= MAX_READ_BYTES);
-            let message = PeerMessage::Ordering(OrderingMessage::Chain { first_height, blocks });
-            outbox.push(Effect::SendToPeer(self.context.group, peer, message));
-            byte_count
-        });
-        for peer in self.context.operator.peers() {
-            if self.read_aheads[peer.index()].get_due_height().is_some() {
-                self.peer_chain_requests.push_request(peer, ());
-            }
-        }
-    }
-
-    fn serve_peers(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let group = self.context.group;
-        self.certificate_requests.serve_requests(now, |peer, heights| {
-            let (headers, byte_count) = ignore_read_error(self.store.read_certificates(heights));
-            if !headers.is_empty() {
-                let message = PeerMessage::Execution(ExecutionMessage::Headers(headers));
-                outbox.push(Effect::SendToPeer(group, peer, message));
-            }
-            byte_count
-        });
-        self.header_requests.serve_requests(now, |peer, heights| {
-            let first_height = heights.start;
-            let (certificates, byte_count) =
-                ignore_read_error(self.store.read_certificates(heights.rev()));
-            let headers = certificates.iter().map(|signed| signed.header).collect();
-            let message = HistoryMessage::Headers { first_height, headers };
-            outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
-            byte_count
-        });
-        self.batch_requests.serve_requests(now, |peer, heights| {
-            let first_height = heights.start;
-            let records = ignore_read_error(self.store.read_records(heights));
-            let byte_count = records.iter().map(Bytes::len).sum();
-            let message = HistoryMessage::Batches { first_height, records };
-            outbox.push(Effect::SendToPeer(group, peer, PeerMessage::History(message)));
-            byte_count
-        });
-    }
-
     fn request_backfill(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         let heights = 1..self.certified_height + 1;
         let mut gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
@@ -417,26 +347,6 @@ impl HistoryStage {
         Some(self.backfill.get_deadline())
     }
 
-    fn maintain_index(&mut self, now: Timestamp) -> io::Result<Option<Timestamp>> {
-        let unindexed_heights = self.store.find_unindexed_heights();
-        if unindexed_heights.is_none() && !self.store.index.has_merge_work() {
-            return Ok(None);
-        }
-        let appended_bytes = self.store.appended_bytes - self.appended_bytes_at_merge;
-        if now >= self.index_work_at || appended_bytes >= APPENDED_BYTES_PER_MERGE_STEP {
-            self.appended_bytes_at_merge = self.store.appended_bytes;
-            self.store.index.merge_runs(self.min_free_bytes)?;
-            self.index_work_at = now + MERGE_INTERVAL;
-            if let Some(heights) = unindexed_heights {
-                let records = ignore_read_error(self.store.read_records(heights.clone()));
-                self.store.index_records(heights.start, &records)?;
-                let delay = if records.is_empty() { READ_RETRY_INTERVAL } else { REINDEX_INTERVAL };
-                self.index_work_at = now + delay;
-            }
-        }
-        Ok(Some(self.index_work_at))
-    }
-
     fn run_due_work(
         &mut self,
         now: Timestamp,
@@ -450,19 +360,14 @@ impl HistoryStage {
             self.sync_batches(outbox)?;
         }
         self.serve_local_chain(outbox);
-        self.serve_peer_chains(now, outbox);
-        self.serve_peers(now, outbox);
         // Reads precede backfill and indexing, which repair the damage that the reads find.
         let deadlines = [
             self.sync_at,
             self.replay_reader.can_read_ahead().then_some(now),
-            self.peer_chain_requests.get_deadline(),
-            self.batch_requests.get_deadline(),
-            self.header_requests.get_deadline(),
-            self.certificate_requests.get_deadline(),
+            self.peer_server.serve_requests(&mut self.store, now, outbox),
             self.check_space(now, outbox)?,
             self.lookups.run_lookups(&mut self.store, self.certified_height, now, outbox),
-            self.maintain_index(now)?,
+            self.index_maintenance.run_step(&mut self.store, now)?,
             self.request_backfill(now, outbox),
             self.report_status(now, outbox),
         ];
@@ -477,16 +382,6 @@ impl HistoryStage {
             outbox.push(Effect::Report(self.context.group, StageReport::History(Box::new(status))));
         })
     }
-}
-
-/// A failed read gives an empty answer. The requester then asks again or asks another replica.
-fn ignore_read_error<T: Default>(result: io::Result<T>) -> T {
-    result.unwrap_or_else(|error| {
-        if error.kind() != io::ErrorKind::WouldBlock {
-            tracing::warn!(%error, "cannot read history");
-        }
-        T::default()
-    })
 }
 
 impl Stage for HistoryStage {

@@ -41,6 +41,16 @@ fn convert_decode_error(error: BatchError) -> io::Error {
     io::Error::new(io::ErrorKind::Unsupported, error)
 }
 
+/// A failed read gives an empty answer. The requester then asks again or asks another replica.
+pub fn ignore_read_error<T: Default>(result: io::Result<T>) -> T {
+    result.unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::WouldBlock {
+            tracing::warn!(%error, "cannot read history");
+        }
+        T::default()
+    })
+}
+
 impl BatchStore {
     pub fn open(disk: Arc<dyn Disk>, config: &HistoryConfig) -> io::Result<Self> {
         let records = HistoryStore::open(disk.clone(), config.segment_bytes)?;
@@ -48,7 +58,7 @@ impl BatchStore {
         Ok(Self {
             records,
             index,
-            cache: ResultsCache::default(),
+            cache: ResultsCache::new(config.lookup_cache_bytes),
             appended_bytes: 0,
             key_hashes: Vec::new(),
         })
