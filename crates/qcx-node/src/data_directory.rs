@@ -107,7 +107,26 @@ fn take_lost_peer(directory: &Path, disk: &dyn Disk) -> Result<Option<OperatorId
     Ok(Some(lost_peer))
 }
 
-pub(crate) fn open_replica(
+/// Opens the replicas of `identity.groups` in parallel, so that their disk waits overlap.
+pub(crate) fn open_replicas(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+    metrics: &Metrics,
+) -> Result<Vec<Replica>, NodeError> {
+    std::thread::scope(|scope| {
+        let spawn_thread =
+            |&group| scope.spawn(move || open_replica(config, identity, metrics, group));
+        let threads = Vec::from_iter(identity.groups.iter().map(spawn_thread));
+        threads
+            .into_iter()
+            .map(|thread| {
+                thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+            })
+            .collect()
+    })
+}
+
+fn open_replica(
     config: &NodeConfig,
     identity: &NodeIdentity,
     metrics: &Metrics,
@@ -124,6 +143,7 @@ pub(crate) fn open_replica(
     }
     let mut replica_config = config.replica.clone();
     replica_config.ordering.lost_peer = lost_peer;
+    replica_config.history.lookup_cache_bytes /= identity.groups.len();
     let worker_count = &mut replica_config.execution.worker_thread_count;
     *worker_count =
         config.threads.get_max_execution_worker_count(identity.groups.len()).min(*worker_count);

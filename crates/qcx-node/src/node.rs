@@ -3,7 +3,7 @@
 use crate::acceptor::bind_listener;
 use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
 use crate::committee_watcher::run_committee_watcher;
-use crate::data_directory::{lock_data_directory, open_replica};
+use crate::data_directory::{lock_data_directory, open_replicas};
 use crate::identity::NodeIdentity;
 use crate::lifecycle::Priority::{self, Background, CommitPath};
 use crate::mailbox::WakeList;
@@ -74,8 +74,11 @@ impl Node {
         let frontend_inboxes: Vec<_> =
             (0..frontend_count).map(|_| shared.add_frontend()).collect::<io::Result<_>>()?;
         let mut replicas = Vec::new();
-        for group in groups {
-            let replica = open_replica(&shared.config, &shared.identity, &shared.metrics, group)?;
+        for (group, replica) in groups.into_iter().zip(open_replicas(
+            &shared.config,
+            &shared.identity,
+            &shared.metrics,
+        )?) {
             let context = shared.identity.create_replica_context(group);
             let mut replica = wrapper.wrap_replica(&context, replica);
             let min_entry_count = shared.config.replica.ordering.min_compact_entry_count;

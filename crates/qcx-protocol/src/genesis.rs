@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
-pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 2_000_000;
+pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 100_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 pub struct Genesis {
     pub format_version: u32,
     pub name: String,
-    /// Approximate number of events between two checkpoints of a busy group.
+    /// The least replay cost between two checkpoints of a group, in events.
     pub checkpoint_interval: u64,
     /// The group of each shard, indexed by `ShardId`. Groups are numbered from 0 without gaps.
     pub shard_groups: Vec<GroupId>,

@@ -43,12 +43,26 @@ fn read_manifest(context: &ReplicaContext, file: &CheckpointReader) -> io::Resul
     Ok(manifest)
 }
 
-fn read_chunks(manifest: &Manifest, file: &CheckpointReader) -> io::Result<Vec<Bytes>> {
-    let read_chunk = |index| match file.read_record(index as u64)? {
-        chunk if manifest.verify_chunk(index, &chunk) => Ok(chunk),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("chunk {index} is corrupt"))),
-    };
-    (0..manifest.chunk_digests.len()).map(read_chunk).collect()
+fn read_chunks(
+    manifest: &Manifest,
+    file: CheckpointReader,
+    workers: &Workers,
+) -> io::Result<Vec<Bytes>> {
+    let source = Arc::new((manifest.clone(), file));
+    let jobs = (0..manifest.chunk_digests.len()).map(|index| {
+        let source = source.clone();
+        move || {
+            let (manifest, file) = &*source;
+            match file.read_record(index as u64)? {
+                chunk if manifest.verify_chunk(index, &chunk) => Ok(chunk),
+                _ => Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    format!("chunk {index} is corrupt"),
+                )),
+            }
+        }
+    });
+    workers.run_jobs(jobs.collect()).into_iter().collect()
 }
 
 impl PublishedCheckpoints {
@@ -64,7 +78,7 @@ impl PublishedCheckpoints {
             let result = store.open_checkpoint(height).and_then(|file| {
                 let manifest = read_manifest(context, &file)?;
                 if snapshot.is_none() {
-                    let chunks = read_chunks(&manifest, &file)?;
+                    let chunks = read_chunks(&manifest, file, workers)?;
                     snapshot = Some(manifest.decode_snapshot(context, chunks, workers)?);
                 }
                 Ok(manifest)

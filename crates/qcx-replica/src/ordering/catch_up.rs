@@ -2,16 +2,15 @@
 //!
 //! Both sources yield certified blocks, which pass through the same commit rule as live ones.
 
+use super::early_replies::EarlyReplies;
 use super::message::PeerError;
 use super::{CertifiedBlock, Ordering, OrderingMessage};
 use crate::ReplicaInput;
 use crate::checkpoints::CheckpointInput;
 use crate::history::HistoryInput;
-use crate::history::read_ahead::MAX_UNREQUESTED_REPLY_COUNT;
 use crate::stage::Lane;
 use qcx_consensus::{BlockId, View};
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +29,7 @@ const MAX_UNEXECUTED_EVENTS: u64 = 200_000;
 /// A replica this many views behind the known commits fetches only the chain.
 const MAX_VIEW_LAG: View = 128;
 /// Converts the checkpoint interval from events to the lag at which a checkpoint may be faster.
-const EVENTS_PER_LAGGING_VIEW: u64 = 4000;
+const EVENTS_PER_LAGGING_VIEW: u64 = 200;
 
 #[derive(Clone, Copy)]
 struct ChainFetch {
@@ -48,9 +47,8 @@ pub(super) struct CatchUp {
     is_hedged: bool,
     /// Each peer's latest request, until its reply arrives.
     requests: [Option<ChainFetch>; OPERATOR_COUNT],
-    /// Each peer's replies that came ahead of their requests, by first height. The peer does not
-    /// send them again, so they are kept across a change of source.
-    early_replies: [BTreeMap<Height, Vec<Arc<CertifiedBlock>>>; OPERATOR_COUNT],
+    /// A peer does not send these again, so they are kept across a change of source.
+    early_replies: [EarlyReplies; OPERATOR_COUNT],
     /// The height after the last reply that connected to the chain.
     cursor: Height,
     /// The highest block that the QCs of such replies commit.
@@ -66,20 +64,7 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn reset_cursor(&mut self) {
         (self.cursor, self.commit_target) = (0, None);
-        self.early_replies.iter_mut().for_each(BTreeMap::clear);
-    }
-
-    fn store_early_reply(
-        &mut self,
-        sender: OperatorId,
-        first_height: Height,
-        blocks: &[Arc<CertifiedBlock>],
-    ) {
-        let replies = &mut self.early_replies[sender.index()];
-        replies.retain(|&height, _| height >= self.cursor);
-        if self.cursor > 0 && !blocks.is_empty() && replies.len() < MAX_UNREQUESTED_REPLY_COUNT {
-            replies.insert(first_height, blocks.to_vec());
-        }
+        self.early_replies = Default::default();
     }
 }
 
@@ -198,7 +183,7 @@ impl Ordering {
     }
 
     fn apply_early_reply(&mut self, source: OperatorId, first_height: Height) {
-        if let Some(blocks) = self.catch_up.early_replies[source.index()].remove(&first_height) {
+        if let Some(blocks) = self.catch_up.early_replies[source.index()].take_reply(first_height) {
             if let Err(error) = self.handle_chain(source, first_height, &blocks)
                 && !error.may_be_honest()
             {
@@ -279,7 +264,8 @@ impl Ordering {
         let is_match = |fetch: &ChainFetch| fetch.first_height == first_height;
         let request = self.catch_up.requests[sender.index()].take_if(|request| is_match(request));
         let Some((fetch, request)) = self.catch_up.fetch.filter(is_match).zip(request) else {
-            self.catch_up.store_early_reply(sender, first_height, blocks);
+            let CatchUp { early_replies, cursor, .. } = &mut self.catch_up;
+            early_replies[sender.index()].insert_reply(*cursor, first_height, blocks);
             return Ok(());
         };
         let (blocks, old_height) =

@@ -1,5 +1,6 @@
 //! Applies committed blocks to the sequencer and hands the released requests to execution.
 
+use super::checkpoint_schedule::CheckpointSchedule;
 use super::pool::RequestPool;
 use super::{CertifiedBlock, CommittedBlock, Ordering, OrderingSnapshot};
 use crate::ReplicaInput;
@@ -7,20 +8,13 @@ use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
 use foldhash::HashMap;
 use qcx_consensus::{Block, BlockId, QuorumCertificate, StoredBlock};
-use qcx_protocol::{Epoch, Height, SignedRequest, Timestamp};
+use qcx_protocol::{Epoch, Height, SignedRequest};
 use qcx_sequencer::{PreparedRelease, RequestKey, Sequencer};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Archived blocks that stay in memory for peers that are slightly behind.
 const RETAINED_BLOCK_COUNT: usize = 32;
-/// Replaying a block costs about as much as replaying this many events.
-const BLOCK_REPLAY_COST: u64 = 50;
-/// Keeps the replay short under a light load, which may run on a machine with few cores.
-const MAX_BLOCKS_PER_CHECKPOINT: u64 = 8000;
-/// Above 400,000 events/s, checkpoints are spaced by time, so that their cost stays bounded.
-const MIN_NANOSECONDS_PER_CHECKPOINT_EVENT: u64 = 2500;
 
 /// A committed block whose released requests are not all held yet.
 struct IncompleteBlock {
@@ -54,18 +48,15 @@ pub(super) struct CommittedChain {
     /// The sequencer's result for the block that is expected to commit next.
     prepared: Option<(BlockId, PreparedRelease)>,
     delivered_event_count: u64,
-    cost_since_checkpoint: u64,
-    checkpoint_time: Timestamp,
-    checkpoint_epoch: Epoch,
+    checkpoint_schedule: CheckpointSchedule,
 }
 
 impl CommittedChain {
-    pub fn new(OrderingSnapshot { height, epoch, sequencer, .. }: OrderingSnapshot) -> Self {
+    pub fn new(snapshot: OrderingSnapshot) -> Self {
         Self {
-            checkpoint_time: sequencer.horizon(),
-            checkpoint_epoch: epoch,
-            sequencer,
-            height,
+            checkpoint_schedule: CheckpointSchedule::new(&snapshot),
+            sequencer: snapshot.sequencer,
+            height: snapshot.height,
             ..Self::default()
         }
     }
@@ -218,8 +209,7 @@ impl Ordering {
         });
         chain.height += 1;
         chain.delivered_event_count += event_count;
-        let min_cost = self.context.genesis.checkpoint_interval / MAX_BLOCKS_PER_CHECKPOINT;
-        chain.cost_since_checkpoint += min_cost.max(event_count + BLOCK_REPLAY_COST);
+        chain.checkpoint_schedule.record_block(certified.requests.len() as u64, event_count);
         let (height, time) = (chain.height, chain.sequencer.horizon());
         let committed =
             CommittedBlock { height, time, certified, snapshot: self.create_due_snapshot(epoch) };
@@ -228,19 +218,15 @@ impl Ordering {
         true
     }
 
-    /// Checkpoint heights depend only on the genesis and the committed blocks. Each epoch begins
-    /// with one, so that no replica needs the blocks of a retired committee.
     fn create_due_snapshot(&mut self, epoch: Epoch) -> Option<Box<OrderingSnapshot>> {
         let (chain, interval) = (&mut self.chain, self.context.genesis.checkpoint_interval);
-        let spacing =
-            Duration::from_nanos(interval.saturating_mul(MIN_NANOSECONDS_PER_CHECKPOINT_EVENT));
-        let time = chain.sequencer.horizon();
-        let is_due =
-            chain.cost_since_checkpoint >= interval && time >= chain.checkpoint_time + spacing;
-        if std::mem::replace(&mut chain.checkpoint_epoch, epoch) == epoch && !is_due {
+        if !chain.checkpoint_schedule.take_due_checkpoint(
+            interval,
+            chain.sequencer.horizon(),
+            epoch,
+        ) {
             return None;
         }
-        (chain.cost_since_checkpoint, chain.checkpoint_time) = (0, time);
         let (block, cut) = (self.tree.root(), *self.tree.root_cut());
         let sequencer = chain.sequencer.clone();
         Some(Box::new(OrderingSnapshot { height: chain.height, block, epoch, cut, sequencer }))

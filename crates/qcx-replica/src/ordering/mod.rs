@@ -7,9 +7,11 @@
 
 mod arrival;
 mod catch_up;
+mod checkpoint_schedule;
 mod commit;
 mod compaction;
 mod config;
+mod early_replies;
 mod epochs;
 mod expiry_limit;
 mod interface;
