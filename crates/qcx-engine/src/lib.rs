@@ -1,5 +1,5 @@
 //! The state machine of one shard: order books, escrow, keys, deduplication and the state root.
-//! It is deterministic and has no I/O or thread. `docs/matching.md` specifies its results.
+//! It is deterministic and has no I/O. `docs/matching.md` specifies its results.
 //!
 //! For each committed block, a replica calls, in this order:
 //! 1. [`execute_requests`] with the released requests,
@@ -16,6 +16,7 @@ mod engine;
 mod ledger;
 mod market;
 mod output;
+mod parallel;
 mod snapshot;
 mod state_root;
 mod venue;
@@ -23,6 +24,7 @@ mod waiting;
 
 pub use engine::{ShardEngine, execute_requests};
 pub use output::{EncodedLeaf, KeyChange, LeafBuffer, Recipients};
+pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::StateHasher;
 pub use venue::Venue;

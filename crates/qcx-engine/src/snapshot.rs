@@ -7,6 +7,7 @@ use crate::collections::{NumberSet, PagedVec};
 use crate::ledger::BalanceEntry;
 use crate::market::{Catalog, MarketIndex, Units};
 use crate::output::append_encoding;
+use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state_root::RecordVec;
 use crate::waiting::{WaitingSlots, get_predecessor};
 use qcx_protocol::codec::{self, DecodeError};
@@ -143,9 +144,41 @@ impl ShardState {
                 .all(|request| get_predecessor(request).is_some() && request.shard == self.shard),
             "a waiting request has a predecessor in this shard",
         )?;
-        self.validate_balances(venue)?;
-        self.validate_orders(&self.validate_markets()?)?;
-        self.validate_free_list()
+        self.validate_pair(
+            || {
+                self.validate_pair(
+                    || self.validate_orders(&self.validate_markets()?),
+                    || self.validate_balances(venue).and_then(|()| self.validate_free_list()),
+                )
+            },
+            || self.validate_order_keys(),
+        )
+    }
+
+    fn validate_pair<A, B: Send>(
+        &self,
+        first: impl FnOnce() -> Validation<A>,
+        second: impl FnOnce() -> Validation<B> + Send,
+    ) -> Validation {
+        let (first, second) =
+            run_pair(self.order_slots.len() >= MIN_PARALLEL_SLOT_COUNT, first, second);
+        first.and(second).map(drop)
+    }
+
+    fn list_orders(&self) -> impl Iterator<Item = &RestingOrder> {
+        self.order_slots.iter().filter_map(Slot::as_order)
+    }
+
+    fn validate_order_keys(&self) -> Validation {
+        let priorities = self.list_orders().map(|order| order.sequence);
+        // One integer sorts faster than a pair.
+        let ids = self
+            .list_orders()
+            .map(|order| u128::from(order.account) << 64 | u128::from(order.number.0));
+        self.validate_pair(
+            || require_unique(priorities, "order priorities are unique"),
+            || require_unique(ids, "order IDs are unique"),
+        )
     }
 
     fn validate_markets(&self) -> Validation<Vec<Units>> {
@@ -185,15 +218,9 @@ impl ShardState {
     }
 
     fn validate_orders(&self, units: &[Units]) -> Validation {
-        let list_orders = || self.order_slots.iter().filter_map(Slot::as_order);
-        require_unique(list_orders().map(|order| order.sequence), "order priorities are unique")?;
-        require_unique(
-            list_orders().map(|order| (order.account, order.number)),
-            "order IDs are unique",
-        )?;
         const RESERVES_MATCH: &str = "reserved escrow equals the sum over the open orders";
         let mut reserves: Vec<_> = self.balances.iter().map(|entry| entry.reserved).collect();
-        for order in list_orders() {
+        for order in self.list_orders() {
             let escrow = self.validate_order(order, units)?;
             let reserve = &mut reserves[order.funding_slot as usize];
             *reserve = reserve.checked_sub(escrow).ok_or(RESERVES_MATCH)?;

@@ -21,13 +21,7 @@ impl Workers {
         first: impl FnOnce() -> A,
         second: impl FnOnce() -> B + Send,
     ) -> (A, B) {
-        if self.thread_count() == 1 {
-            return (first(), second());
-        }
-        std::thread::scope(|scope| {
-            let thread = scope.spawn(second);
-            (first(), thread.join().expect("a worker thread has panicked"))
-        })
+        qcx_engine::run_pair(self.thread_count() > 1, first, second)
     }
 
     pub fn start(name: &str, group: GroupId, worker_count: usize) -> io::Result<Self> {

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct LevelKey {
-    priority: u64,
-    side_index: u32,
+    pub(super) priority: u64,
+    pub(super) side_index: u32,
 }
 
 impl LevelKey {

@@ -2,6 +2,7 @@
 
 mod levels;
 mod order;
+mod restore;
 
 pub(crate) use levels::LevelKey;
 pub(crate) use order::{NO_SLOT, OrderSlot, RestingOrder, Slot};
@@ -9,7 +10,7 @@ pub(crate) use order::{NO_SLOT, OrderSlot, RestingOrder, Slot};
 use crate::account::AccountIndex;
 use crate::collections::{Descent, PagedVec, SortedMap};
 use crate::market::MarketIndex;
-use crate::state_root::{MerkleVec, RecordVec};
+use crate::state_root::MerkleVec;
 use levels::Levels;
 use order::QueueLinks;
 use qcx_protocol::event::Side;
@@ -25,6 +26,7 @@ pub(crate) struct OrderKey {
     number: OrderNumber,
 }
 
+type AccountOrders = PagedVec<SortedMap<OrderKey, OrderSlot>, 170>;
 pub(crate) type OrderDescent<'a> = Descent<'a, OrderKey, OrderSlot>;
 
 impl OrderKey {
@@ -56,38 +58,11 @@ pub(crate) struct Books {
     pub slots: MerkleVec<Slot>,
     first_vacant: OrderSlot,
     pub levels: Levels,
-    by_account: PagedVec<SortedMap<OrderKey, OrderSlot>, 170>,
+    by_account: AccountOrders,
     by_expiry: BTreeMap<(Timestamp, Sequence), OrderSlot>,
 }
 
 impl Books {
-    pub fn new(
-        slots: RecordVec<Slot>,
-        first_vacant: OrderSlot,
-        market_count: usize,
-        account_count: u32,
-    ) -> Self {
-        let mut by_priority: Vec<_> = (slots.iter().zip(0..))
-            .filter_map(|(contents, slot)| Some((contents.as_order()?.sequence, slot)))
-            .collect();
-        by_priority.sort_unstable();
-        let mut books = Self {
-            slots: MerkleVec::new(slots),
-            first_vacant,
-            levels: Levels::default(),
-            by_account: PagedVec::default(),
-            by_expiry: BTreeMap::new(),
-        };
-        (0..market_count).for_each(|_| books.levels.add_market());
-        (0..account_count).for_each(|_| books.add_account());
-        for window in by_priority.chunks(64) {
-            let slots = window.iter().map(|&(_, slot)| slot);
-            books.prefetch_index_entries(slots.clone());
-            slots.for_each(|slot| books.index_order(slot));
-        }
-        books
-    }
-
     pub fn add_account(&mut self) {
         self.by_account.push(SortedMap::default());
     }
@@ -242,25 +217,5 @@ impl Books {
         self.slots.prefetch(order.links.previous);
         self.slots.prefetch(order.links.next);
         self.levels.index.prefetch(order.level_key());
-    }
-
-    /// Prefetches what `index_order` reads for each of `slots`, one dependent load per pass.
-    fn prefetch_index_entries(&self, slots: impl Iterator<Item = OrderSlot> + Clone) {
-        slots.clone().for_each(|slot| self.slots.prefetch(slot));
-        let orders = slots.map(|slot| self.get_order(slot));
-        for order in orders.clone() {
-            self.prefetch_account(order.account);
-            self.levels.index.prefetch(order.level_key());
-        }
-        let levels =
-            orders.clone().filter_map(|order| self.levels.index.find_candidate(order.level_key()));
-        levels.clone().for_each(|slot| self.levels.slots.prefetch(slot));
-        let mut descents: Vec<_> = orders
-            .filter_map(|order| self.start_descent(order.account, order.market, order.number))
-            .collect();
-        while !descents.is_empty() {
-            descents.retain_mut(Descent::prefetch_child);
-        }
-        levels.for_each(|slot| self.slots.prefetch(self.levels.slots[slot].last));
     }
 }

@@ -17,6 +17,7 @@ use crate::collections::SlotIndex;
 use crate::ledger::Ledger;
 use crate::market::Markets;
 use crate::output::BatchOutput;
+use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::snapshot::{ShardState, TransferChannel};
 use crate::waiting::WaitingRequests;
 use crate::{LeafBuffer, ShardSnapshot, StateHasher, Venue};
@@ -71,6 +72,11 @@ impl ShardEngine {
             dead_man_deadlines.extend(account.settings.dead_man_deadline.map(|time| (time, index)));
         }
         let (market_count, account_count) = (state.catalog.listings.len(), state.accounts.len());
+        let (books, ledger) = run_pair(
+            state.order_slots.len() >= MIN_PARALLEL_SLOT_COUNT,
+            || Books::new(state.order_slots, state.first_vacant, market_count, account_count),
+            || Ledger::new(state.balances),
+        );
         let mut engine = Self {
             venue: venue.clone(),
             committees: Arc::new([venue.genesis_committee.clone()]),
@@ -81,8 +87,8 @@ impl ShardEngine {
             accounts: state.accounts,
             account_indexes,
             markets: Markets::new(state.catalog),
-            ledger: Ledger::new(state.balances),
-            books: Books::new(state.order_slots, state.first_vacant, market_count, account_count),
+            ledger,
+            books,
             transfers: state.transfers,
             waiting: WaitingRequests::new(&state.waiting),
             dead_man_deadlines,

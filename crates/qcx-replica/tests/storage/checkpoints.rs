@@ -211,7 +211,7 @@ fn a_download_survives_message_loss_and_the_removal_of_its_checkpoint() {
 }
 
 /// Peer 1 offers the checkpoint at height 3 and sends a chunk only in answer to every 12th request,
-/// which is about every 2 s. `filter_honest_chunk` is like the filter of `run_fetch`.
+/// which is about every 2 s. Each peer offers only its newest checkpoint.
 fn run_slow_fetch(
     filter_honest_chunk: fn(&mut Checkpoints, &mut Bytes) -> bool,
 ) -> Vec<ReplicaInput> {
@@ -222,6 +222,10 @@ fn run_slow_fetch(
             request_count % 12 == 0
         }
         CheckpointMessage::Chunk { height: 3, bytes, .. } => filter_honest_chunk(server, bytes),
+        CheckpointMessage::Offers(offers) => {
+            offers.truncate(1);
+            true
+        }
         _ => true,
     })
 }

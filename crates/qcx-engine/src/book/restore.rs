@@ -1,0 +1,126 @@
+//! Builds the indexes of a snapshot's orders. Sorting first keeps the insertions in the cache.
+
+use super::*;
+use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
+use crate::state_root::RecordVec;
+
+const PREFETCH_DISTANCE: usize = 16;
+
+fn list_orders(slots: &RecordVec<Slot>) -> impl Iterator<Item = (&RestingOrder, OrderSlot)> {
+    slots.iter().zip(0..).filter_map(|(contents, slot)| Some((contents.as_order()?, slot)))
+}
+
+/// `compute_key` returns the owner and the rank of an order's `SortEntry`.
+fn sort_orders(
+    slots: &RecordVec<Slot>,
+    compute_key: impl Fn(&RestingOrder) -> (u32, u64),
+) -> Vec<SortEntry> {
+    let mut entries = Vec::with_capacity(slots.len() as usize);
+    entries.extend(list_orders(slots).map(|(order, slot)| {
+        let (owner, rank) = compute_key(order);
+        SortEntry(u128::from(owner) << 96 | u128::from(rank) << 32 | u128::from(slot))
+    }));
+    entries.sort_unstable();
+    entries
+}
+
+/// The index of a side or an account, a rank within that, and an order's slot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SortEntry(u128);
+
+impl SortEntry {
+    fn owner(self) -> u32 {
+        (self.0 >> 96) as u32
+    }
+
+    fn level_key(self) -> LevelKey {
+        LevelKey { side_index: self.owner(), priority: (self.0 >> 32) as u64 }
+    }
+
+    fn slot(self) -> OrderSlot {
+        self.0 as OrderSlot
+    }
+
+    fn get_order(self, slots: &RecordVec<Slot>) -> &RestingOrder {
+        slots[self.slot()].as_order().expect("only orders were sorted")
+    }
+}
+
+fn prefetch_ahead(slots: &RecordVec<Slot>, entries: &[SortEntry], index: usize) {
+    entries.get(index + PREFETCH_DISTANCE).inspect(|entry| slots.prefetch(entry.slot()));
+}
+
+/// Returns the levels, and the orders by level and time priority.
+fn build_levels(slots: &RecordVec<Slot>, market_count: usize) -> (Levels, Vec<SortEntry>) {
+    let mut levels = Levels::default();
+    (0..market_count).for_each(|_| levels.add_market());
+    let mut queues = sort_orders(slots, |order| {
+        let LevelKey { side_index, priority } = order.level_key();
+        (side_index, priority)
+    });
+    let mut start = 0;
+    for index in 0..queues.len() {
+        prefetch_ahead(slots, &queues, index);
+        queues
+            .get(index + PREFETCH_DISTANCE)
+            .inspect(|entry| levels.index.prefetch(entry.level_key()));
+        let key = queues[index].level_key();
+        if queues.get(index + 1).is_some_and(|next| next.level_key() == key) {
+            continue;
+        }
+        let queue = &mut queues[std::mem::replace(&mut start, index + 1)..=index];
+        queue.sort_by_cached_key(|entry| entry.get_order(slots).sequence);
+        let level = levels.get_or_insert(key);
+        (level.first, level.last) = (queue[0].slot(), queue[queue.len() - 1].slot());
+        level.lot_count =
+            queue.iter().map(|entry| u128::from(entry.get_order(slots).quantity)).sum();
+    }
+    (levels, queues)
+}
+
+fn link_queues(slots: &mut RecordVec<Slot>, queues: &[SortEntry]) {
+    for (index, entry) in queues.iter().enumerate() {
+        prefetch_ahead(slots, queues, index);
+        let [previous, next] = [index.wrapping_sub(1), index + 1].map(|index| {
+            let neighbour =
+                queues.get(index).filter(|other| other.level_key() == entry.level_key());
+            neighbour.map_or(NO_SLOT, |neighbour| neighbour.slot())
+        });
+        slots[entry.slot()].as_order_mut().links = QueueLinks { previous, next };
+    }
+}
+
+fn build_account_index(slots: &RecordVec<Slot>, account_count: u32) -> AccountOrders {
+    let mut by_account = AccountOrders::default();
+    (0..account_count).for_each(|_| _ = by_account.push(SortedMap::default()));
+    let entries = sort_orders(slots, |order| (order.account, order.number.0));
+    for (index, entry) in entries.iter().enumerate() {
+        prefetch_ahead(slots, &entries, index);
+        let order = entry.get_order(slots);
+        let key = OrderKey { market: order.market, number: order.number };
+        by_account[entry.owner()].insert(key, entry.slot());
+    }
+    by_account
+}
+
+impl Books {
+    pub fn new(
+        mut slots: RecordVec<Slot>,
+        first_vacant: OrderSlot,
+        market_count: usize,
+        account_count: u32,
+    ) -> Self {
+        let build_expiry_index = || {
+            let orders =
+                list_orders(&slots).filter(|(order, _)| order.expires_at != Timestamp::ZERO);
+            orders.map(|(order, slot)| ((order.expires_at, order.sequence), slot)).collect()
+        };
+        let ((levels, queues), (by_account, by_expiry)) = run_pair(
+            slots.len() >= MIN_PARALLEL_SLOT_COUNT,
+            || build_levels(&slots, market_count),
+            || (build_account_index(&slots, account_count), build_expiry_index()),
+        );
+        link_queues(&mut slots, &queues);
+        Self { slots: MerkleVec::new(slots), first_vacant, levels, by_account, by_expiry }
+    }
+}
