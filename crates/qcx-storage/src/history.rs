@@ -16,6 +16,9 @@ use std::sync::Arc;
 /// One for new batches, one for backfill and one for a repair.
 const MAX_WRITER_COUNT: usize = 3;
 const MAX_CACHED_READER_COUNT: usize = 4;
+/// A restart scans the open segments, and a light load may run on a slow disk. So a segment that
+/// has been synced this often is sealed at an eighth of `segment_bytes`.
+const EARLY_SEAL_SYNC_COUNT: u32 = 256;
 
 /// Must not be used after a failed write or sync.
 pub struct HistoryStore {
@@ -35,6 +38,7 @@ pub struct HistoryStore {
 struct OpenSegment {
     file: RecordWriter,
     is_synced: bool,
+    sync_count: u32,
 }
 
 impl HistoryStore {
@@ -109,16 +113,19 @@ impl HistoryStore {
             return Ok(());
         }
         let index = self.writers.iter().position(|writer| writer.file.numbers().end == height);
-        let mut file = match index {
-            Some(index) => self.writers.remove(index).file,
-            None => self.create_segment(height)?,
+        let OpenSegment { mut file, sync_count, .. } = match index {
+            Some(index) => self.writers.remove(index),
+            None => {
+                OpenSegment { file: self.create_segment(height)?, is_synced: true, sync_count: 0 }
+            }
         };
         file.append_record(record)?;
         self.stored_heights.insert(height..height + 1);
-        if file.size() >= self.segment_bytes || self.stored_heights.contains(&(height + 1)) {
+        let max_bytes = self.segment_bytes / if sync_count < EARLY_SEAL_SYNC_COUNT { 1 } else { 8 };
+        if file.size() >= max_bytes || self.stored_heights.contains(&(height + 1)) {
             return self.seal_segment(file);
         }
-        self.writers.push(OpenSegment { file, is_synced: false });
+        self.writers.push(OpenSegment { file, is_synced: false, sync_count });
         Ok(())
     }
 
@@ -126,6 +133,7 @@ impl HistoryStore {
         for writer in self.writers.iter_mut().filter(|writer| !writer.is_synced) {
             writer.file.sync_data()?;
             writer.is_synced = true;
+            writer.sync_count += 1;
         }
         Ok(())
     }
@@ -211,5 +219,26 @@ impl HistoryStore {
         self.cached_readers.retain(|reader| reader.numbers() != heights);
         self.sealed_segments.insert(heights.clone(), heights.clone());
         file.seal_file(&*self.disk, &FileName::SealedSegment { heights }.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn a_slowly_growing_segment_is_sealed_early() {
+        for (records_per_sync, expected_file_count) in [(1, 2), (10, 1)] {
+            let disk = Arc::new(MemoryDisk::new());
+            let mut store = HistoryStore::open(disk.clone(), 8 << 20).unwrap();
+            for height in 1..=300 {
+                store.append_record(height, &[1; 4000]).unwrap();
+                if height % records_per_sync == 0 {
+                    store.sync_data().unwrap();
+                }
+            }
+            assert_eq!(disk.list_files().unwrap().len(), expected_file_count);
+        }
     }
 }

@@ -180,9 +180,11 @@ impl CheckpointStage {
         }
         (self.writer, self.queued_snapshot) = (None, None);
         let mut file = self.published.store.create_checkpoint(size)?;
-        chunks.iter().try_for_each(|chunk| file.append_record(chunk))?;
-        let Snapshot { ordering, execution } =
-            manifest.decode_snapshot(&self.context, chunks, &self.workers)?;
+        let (write_result, snapshot) = self.workers.run_pair(
+            || chunks.iter().try_for_each(|chunk| file.append_record(chunk)),
+            || manifest.decode_snapshot(&self.context, chunks.clone(), &self.workers),
+        );
+        let Snapshot { ordering, execution } = write_result.and(snapshot)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;
         self.committed_height = height;
         self.status.installed_count += 1;

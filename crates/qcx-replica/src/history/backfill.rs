@@ -20,6 +20,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
 /// A batch that is larger, decompressed or decoded, needs two peers that send one of its size.
 const MAX_UNCONFIRMED_BATCH_BYTES: usize = 16 << 20;
+/// The longest time by which new batches postpone a request.
+const MAX_DEFERRAL: Duration = Duration::from_millis(200);
 const BACKOFF_STEP: Duration = Duration::from_millis(20);
 const MAX_BACKOFF_STEP_COUNT: usize = 50;
 
@@ -40,6 +42,7 @@ pub struct Backfill {
     consecutive_failure_count: usize,
     backoff_until: Timestamp,
     limiter: RateLimiter,
+    deferral_deadline: Timestamp,
 }
 
 impl Backfill {
@@ -53,6 +56,7 @@ impl Backfill {
             consecutive_failure_count: 0,
             backoff_until: Timestamp::ZERO,
             limiter: RateLimiter::new(bytes_per_second),
+            deferral_deadline: Timestamp::ZERO,
         }
     }
 
@@ -139,6 +143,14 @@ impl Backfill {
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
         self.consecutive_failure_count = 0;
         self.limiter.charge_bytes(byte_count, now);
+        self.deferral_deadline = self.limiter.ready_at() + MAX_DEFERRAL;
+    }
+
+    /// New batches count towards the rate, so that a backfill yields to a catch-up or a heavy load.
+    pub fn record_new_batch(&mut self, byte_count: usize, now: Timestamp) {
+        if self.limiter.ready_at() < self.deferral_deadline {
+            self.limiter.charge_bytes(byte_count, now);
+        }
     }
 
     pub fn record_failure(&mut self, peer: OperatorId, now: Timestamp) {

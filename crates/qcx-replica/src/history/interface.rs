@@ -57,7 +57,7 @@ pub enum HistoryMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct HistoryConfig {
-    /// A history file is sealed at this size. A restart scans the unsealed files.
+    /// A history file is sealed at this size, or at an eighth of it under a light load.
     pub segment_bytes: u64,
     /// Index entries are written in runs of this many. An event has about two.
     pub memtable_entry_count: usize,
@@ -67,7 +67,7 @@ pub struct HistoryConfig {
     pub min_free_bytes: u64,
     /// Limits the old blocks that one peer receives while it catches up.
     pub chain_bytes_per_second: NonZeroU64,
-    /// Limits the batches that this replica backfills, and those that it serves to one peer.
+    /// Limits the backfilled batches together with the new ones, and those served to one peer.
     pub backfill_bytes_per_second: NonZeroU64,
 }
 

@@ -118,7 +118,10 @@ impl HistoryStage {
         match input {
             HistoryInput::Release(blocks) => drop(blocks),
             HistoryInput::Append(batch) => {
+                let initial_bytes = self.store.appended_bytes;
                 self.store.append_batch(&batch)?;
+                let byte_count = self.store.appended_bytes - initial_bytes;
+                self.backfill.record_new_batch(byte_count as usize, now);
                 self.record_header(batch.certificate.header, now);
                 let CertifiedBatch { certificate, leaves, .. } = *batch;
                 self.store.cache.insert_results(batch::BatchResults { certificate, leaves }, 0);

@@ -59,6 +59,8 @@ pub(super) struct CatchUp {
     source_costs: [Duration; OPERATOR_COUNT],
     sources_reset_at: Timestamp,
     checkpoint_fetched_at: Timestamp,
+    /// The view lag after the checkpoint of the current gap. Another one would leave a similar lag.
+    pub installed_view_lag: View,
 }
 
 impl CatchUp {
@@ -126,7 +128,7 @@ impl Ordering {
             return;
         }
         if !self.has_gap() {
-            self.catch_up.gap_start = None;
+            (self.catch_up.gap_start, self.catch_up.installed_view_lag) = (None, 0);
             return self.catch_up.reset_cursor();
         }
         let height = self.chain.height;
@@ -224,14 +226,14 @@ impl Ordering {
 
     fn request_checkpoint_if_useful(&mut self) {
         let lag_threshold = self.context.genesis.checkpoint_interval / EVENTS_PER_LAGGING_VIEW;
+        let lag_threshold = lag_threshold.max(MAX_VIEW_LAG) + 2 * self.catch_up.installed_view_lag;
         let failure_count = self
             .list_idle_sources()
             .filter(|peer| self.catch_up.source_costs[peer.index()] == Duration::MAX)
             .count();
         let committed_height = self.chain.height;
-        let is_useful = self.get_view_lag() > lag_threshold.max(MAX_VIEW_LAG)
-            || committed_height == 0
-            || failure_count > 1;
+        let is_useful =
+            self.get_view_lag() > lag_threshold || committed_height == 0 || failure_count > 1;
         if is_useful && self.now >= self.catch_up.checkpoint_fetched_at + CHECKPOINT_FETCH_INTERVAL
         {
             self.catch_up.checkpoint_fetched_at = self.now;

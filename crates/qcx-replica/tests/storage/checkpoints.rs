@@ -238,11 +238,9 @@ fn a_download_is_replaced_once_two_peers_lack_its_checkpoint() {
         bytes.clear();
         true
     });
-    let last_input = inputs.last();
-    assert!(
-        matches!(last_input, Some(ReplicaInput::Ordering(OrderingInput::Install(state))) if state.height == 4),
-        "{last_input:?}"
-    );
+    assert!(inputs.iter().any(|input| {
+        matches!(input, ReplicaInput::Ordering(OrderingInput::Install(state)) if state.height == 4)
+    }));
 }
 
 #[test]
