@@ -29,11 +29,11 @@ fn is_accomplice(account: AccountId) -> bool {
 }
 
 /// Changes the lowest byte of the scalar, so that only the verification equation fails.
-fn corrupt_signature(request: &SignedRequest) -> SignedRequest {
+pub fn corrupt_signature(request: &SignedRequest) -> SignedRequest {
     let mut bytes = request.as_bytes().to_vec();
     bytes[32] ^= 1;
     SignedRequest::from_bytes(&bytes).expect("the body is unchanged")
 }
 
 /// The account that is censored and raced. It is the busiest one in generated workloads.
-const VICTIM_ACCOUNT: AccountId = AccountId(1);
+pub const VICTIM_ACCOUNT: AccountId = AccountId(1);

@@ -78,7 +78,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     fault.install_adversary(&mut testbed)?;
 
     let schedule = (!is_ordered).then(|| &workload.rows[workload.count_preload_rows()..]);
-    let mut injector = FaultInjector { options: &fault, schedule, report: None };
+    let mut injector =
+        FaultInjector { options: &fault, schedule, report: None, flood_thread: None };
     let (mut running_monitor, mut resources) = (None, None);
     let result = testbed.run_workload(&workload, &options, |testbed, progress| {
         if progress.phase != Phase::Timed {

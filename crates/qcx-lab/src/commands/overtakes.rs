@@ -24,6 +24,7 @@ const PAIR: PairId = PairId(0);
 const CLIENTS: [CoreIndex; 2] = [ACCOMPLICE_CLIENT, TRADER_CLIENT];
 /// Opens the connections and adapts the timers before the adversary starts.
 const WARM_UP_SECONDS: usize = 1;
+const FAIRNESS_WINDOW: Duration = Duration::from_millis(2);
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -32,7 +33,8 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME", default_value = "honest", hide_possible_values = true)]
     adversary: Strategy,
     /// Times from the trader's request to the accomplice's. The pairs alternate between them
-    #[arg(long = "gap-us", value_name = "US,...", value_delimiter = ',', default_value = "2000")]
+    /// [default: 2000 plus the measured round trip]
+    #[arg(long = "gap-us", value_name = "US,...", value_delimiter = ',')]
     gaps_us: Vec<u32>,
     /// Pairs of requests for each gap
     #[arg(long = "pairs", value_name = "N", default_value = "10000")]
@@ -55,11 +57,14 @@ struct RequestRecord {
 type PairRecord = [RequestRecord; 2];
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { adversary, gaps_us, pair_count, rate, cluster } = arguments;
+    let Arguments { adversary, mut gaps_us, pair_count, rate, cluster } = arguments;
     let workload = create_funding_workload();
     let mut testbed = Testbed::create(&cluster, &workload.listing, |_| false)?;
     testbed.install_adversary(BYZANTINE_OPERATOR, &adversary.to_string())?;
     testbed.run_workload(&workload, &LoadOptions::default(), |_, _| Ok(()))?;
+    if gaps_us.is_empty() {
+        gaps_us.push((FAIRNESS_WINDOW + testbed.measure_round_trip()?).as_micros().try_into()?);
+    }
     let mut sender = PairSender::connect(&testbed, rate)?;
     sender.send_pairs(&[0], WARM_UP_SECONDS * rate.get() as usize)?;
     testbed.trigger_adversary()?;

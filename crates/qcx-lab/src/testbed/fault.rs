@@ -1,13 +1,14 @@
 //! The single fault of a benchmark run.
 
 use super::{Route, Testbed};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use qcx_cluster::{Node, NodeCommand};
 use qcx_protocol::OperatorId;
 use qcx_workload::Row;
 use qcx_workload::driver::Progress;
 use serde::Serialize;
+use std::thread::JoinHandle;
 
 const TRIGGER_FILE: &str = "adversary-trigger";
 
@@ -22,6 +23,8 @@ pub enum Fault {
     Partition,
     /// SIGKILL and an immediate restart with an empty disk
     Wipe,
+    /// No operator is faulty. A busy account floods all nodes with invalid signatures
+    InvalidSignatures,
     SlowLeader,
     Reorder,
     Censor,
@@ -75,8 +78,9 @@ impl FaultOptions {
     /// For a Byzantine fault, makes the operator's nodes run the adversary, dormant until triggered.
     pub fn install_adversary(&self, testbed: &mut Testbed) -> Result<()> {
         use Fault::*;
-        let adversary =
-            self.fault.filter(|fault| !matches!(fault, Kill | Pause | Partition | Wipe));
+        let adversary = self
+            .fault
+            .filter(|fault| !matches!(fault, Kill | Pause | Partition | Wipe | InvalidSignatures));
         let Some(name) = adversary.and_then(|fault| fault.to_possible_value()) else {
             return Ok(());
         };
@@ -107,6 +111,7 @@ pub struct FaultInjector<'a> {
     /// The timed rows, or `None` if their send times are ignored.
     pub schedule: Option<&'a [Row]>,
     pub report: Option<FaultReport>,
+    pub flood_thread: Option<JoinHandle<Result<()>>>,
 }
 
 impl FaultInjector<'_> {
@@ -114,6 +119,12 @@ impl FaultInjector<'_> {
     pub fn on_progress(&mut self, testbed: &mut Testbed, progress: &Progress) -> Result<()> {
         let Some(name) = self.options.fault else { return Ok(()) };
         let (operator, seconds) = (self.options.fault_operator, progress.elapsed.as_secs_f64());
+        if let Some(thread) = self.flood_thread.take_if(|thread| thread.is_finished()) {
+            thread
+                .join()
+                .expect("the flood does not panic")
+                .context("the signature flood ended")?;
+        }
         if let Some(report) = &mut self.report {
             let is_recovering = name == Fault::Wipe && report.recovery_seconds.is_none();
             if is_recovering && testbed.is_operator_serving(operator) {
@@ -147,7 +158,7 @@ impl FaultInjector<'_> {
         is_due.then_some(due_count.saturating_sub(progress.completed_count))
     }
 
-    fn inject_fault(&self, testbed: &mut Testbed, fault: Fault) -> Result<()> {
+    fn inject_fault(&mut self, testbed: &mut Testbed, fault: Fault) -> Result<()> {
         let operator = self.options.fault_operator;
         match fault {
             Fault::Kill => testbed.control_operator(operator, Node::kill),
@@ -156,6 +167,9 @@ impl FaultInjector<'_> {
             Fault::Wipe => {
                 testbed.control_operator(operator, Node::wipe)?;
                 testbed.control_operator(operator, Node::start)
+            }
+            Fault::InvalidSignatures => {
+                testbed.start_signature_flood().map(|thread| self.flood_thread = Some(thread))
             }
             Fault::SlowLeader
             | Fault::Reorder

@@ -3,7 +3,9 @@
 pub mod fault;
 pub mod nemesis;
 pub mod procedures;
+mod raw_client;
 pub mod resources;
+mod signature_flood;
 pub mod stages;
 
 use crate::proxy::{LinkConditions, Proxy};
