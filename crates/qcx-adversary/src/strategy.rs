@@ -43,6 +43,8 @@ pub enum Strategy {
     FrameLeader,
     /// Like slow-leader, and makes one peer relay its invalid signatures to the others
     FrameRelay,
+    /// Complains about one peer, and makes only that peer relay 256,000 events/s to the others
+    FrameRelayQuota,
     /// Sends validly signed segments, votes, timeouts, fetches and requests that serve no purpose
     Flood,
     /// Logs and proposes 256,000 events/s of its own, in large requests
@@ -55,6 +57,8 @@ pub enum Strategy {
     Forge,
     /// Logs altered copies of clients' requests
     ForgeOrders,
+    /// Like forge-orders, with timestamps an hour ahead, so that a second log cannot release them
+    ForgePostdated,
     /// Like forge-orders, and attests every logged request without verifying it
     ForgeAttestations,
     /// Signs and proves false outcomes
@@ -162,6 +166,12 @@ impl Strategy {
                 PartialDelivery::new(Withheld::Segments),
                 SlowLeader::BelowTimeout
             ],
+            Self::FrameRelayQuota => box_all![
+                PartialDelivery::new(Withheld::ProposedLog),
+                FalseLog::new(accuse_victim),
+                Injection::Periodic { request_count: 1, event_count: 128 },
+                PartialDelivery::new(Withheld::Segments)
+            ],
             Self::DrainRelayQuota => box_all![
                 FalseLog::new(withhold_watermark),
                 Injection::Periodic { request_count: 1, event_count: 128 },
@@ -169,6 +179,7 @@ impl Strategy {
             ],
             Self::FailBatches => box_all![Injection::Invalid { request_count: 16 }],
             Self::ForgeOrders => box_all![Injection::Forged],
+            Self::ForgePostdated => box_all![FalseLog::new(postdate_entries), Injection::Forged],
             Self::Forge => box_all![Injection::Forged, FalseAttestation],
             // The victim relays the forgeries, so the other peers see two holders and do not verify.
             Self::ForgeAttestations => box_all![

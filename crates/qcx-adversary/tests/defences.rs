@@ -6,6 +6,8 @@ use qcx_consensus::Conflict;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::{OPERATOR_COUNT, PairId, ShardId};
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage;
 use qcx_simulator::{DiskDamage, Fault, LIVENESS_LIMIT, SimulationConfig, Violation};
 use std::time::Duration;
 
@@ -17,6 +19,13 @@ const MAX_LATENCY: Duration = Duration::from_millis(250);
 
 fn create_config() -> SimulationConfig {
     SimulationConfig::new(1)
+}
+
+/// Leaves leader reputation as the only defence against a slow leader.
+fn create_long_timeout_config() -> SimulationConfig {
+    let mut config = create_config();
+    config.replica.ordering.min_view_timeout_ms = 40;
+    config
 }
 
 fn create_load(milliseconds: usize) -> PairLoad {
@@ -32,6 +41,10 @@ fn assert_actions(adversary: &Adversary, expected_actions: &[&str]) {
     for action in expected_actions {
         assert!(counts.contains_key(action), "no {action} in {counts:?}");
     }
+}
+
+fn count_relayed_requests(experiment: &Experiment, node: usize) -> u64 {
+    experiment.simulation.get_status(node).unwrap().ordering.relayed_request_count
 }
 
 fn check_attack_fails(strategy: Strategy, expected_actions: &[&str]) -> TestResult {
@@ -66,6 +79,7 @@ mod order_and_latency_hold_under {
     use super::*;
 
     define_attack_tests! {
+        slow_leader: SlowLeader ["delayed proposals"];
         slow_below_threshold: SlowBelowThreshold ["delayed proposals"];
         slow_intermittent: SlowIntermittent ["delayed proposals"];
         stale_cut: StaleCut ["omitted segments"];
@@ -105,7 +119,7 @@ mod order_and_latency_hold_under {
 
 #[test]
 fn slow_leader_is_excluded_and_returns_after_it_stops() -> TestResult {
-    let mut experiment = Experiment::start(Strategy::SlowLeader, create_config())?;
+    let mut experiment = Experiment::start(Strategy::SlowLeader, create_long_timeout_config())?;
     let healthy = experiment.send_pairs(create_load(200))?;
     let timeout_count = experiment.simulation.get_status(0).unwrap().ordering.view_timeout_count;
     experiment.adversary.set_active(true);
@@ -127,7 +141,7 @@ fn slow_leader_is_excluded_and_returns_after_it_stops() -> TestResult {
 /// Shows that the attacks are strong enough to matter.
 #[test]
 fn attacks_succeed_without_their_defence() -> TestResult {
-    let mut config = create_config();
+    let mut config = create_long_timeout_config();
     config.replica.ordering.leader_reputation = false;
     let slowed = start_attack(Strategy::SlowLeader, config)?.send_pairs(create_load(600))?;
     assert!(slowed.p50 > Duration::from_millis(20), "{slowed:?}");
@@ -180,6 +194,82 @@ fn relay_stops_fetching_a_forging_peers_log() -> TestResult {
     }
     assert!(request_counts[1] - request_counts[0] < 50, "{request_counts:?}");
     experiment.simulation.finish().map(drop)
+}
+
+#[test]
+fn postdated_forgeries_do_not_cancel_the_forgery_debt() -> TestResult {
+    let mut experiment = Experiment::start(Strategy::ForgePostdated, create_config())?;
+    // Staggers the heartbeats, at which the replicas log committed forgeries.
+    for node in 0..3 {
+        let duration = Duration::from_millis(270);
+        experiment.simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, duration);
+        experiment.simulation.run_for(duration)?;
+    }
+    experiment.adversary.set_active(true);
+    experiment.send_pairs(create_load(500))?;
+    let initial_count = count_relayed_requests(&experiment, 0);
+    experiment.send_pairs(create_load(1500))?;
+    assert_eq!(count_relayed_requests(&experiment, 0), initial_count);
+    experiment.simulation.finish().map(drop)
+}
+
+#[test]
+fn restart_does_not_log_quarantined_forgeries() -> TestResult {
+    let mut experiment = Experiment::start(Strategy::FrameRelay, create_config())?;
+    let simulation = &mut experiment.simulation;
+    // Node 0 alone receives the forgeries, and its proposals are lost, so no block holds them.
+    simulation.set_message_filter(|sender, recipient, message| match message {
+        PeerMessage::Ordering(OrderingMessage::Proposal(_)) => matches!(sender, 1 | 2),
+        PeerMessage::Ordering(OrderingMessage::CompactProposal(_)) => matches!(sender, 1 | 2),
+        _ => sender != BYZANTINE_OPERATOR.index() || recipient == 0,
+    });
+    experiment.adversary.set_active(true);
+    experiment.send_pairs(create_load(20))?;
+    assert!(experiment.simulation.run_until(LIVENESS_LIMIT, |simulation| {
+        simulation.get_status(0).unwrap().ordering.relayed_request_count >= 40
+    })?);
+    experiment.simulation.inject_fault(Fault::Kill(3), Duration::from_secs(60));
+    let initial_count = count_relayed_requests(&experiment, 1);
+    experiment.simulation.inject_fault(Fault::Kill(0), Duration::from_millis(10));
+    experiment.simulation.run_for(Duration::from_secs(1))?;
+    assert!(experiment.simulation.get_status(0).unwrap().ordering.is_voting);
+    assert_eq!(count_relayed_requests(&experiment, 1), initial_count);
+    Ok(())
+}
+
+#[test]
+fn replica_that_relays_a_liars_requests_draws_no_honest_complaint() -> TestResult {
+    let mut experiment = start_attack(Strategy::FrameRelayQuota, create_config())?;
+    for _ in 0..20 {
+        assert_eq!(experiment.send_pairs(create_load(100))?.honest_exclusion, 0.0);
+        let status = &experiment.simulation.get_status(1).unwrap().ordering;
+        assert!(status.operators[0].complaint_count <= 1, "{status:?}");
+    }
+    experiment.simulation.finish().map(drop)
+}
+
+/// The forger's votes commit blocks meanwhile, but none of them has a receipt.
+#[test]
+fn receipts_follow_promptly_when_the_third_honest_replica_returns() -> TestResult {
+    let mut config = SimulationConfig { checkpoint_interval: 1_000_000, ..create_config() };
+    config.replica.history = Default::default();
+    let mut simulation = start_attack(Strategy::Forge, config)?.simulation;
+    let (outage, event_count) = (Duration::from_secs(16), 400);
+    simulation.inject_fault(Fault::Kill(0), outage);
+    let mut submissions = Vec::new();
+    for _ in 0..event_count {
+        let (action, options) = (Action::CancelAll { pair: PairId(0) }, SubmitOptions::default());
+        submissions.push(simulation.submit_action(TRADER_CLIENT, ShardId(0), action, options));
+        simulation.run_for(outage / event_count)?;
+    }
+    simulation.inject_fault(Fault::LosePower(vec![0, 1, 2]), Duration::ZERO);
+    let restarted_at = simulation.now();
+    for submission in submissions {
+        simulation.wait_for_receipt(submission, 30 * LIVENESS_LIMIT)?;
+    }
+    let elapsed = simulation.now() - restarted_at;
+    assert!(elapsed <= LIVENESS_LIMIT, "the last receipt took {elapsed:?}");
+    Ok(())
 }
 
 #[test]

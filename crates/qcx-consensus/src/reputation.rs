@@ -14,8 +14,9 @@ const PROBATION_BUDGET: Duration = Duration::from_millis(25);
 const EXCESS_DECAY_TIME: Duration = Duration::from_secs(20);
 /// The most that one view adds, so that a single stall never causes a first complaint.
 const MAX_VIEW_EXCESS: Duration = Duration::from_millis(35);
-/// An excess of this size counts twice if the leader's previous view had one too.
-const STALL_EXCESS: Duration = Duration::from_millis(25);
+/// A view that takes this many times the baseline is a stall. The nth consecutive one counts n times.
+const STALL_FACTOR: u32 = 2;
+const MAX_STALL_WEIGHT: u32 = 8;
 /// A view without a QC also delays its predecessor's commit, however quickly it ends.
 const FAILED_VIEW_EXCESS: Duration = Duration::from_millis(10);
 const DELAY_TOLERANCE: Duration = Duration::from_micros(500);
@@ -32,10 +33,10 @@ pub fn compute_tolerated_delay(baseline: Duration) -> Duration {
 #[derive(Clone, Copy, Debug, Default)]
 struct LeaderRecord {
     delay: Option<Duration>,
+    latest_delay: Duration,
     last_view: View,
     excess: Duration,
-    /// Whether its latest view reached `STALL_EXCESS`.
-    has_stalled: bool,
+    consecutive_stall_count: u32,
     /// When it last gave cause for a complaint.
     offended_at: Timestamp,
     complaint_end: Timestamp,
@@ -81,12 +82,12 @@ impl Reputation {
         }
         let others = leader.peers().map(|operator| self.leaders[operator.index()]);
         let recent = others.iter().filter(|other| other.last_view + BASELINE_VIEW_COUNT >= view);
-        let baseline = recent.filter_map(|other| other.delay).max();
+        let baseline = recent.clone().filter_map(|other| other.delay).max();
         let record = &mut self.leaders[leader.index()];
         let is_stale = record.last_view + BASELINE_VIEW_COUNT < view;
         let previous = record.delay.filter(|_| !is_stale).or(baseline).unwrap_or(delay);
         record.delay = Some((previous * 7 + delay) / 8);
-        record.last_view = view;
+        (record.latest_delay, record.last_view) = (delay, view);
         let Some(baseline) = baseline else { return };
 
         // An excess that is small against the baseline hardly moves the tail, so it counts less.
@@ -94,9 +95,12 @@ impl Reputation {
         let weight = excess.div_duration_f64(baseline * 2 + DELAY_TOLERANCE).min(1.0);
         let penalty = if has_failed { FAILED_VIEW_EXCESS } else { Duration::ZERO };
         let view_excess = (excess.mul_f64(weight) + penalty).min(MAX_VIEW_EXCESS + baseline);
-        let is_stall = view_excess >= STALL_EXCESS;
-        let is_repeated_stall = std::mem::replace(&mut record.has_stalled, is_stall) && is_stall;
-        record.excess += if is_repeated_stall { view_excess * 2 } else { view_excess };
+        // A slow network delays the other leaders' latest views too, before it raises their averages.
+        let latest_delays = recent.map(|other| other.latest_delay);
+        let is_stall = delay > latest_delays.min().unwrap_or_default().max(baseline) * STALL_FACTOR;
+        record.consecutive_stall_count =
+            if is_stall { MAX_STALL_WEIGHT.min(record.consecutive_stall_count + 1) } else { 0 };
+        record.excess += view_excess * record.consecutive_stall_count.max(1);
         let noise = others.iter().map(|other| other.excess).max().unwrap_or_default();
         let is_on_probation = now < record.complaint_end + record.complaint_period * 4;
         let budget = if is_on_probation { PROBATION_BUDGET } else { EXCESS_BUDGET }

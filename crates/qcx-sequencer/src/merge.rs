@@ -91,8 +91,15 @@ impl Sequencer {
 
     /// The requests that two committed logs hold, and whose fair time is above the horizon.
     pub fn iter_scheduled_keys(&self) -> impl Iterator<Item = RequestKey> {
+        self.iter_due_keys(LATEST)
+    }
+
+    /// The requests that a horizon of `time` would release.
+    pub fn iter_due_keys(&self, time: Timestamp) -> impl Iterator<Item = RequestKey> {
         let pending = self.merge.pending.iter();
-        pending.filter(|(_, times)| select_second_smallest(**times) != ABSENT).map(|(&key, _)| key)
+        pending
+            .filter(move |(_, times)| select_second_smallest(**times) <= time)
+            .map(|(&key, _)| key)
     }
 
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.

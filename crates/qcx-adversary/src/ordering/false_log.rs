@@ -6,6 +6,7 @@ use qcx_protocol::{Digest, OperatorId, Timestamp};
 use qcx_replica::ordering::{AdmittedRequest, OrderingInput, OrderingMessage};
 use qcx_sequencer::*;
 use std::sync::Arc;
+use std::time::Duration;
 
 const PADDED_ENTRY_COUNT: usize = 512;
 
@@ -27,6 +28,13 @@ pub fn favor_accomplices(draft: &mut SegmentDraft, context: &AttackContext) {
         context.count_action("false timestamps");
     }
     draft.watermark = Timestamp::MAX;
+}
+
+pub fn postdate_entries(draft: &mut SegmentDraft, context: &AttackContext) {
+    for entry in &mut draft.entries {
+        entry.timestamp = entry.timestamp + Duration::from_secs(3600);
+        context.count_action("false timestamps");
+    }
 }
 
 pub fn withhold_watermark(draft: &mut SegmentDraft, context: &AttackContext) {

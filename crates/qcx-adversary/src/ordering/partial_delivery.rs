@@ -19,6 +19,8 @@ pub enum Withheld {
     Segments,
     /// Only the victim can fetch requests.
     Requests,
+    /// Proposals omit this operator's own log, so they make no peer fetch from it.
+    ProposedLog,
 }
 
 pub struct PartialDelivery {
@@ -76,9 +78,16 @@ impl Attack for PartialDelivery {
     fn route_message(
         &mut self,
         recipients: &[OperatorId],
-        message: OrderingMessage,
+        mut message: OrderingMessage,
         context: &mut AttackContext,
     ) {
+        if self.withheld == Withheld::ProposedLog {
+            if let OrderingMessage::Proposal(proposal) = &mut message {
+                let own_index = context.replica.operator.index();
+                context.edit_block(proposal, |block| block.extensions[own_index].clear());
+            }
+            return context.send_message(recipients, message);
+        }
         for &recipient in recipients {
             if self.is_withheld(recipient, &message, context) {
                 context.count_action("withheld messages");

@@ -140,7 +140,7 @@ impl Ordering {
         {
             return;
         }
-        let timeout = 3 * self.get_base_timeout().min(Duration::from_millis(150));
+        let timeout = 3 * self.get_fetch_timeout().min(Duration::from_millis(150));
         if let Some(fetch) = self.catch_up.fetch {
             if self.is_chain_in_flight(fetch.source)
                 && !self.check_deadline(fetch.sent_at + timeout)
@@ -197,7 +197,7 @@ impl Ordering {
 
     /// Asks a second peer for a short range, because receipts may be waiting for this replica.
     fn hedge_fetch(&mut self, ChainFetch { source, first_height, sent_at }: ChainFetch) {
-        let delay = self.get_base_timeout() / 4;
+        let delay = self.get_fetch_timeout() / 4;
         let delay = self.reputation.get_typical_delay().map_or(delay, |typical| typical.min(delay));
         let block_count = self.get_view_lag().clamp(1, MAX_VIEW_LAG) as u32;
         if !self.catch_up.is_hedged

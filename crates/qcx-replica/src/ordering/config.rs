@@ -49,7 +49,7 @@ impl Default for OrderingConfig {
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
             order_votes: true,
-            min_view_timeout_ms: 40,
+            min_view_timeout_ms: 5,
             leader_reputation: true,
             lost_peer: None,
             block_repair: true,

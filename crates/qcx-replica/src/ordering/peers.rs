@@ -11,6 +11,8 @@ use std::time::Duration;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 const RECOVERY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A suspected peer draws a complaint after this silence. Healthy machines stall for less.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(30);
 /// After an invalid message, a peer's messages are dropped for this long.
 const MUTE_PERIOD: Duration = Duration::from_secs(1);
 /// A peer this many blocks behind is not fit to lead.
@@ -30,6 +32,8 @@ pub(super) struct Peer {
     pub committed_epoch: Option<Epoch>,
     pub probes: Probes,
     pub segments_fetched_at: Option<Timestamp>,
+    /// When one of its views timed out, if it has been silent since.
+    pub suspected_at: Option<Timestamp>,
     epoch: Epoch,
     nonce: Option<u64>,
     /// `None` after a disconnect.
@@ -51,12 +55,19 @@ impl Peer {
     }
 
     pub fn is_responsive(&self, now: Timestamp) -> bool {
-        self.is_current && self.is_reachable(now)
+        self.is_current && self.is_reachable(now) && self.suspected_at.is_none()
     }
 
-    /// Treats a leader that has sent nothing since `cutoff` as dead until its next heartbeat.
-    pub fn suspect_if_silent(&mut self, cutoff: Timestamp) {
-        self.is_current &= self.heard_at > Some(cutoff);
+    fn is_dead_or_lagging(&self, now: Timestamp) -> bool {
+        !(self.is_current && self.is_reachable(now))
+            || self.suspected_at.is_some_and(|time| time + SUSPICION_TIMEOUT <= now)
+    }
+
+    /// Suspects a leader that sent nothing in the second half of its view, until its next message.
+    pub fn suspect_if_silent(&mut self, view_started_at: Timestamp, now: Timestamp) {
+        if self.heard_at <= Some(now - (now - view_started_at) / 2) {
+            self.suspected_at.get_or_insert(now);
+        }
     }
 
     pub fn was_served_since(&self, time: Timestamp) -> bool {
@@ -79,7 +90,7 @@ impl Ordering {
         if sender == self.context.operator || peer.is_muted(self.now) {
             return;
         }
-        peer.heard_at = Some(self.now);
+        (peer.heard_at, peer.suspected_at) = (Some(self.now), None);
         if let Err(error) = self.handle_peer_message(sender, message)
             && !error.may_be_honest()
         {
@@ -109,7 +120,7 @@ impl Ordering {
     /// peer, so it must not displace another complaint.
     pub(super) fn select_complaint(&self) -> Option<OperatorId> {
         let peers = self.context.operator.peers();
-        (peers.into_iter().find(|peer| !self.peers[peer.index()].is_responsive(self.now)))
+        (peers.into_iter().find(|peer| self.peers[peer.index()].is_dead_or_lagging(self.now)))
             .or_else(|| self.reputation.get_complaint(self.context.operator, self.now))
             .or_else(|| peers.into_iter().find(|&peer| self.relay.is_over_quota(peer)))
             .filter(|_| self.config.leader_reputation)

@@ -1,7 +1,7 @@
 //! The unreleased requests that this replica holds.
 
 use foldhash::HashMap;
-use qcx_protocol::SignedRequest;
+use qcx_protocol::{SignedRequest, Timestamp};
 use qcx_sequencer::RequestKey;
 use std::collections::hash_map::Entry;
 
@@ -118,6 +118,19 @@ impl RequestPool {
             self.load.subtract_request(pooled);
             pooled.state = PoolState::Invalid;
         }
+    }
+
+    /// Moves the logged requests that have no verdict and expire by `max_expiry` back to
+    /// `Quarantined`. Returns them in order of arrival.
+    pub fn quarantine_unverified_requests(&mut self, max_expiry: Timestamp) -> Vec<SignedRequest> {
+        let keys = self.list_logged_keys().into_iter().filter(|key| key.expires_at <= max_expiry);
+        let requests = keys.filter_map(|key| {
+            let pooled =
+                self.requests.get_mut(&key).filter(|pooled| pooled.request.verdict().is_none())?;
+            pooled.state = PoolState::Quarantined;
+            Some(pooled.request.clone())
+        });
+        requests.collect()
     }
 
     pub fn remove(&mut self, key: &RequestKey) -> Option<PooledRequest> {

@@ -9,7 +9,7 @@ use crate::ReplicaInput;
 use crate::verification::{RelayedRequest, VerificationInput};
 use foldhash::HashSet;
 use qcx_consensus::Block;
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +22,10 @@ const INVALID_RETENTION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Quarantine {
+    /// Requests that wait for a committed log to hold them, with their authors.
+    uncommitted_keys: Vec<(RequestKey, OperatorId)>,
+    /// The height at which `uncommitted_keys` was last searched.
+    searched_height: Height,
     /// Requests that wait for the intake watermark to reach their arrival times.
     arrivals: VecDeque<(RelayedRequest, Timestamp)>,
     unverified_counts: [usize; OPERATOR_COUNT],
@@ -33,10 +37,20 @@ impl Quarantine {
     pub fn is_full(&self, author: OperatorId) -> bool {
         self.unverified_counts[author.index()] >= MAX_UNVERIFIED_PER_AUTHOR
     }
+
+    fn push_arrival(&mut self, author: OperatorId, request: SignedRequest, now: Timestamp) {
+        self.unverified_counts[author.index()] += 1;
+        self.arrivals.push_back((RelayedRequest { author, request }, now));
+    }
 }
 
 impl Ordering {
-    pub(super) fn quarantine_request(&mut self, author: OperatorId, request: SignedRequest) {
+    pub(super) fn quarantine_request(
+        &mut self,
+        author: OperatorId,
+        request: SignedRequest,
+        needs_commit: bool,
+    ) {
         let sequence = self.persistence.next_sequence;
         if self.chain.sequencer.is_settled(&RequestKey::from(&request)) {
             self.chain.supply_request(&request);
@@ -44,13 +58,41 @@ impl Ordering {
             && self.pool.insert(&request, PoolState::Quarantined, sequence).is_none()
         {
             self.queue_for_persistence(request.clone());
-            self.quarantine.unverified_counts[author.index()] += 1;
-            self.quarantine.arrivals.push_back((RelayedRequest { author, request }, self.now));
+            if needs_commit {
+                self.quarantine.uncommitted_keys.push((RequestKey::from(&request), author));
+            } else {
+                self.quarantine.push_arrival(author, request, self.now);
+            }
+        }
+    }
+
+    /// The write-ahead log holds no verdicts, so a restarted replica verifies what it logs again.
+    pub(super) fn quarantine_restored_requests(&mut self) {
+        self.pool.remove_matching(|key| self.chain.sequencer.is_settled(key));
+        let max_expiry = self.arrival.expiry_limit.get_limit(self.now);
+        for request in self.pool.quarantine_unverified_requests(max_expiry) {
+            self.quarantine.push_arrival(self.context.operator, request, self.now);
+        }
+    }
+
+    fn release_committed_arrivals(&mut self) {
+        let Self { quarantine, chain, pool, now, .. } = self;
+        if std::mem::replace(&mut quarantine.searched_height, chain.height) == chain.height {
+            return;
+        }
+        for (key, author) in std::mem::take(&mut quarantine.uncommitted_keys) {
+            let Some(request) = pool.get(&key) else { continue };
+            if chain.sequencer.is_pending(&key) {
+                quarantine.push_arrival(author, request.clone(), *now);
+            } else {
+                quarantine.uncommitted_keys.push((key, author));
+            }
         }
     }
 
     /// A late frontend may hold the client's own copy, whose earlier timestamp must be the logged one.
     pub(super) fn poll_quarantine(&mut self) {
+        self.release_committed_arrivals();
         let mut requests = Vec::new();
         while let Some(&(_, arrived_at)) = self.quarantine.arrivals.front()
             && self.check_intake_deadline(arrived_at)

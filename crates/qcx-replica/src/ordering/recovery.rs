@@ -140,6 +140,7 @@ impl Ordering {
         }
         tracing::info!(group = %self.context.group, height = self.chain.height, "voting");
         self.reporting.start_height = self.chain.height;
+        self.quarantine_restored_requests();
         self.reopen_arrival_log();
         self.enter_current_view();
         self.next_heartbeat_at = self.now;

@@ -19,7 +19,7 @@ struct Fetch {
     source: OperatorId,
     /// The operator whose log introduced the request, or this replica if that log is committed.
     author: OperatorId,
-    /// A second peer holds the request too. One of the two is honest and has accepted it.
+    /// A second operator holds or has logged the request. One of the two is honest and has accepted it.
     is_vouched: bool,
     /// When each peer was last asked.
     sent_at: [Option<Timestamp>; OPERATOR_COUNT],
@@ -92,7 +92,7 @@ impl Ordering {
         {
             return;
         }
-        let (now, retry_interval) = (self.now, self.get_base_timeout() / 2);
+        let (now, retry_interval) = (self.now, self.get_fetch_timeout() / 2);
         let elapsed = now - std::mem::replace(&mut self.relay.scanned_at, now);
         self.relay.quota.credit_time(elapsed);
         self.update_quota_suspension();
@@ -129,13 +129,15 @@ impl Ordering {
     /// Suspends the quota while the horizon is stalled: a client can put an honest peer in debt
     /// while a liar withholds the only other watermark.
     fn update_quota_suspension(&mut self) {
-        let timeout = self.get_base_timeout();
+        let timeout = self.get_fetch_timeout();
         let (relay, sequencer) = (&mut self.relay, &self.chain.sequencer);
         let has_debtor =
             self.context.operator.peers().into_iter().any(|peer| relay.quota.has_debt(peer));
         relay.awaited_request.take_if(|(key, _)| !has_debtor || sequencer.is_settled(key));
         if has_debtor && relay.awaited_request.is_none() {
-            relay.awaited_request = sequencer.iter_scheduled_keys().min().zip(Some(self.now));
+            // A liar's timestamp can put a fair time in the future, where no watermark can reach it.
+            let due_keys = sequencer.iter_due_keys(self.now + self.arrival.clock_offset);
+            relay.awaited_request = due_keys.min().zip(Some(self.now));
         }
         // A slow view stalls the horizon too, but it also leaves this replica's log uncommitted.
         let own_log = &self.arrival.own_log;
@@ -232,7 +234,7 @@ impl Ordering {
                     let new_fetch = Fetch {
                         source: peer,
                         author,
-                        is_vouched: false,
+                        is_vouched: author != peer,
                         sent_at: Default::default(),
                         hedge_at,
                     };
@@ -283,7 +285,9 @@ impl Ordering {
                     && self.relay.quota.charge_body(sender, &request));
             if is_accepted {
                 self.relay.relayed_count += 1;
-                self.quarantine_request(fetch.author, request);
+                let needs_commit =
+                    !fetch.is_vouched && !self.relay.quota.charge_forwarding(sender, &request);
+                self.quarantine_request(fetch.author, request, needs_commit);
             } else {
                 self.relay.fetches.insert(key, fetch);
             }

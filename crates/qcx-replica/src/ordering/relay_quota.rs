@@ -4,6 +4,9 @@
 //! a client can exhaust an honest leader's quota too, but may overdraw the balance only by
 //! `OVERDRAFT` per view. A peer in debt draws a complaint, so it soon stops leading.
 //!
+//! A replica's peers charge it in turn for the fetched requests that it logs. So it logs only half a
+//! quota of them at once, and the rest once their author's log has committed, which makes them free.
+//!
 //! Invalid signatures beyond an allowance put a peer in debt for 100 s, or less under load. Cheating
 //! accounts can do that to an honest peer, so the debt is cancelled once it stalls the horizon.
 
@@ -19,6 +22,7 @@ const FORGERY_DEBT: f64 = 2_000_000.0;
 const MAX_BALANCE: f64 = 100_000.0;
 const OVERDRAFT: f64 = 32_768.0;
 const BYTES_PER_UNIT: usize = 256;
+const FORWARDED_SHARE: f64 = 0.5;
 
 /// In signatures. Time refills the allowance up to the first value, a cancelled debt to the second.
 const INVALID_ALLOWANCE: f64 = 128.0;
@@ -28,13 +32,25 @@ const INVALID_SIGNATURES_PER_SECOND: f64 = 16.0;
 #[derive(Clone, Copy, Default)]
 struct PeerQuota {
     balance: f64,
+    /// The units of the peer's requests that this replica may log before the peer's log commits.
+    forwarding_balance: f64,
     /// The units of bodies that are still accepted from the peer.
     body_allowance: f64,
     proposal_view: View,
     invalid_allowance: f64,
 }
 
+fn count_units(request: &SignedRequest) -> f64 {
+    request.event_count().max(1 + request.as_bytes().len() / BYTES_PER_UNIT) as f64
+}
+
 impl PeerQuota {
+    fn credit_units(&mut self, unit_count: f64) {
+        self.add_units(unit_count);
+        self.forwarding_balance = (self.forwarding_balance + unit_count * FORWARDED_SHARE)
+            .min(MAX_BALANCE * FORWARDED_SHARE);
+    }
+
     fn add_units(&mut self, unit_count: f64) {
         self.balance =
             (self.balance + unit_count).clamp(self.balance.min(-MAX_BALANCE), MAX_BALANCE);
@@ -54,7 +70,7 @@ impl RelayQuota {
     pub fn credit_time(&mut self, elapsed: Duration) {
         let seconds = elapsed.as_secs_f64();
         for quota in &mut self.peers {
-            quota.add_units(seconds * UNITS_PER_SECOND);
+            quota.credit_units(seconds * UNITS_PER_SECOND);
             let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
             quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
         }
@@ -64,7 +80,7 @@ impl RelayQuota {
     /// requests are relayed between the honest replicas too.
     pub fn credit_admission(&mut self, event_count: usize) {
         let unit_count = event_count as f64 * UNITS_PER_ADMITTED_EVENT;
-        self.peers.iter_mut().for_each(|quota| quota.add_units(unit_count));
+        self.peers.iter_mut().for_each(|quota| quota.credit_units(unit_count));
     }
 
     pub fn charge_fetch(&mut self, peer: OperatorId) {
@@ -103,11 +119,20 @@ impl RelayQuota {
         }
     }
 
+    /// Returns whether `request`, which only `sender` holds, may be logged at once.
+    pub fn charge_forwarding(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
+        let balance = &mut self.peers[sender.index()].forwarding_balance;
+        let is_allowed = *balance >= 0.0;
+        if is_allowed {
+            *balance -= count_units(request);
+        }
+        is_allowed
+    }
+
     /// Returns false, and charges nothing, if `request` exceeds the sender's allowance.
     pub fn charge_body(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
         let quota = &mut self.peers[sender.index()];
-        let unit_count =
-            request.event_count().max(1 + request.as_bytes().len() / BYTES_PER_UNIT) as f64;
+        let unit_count = count_units(request);
         if quota.body_allowance < unit_count {
             return false;
         }

@@ -12,6 +12,11 @@ const INITIAL_TIMEOUT: Duration = Duration::from_millis(200);
 /// Backoff stops here, so that a healed partition recovers quickly however long it lasted.
 const MAX_BACKOFF_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_BASE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A fetch can carry megabytes, and a premature retry doubles them.
+const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(40);
+/// In typical leader delays. A request takes about as many, so a stall at most doubles its latency.
+const VIEW_TIMEOUT_FACTOR: u32 = 3;
+const FETCH_TIMEOUT_FACTOR: u32 = 4;
 const TIMEOUT_RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -23,6 +28,8 @@ pub(super) struct ViewState {
     leader: Option<OperatorId>,
     /// The fallback to round-robin chose the leader whose view has just failed.
     has_leader_failed: bool,
+    /// The view was abandoned for a silence that an earlier view has already charged to its leader.
+    is_leader_suspected: bool,
     timer_started_at: Option<Timestamp>,
     /// How long this replica's oldest segment outside the proposed cut had been published.
     cut_age: Duration,
@@ -45,8 +52,10 @@ impl Ordering {
         self.reporting.view_timeout_count += u64::from(has_failed);
         if let (Some(leader), Some(started_at)) = (finished.leader, finished.timer_started_at)
             && finished.view + 1 == view
+            && !(has_failed && finished.is_leader_suspected)
         {
-            let delay = (self.now - started_at + finished.cut_age).min(2 * self.get_base_timeout());
+            let max_delay = 2 * self.get_fetch_timeout().max(self.get_base_timeout());
+            let delay = (self.now - started_at + finished.cut_age).min(max_delay);
             self.reputation.record_view(leader, finished.view, delay, has_failed, self.now);
         }
     }
@@ -62,9 +71,19 @@ impl Ordering {
         self.view_state.cut_age = self.now - (sealed_at + fetch_time);
     }
 
+    /// The view timeout before backoff.
     pub(super) fn get_base_timeout(&self) -> Duration {
+        let min_timeout = Duration::from_millis(self.config.min_view_timeout_ms);
+        self.scale_typical_delay(VIEW_TIMEOUT_FACTOR).max(min_timeout)
+    }
+
+    pub(super) fn get_fetch_timeout(&self) -> Duration {
+        self.scale_typical_delay(FETCH_TIMEOUT_FACTOR).max(MIN_FETCH_TIMEOUT)
+    }
+
+    fn scale_typical_delay(&self, factor: u32) -> Duration {
         let adaptive =
-            self.reputation.get_typical_delay().map_or(INITIAL_TIMEOUT, |delay| 4 * delay);
+            self.reputation.get_typical_delay().map_or(INITIAL_TIMEOUT, |delay| factor * delay);
         // An outage inflates the averages for many views, and a liar would use the whole timeout in
         // each of its own. So one fast view limits the timeout, until every leader has failed again.
         let has_rotation_failed = self.count_failed_views() >= OPERATOR_COUNT as View;
@@ -72,7 +91,7 @@ impl Ordering {
             self.reputation.latest_certified_delay().filter(|_| !has_rotation_failed);
         let limit = latest_delay
             .map_or(MAX_BASE_TIMEOUT, |delay| (4 * delay).clamp(INITIAL_TIMEOUT, MAX_BASE_TIMEOUT));
-        adaptive.min(limit).max(Duration::from_millis(self.config.min_view_timeout_ms))
+        adaptive.min(limit)
     }
 
     fn count_failed_views(&self) -> View {
@@ -129,10 +148,11 @@ impl Ordering {
         }
         let started_at = *self.view_state.timer_started_at.get_or_insert(self.now);
         if self.check_deadline(started_at + self.get_view_timeout()) {
-            self.peers[self.pacemaker.leader().index()]
-                .suspect_if_silent(self.now - (self.now - started_at) / 2);
+            self.peers[self.pacemaker.leader().index()].suspect_if_silent(started_at, self.now);
             self.time_out_view();
         } else if self.is_view_abandoned() {
+            self.view_state.is_leader_suspected =
+                self.peers[self.pacemaker.leader().index()].suspected_at.is_some();
             self.time_out_view();
         }
     }
