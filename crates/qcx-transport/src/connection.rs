@@ -8,7 +8,7 @@ use mio::{Interest, Registry, Token};
 use nix::sys::socket::{self, ControlMessageOwned, MsgFlags};
 use nix::sys::time::TimeSpec;
 use qcx_protocol::{PublicKey, Timestamp, codec};
-use rustix::net::sockopt;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 use serde::Serialize;
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, IoSlice, IoSliceMut, Read, Write};
@@ -56,8 +56,18 @@ impl Connection {
         connector: &TlsConnector,
         limits: ConnectionLimits,
     ) -> Result<Self, TransportError> {
+        Self::connect_with(address, connector, limits, None)
+    }
+
+    /// `congestion_control` replaces the system's algorithm.
+    pub(crate) fn connect_with(
+        address: SocketAddr,
+        connector: &TlsConnector,
+        limits: ConnectionLimits,
+        congestion_control: Option<&str>,
+    ) -> Result<Self, TransportError> {
         let tls = rustls::ClientConnection::new(connector.0.clone(), address.ip().into())?;
-        Self::new(TcpStream::connect(address)?, tls.into(), limits)
+        Self::new(open_socket(address, congestion_control)?, tls.into(), limits)
     }
 
     pub fn accept(
@@ -285,6 +295,20 @@ impl Write for RecordWriter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
+    }
+}
+
+/// Selects the algorithm before the handshake, at whose end BBR would enable pacing.
+fn open_socket(address: SocketAddr, congestion_control: Option<&str>) -> io::Result<TcpStream> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
+    if let Some(algorithm) = congestion_control {
+        sockopt::set_tcp_congestion(&socket, algorithm)?;
+    }
+    match rustix::net::connect(&socket, &address) {
+        Ok(()) | Err(rustix::io::Errno::INPROGRESS) => Ok(TcpStream::from_std(socket.into())),
+        Err(error) => Err(error.into()),
     }
 }
 

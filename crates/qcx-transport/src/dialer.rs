@@ -18,6 +18,7 @@ pub struct Dialer {
     address: String,
     connector: TlsConnector,
     limits: ConnectionLimits,
+    congestion_control: Option<&'static str>,
     lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
     lookup_count: usize,
     backoff: Duration,
@@ -28,7 +29,23 @@ impl Dialer {
     /// `address` has the form `host:port`. A host name is resolved for each attempt.
     pub fn new(address: String, connector: TlsConnector, limits: ConnectionLimits) -> Self {
         let (backoff, next_attempt_at) = (MIN_BACKOFF, Timestamp::ZERO);
-        Self { address, connector, limits, lookup: None, lookup_count: 0, backoff, next_attempt_at }
+        Self {
+            address,
+            connector,
+            limits,
+            congestion_control: None,
+            lookup: None,
+            lookup_count: 0,
+            backoff,
+            next_attempt_at,
+        }
+    }
+
+    /// Sends with Reno, which every Linux kernel permits. A stalled reader's kernel delays its
+    /// acknowledgements, and BBR's small window then holds requests back, so that they get late
+    /// timestamps; see journal/fairness-by-send-times.md.
+    pub fn with_reno(self) -> Self {
+        Self { congestion_control: Some("reno"), ..self }
     }
 
     pub fn address(&self) -> &str {
@@ -55,7 +72,8 @@ impl Dialer {
         };
         self.next_attempt_at = now + self.backoff;
         self.backoff = MAX_BACKOFF.min(2 * self.backoff);
-        Connection::connect(address?, &self.connector, self.limits).map(Some)
+        Connection::connect_with(address?, &self.connector, self.limits, self.congestion_control)
+            .map(Some)
     }
 
     /// Resolves a host name on a temporary thread. Attempts rotate through its addresses.

@@ -75,7 +75,8 @@ impl Link {
             token,
             is_enabled: core.is_node_needed(node),
             is_authenticated: false,
-            dialer: Dialer::new(address, TlsConnector::with_deferred_key_check(), LIMITS),
+            dialer: Dialer::new(address, TlsConnector::with_deferred_key_check(), LIMITS)
+                .with_reno(),
             connection: None,
             opened_at: Timestamp::ZERO,
             handshake_deadline: Timestamp::MAX,
