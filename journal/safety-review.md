@@ -221,14 +221,11 @@ A wrong guess: two entries of one pipeline in the SDK's flush queue would break 
 - An account's deferred invalid signatures, up to 1,024 once for each frontend, fail batches of the verification and
   execution stages. The delay is not measured on real processes.
 - During catch-up, a liar can make a replica keep three early chain replies of the largest frame size.
-- By reading, fjall refuses to open after a power loss that tears one value but keeps its batch's end marker.
-- The gateway notices batches that fjall dropped only if its write-ahead log has a later record and a gap before it.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.
 - A peer's largest frame is still decoded, and freed on the receiving stage's thread.
 - A rejected `fok` or `too_many_fills` order reads the resting orders that it crosses, and can be repeated.
 - A cancellation that was sent before the refusal arrived still waits for its predecessor.
-- The limit per address applies after the TLS handshake, so one address can still evict handshakes.
 - By reading, a restart logs the forgeries that were in quarantine, so peers can charge them to the restarted replica.
 - By reading, replicas log a committed forgery at different times. A liar can use that stall to have its forgery debt cancelled.
 - Any client's lookups can fill the results cache to 384 MiB for each group of a node.

@@ -35,14 +35,16 @@ pub enum StoreError {
     #[error(transparent)]
     Log(#[from] qcx_storage::LogError),
     #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
     Decode(#[from] qcx_protocol::codec::DecodeError),
     #[error("it has another format version, or belongs to a venue with another genesis file")]
     WrongIdentity,
     #[error(
-        "log records {first} to {last} are lost, so a repeated client_order_id could execute again; \
+        "{0}, so a repeated client_order_id could execute again; \
          once no client will repeat a request, move the directory away and restart"
     )]
-    LostRecords { first: u64, last: u64 },
+    DataLoss(String),
     #[error("a referenced record is missing")]
     MissingRecord,
     #[error("an update of an account's feed was applied partly")]

@@ -242,3 +242,10 @@ test("the OpenAPI document lists every reject reason of the protocol", () => {
     .properties;
   assert.deepEqual(error.properties.reason.enum.sort(), variants.match(/\w+/g).sort());
 });
+
+test("a second gateway stops before it opens the first one's log", async (context) => {
+  const venue = await Venue.start(context);
+  const runGateway = () => venue.runCommand("gateway");
+  assert.throws(runGateway, { stdout: /data directory .* is locked by another process/ });
+  assertIncludes(await venue.placeOrder("ask", "sell", "100", "1"), { httpStatus: 200 });
+});

@@ -49,6 +49,15 @@ pub fn get_keyspace_index(encoded_key: &[u8]) -> usize {
     usize::from(encoded_key[0] >> 4)
 }
 
+/// The first byte of the keys of a keyspace's batch markers.
+pub fn get_marker_tag(keyspace_index: usize) -> u8 {
+    (keyspace_index as u8) << 4 | 0x0f
+}
+
+pub fn encode_marker_key(keyspace_index: usize, batch_number: u64) -> Vec<u8> {
+    [&[get_marker_tag(keyspace_index)][..], &batch_number.to_be_bytes()].concat()
+}
+
 impl<'a> Key<'a> {
     /// Integers are big-endian, so that consecutive IDs are adjacent in the tree.
     pub fn encode_into(self, buffer: &mut Vec<u8>) {

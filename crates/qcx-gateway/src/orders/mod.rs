@@ -9,10 +9,12 @@
 mod admission;
 mod changes;
 mod command;
+mod database;
 mod feed;
 mod keys;
 mod pruning;
 mod receipts;
+mod recovery;
 mod report;
 mod state;
 mod store;
@@ -31,6 +33,7 @@ use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError, StoreError};
 use crate::gateway::{Tasks, iter_shards};
 use crate::values::ReceiptId;
 use admission::Admission;
+use database::{BatchMarker, Database};
 use feed::ShardFeed;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use pruning::Retention;
@@ -38,13 +41,13 @@ use qcx_client::{Account, CertifiedUpdate, Client, ClientError};
 use qcx_protocol::query::{AccountSummary, QueryError};
 use qcx_protocol::{AccountId, ShardId};
 use qcx_storage::{DirectoryDisk, WriteAheadLog};
+use recovery::{RecoveredStore, recover_store};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use state::{PendingEvent, State, describe_unknown_order};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use store::Database;
 use tokio::sync::{broadcast, watch};
 use writer::LogQueue;
 
@@ -69,6 +72,8 @@ pub struct OrderEntry {
     logged_sequence: watch::Sender<u64>,
     retention: Retention,
     timeout: Duration,
+    /// Holds the lock on the data directory. A second gateway would erase a log write in progress.
+    _disk: Arc<DirectoryDisk>,
 }
 
 /// Stops the log writer when dropped. The runtime waits for that thread when it is dropped.
@@ -90,13 +95,9 @@ impl OrderEntry {
     ) -> Result<OrderEntryGuard, GatewayError> {
         let path = config.data_directory.clone();
         let disk = Arc::new(DirectoryDisk::open(&path)?);
-        let open_store = || {
-            let (log, records) = WriteAheadLog::open(disk)?;
-            let database = Database::open(&path.join("orders"), sdk.cluster_id(), &records)?;
-            Ok((log, database.read_last_log_sequence()?, database))
-        };
-        let (log, last_sequence, database) =
-            open_store().map_err(|cause| GatewayError::OpenStore { path, cause })?;
+        let RecoveredStore { log, database, marker } =
+            recover_store(disk.clone(), &path, sdk.cluster_id())
+                .map_err(|cause| GatewayError::OpenStore { path, cause })?;
         let mut accounts = BTreeMap::new();
         for (&id, key) in &clients.account_keys {
             let mut state = State::load(&database, id)?;
@@ -113,24 +114,25 @@ impl OrderEntry {
             sdk: sdk.clone(),
             accounts,
             database,
-            log_queue: Mutex::new(LogQueue::new(last_sequence)),
+            log_queue: Mutex::new(LogQueue::new(marker.log_sequence)),
             writer_signal: Condvar::new(),
             logged_sequence: watch::Sender::new(0),
             retention: Retention::new(config),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
+            _disk: disk,
         });
-        entry.spawn_tasks(log, tasks);
+        entry.spawn_tasks(log, marker, tasks);
         Ok(OrderEntryGuard(entry))
     }
 
-    fn spawn_tasks(self: &Arc<Self>, log: WriteAheadLog, tasks: &mut Tasks) {
+    fn spawn_tasks(self: &Arc<Self>, log: WriteAheadLog, marker: BatchMarker, tasks: &mut Tasks) {
         for &account in self.accounts.keys() {
             for shard in iter_shards(&self.sdk) {
                 tasks.spawn(self.clone().follow_feed(account, shard));
             }
         }
         tasks.spawn(self.clone().expire_requests());
-        tasks.spawn(self.clone().commit_store());
+        tasks.spawn(self.clone().commit_store(marker));
         tasks.spawn(self.clone().prune_store());
         let entry = self.clone();
         tasks.spawn_blocking(|| entry.run_log_writer(log));

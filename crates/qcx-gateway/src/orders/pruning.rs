@@ -2,9 +2,9 @@
 //! record of its client order ID, so that a repetition is refused instead of executed again.
 
 use super::OrderEntry;
+use super::database::{compute_age_s, split_value};
 use super::keys::Key;
 use super::state::{Binding, State};
-use super::store::{compute_age_s, split_value};
 use crate::GatewayConfig;
 use crate::error::{GatewayError, StoreError};
 use crate::values::ReceiptId;

@@ -1,9 +1,10 @@
 //! One account's requests, orders and pending events.
 
 use super::command::*;
+use super::database::Database;
 use super::keys::Key;
 use super::report::{Completion, FeedUpdate, OrderState};
-use super::store::{Database, Store};
+use super::store::Store;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
@@ -92,7 +93,7 @@ pub struct State {
 
 impl State {
     pub fn load(database: &Arc<Database>, account: AccountId) -> Result<Self, StoreError> {
-        let (mut store, mut open_orders) = (database.create_store(account), BTreeMap::new());
+        let (mut store, mut open_orders) = (Store::new(database, account), BTreeMap::new());
         for id in store.list_open_orders()? {
             let order = store.get(Key::Order(account, id))?.ok_or(StoreError::MissingRecord)?;
             open_orders.insert(id, order);

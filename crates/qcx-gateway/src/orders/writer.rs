@@ -3,6 +3,7 @@
 
 use super::OrderEntry;
 use super::admission::Submission;
+use super::database::BatchMarker;
 use super::keys::Key;
 use super::state::State;
 use crate::error::{ApiError, ErrorCode, GatewayError, StoreError};
@@ -92,15 +93,19 @@ impl OrderEntry {
         }
     }
 
-    pub(super) async fn commit_store(self: Arc<Self>) -> Result<(), GatewayError> {
+    pub(super) async fn commit_store(
+        self: Arc<Self>,
+        mut marker: BatchMarker,
+    ) -> Result<(), GatewayError> {
         loop {
             tokio::time::sleep(COMMIT_INTERVAL).await;
             let entry = self.clone();
-            tokio::task::spawn_blocking(move || entry.commit_changes()).await??;
+            marker = tokio::task::spawn_blocking(move || entry.commit_changes(marker)).await??;
         }
     }
 
-    fn commit_changes(&self) -> Result<(), StoreError> {
+    /// Takes and returns the marker of the latest batch.
+    fn commit_changes(&self, mut marker: BatchMarker) -> Result<BatchMarker, StoreError> {
         let sequence = self.log_queue.lock().last_sequence;
         let mut batch = Vec::new();
         for &account in self.accounts.keys() {
@@ -111,10 +116,11 @@ impl OrderEntry {
             batch.extend(state.store.take_changes());
         }
         if !batch.is_empty() {
-            self.database.commit_batch(&batch)?;
+            marker = marker.create_successor(sequence);
+            self.database.commit_batch(marker, &batch)?;
         }
-        self.log_queue.lock().committed_sequence = sequence;
-        Ok(())
+        self.log_queue.lock().committed_sequence = marker.log_sequence;
+        Ok(marker)
     }
 
     /// Outcomes reach clients through the feed. The SDK's results matter only for failures.
