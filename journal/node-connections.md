@@ -31,3 +31,10 @@ module as the client. The 32-core machine had a load average above 100, which in
 The guess for a handshake had been 0.1 ms. At the measured cost, the single handshake thread needs
 about 27 s for 30,000 clients. If a release build on a quiet machine confirms that, the listener needs
 several threads. The run aimed for 12,000 clients, but the sequential client reached its 50 s limit.
+
+## Handshake eviction
+
+A full handshake table evicted its oldest entry, so 200 silent connections from one address evicted another address's
+handshake on the peer listener. It now evicts the oldest of the address that has the most. A fixed limit per address before
+the handshake was rejected by reasoning: it would refuse a burst of clients behind one proxy while the table has room.
+Many addresses together can still evict a handshake.

@@ -2,12 +2,12 @@
 //! nor an unauthenticated socket reaches a thread on the commit path.
 
 use crate::NodeError;
+use crate::handshake_table::HandshakeTable;
 use crate::shared::Shared;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Token};
 use qcx_protocol::Timestamp;
 use qcx_transport::{Connection, ConnectionLimits, Poller, TlsAcceptor, TransportError};
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -55,7 +55,7 @@ pub(crate) struct AcceptorSettings {
     pub tls: TlsAcceptor,
     pub limits: ConnectionLimits,
     pub handshake_timeout: Duration,
-    /// Beyond this count, a new connection evicts the oldest handshake.
+    /// Beyond this count, a new connection evicts a handshake of the address that has the most.
     pub max_handshake_count: usize,
 }
 
@@ -70,8 +70,7 @@ struct Acceptor<'a, P> {
     shared: &'a Shared,
     settings: AcceptorSettings,
     policy: P,
-    /// Tokens increase, so the first entry is the oldest.
-    handshakes: BTreeMap<Token, Handshake>,
+    handshakes: HandshakeTable<Handshake>,
     last_token: Token,
     failure_count: prometheus::IntCounter,
     next_warning_at: Timestamp,
@@ -100,7 +99,7 @@ pub(crate) fn run_acceptor(
         shared,
         settings,
         policy,
-        handshakes: BTreeMap::new(),
+        handshakes: HandshakeTable::new(),
         last_token: LISTENER_TOKEN,
         next_warning_at: Timestamp::ZERO,
     };
@@ -108,7 +107,7 @@ pub(crate) fn run_acceptor(
         let accept_deadline = acceptor.accept_connections(&listener, &poller);
         poller.wait(accept_deadline.into_iter().chain(acceptor.expire_handshakes()).min())?;
         for event in poller.events() {
-            if let Some(mut handshake) = acceptor.handshakes.remove(&event.token()) {
+            if let Some(mut handshake) = acceptor.handshakes.remove(event.token()) {
                 let address = handshake.address;
                 handshake.connection.handle_event(event);
                 // After a long wait in the backlog, the remote side has often timed out. A key
@@ -154,9 +153,9 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
         poller: &Poller,
     ) -> Result<(), TransportError> {
         if self.handshakes.len() >= self.settings.max_handshake_count
-            && let Some((_, oldest)) = self.handshakes.pop_first()
+            && let Some(evicted) = self.handshakes.evict_handshake()
         {
-            self.record_failure(oldest.address, &HandshakeError::Evicted);
+            self.record_failure(evicted.address, &HandshakeError::Evicted);
         }
         self.policy.update_tls(&mut self.settings.tls);
         let mut connection = Connection::accept(socket, &self.settings.tls, self.settings.limits)?;
@@ -165,7 +164,7 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
         let deadline = self.shared.clock.now() + self.settings.handshake_timeout;
         let remaining_bytes = MAX_HANDSHAKE_BYTES;
         let handshake = Handshake { connection, address, deadline, remaining_bytes };
-        self.handshakes.insert(self.last_token, handshake);
+        self.handshakes.insert(self.last_token, address.ip(), handshake);
         Ok(())
     }
 
@@ -192,18 +191,18 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
         if handshake.connection.is_readable() {
             return Err(TransportError::Closed.into());
         }
-        self.handshakes.insert(token, handshake);
+        self.handshakes.insert(token, handshake.address.ip(), handshake);
         Ok(())
     }
 
     /// Returns the earliest remaining deadline.
     fn expire_handshakes(&mut self) -> Option<Timestamp> {
         loop {
-            let oldest = self.handshakes.first_entry()?;
-            if oldest.get().deadline > self.shared.clock.now() {
-                return Some(oldest.get().deadline);
+            let (token, &Handshake { address, deadline, .. }) = self.handshakes.get_oldest()?;
+            if deadline > self.shared.clock.now() {
+                return Some(deadline);
             }
-            let address = oldest.remove().address;
+            self.handshakes.remove(token);
             self.record_failure(address, &HandshakeError::TimedOut);
         }
     }

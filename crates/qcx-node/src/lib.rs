@@ -15,6 +15,7 @@ mod committee_watcher;
 mod config;
 mod data_directory;
 mod error;
+mod handshake_table;
 mod heap;
 mod identity;
 mod intake;

@@ -1,7 +1,8 @@
 //! Counts the client connections of each IPv4 address and each IPv6 /64 prefix.
 
+use crate::handshake_table::get_address_prefix;
 use foldhash::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 
 /// Counts as one connection until it is dropped.
@@ -16,11 +17,7 @@ impl AddressCounts {
             self.0.retain(|_, permits| permits.strong_count() > 0);
             self.0.reserve(self.0.len());
         }
-        let prefix = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
-        let permits = self.0.entry(prefix).or_default();
+        let permits = self.0.entry(get_address_prefix(address)).or_default();
         (permits.strong_count() < max_count).then(|| {
             let permit = permits.upgrade().unwrap_or_default();
             *permits = Arc::downgrade(&permit);

@@ -1,6 +1,6 @@
 //! Connections that hold operator 0's TLS key and misbehave towards operator 1.
 
-use crate::fixture::{TestCluster, Trader};
+use crate::fixture::{TIMEOUT, TestCluster, Trader};
 use crate::raw_connection::RawConnection;
 use qcx_protocol::testing::derive_test_seed;
 use qcx_protocol::{Digest, OperatorId, codec};
@@ -9,6 +9,9 @@ use qcx_replica::execution::ExecutionMessage;
 use qcx_replica::history::HistoryMessage;
 use qcx_replica::ordering::OrderingMessage;
 use qcx_transport::TlsIdentity;
+use rustix::net;
+use std::io::{ErrorKind, Read};
+use std::net::{SocketAddr, TcpStream};
 
 /// The wire form of `Hello`: protocol version, cluster ID, group and lane.
 type Hello = (u32, Digest, u16, u8);
@@ -96,4 +99,23 @@ fn frame_that_decodes_to_many_times_its_size_ends_the_connection() {
     codec::encode_into(&vec![0u8; 9 << 20], &mut frame);
     peer.connection.queue_frame(&frame).unwrap();
     peer.wait_until_closed();
+}
+
+#[test]
+fn one_address_cannot_evict_the_handshakes_of_another() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[0].network.peer_timeout_ms = 2 * TIMEOUT.as_millis() as u64;
+    cluster.start_node(0);
+    let connect_from = |source: [u8; 4]| {
+        let socket = net::socket(net::AddressFamily::INET, net::SocketType::STREAM, None).unwrap();
+        net::bind(&socket, &SocketAddr::from((source, 0))).unwrap();
+        net::connect(&socket, &cluster.configs[0].peer_listen_address).unwrap();
+        TcpStream::from(socket)
+    };
+    let mut oldest = connect_from([127, 0, 0, 2]);
+    let mut flood: Vec<_> = (0..200).map(|_| connect_from([127, 0, 0, 3])).collect();
+    flood[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(flood[0].read(&mut [0]).unwrap(), 0);
+    oldest.set_nonblocking(true).unwrap();
+    assert_eq!(oldest.read(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
 }
