@@ -45,3 +45,7 @@ machine had a p99 of 332 ms, which was not traced.
 A command that failed right after it created its client could end with SIGABRT instead of its exit code: 69 of 3,000
 parallel runs of `qcx balance` with an unknown shard. The SDK's thread was detached, and AWS-LC lets no thread
 start to use its generator once the process exits. Dropping the last `Client` now joins that thread, and none of 6,000 runs aborted.
+
+A later reader found that this join could deadlock: the thread runs the application's wakers and `tracing` subscriber,
+which can wait for a lock that the dropping thread holds. The wait now ends after 2 s. Tests cover that, a drop inside
+a future and a drop on the thread itself.

@@ -74,8 +74,8 @@ struct Shared {
     worker: WorkerHandle,
 }
 
-/// A connection to a venue. Clones share one background thread, which stops with the last clone.
-/// Its futures need no particular runtime.
+/// A connection to a venue. Clones share one background thread, and dropping the last clone waits
+/// until it stops. Its futures need no particular runtime.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,

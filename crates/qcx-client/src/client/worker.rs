@@ -10,12 +10,15 @@ use qcx_protocol::{OrderNumber, ShardId};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 /// Commands between two polls, so that a busy caller does not starve the sockets.
 const MAX_COMMANDS_PER_POLL: usize = 4096;
+/// The worker calls the application's wakers and `tracing` subscriber, which can wait for a lock
+/// that the dropping thread holds. After this timeout the thread is detached.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Command = Box<dyn FnOnce(&mut Worker) + Send>;
 pub(super) type Reply<T> = oneshot::Sender<Result<T, ClientError>>;
@@ -44,7 +47,7 @@ impl WorkerHandle {
         };
         let (submissions, reads, subscribers) = Default::default();
         let worker =
-            Worker { driver, core_index, submissions, reads, subscribers, is_running: true };
+            Worker { driver, core_index, submissions, reads, subscribers, stop_sender: None };
         let thread = thread::Builder::new().name("qcx-client".to_owned()).spawn(move || {
             if let Err(error) = worker.run_loop(&receiver, &is_notified) {
                 tracing::error!(%error, "the client's event loop failed");
@@ -67,10 +70,12 @@ impl WorkerHandle {
 
 impl Drop for WorkerHandle {
     fn drop(&mut self) {
-        self.send_command(|worker| worker.is_running = false);
-        // A command can own the last clone of the client, and a thread cannot join itself.
+        let (sender, receiver) = channel();
+        self.send_command(|worker| worker.stop_sender = Some(sender));
+        // A waker can own the last clone of the client, and a thread cannot join itself.
         if let Some(thread) =
             self.thread.take_if(|thread| thread.thread().id() != thread::current().id())
+            && receiver.recv_timeout(STOP_TIMEOUT) != Err(RecvTimeoutError::Timeout)
             && thread.join().is_err()
         {
             tracing::error!("the client's thread panicked");
@@ -91,7 +96,8 @@ pub(super) struct Worker {
     submissions: HashMap<SubmissionId, (OrderNumber, Reply<Execution>)>,
     reads: HashMap<ReadId, Reply<Box<ReadAnswer>>>,
     subscribers: HashMap<FeedId, Vec<Subscriber>>,
-    is_running: bool,
+    /// Makes the loop return. Its channel closes when the worker has been dropped.
+    stop_sender: Option<Sender<()>>,
 }
 
 /// The caller may have dropped its future, which is not an error.
@@ -113,11 +119,11 @@ impl Worker {
                 command(&mut self);
                 command_count += 1;
             }
-            let can_sleep = self.is_running && command_count < MAX_COMMANDS_PER_POLL;
+            let can_sleep = self.stop_sender.is_none() && command_count < MAX_COMMANDS_PER_POLL;
             let timeout = if can_sleep { Duration::from_secs(60) } else { Duration::ZERO };
             self.driver.poll(timeout, |_, event| events.push(event))?;
             events.drain(..).for_each(|event| self.dispatch_event(event));
-            if !self.is_running {
+            if self.stop_sender.is_some() {
                 return Ok(());
             }
         }
@@ -266,5 +272,67 @@ impl Worker {
         if has_removed {
             self.update_subscription(feed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::testing::create_test_genesis;
+    use qcx_protocol::topology::{NodeAddress, Topology};
+    use qcx_protocol::{GroupId, OperatorId};
+    use std::cell::Cell;
+    use std::sync::mpsc::TryRecvError;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// The receiver disconnects when the thread exits. No node has an address.
+    fn spawn_worker() -> (WorkerHandle, Receiver<()>) {
+        thread_local!(static EXIT_SENDER: Cell<Option<Sender<()>>> = const { Cell::new(None) });
+        let nodes = OperatorId::ALL.map(|operator| NodeAddress {
+            operator,
+            groups: vec![GroupId(0)],
+            client_address: String::new(),
+            peer_address: String::new(),
+        });
+        let (genesis, topology) = (create_test_genesis(1, 1), Topology { nodes: nodes.into() });
+        let core = ClientCore::new(&genesis, &topology, ClientConfig::default()).unwrap();
+        let (handle, (sender, receiver)) = (WorkerHandle::spawn(core).unwrap(), channel());
+        handle.send_command(|_| EXIT_SENDER.set(Some(sender)));
+        (handle, receiver)
+    }
+
+    #[test]
+    fn drop_inside_a_future_joins_the_thread_and_cancels_pending_calls() {
+        let ((handle, exit), (reply, answer)) = (spawn_worker(), oneshot::channel());
+        handle.send_command(|worker| worker.start_read(ShardId(0), Query::Markets, TIMEOUT, reply));
+        let task = async {
+            drop(handle);
+            (exit.try_recv(), answer.await.err())
+        };
+        assert_eq!(task.wait(), (Err(TryRecvError::Disconnected), Some(oneshot::Canceled)));
+    }
+
+    #[test]
+    fn drop_on_the_worker_thread_stops_it() {
+        let ((handle, exit), (sender, receiver)) = (spawn_worker(), channel());
+        let (commands, waker) = (handle.commands.clone(), handle.waker.clone());
+        let drop_handle = move |_: &mut Worker| {
+            drop(handle);
+            sender.send(()).unwrap();
+        };
+        commands.send(Box::new(drop_handle)).unwrap();
+        waker.wake().unwrap();
+        assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(()));
+        assert_eq!(exit.recv_timeout(TIMEOUT), Err(RecvTimeoutError::Disconnected));
+    }
+
+    #[test]
+    fn drop_returns_while_the_worker_waits_for_the_dropping_thread() {
+        let ((handle, exit), (sender, receiver)) = (spawn_worker(), channel());
+        handle.send_command(move |_| receiver.recv_timeout(TIMEOUT).unwrap());
+        drop(handle);
+        sender.send(()).expect("the worker is still blocked");
+        assert_eq!(exit.recv_timeout(TIMEOUT), Err(RecvTimeoutError::Disconnected));
     }
 }
