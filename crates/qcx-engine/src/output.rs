@@ -4,7 +4,7 @@ use crate::account::{AccountIndex, Accounts};
 use qcx_protocol::event::Event;
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
-use qcx_protocol::{AccountId, PublicKey, RequestPart, Sequence, ShardId};
+use qcx_protocol::{AccountId, PublicKey, RequestPart, Sequence, ShardId, codec};
 use serde::Serialize;
 use std::ops::Range;
 
@@ -16,39 +16,6 @@ const ACCOUNT_LEAF_TAG: u8 = 0;
 const MARKET_LEAF_TAG: u8 = 1;
 /// Position of `Record::Executed`.
 const EXECUTED_RECORD_TAG: u8 = 0;
-/// For a 64-bit value.
-const MAX_VARINT_BYTES: usize = 10;
-
-/// Equivalent to `codec::encode_into`, without its `io::Write` call for each field.
-pub(crate) fn append_encoding(value: &impl Serialize, buffer: &mut Vec<u8>) {
-    struct Appender<'a>(&'a mut Vec<u8>);
-
-    impl postcard::ser_flavors::Flavor for Appender<'_> {
-        type Output = ();
-
-        #[inline]
-        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-            self.0.push(byte);
-            Ok(())
-        }
-
-        #[inline(always)]
-        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-            // Most fields are short varints, for which a call to `memcpy` is the main cost.
-            if bytes.len() <= MAX_VARINT_BYTES {
-                bytes.iter().for_each(|&byte| self.0.push(byte));
-            } else {
-                self.0.extend_from_slice(bytes);
-            }
-            Ok(())
-        }
-
-        fn finalize(self) -> postcard::Result<()> {
-            Ok(())
-        }
-    }
-    postcard::serialize_with_flavor(value, Appender(buffer)).expect("appending cannot fail");
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipients<'a> {
@@ -175,7 +142,7 @@ impl BatchOutput {
 
     fn encode_record(&mut self, record: &impl Serialize) -> Range<usize> {
         let start = self.record_bytes.len();
-        append_encoding(record, &mut self.record_bytes);
+        codec::encode_into(record, &mut self.record_bytes);
         start..self.record_bytes.len()
     }
 
@@ -223,7 +190,7 @@ impl BatchOutput {
 
         for changes in self.book_changes.chunks(MAX_CHANGES_PER_LEAF) {
             *market_feed_index += 1;
-            append_encoding(
+            codec::encode_into(
                 &(MARKET_LEAF_TAG, shard, *market_feed_index, changes),
                 &mut leaves.bytes,
             );
@@ -273,7 +240,7 @@ impl BatchOutput {
         keys: impl IntoIterator<Item = PublicKey>,
         leaves: &mut LeafBuffer,
     ) {
-        append_encoding(&(ACCOUNT_LEAF_TAG, fields, records.len()), &mut leaves.bytes);
+        codec::encode_into(&(ACCOUNT_LEAF_TAG, fields, records.len()), &mut leaves.bytes);
         for record in records {
             leaves.bytes.extend_from_slice(&self.record_bytes[record.bytes.clone()]);
         }

@@ -6,7 +6,6 @@ use crate::book::{NO_SLOT, OrderSlot, RestingOrder, Slot};
 use crate::collections::{NumberSet, PagedVec};
 use crate::ledger::BalanceEntry;
 use crate::market::{Catalog, MarketIndex, Units};
-use crate::output::append_encoding;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state_root::RecordVec;
 use crate::waiting::{WaitingSlots, get_predecessor};
@@ -80,7 +79,7 @@ impl ShardSnapshot {
     /// Replicas that executed the same batches return equal bytes, with or without a restore.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        append_encoding(&(SNAPSHOT_FORMAT_VERSION, &self.0), &mut bytes);
+        codec::encode_into(&(SNAPSHOT_FORMAT_VERSION, &self.0), &mut bytes);
         bytes
     }
 

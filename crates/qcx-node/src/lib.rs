@@ -6,7 +6,7 @@
 //! | `frontend-N` | client sockets and a frontend stage |
 //! | `ordering-G` | the ordering stage of group G and its consensus sockets |
 //! | `bulk-G` | the group's second set of peer sockets, for history and checkpoints |
-//! | `log-G`, `execution-G`, `history-G`, `checkpoint-G` | one stage each |
+//! | `log-G`, `verification-G`, `execution-G`, `history-G`, `checkpoint-G` | one stage each |
 //! | `status` | HTTP endpoints |
 
 mod acceptor;

@@ -1,7 +1,7 @@
 //! Signs and sends requests. One account's drafts for several shards become one request.
 
 use super::context::Context;
-use super::pipeline::{REQUEST_OVERHEAD_BYTES, Submission};
+use super::pipeline::{REQUEST_OVERHEAD_BYTES, Submission, count_event_bytes};
 use super::types::NumberSpace;
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::request::{MAX_REQUEST_BYTES, Request};
@@ -27,12 +27,6 @@ pub(super) struct Draft {
     pub submissions: VecDeque<Submission>,
 }
 
-impl Draft {
-    fn count_event_bytes(&self) -> usize {
-        self.submissions.iter().map(|submission| submission.event_byte_count).sum()
-    }
-}
-
 /// The number of leading drafts that become one request.
 pub(super) fn count_joinable_drafts(context: &Context, drafts: &[Draft]) -> usize {
     let get_properties = |draft @ Draft { space, submissions, .. }: &Draft| {
@@ -41,10 +35,10 @@ pub(super) fn count_joinable_drafts(context: &Context, drafts: &[Draft]) -> usiz
     };
     let Some(first) = drafts.first() else { return 0 };
     let mut event_count = first.request.events.len();
-    let mut byte_count = REQUEST_OVERHEAD_BYTES + first.count_event_bytes();
+    let mut byte_count = REQUEST_OVERHEAD_BYTES + count_event_bytes(&first.submissions);
     let joinable = drafts.array_windows().take_while(|[previous, draft]| {
         event_count += draft.request.events.len();
-        byte_count += PART_OVERHEAD_BYTES + draft.count_event_bytes();
+        byte_count += PART_OVERHEAD_BYTES + count_event_bytes(&draft.submissions);
         previous.space.shard < draft.space.shard
             && get_properties(draft) == get_properties(first)
             && first.request.approvals.is_empty()

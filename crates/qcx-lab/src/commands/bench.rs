@@ -1,17 +1,16 @@
 //! `qcx-lab bench`
 
-use crate::options::{DriverOptions, WorkloadOptions};
-use crate::report::{Observations, OutputOptions, Run};
+use super::local_run::LocalRunOptions;
+use crate::report::Observations;
 use crate::testbed::fault::{FaultInjector, FaultOptions};
 use crate::testbed::resources::ResourceMonitor;
-use crate::testbed::{ClusterOptions, Testbed};
+use crate::testbed::Testbed;
 use anyhow::Result;
 use qcx_protocol::OPERATOR_COUNT;
 use qcx_workload::Workload;
 use qcx_workload::driver::{LoadOptions, Phase};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use std::num::NonZeroUsize;
-use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,15 +21,9 @@ pub struct Arguments {
     #[arg(long)]
     no_pinning: bool,
     #[command(flatten)]
-    source: WorkloadOptions,
-    #[command(flatten)]
-    cluster: ClusterOptions,
+    common: LocalRunOptions,
     #[command(flatten)]
     fault: FaultOptions,
-    #[command(flatten)]
-    driver: DriverOptions,
-    #[command(flatten)]
-    output: OutputOptions,
 }
 
 /// With fewer CPUs than a node has busy threads, pinning only hinders the scheduler.
@@ -61,20 +54,18 @@ fn divide_cpus(load_thread_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     qcx_node::start_heap_reserve()?;
-    let Arguments { ordered: is_ordered, no_pinning, source, mut cluster, fault, driver, output } =
-        arguments;
-    let round_trip = cluster.get_conditions()?.round_trip;
-    output.create_files()?;
-    let workload = source.load_workload()?;
-    let mut options = LoadOptions { is_ordered, ..driver.to_load_options(&source) };
-    if driver.threads.is_none() {
+    let Arguments { ordered: is_ordered, no_pinning, mut common, fault } = arguments;
+    let (workload, mut options) = common.prepare_run()?;
+    options.is_ordered = is_ordered;
+    if common.driver.threads.is_none() {
         options.thread_count = choose_thread_count(&workload, &options);
     }
-    if !no_pinning && cluster.has_one_group() {
-        (cluster.cpus, options.cpus) = divide_cpus(options.thread_count.get())?;
+    if !no_pinning && common.cluster.has_one_group() {
+        (common.cluster.cpus, options.cpus) = divide_cpus(options.thread_count.get())?;
     }
-    let mut testbed =
-        Testbed::create(&cluster, &workload.listing, |route| fault.is_route_affected(route))?;
+    let mut testbed = Testbed::create(&common.cluster, &workload.listing, |route| {
+        fault.is_route_affected(route)
+    })?;
     fault.install_adversary(&mut testbed)?;
 
     let schedule = (!is_ordered).then(|| &workload.rows[workload.count_preload_rows()..]);
@@ -97,13 +88,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         injector.on_progress(testbed, progress)
     })?;
 
-    let failures =
-        testbed.list_exited_nodes(injector.report.and_then(|fault| fault.killed_operator))?;
-    let genesis = &testbed.cluster.genesis.clone();
-    drop(testbed);
-    let (source, workload, result, clock_tolerance) = (&source, &workload, &result, Duration::ZERO);
-    Run { source, workload, genesis, result, round_trip, clock_tolerance }.check_and_report(
-        &output,
-        Observations { resources, fault: injector.report, chaos: None, failures },
-    )
+    let observations = Observations { resources, fault: injector.report, ..Default::default() };
+    common.finish_run(testbed, &workload, &result, observations)
 }

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 const MAX_WAIT_WITH_QUORUM_MS: f64 = 2000.0;
 
 #[derive(clap::Args)]
+#[command(mut_group("source", |group| group.required(false)))]
+#[command(mut_arg("profile", |profile| profile.help("A generated workload [default: small]")))]
 #[command(mut_arg("seconds", |seconds| seconds.default_value("60").help("Length of the timed phase")))]
 #[command(mut_arg("probes_per_second", |probes| probes.default_value("300")))]
 pub struct Arguments {

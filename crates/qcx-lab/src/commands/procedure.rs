@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 #[derive(clap::Args)]
+#[command(mut_group("source", |group| group.required(false)))]
+#[command(mut_arg("profile", |profile| profile.help("A generated workload [default: small]")))]
 #[command(mut_arg("seconds", |seconds| seconds.default_value("300").help("Longest length of the timed phase")))]
 #[command(mut_arg("probes_per_second", |probes| probes.default_value("100")))]
 #[command(mut_arg("checkpoint_interval", |interval| interval.default_value("50000")))]

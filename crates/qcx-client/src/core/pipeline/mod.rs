@@ -57,6 +57,10 @@ impl Submission {
     }
 }
 
+pub(super) fn count_event_bytes(submissions: &VecDeque<Submission>) -> usize {
+    submissions.iter().map(|submission| submission.event_byte_count).sum()
+}
+
 /// A submission that has left its request.
 pub(super) struct SentSubmission {
     pub submission: Submission,
@@ -118,10 +122,6 @@ impl InFlightRequest {
 
     fn find_submission(&self, number: OrderNumber) -> Option<usize> {
         self.submissions.iter().position(|submission| submission.event.number == number)
-    }
-
-    fn count_event_bytes(&self) -> usize {
-        self.submissions.iter().map(|submission| submission.event_byte_count).sum()
     }
 
     fn get_options(&self) -> SubmitOptions {

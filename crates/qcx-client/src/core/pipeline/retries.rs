@@ -172,15 +172,16 @@ impl Pipeline {
         max_event_count: usize,
         digests: &mut DigestIndex,
     ) {
-        let mut byte_count = REQUEST_OVERHEAD_BYTES + self.requests[serial].count_event_bytes();
+        let mut byte_count =
+            REQUEST_OVERHEAD_BYTES + count_event_bytes(&self.requests[serial].submissions);
         while let (request, Some((next_serial, next))) =
             (&self.requests[serial], { self.requests.range(serial + 1..).next() })
             && next.state == RequestState::Throttled
             && next.submissions[0].can_share_request(&request.submissions[0])
             && request.submissions.len() + next.submissions.len() <= max_event_count
-            && byte_count + next.count_event_bytes() <= MAX_REQUEST_BYTES
+            && byte_count + count_event_bytes(&next.submissions) <= MAX_REQUEST_BYTES
         {
-            byte_count += next.count_event_bytes();
+            byte_count += count_event_bytes(&next.submissions);
             let next = self.requests.merge_requests(serial, next_serial);
             digests.remove(next.signed.digest(), next.signed.shard);
             let request = &mut self.requests[serial];
