@@ -15,6 +15,14 @@ pub enum DecodeError {
     TooLarge(usize),
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HexError {
+    #[error("expected {expected} hexadecimal digits; the text has {actual} bytes")]
+    Length { expected: usize, actual: usize },
+    #[error("expected {expected} hexadecimal digits; the character at index {index} is not one")]
+    Character { expected: usize, index: usize },
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(192);
     encode_into(value, &mut buffer);
@@ -81,11 +89,18 @@ macro_rules! define_byte_array {
         }
 
         impl std::str::FromStr for $name {
-            type Err = hex::FromHexError;
+            type Err = $crate::codec::HexError;
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 let mut bytes = [0; $size];
-                hex::decode_to_slice(text, &mut bytes).map(|()| Self(bytes))
+                hex::decode_to_slice(text, &mut bytes).map(|()| Self(bytes)).map_err(|cause| {
+                    match cause {
+                        hex::FromHexError::InvalidHexCharacter { index, .. } => {
+                            Self::Err::Character { expected: 2 * $size, index }
+                        }
+                        _ => Self::Err::Length { expected: 2 * $size, actual: text.len() },
+                    }
+                })
             }
         }
 
@@ -103,9 +118,7 @@ macro_rules! define_byte_array {
             fn deserialize<D: serde::Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
                 use serde::de::Error;
                 if source.is_human_readable() {
-                    String::deserialize(source)?.parse().map_err(|error| {
-                        Error::custom(format!("expected {} hexadecimal digits: {error}", 2 * $size))
-                    })
+                    String::deserialize(source)?.parse().map_err(Error::custom)
                 } else {
                     <&[u8]>::deserialize(source)?.try_into().map(Self).map_err(Error::custom)
                 }

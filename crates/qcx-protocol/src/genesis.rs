@@ -71,6 +71,8 @@ pub enum GenesisError {
     UnsupportedVersion(u32),
     #[error("shard_groups must list 1 to 4096 shards and number its groups from 0 without gaps")]
     InvalidGroups,
+    #[error("the name of the venue or of an operator is empty")]
+    EmptyName,
     #[error("{kind} {value} occurs more than once")]
     Duplicate { kind: &'static str, value: String },
     #[error("{authority} threshold {threshold} is not between 1 and the key count {key_count}")]
@@ -132,6 +134,10 @@ impl Genesis {
         }
         let keys = self.operators.iter().flat_map(|member| [member.signing_key, member.tls_key]);
         require_unique("operator key", keys.clone())?;
+        let operator_names = self.operators.iter().map(|operator| &operator.name);
+        if operator_names.chain([&self.name]).any(|name| name.trim().is_empty()) {
+            return Err(GenesisError::EmptyName);
+        }
         let authority_keys = self.custodians.keys.iter().chain(&self.administrators.keys);
         if let Some(key) = keys.chain(authority_keys.copied()).find(PublicKey::has_small_order) {
             return Err(GenesisError::SmallOrderKey(key));

@@ -2,9 +2,9 @@
 
 use super::local_run::LocalRunOptions;
 use crate::report::Observations;
+use crate::testbed::Testbed;
 use crate::testbed::fault::{FaultInjector, FaultOptions};
 use crate::testbed::resources::ResourceMonitor;
-use crate::testbed::Testbed;
 use anyhow::Result;
 use qcx_protocol::OPERATOR_COUNT;
 use qcx_workload::Workload;

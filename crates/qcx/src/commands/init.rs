@@ -26,9 +26,10 @@ pub struct Arguments {
     /// For a new configuration file: which of the operator's nodes this is, from 0
     #[arg(long, value_name = "INDEX")]
     node_index: Option<usize>,
-    /// For a new configuration file: the address of the HTTP health and metrics endpoints
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7102")]
-    status_address: SocketAddr,
+    /// For a new configuration file: the address of the HTTP health and metrics endpoints [default:
+    /// 127.0.0.1, on the port after the client and peer ports]
+    #[arg(long, value_name = "ADDRESS")]
+    status_address: Option<SocketAddr>,
 }
 
 pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
@@ -81,9 +82,13 @@ fn create_config(arguments: &Arguments) -> Result<NodeConfig> {
     };
     let (client_address, peer_address) =
         (to_listen_address(&node.client_address)?, to_listen_address(&node.peer_address)?);
+    let status_port = client_address.port().max(peer_address.port()).checked_add(1);
+    let status_address = (arguments.status_address)
+        .or(status_port.map(|port| (Ipv4Addr::LOCALHOST, port).into()))
+        .context("no port follows 65535; pass --status-address")?;
     Ok(NodeConfig {
         groups: node.groups.clone(),
-        ..NodeConfig::new(client_address, peer_address, arguments.status_address)
+        ..NodeConfig::new(client_address, peer_address, status_address)
     })
 }
 

@@ -60,6 +60,7 @@ fn an_api_key_acts_within_its_scopes_until_it_is_revoked_in_every_shard() {
     let workspace = Workspace::start_funded_cluster();
     workspace.run_command("deposit 10 SOL -a 2");
     let key = workspace.generate_key("bot.key");
+    workspace.assert_error("api-key add bot.key --scopes read -a 2", 2, "64 hexadecimal digits");
     let both_shards = json!({"results": [{"shard": 0}, {"shard": 1}]});
     workspace
         .assert_result(&format!("api-key add {key} --scopes read,trade -a 2"), both_shards.clone());

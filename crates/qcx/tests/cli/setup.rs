@@ -24,6 +24,11 @@ fn create_venue(workspace: &Workspace, ports: &[PortReservation]) -> String {
          --groups 2 --custodians {custodians} --administrators {administrator}"
     );
     workspace.assert_error(&command.replace("beta", "alpha"), 1, "occurs more than once");
+    for (name, expected) in [("", "is empty"), ("alpha", "occurs more than once")] {
+        workspace
+            .write_file("renamed.toml", workspace.read_file("beta.toml").replace("beta", name));
+        workspace.assert_error(&command.replace("beta", "renamed"), 1, expected);
+    }
     workspace.assert_error(&format!("{command} --custodian-threshold 4"), 1, "threshold 4");
     workspace.assert_error(&command.replace("--groups 2", ""), 2, "--groups");
     workspace.assert_error(&command.replace("--groups 2", "--groups 3"), 1, "the 2 shards");
@@ -32,6 +37,19 @@ fn create_venue(workspace: &Workspace, ports: &[PortReservation]) -> String {
     workspace.run_command(&format!("{command} -o qcx-local"));
     workspace.assert_result("venue", json!({"cluster_id": cluster_id, "shard_groups": [0, 1]}));
     cluster_id.as_str().unwrap().to_owned()
+}
+
+#[test]
+fn default_status_port_follows_the_other_ports() {
+    let (workspace, ports) = (Workspace::new(), reserve_ports(12).unwrap());
+    create_venue(&workspace, &ports);
+    for file in ["genesis.toml", "topology.toml"] {
+        workspace.write_file(&format!("alpha/{file}"), workspace.read_file(file));
+    }
+    workspace.run_command("init --config alpha/node.toml");
+    let config = qcx_node::NodeConfig::load(&workspace.get_path("alpha/node.toml")).unwrap();
+    let port = ports[0].address.port().max(ports[1].address.port()) + 1;
+    assert_eq!(config.status_listen_address, ([127, 0, 0, 1], port).into());
 }
 
 #[test]
