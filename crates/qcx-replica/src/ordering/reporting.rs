@@ -10,9 +10,12 @@ use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// Hard memory bounds. The frontends shed load well before either is reached.
+/// A hard memory bound. The frontends shed load well before it is reached.
 const MAX_BACKLOG_EVENTS: u64 = 500_000;
-const MAX_UNARCHIVED_EVENTS: u64 = 4_000_000;
+/// Memory holds each event until history has stored it. Beyond this many, a share of them counts as
+/// backlog, so that a slow history causes fair shedding instead of a refusal of every sender.
+const UNARCHIVED_EVENT_ALLOWANCE: u64 = 500_000;
+const UNARCHIVED_EVENTS_PER_BACKLOG_EVENT: u64 = 4;
 /// After an outage, clients send their queues at once, and no batch has shown the drain rate yet.
 /// The backlog limits therefore start low, and double each interval once blocks commit.
 const INITIAL_LIMIT_HALVING_COUNT: u32 = 3;
@@ -36,7 +39,11 @@ pub(super) struct Reporting {
 
 impl Ordering {
     fn count_backlog_events(&self) -> u64 {
-        self.pool.event_count() + self.chain.count_events_above(self.chain.certified_height)
+        let unarchived_count = self.chain.count_events_above(self.chain.archived_height);
+        self.pool.event_count()
+            + self.chain.count_events_above(self.chain.certified_height)
+            + unarchived_count.saturating_sub(UNARCHIVED_EVENT_ALLOWANCE)
+                / UNARCHIVED_EVENTS_PER_BACKLOG_EVENT
     }
 
     pub(super) fn is_accepting(&self) -> bool {
@@ -44,7 +51,6 @@ impl Ordering {
             && self.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
             && !self.pool.is_full()
             && self.count_backlog_events() < MAX_BACKLOG_EVENTS
-            && self.chain.count_events_above(self.chain.archived_height) < MAX_UNARCHIVED_EVENTS
     }
 
     fn update_limit_halving_count(&mut self) -> u32 {
