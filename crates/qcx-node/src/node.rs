@@ -120,16 +120,31 @@ impl Node {
         replica: Replica,
         inboxes: GroupInboxes,
     ) -> Result<(), NodeError> {
-        spawn_stage_thread(&self.shared, replica.log, inboxes.log, Lane::Consensus)?;
+        let shared = &self.shared;
+        spawn_stage_thread(shared, replica.log, inboxes.log, Lane::Consensus, CommitPath)?;
         spawn_stage_thread(
-            &self.shared,
+            shared,
             replica.verification,
             inboxes.verification,
             Lane::Consensus,
+            CommitPath,
         )?;
-        spawn_stage_thread(&self.shared, replica.execution, inboxes.execution, Lane::Consensus)?;
-        spawn_stage_thread(&self.shared, replica.history, inboxes.history, Lane::Bulk)?;
-        spawn_stage_thread(&self.shared, replica.checkpoints, inboxes.checkpoints, Lane::Bulk)?;
+        spawn_stage_thread(
+            shared,
+            replica.execution,
+            inboxes.execution,
+            Lane::Consensus,
+            CommitPath,
+        )?;
+        // At a lower priority, history falls behind on a saturated machine.
+        spawn_stage_thread(shared, replica.history, inboxes.history, Lane::Bulk, CommitPath)?;
+        spawn_stage_thread(
+            shared,
+            replica.checkpoints,
+            inboxes.checkpoints,
+            Lane::Bulk,
+            Background,
+        )?;
         self.spawn_thread(inboxes.bulk.get_thread_name(), Background, move |shared| {
             run_bulk_thread(shared, group_index, inboxes.bulk)
         })?;

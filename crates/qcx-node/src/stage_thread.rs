@@ -9,15 +9,15 @@ use crate::shared::Shared;
 use qcx_replica::{Outbox, Stage};
 use std::sync::Arc;
 
-/// `lane` carries the stage's peer messages and determines its priority.
+/// `lane` carries the stage's peer messages.
 pub(crate) fn spawn_stage_thread<T: Send + 'static>(
     shared: &Arc<Shared>,
     mut stage: Box<dyn Stage<Input = T>>,
     mut inbox: Inbox<Delivery<T>>,
     lane: Lane,
+    priority: Priority,
 ) -> Result<(), NodeError> {
     let (lifecycle, shared) = (&shared.lifecycle, shared.clone());
-    let priority = if lane == Lane::Bulk { Priority::Background } else { Priority::CommitPath };
     lifecycle.spawn_thread(inbox.get_thread_name(), priority, move || {
         let mut outbox = Outbox::new();
         let dispatch_effects = |outbox: &mut Outbox| {
