@@ -57,6 +57,7 @@ pub struct Segment {
     #[serde(with = "crate::packed_entries")]
     entries: Vec<Entry>,
     watermark: Timestamp,
+    /// The operator that the author currently asks to exclude from the leader rotation.
     complaint: Option<OperatorId>,
     #[serde(skip)]
     digest: OnceLock<Digest>,
@@ -84,11 +85,6 @@ impl Segment {
     /// Every entry of a later segment has a larger timestamp.
     pub fn watermark(&self) -> Timestamp {
         self.watermark
-    }
-
-    /// The operator that the author currently asks to exclude from the leader rotation.
-    pub fn complaint(&self) -> Option<OperatorId> {
-        self.complaint
     }
 
     pub fn digest(&self) -> Digest {

@@ -109,10 +109,6 @@ impl Simulation {
         &self.nodes[0].context.genesis
     }
 
-    pub fn statistics(&self) -> &Statistics {
-        &self.statistics
-    }
-
     pub fn get_context(&self, node: NodeIndex) -> &ReplicaContext {
         &self.nodes[node].context
     }

@@ -26,10 +26,6 @@ impl Certificate {
     pub fn header(&self) -> &Header {
         &self.signed_header.header
     }
-
-    pub fn signed_header(&self) -> &SignedHeader {
-        &self.signed_header
-    }
 }
 
 /// An account update with a verified Merkle path to a certificate.

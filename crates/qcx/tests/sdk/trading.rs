@@ -27,6 +27,22 @@ fn both_sides_of_a_trade_get_receipts_and_matching_reads() {
 }
 
 #[test]
+fn order_is_reduced_and_then_replaced() {
+    let fixture = Fixture::start();
+    let Fixture { maker, pair, .. } = &fixture;
+    let target = fixture.place_order(maker, Side::Sell, "100", "10").number();
+    let reduction = maker.reduce_order(pair, target, Quantity(3)).wait().unwrap();
+    let expected = Outcome::Reduced { cancelled_quantity: Quantity(3), open_quantity: Quantity(7) };
+    let record = &reduction.update().update.records[reduction.record_index()];
+    assert!(matches!(record, Record::Executed { outcome, .. } if *outcome == expected));
+
+    let order = pair.create_limit_order(Side::Sell, "101", "5").unwrap();
+    let number = maker.replace_order(pair, target, order).wait().unwrap().event().number;
+    let orders = maker.list_open_orders(pair.shard).wait().unwrap().value;
+    assert_eq!((orders.len(), orders[0].number, orders[0].price), (1, number, Price(101)));
+}
+
+#[test]
 fn pipelined_events_execute_once_and_in_order_while_nodes_crash() {
     let mut fixture = Fixture::start();
     let (maker, pair) = (fixture.maker.clone(), fixture.pair.clone());
