@@ -15,7 +15,7 @@ use qcx_workload::AccountKeys;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-/// The most requests of one account that a frontend orders before verification.
+/// Far more than a frontend orders for one account before verification.
 const BURST_REQUEST_COUNT: u64 = 1024;
 
 struct SignatureFlood {

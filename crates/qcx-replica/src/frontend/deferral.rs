@@ -11,7 +11,8 @@ use qcx_protocol::{AccountId, SignedRequest, Timestamp};
 use std::time::Duration;
 
 const INITIAL_LIMIT: u32 = 16;
-const MAX_LIMIT: u32 = 1024;
+/// Each invalid signature is verified singly before its block executes, which delays every account.
+const MAX_LIMIT: u32 = 128;
 const VALID_REQUESTS_PER_INCREMENT: u32 = 4;
 const SCAN_INTERVAL: Duration = Duration::from_millis(4);
 
