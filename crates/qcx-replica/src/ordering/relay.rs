@@ -65,10 +65,23 @@ impl Relay {
 impl Ordering {
     /// Returns when to fetch what a segment that arrives now may lack.
     pub(super) fn schedule_fetch(&mut self) -> Timestamp {
+        self.schedule_fetch_after(self.get_relay_delay())
+    }
+
+    /// A vote waits for a proposal's requests, which have already had time to reach the leader.
+    pub(super) fn schedule_proposal_fetch(&mut self) -> Timestamp {
+        self.schedule_fetch_after(self.get_relay_delay() / 4)
+    }
+
+    fn get_relay_delay(&self) -> Duration {
         // Anyone can make every view wait this long, so it must stay a fraction of a view.
         let max_delay =
             self.reputation.get_typical_delay().map_or(Duration::MAX, |delay| delay / 4);
-        let fetch_at = self.now + Duration::from_micros(self.config.relay_delay_us).min(max_delay);
+        Duration::from_micros(self.config.relay_delay_us).min(max_delay)
+    }
+
+    fn schedule_fetch_after(&mut self, delay: Duration) -> Timestamp {
+        let fetch_at = self.now + delay;
         self.relay.schedule_scan(fetch_at);
         fetch_at
     }

@@ -165,7 +165,7 @@ impl Ordering {
         mut cut: Cut,
     ) -> Result<Cut, PeerError> {
         let Proposal { block, tip_signatures, .. } = &candidate.proposal;
-        let fetch_at = self.schedule_fetch();
+        let fetch_at = self.schedule_proposal_fetch();
         let mut unpublished = Vec::new();
         for (author, segments) in OperatorId::ALL.into_iter().zip(&block.extensions) {
             let (tip, peer_log) =
