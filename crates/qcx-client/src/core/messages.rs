@@ -40,7 +40,11 @@ impl ClientCore {
                 time,
                 committee_changes,
             } => match self.check_welcome(protocol_version, cluster_id, committee_changes) {
-                Ok(()) => self.open_session(node, challenge, time),
+                Ok(()) => {
+                    if !self.context.sessions.defer_session(now, node, challenge, time) {
+                        self.open_session(node, challenge, time);
+                    }
+                }
                 Err(fault) => {
                     self.context.report_fault(node, fault);
                     self.context.sessions.reconnect_node(node);
@@ -170,7 +174,12 @@ impl ClientCore {
         result
     }
 
-    fn open_session(&mut self, node: NodeIndex, challenge: Digest, node_time: Timestamp) {
+    pub(super) fn open_session(
+        &mut self,
+        node: NodeIndex,
+        challenge: Digest,
+        node_time: Timestamp,
+    ) {
         let context = &mut self.context;
         context.sessions.open_session(context.now, node, challenge, node_time);
         self.feeds.on_session_opened(context, &mut self.lookups, node);

@@ -10,6 +10,7 @@ mod leaves;
 mod lookups;
 mod messages;
 mod outcomes;
+mod paced_logins;
 mod pipeline;
 mod reads;
 mod retry_budget;
@@ -291,6 +292,9 @@ impl ClientCore {
     /// Runs due timers, then signs and sends what is queued.
     pub fn flush(&mut self, now: Timestamp) {
         self.context.now = now;
+        while let Some((node, challenge, time)) = self.context.sessions.send_paced_logins(now) {
+            self.open_session(node, challenge, time);
+        }
         if self.next_ping_at <= now {
             self.next_ping_at = now + self.context.config.ping_interval;
             self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
@@ -333,6 +337,7 @@ impl ClientCore {
             && self.reads.count_pending() == 0
             && self.lookups.is_idle()
             && self.assembler.is_idle();
+        let idle_deadline = self.next_ping_at.min(self.context.sessions.get_login_deadline());
         if self.submissions.can_send()
             || self.reads.can_send()
             || self.lookups.can_send()
@@ -340,9 +345,9 @@ impl ClientCore {
         {
             self.context.now
         } else if is_idle {
-            self.next_ping_at
+            idle_deadline
         } else {
-            self.next_ping_at.min(self.next_tick_at)
+            idle_deadline.min(self.next_tick_at)
         }
     }
 
@@ -388,7 +393,7 @@ impl ClientCore {
 
     /// Whether the connection to `node` has delivered a valid `Welcome`.
     pub fn is_connected(&self, node: NodeIndex) -> bool {
-        self.context.sessions.has_session(node)
+        self.context.sessions.has_received_welcome(node)
     }
 
     pub fn list_connected_operators(&self, shard: ShardId) -> OperatorSet {

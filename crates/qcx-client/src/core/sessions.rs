@@ -1,5 +1,6 @@
 //! Routing from shards to nodes, and each connection's logins and clock samples.
 
+use super::paced_logins::{MIN_PACED_KEY_COUNT, PacedLogins};
 use super::types::{ClientOutput, InputError, KeyId, NodeIndex, OperatorSet};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::message::{CallId, ClientMessage, LoginStatement, RefusalCause};
@@ -41,6 +42,8 @@ struct Node {
     operator: OperatorId,
     groups: Vec<GroupId>,
     session: Option<Session>,
+    /// Set between a `Welcome` and its deferred session.
+    paced_logins: Option<PacedLogins>,
     has_reported_fault: bool,
     /// The node's clock minus the local clock, in nanoseconds. It outlives the session.
     clock_offset: Option<i128>,
@@ -69,6 +72,10 @@ pub(super) struct Sessions {
     next_call: CallId,
     next_resample_at: Timestamp,
     silence_checked_at: Timestamp,
+}
+
+fn create_login(key: &SecretKey, cluster_id: &Digest, statement: &LoginStatement) -> ClientMessage {
+    ClientMessage::Login { key: key.public_key(), signature: key.sign(cluster_id, statement) }
 }
 
 impl Sessions {
@@ -117,6 +124,7 @@ impl Sessions {
             operator: address.operator,
             groups: Vec::new(),
             session: None,
+            paced_logins: None,
             has_reported_fault: false,
             clock_offset: None,
             first_welcome_at: None,
@@ -182,8 +190,10 @@ impl Sessions {
         self.nodes[node].operator
     }
 
-    pub fn has_session(&self, node: NodeIndex) -> bool {
-        self.nodes[node].session.is_some()
+    pub fn has_received_welcome(&self, node: NodeIndex) -> bool {
+        self.nodes
+            .get(node)
+            .is_some_and(|node| node.session.is_some() || node.paced_logins.is_some())
     }
 
     pub fn get_first_shard_of_group(&self, shard: ShardId) -> ShardId {
@@ -227,12 +237,62 @@ impl Sessions {
         let Node { operator, session: Some(session), .. } = &mut self.nodes[node] else { return };
         if session.logged_in_keys.insert(key) {
             session.login_allowance += LOGIN_ALLOWANCE;
-            let key = &self.keys[key.0 as usize];
             let statement = LoginStatement { operator: *operator, challenge: session.challenge };
-            let signature = key.sign(&self.cluster_id, &statement);
-            let login = ClientMessage::Login { key: key.public_key(), signature };
+            let login = create_login(&self.keys[key.0 as usize], &self.cluster_id, &statement);
             self.outputs.push_back(ClientOutput::Send(node, login));
         }
+    }
+
+    fn list_keys(&self, node: NodeIndex) -> Vec<KeyId> {
+        let groups = self.nodes[node].groups.iter().map(|group| &self.groups[usize::from(group.0)]);
+        let mut keys: Vec<KeyId> = groups.flat_map(|group| group.keys.iter().copied()).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    fn has_quorum_in_each_group(&self, node: NodeIndex) -> bool {
+        self.nodes[node].groups.iter().all(|group| {
+            let nodes = self.groups[usize::from(group.0)].nodes.into_iter().flatten();
+            nodes.filter(|&index| self.nodes[index].session.is_some()).count() >= QUORUM
+        })
+    }
+
+    /// Returns whether the session of this `Welcome` waits for `send_paced_logins`.
+    pub fn defer_session(
+        &mut self,
+        now: Timestamp,
+        node: NodeIndex,
+        challenge: Digest,
+        node_time: Timestamp,
+    ) -> bool {
+        if self.nodes[node].paced_logins.is_none() && self.has_quorum_in_each_group(node) {
+            let keys = self.list_keys(node);
+            self.nodes[node].paced_logins = (keys.len() >= MIN_PACED_KEY_COUNT)
+                .then(|| PacedLogins::new(now, challenge, node_time, keys));
+        }
+        self.nodes[node].paced_logins.is_some()
+    }
+
+    /// Returns the arguments of `open_session` for a node whose logins are complete.
+    pub fn send_paced_logins(&mut self, now: Timestamp) -> Option<(NodeIndex, Digest, Timestamp)> {
+        (0..self.nodes.len()).find_map(|node| {
+            self.nodes[node].paced_logins.as_ref().filter(|logins| logins.next_step_at <= now)?;
+            let is_urgent = !self.has_quorum_in_each_group(node);
+            let Node { operator, paced_logins, .. } = &mut self.nodes[node];
+            let logins = paced_logins.as_mut()?;
+            let statement = LoginStatement { operator: *operator, challenge: logins.challenge };
+            for key in logins.take_due_keys(now, is_urgent) {
+                let login = create_login(&self.keys[key.0 as usize], &self.cluster_id, &statement);
+                self.outputs.push_back(ClientOutput::Send(node, login));
+            }
+            logins.is_complete().then(|| (node, logins.challenge, logins.estimate_node_time(now)))
+        })
+    }
+
+    pub fn get_login_deadline(&self) -> Timestamp {
+        let logins = self.nodes.iter().filter_map(|node| node.paced_logins.as_ref());
+        logins.map(|logins| logins.next_step_at).min().unwrap_or(Timestamp::MAX)
     }
 
     pub fn open_session(
@@ -243,27 +303,26 @@ impl Sessions {
         node_time: Timestamp,
     ) {
         let entry = &mut self.nodes[node];
-        let (logged_in_keys, silence, login_allowance) = Default::default();
+        let sent_keys = entry.paced_logins.take().map(|logins| logins.keys).unwrap_or_default();
+        let login_allowance = LOGIN_ALLOWANCE * sent_keys.len() as u32;
         entry.session = Some(Session {
             challenge,
-            logged_in_keys,
+            logged_in_keys: HashSet::from_iter(sent_keys),
             ping: None,
             silent_ping_count: 0,
-            silence,
+            silence: Duration::ZERO,
             login_allowance,
         });
         entry.first_welcome_at.get_or_insert(now);
         entry.has_reported_fault = false;
         entry.clock_offset = Some(i128::from(node_time.0) - i128::from(now.0));
-        let groups = entry.groups.iter().map(|group| &self.groups[usize::from(group.0)]);
-        let mut keys: Vec<KeyId> = groups.flat_map(|group| group.keys.iter().copied()).collect();
-        keys.sort_unstable();
         self.send_ping(now, node);
-        keys.into_iter().for_each(|key| self.send_login(node, key));
+        self.list_keys(node).into_iter().for_each(|key| self.send_login(node, key));
     }
 
     pub fn close_session(&mut self, node: NodeIndex) {
-        if self.nodes[node].session.take().is_some() {
+        let Node { session, paced_logins, .. } = &mut self.nodes[node];
+        if session.take().is_some() || paced_logins.take().is_some() {
             self.outputs
                 .retain(|output| !matches!(output, ClientOutput::Send(to, _) if *to == node));
         }

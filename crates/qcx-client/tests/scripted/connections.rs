@@ -60,3 +60,25 @@ fn new_client_trades_through_two_nodes_only_if_their_clocks_agree() {
         assert_eq!(venue.core.statistics().signed_request_count, u64::from(is_expected));
     }
 }
+
+#[test]
+fn many_logins_delay_a_session_only_while_three_others_are_open() {
+    for (is_quorum_lost, wait_ms, is_expected) in
+        [(false, 20, false), (false, 300, true), (true, 20, true)]
+    {
+        let mut venue = Venue::new();
+        for account in 100..200 {
+            let key = venue.core.add_key(derive_account_key(AccountId(account)));
+            venue.core.log_in(key, SHARD).unwrap();
+        }
+        venue.run_milliseconds(20);
+        venue.disconnect_node(3);
+        venue.run_milliseconds(20);
+        venue.replicas[0].is_unreachable = is_quorum_lost;
+        venue.run_milliseconds(wait_ms);
+        let id = venue.submit_event(create_buy(1));
+        venue.run_milliseconds(30);
+        venue.get_execution(id);
+        assert_eq!(venue.replicas[3].received_requests.len(), usize::from(is_expected));
+    }
+}
