@@ -30,6 +30,8 @@ const MAX_UNEXECUTED_EVENTS: u64 = 200_000;
 const MAX_VIEW_LAG: View = 128;
 /// Converts the checkpoint interval from events to the lag at which a checkpoint may be faster.
 const EVENTS_PER_LAGGING_VIEW: u64 = 200;
+/// A further checkpoint is fetched if blocks do not halve the lag within this time after the last.
+const LAG_HALVING_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy)]
 struct ChainFetch {
@@ -59,8 +61,8 @@ pub(super) struct CatchUp {
     source_costs: [Duration; OPERATOR_COUNT],
     sources_reset_at: Timestamp,
     checkpoint_fetched_at: Timestamp,
-    /// The view lag after the checkpoint of the current gap. Another one would leave a similar lag.
-    pub installed_view_lag: View,
+    /// When the current gap last had a checkpoint installed, and the view lag after that.
+    pub installation: Option<(Timestamp, View)>,
 }
 
 impl CatchUp {
@@ -128,7 +130,7 @@ impl Ordering {
             return;
         }
         if !self.has_gap() {
-            (self.catch_up.gap_start, self.catch_up.installed_view_lag) = (None, 0);
+            (self.catch_up.gap_start, self.catch_up.installation) = (None, None);
             return self.catch_up.reset_cursor();
         }
         let height = self.chain.height;
@@ -226,7 +228,11 @@ impl Ordering {
 
     fn request_checkpoint_if_useful(&mut self) {
         let lag_threshold = self.context.genesis.checkpoint_interval / EVENTS_PER_LAGGING_VIEW;
-        let lag_threshold = lag_threshold.max(MAX_VIEW_LAG) + 2 * self.catch_up.installed_view_lag;
+        let lag_threshold = lag_threshold.max(MAX_VIEW_LAG).max(match self.catch_up.installation {
+            Some((time, view_lag)) if self.now < time + LAG_HALVING_TIMEOUT => 2 * view_lag,
+            Some((_, view_lag)) => view_lag / 2,
+            None => 0,
+        });
         let failure_count = self
             .list_idle_sources()
             .filter(|peer| self.catch_up.source_costs[peer.index()] == Duration::MAX)

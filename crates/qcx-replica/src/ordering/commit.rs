@@ -244,7 +244,7 @@ impl Ordering {
             self.tree.set_root(snapshot.block, snapshot.cut);
             self.chain = CommittedChain::new(snapshot);
             self.catch_up.reset_cursor();
-            self.catch_up.installed_view_lag = self.get_view_lag();
+            self.catch_up.installation = Some((self.now, self.get_view_lag()));
             self.pool.remove_matching(|key| self.chain.sequencer.is_settled(key));
             self.trim_arrival_logs();
         }

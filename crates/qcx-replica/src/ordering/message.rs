@@ -78,7 +78,7 @@ pub struct Heartbeat {
     pub epoch: Epoch,
     /// The changes after the epoch that the recipient last reported.
     pub committee_changes: Vec<CertifiedCommitteeChange>,
-    pub is_voting: bool,
+    pub can_lead: bool,
     pub height: Height,
     pub log_clock: Timestamp,
     /// The end of the segments that the sender has broadcast.

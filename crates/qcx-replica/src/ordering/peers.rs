@@ -153,7 +153,7 @@ impl Ordering {
             certificates: self.pacemaker.certificates().clone(),
             epoch: self.committees.epoch(),
             committee_changes: committee_changes.cloned().collect(),
-            is_voting: self.is_voting(),
+            can_lead: self.can_lead(),
             height: self.chain.height,
             log_clock: self.now + self.arrival.clock_offset,
             log_tip: self.arrival.own_log.tip(),
@@ -185,7 +185,7 @@ impl Ordering {
         self.fetch_lost_segments(sender, &heartbeat.log_tip);
         let peer = &mut self.peers[sender.index()];
         (peer.height, peer.rejoin_view) = (heartbeat.height, heartbeat.rejoin_view);
-        peer.is_current = heartbeat.is_voting
+        peer.is_current = heartbeat.can_lead
             && heartbeat.height >= self.chain.height.saturating_sub(MAX_HEIGHT_LAG);
         if peer.nonce.replace(heartbeat.nonce) != Some(heartbeat.nonce) {
             self.order_votes.remove_vote(sender);

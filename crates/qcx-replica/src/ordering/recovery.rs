@@ -14,10 +14,15 @@ use super::{Heartbeat, Ordering};
 use crate::ReplicaInput;
 use crate::execution::ExecutionInput;
 use qcx_consensus::{SafetyState, View};
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, WEAK_QUORUM};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use std::time::Duration;
 
 /// Under load the commits never stand still, so this lag counts as caught up.
 const CAUGHT_UP_VIEW_LAG: View = 16;
+const CAUGHT_UP_EVENT_LAG: u64 = 20_000;
+/// A rejoined replica lacks the requests in flight, and its execution backlog takes its CPU time.
+/// It would be a slow leader until its execution has kept up for this long.
+const LEADERSHIP_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -37,6 +42,8 @@ pub(super) struct Recovery {
     has_answered: [bool; OPERATOR_COUNT],
     /// Set while the replica votes but does not answer: the highest view that may have committed.
     ready_view: Option<View>,
+    /// Set while a rejoined replica votes but asks not to lead.
+    leads_at: Option<Timestamp>,
 }
 
 impl Recovery {
@@ -47,6 +54,7 @@ impl Recovery {
             last_skipped_view: 0,
             has_answered: Default::default(),
             ready_view: None,
+            leads_at: None,
         }
     }
 
@@ -62,6 +70,20 @@ impl Recovery {
 impl Ordering {
     pub(super) fn is_voting(&self) -> bool {
         self.recovery.phase == Phase::Voting
+    }
+
+    pub(super) fn can_lead(&self) -> bool {
+        self.is_voting() && self.recovery.leads_at.is_none()
+    }
+
+    /// Only one operator can be out of the rotation, so another one's fault ends the delay.
+    fn poll_leadership_delay(&mut self) {
+        let Some(leads_at) = self.recovery.leads_at else { return };
+        if self.select_complaint().is_some() || self.check_deadline(leads_at) {
+            (self.recovery.leads_at, self.next_heartbeat_at) = (None, self.now);
+        } else if self.chain.count_events_above(self.chain.executed_height) > CAUGHT_UP_EVENT_LAG {
+            self.recovery.leads_at = Some(self.now + LEADERSHIP_DELAY);
+        }
     }
 
     /// Counts a heartbeat whose certificates have been processed.
@@ -110,7 +132,7 @@ impl Ordering {
         let high_block = self.pacemaker.high_qc().block();
         let trusts_survivors = self.trusts_survivors();
         let is_safe = match &mut self.recovery.phase {
-            Phase::Voting => return,
+            Phase::Voting => return self.poll_leadership_delay(),
             Phase::Restarting => answer_count >= WEAK_QUORUM,
             Phase::Rejoining { .. } if trusts_survivors => true,
             Phase::Rejoining { rejoin_view } => {
@@ -135,6 +157,7 @@ impl Ordering {
                 tracing::warn!(group = %self.context.group, "rejoining from only two peers");
                 self.recovery.last_skipped_view = self.pacemaker.view() + 1;
             }
+            self.recovery.leads_at = Some(self.now + LEADERSHIP_DELAY);
             self.last_proposed_view = high_block.view.max(self.recovery.last_skipped_view);
             self.append_log_record(high_block);
         }
