@@ -40,7 +40,7 @@ queues, 238,000 requests in all. Every view then timed out for over 25 s. [Probe
 ended that. The first commit still took 1.6 s, until the limits started low.
 
 An interval of 1,000,000 gave 1.5, 1.8 and 1.8 s at its longest replay, against 1.5 to 2.4 s. It doubles the checkpoints again,
-and the slowest event still took 3.1 s while the clients' queues drained, so it is not the default.
+and the slowest event still took 3.1 s while the clients' queues drained, so it did not become the default.
 
 ## Chaos runs
 
@@ -75,9 +75,57 @@ that of the next kill, against 6. On tmpfs without the second kill, it was 26 an
 reached 120 on the shared disk and 36 on tmpfs, against 11 to 35. So the kills and the shared disk cause most of it.
 On a cell it reached 128, 163 and 1,160 against 35 to 81. In the last run, a remaining server lost 1.4 cores to steal time.
 
+## A checkpoint every three seconds
+
+The limits of 2,000,000 events and 8,000 blocks still [failed under a light load](simulator-findings.md#the-check-of-656ace5).
+Any count assumes a machine's speed. Time does not: a server replayed about seven times faster than the peak that it sustained.
+
+| option | verdict |
+| --- | --- |
+| An interval in proportion to the state | Not built. A large state loads slowly, so it has less time for replay, not more. |
+| Different heights on each replica, so that a quorum is never copying pages | Not built. A download needs two signatures of one height. |
+| At least 3 s, and a cost of 100,000 that sums blocks, requests and events | Chosen. The failing run waited 1.1, 1.2, 1.3 and 1.6 s instead of 2.9 to 3.7 s. |
+
+One build on one cell at peak, alternating. An interval of 2,400,000 gives the former period of 8 s. All four nodes were killed
+1.3 s into the write of a checkpoint, and restarted at once. No answer was wrong.
+
+| | every 3 s | every 8 s |
+| --- | --- | --- |
+| the slowest node served after, s | 1.21, 1.22, 1.16 | 1.98, 2.49, 1.76 |
+| slowest event, s | 2.6, 2.7, 2.4 | 3.6, 3.9, 3.3 |
+| median p50 of the 18 healthy seconds, ms | 27.3, 27.4, 31.5 | 24.9, 26.6, 24.8 |
+| median p99 of those seconds, ms | 41, 39, 50 | 40, 39, 38 |
+| worst p99 of those seconds, ms | 74, 69, 74 | 91, 50, 43 |
+| cores lost to steal time, all servers | 1.5, 1.3, 1.3 | 1.5, 0.9, 0.6 |
+
+So the latency is probably a little worse, although steal time favoured the second column. The liveness bound decided.
+
+One shard of 2,000,000 orders restarted in 1.11, 1.10 and 1.11 s with this rule. Validating and indexing it on several threads
+gave 0.91, 0.93 and 1.03 s. On a busy machine, its load took 0.9 to 1.6 s against 2.0 s or more. The first version looked up each
+order's level without prefetching, which became a quarter of the profile. Sorting the orders by level removed that.
+Parallel opening of groups, parallel reads of chunks and the earlier sealing of segments were not measured alone.
+
+## Latency during a rejoin
+
+`bench --profile peak --fault wipe` on one machine had a p99 of 43 ms against 16. The guess was that serving the blocks slowed the
+peers. A profile showed only about 0.1 more cores on the one peer that was examined. The causes that were changed:
+
+| cause | evidence | change |
+| --- | --- | --- |
+| Each client signed all its logins when the node came back. | A largest send lag of 30 to 42 ms in four runs, and 11 and 17 ms afterwards. | They take 250 ms while three other sessions are open. |
+| The node led views while it lacked the pending requests and had a backlog. | A p99 of 51, 119 and 63 ms in the second in which it began to vote, and 16 to 31 ms afterwards. | It asks not to lead until execution has kept up for 500 ms. |
+| Backfill took 0.35 cores from the catch-up. | The profile. The change was not measured alone. | New batches count towards its rate. |
+| A second checkpoint was downloaded right after the first. | With one shard, it took 1.7 s to skip 3 s of light load. | Blocks get 1.5 s to halve the lag. With no second download at all, a rejoin at peak took 8.6 s. |
+
+Three runs of 15 s then had a p99 of 20, 25 and 22 ms, with about 16 before the fault. Idle polling and a shorter view timeout landed
+in between. With `--profile catch-up --kill-after-recovery`, only the seconds of the two kills still exceed twice the healthy 7 ms.
+They had 28 to 62 ms in two runs, and 25 and 212 ms on an earlier build.
+
+A replica that resumes after 3 s at peak saturates its six vCPUs for 1.2 s: execution takes 2.8, and the frontends 1.8. Untried:
+sending no receipts, and computing no state roots, for blocks that arrive with a certificate.
+
 ## Open
 
-- One shard is loaded and replayed on one thread. With 2,000,000 orders that took 2.2 s, half of it in page faults,
-  and 1.6 s for 1,000,000 events.
+- After all four restarted on a cell, the p99 stayed near 70 ms instead of 40 for the remaining 10 s, with either interval.
 - With one node dead and another restarted at peak, 66,000 to 106,000 of 4,500,000 events overtook one that was sent up to 2.8 s
   earlier. The likely cause, not traced, is that the SDK retries all requests when a third session opens.

@@ -216,11 +216,9 @@ A wrong guess: two entries of one pipeline in the SDK's flush queue would break 
 
 ## Open
 
-- Replay after a crash of all four nodes [misses the 2 s bound](simulator-findings.md#the-check-of-656ace5) in chaos with a round trip of 30 ms.
 - A liar, or enough cheating accounts, can have an honest operator skipped as leader while no other is dead or slow.
 - An account's deferred invalid signatures, up to 1,024 once for each frontend, fail batches of the verification and
   execution stages. The delay is not measured on real processes.
-- During catch-up, a liar can make a replica keep three early chain replies of the largest frame size.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.
 - A peer's largest frame is still decoded, and freed on the receiving stage's thread.
@@ -228,5 +226,4 @@ A wrong guess: two entries of one pipeline in the SDK's flush queue would break 
 - A cancellation that was sent before the refusal arrived still waits for its predecessor.
 - By reading, a restart logs the forgeries that were in quarantine, so peers can charge them to the restarted replica.
 - By reading, replicas log a committed forgery at different times. A liar can use that stall to have its forgery debt cancelled.
-- Any client's lookups can fill the results cache to 384 MiB for each group of a node.
-- A liar that alone still holds a checkpoint can send one chunk every 3 s. A rejoining replica fetches no block meanwhile.
+- A client with 32 connections can fill the results cache, which has 384 MiB for the whole node.

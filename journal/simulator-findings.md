@@ -49,7 +49,7 @@ Sweeps at `2ea5777` (100,000 plain seeds), `67fd9e8` (10,000), `d15cdf7` (8,000)
 
 A reader who wrote none of the code made [the long runs](../docs/testing.md#results-of-long-runs). The 100,000 seeds had
 882,645 faults and 36,073,132 events. Of their liveness probes, 65 took over 1 s and 2 over 1.5 s. No run on real processes had a
-wrong answer. These are all the failures, and none was fixed.
+wrong answer. These are all the failures.
 
 ### Chaos with a round trip of 30 ms misses the 2 s bound
 
@@ -66,7 +66,7 @@ wrong answer. These are all the failures, and none was fixed.
 The cause is replay. In the first run, recovery from `crash-all` took 0.95 s at 27 s and 2.35 s at 235 s. The venue then had 1,200,000 events
 in only 3,600 blocks per group, so neither the event count nor the limit of 8,000 blocks had caused a checkpoint. Eight replicas replayed
 from genesis on eight cores in 1.4 to 2.1 s. Without the delay, blocks are more frequent, and the two 30-minute runs passed.
-Untried: one checkpoint rule that adds the replay costs of blocks, requests and events, instead of two separate limits.
+[Another checkpoint rule](restart-time.md#a-checkpoint-every-three-seconds) fixed it.
 
 ### On separate machines
 
