@@ -43,3 +43,16 @@ then found an SDK bug: an account read failed unless the key had already submitt
   opens and locks the file itself.
 - Binding port 0 and releasing it races with parallel tests and, while a node is down, with outgoing
   connections. Ports come from outside the ephemeral range, and a UDP socket with the same number is the lock.
+
+## First use by a second reader
+
+The manual's commands for a trader, a gateway, both clients and four independent operators were run on one machine,
+and `qcx` was installed from a git URL and from `cargo package` archives. The systemd installation was not run.
+
+| finding | fix |
+| --- | --- |
+| `cargo package` failed, because path dependencies had no version. | They have one. |
+| `qcx init` gave every node status port 7102, so three of four nodes on one machine exited. | The port follows the node's other two. |
+| A file name in place of a public key gave "Odd number of digits". | The error names the expected form. |
+| A venue or an operator could have an empty name. | The genesis is refused. |
+| An installation outside a clone ignores `.cargo/config.toml`. `qcx balance` then took 66 to 76 ms. | The manual names the variable. |

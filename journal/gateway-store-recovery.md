@@ -33,3 +33,6 @@ after that batch, so the permanent marker is a separate one.
 
 Damage to the log's last group still looks like a torn write. Telling them apart needs a second fsync before each send.
 The tests edit files; no real power loss was repeated.
+
+A false refusal would also prevent a start, so a one-off test killed a writer 40 times within its first 80 ms, and 30 times
+while it wrote 5,467 batches through 27 journal files, with flushes and compactions. Every next start succeeded.

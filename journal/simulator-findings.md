@@ -76,3 +76,9 @@ from genesis on eight cores in 1.4 to 2.1 s. Without the delay, blocks are more 
 | Under `forge`, three waits were 2.1 to 2.2 s. | Each followed the restart of an honest node, which the quorum then needs. |
 | Under `forge`, an SDK event waited 49 s. | A power loss and four kills of honest nodes, one for 16 s, fell within 40 s, and a restart took up to 4.7 s. The last queued events completed about 9 s after the last restart. That tail was not traced. |
 | Requests waited 3.5 s and 6.7 s after a power loss of the gateway's machine. | No reset reaches a client that only waits. In the second case, eight requests completed 20.1 s after they were sent, which is the client's timeout, and the others 1.4 s after the restart. After the first case, at `98038e4`, the client's REST connections got TCP keepalive. |
+
+## Planted bugs at e741066
+
+Of the 27 bugs, 11 were run again, and each was caught: `quorum-of-2`, `vote-before-fsync`,
+`commit-without-consecutive-views`, `no-deduplication-after-snapshot`, `no-escrow-check`, `read-of-uncommitted-state`,
+and the next ones in the script's order. The others were not run. At `5f1d307`, all 27 patches apply and compile.
