@@ -98,7 +98,8 @@ One build on one cell at peak, alternating. An interval of 2,400,000 gives the f
 | worst p99 of those seconds, ms | 74, 69, 74 | 91, 50, 43 |
 | cores lost to steal time, all servers | 1.5, 1.3, 1.3 | 1.5, 0.9, 0.6 |
 
-So the latency is probably a little worse, although steal time favoured the second column. The liveness bound decided.
+So the latency is probably a little worse, although steal time favoured the second column. On one 32-vCPU machine, two alternating pairs had
+a p99 of 20.8 and 22.9 ms against 25.2 and 16.4, and a p50 of 9.2 and 9.8 against 9.4 and 7.3. The liveness bound decided.
 
 One shard of 2,000,000 orders restarted in 1.11, 1.10 and 1.11 s with this rule. Validating and indexing it on several threads
 gave 0.91, 0.93 and 1.03 s. On a busy machine, its load took 0.9 to 1.6 s against 2.0 s or more. The first version looked up each
