@@ -16,25 +16,19 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Makes mimalloc retain freed pages, and starts a thread that keeps up to half of the resident
 /// memory free but mapped. Does nothing if `MIMALLOC_PURGE_DELAY` is set.
-pub fn start_heap_reserve(cpus: Vec<usize>) -> io::Result<()> {
+pub fn start_heap_reserve() -> io::Result<()> {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_some() {
         return Ok(());
     }
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let mut prefaulted_at = Duration::ZERO;
-    let maintain_reserve = move || {
-        _ = qcx_transport::pin_current_thread(&cpus);
-        _ = qcx_transport::SchedulingClass::Idle.apply_to_current_thread();
-        loop {
-            std::thread::sleep(PREFAULT_INTERVAL);
-            let memory = procfs::process::Process::myself().and_then(|process| process.statm());
-            let resident_bytes = memory.map_or(0, |memory| memory.resident * procfs::page_size());
-            if resident_bytes >= MIN_RESIDENT_BYTES
-                && read_cpu_time() >= prefaulted_at + MIN_CPU_TIME
-            {
-                prefault_heap((resident_bytes / 2).min(MAX_RESERVE_BYTES) as usize);
-                prefaulted_at = read_cpu_time();
-            }
+    let maintain_reserve = move || loop {
+        std::thread::sleep(PREFAULT_INTERVAL);
+        let memory = procfs::process::Process::myself().and_then(|process| process.statm());
+        let resident_bytes = memory.map_or(0, |memory| memory.resident * procfs::page_size());
+        if resident_bytes >= MIN_RESIDENT_BYTES && read_cpu_time() >= prefaulted_at + MIN_CPU_TIME {
+            prefault_heap((resident_bytes / 2).min(MAX_RESERVE_BYTES) as usize);
+            prefaulted_at = read_cpu_time();
         }
     };
     std::thread::Builder::new().name("prefault".into()).spawn(maintain_reserve).map(drop)

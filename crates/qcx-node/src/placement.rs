@@ -9,8 +9,6 @@ use std::io;
 pub(crate) struct ThreadPlacement {
     /// Thread names with their CPUs.
     assignments: Vec<(String, usize)>,
-    /// For the threads that first touch memory, which can stall a virtual CPU for milliseconds.
-    pub spare_cpus: Vec<usize>,
 }
 
 impl ThreadPlacement {
@@ -20,8 +18,7 @@ impl ThreadPlacement {
         let names = (list_stages("ordering").chain(list_stages("execution")))
             .chain((0..frontend_count).map(|index| format!("frontend-{index}")))
             .chain(list_stages("verification"));
-        let assignments = Vec::from_iter(names.zip(cpus.iter().copied()));
-        Self { spare_cpus: cpus[assignments.len()..].to_vec(), assignments }
+        Self { assignments: names.zip(cpus.iter().copied()).collect() }
     }
 
     fn find_cpu(&self, thread_name: &str) -> Option<usize> {
@@ -43,10 +40,7 @@ impl ThreadPlacement {
     }
 
     pub fn place_current_thread(&self, thread_name: &str) -> io::Result<()> {
-        match thread_name.split('-').next() {
-            Some("history" | "checkpoint") => pin_current_thread(&self.spare_cpus)?,
-            _ => pin_current_thread(self.find_cpu(thread_name).as_slice())?,
-        }
+        self.find_cpu(thread_name).map_or(Ok(()), pin_current_thread)?;
         self.find_class(thread_name).map_or(Ok(()), SchedulingClass::apply_to_current_thread)
     }
 }

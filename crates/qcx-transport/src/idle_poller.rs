@@ -37,7 +37,7 @@ impl IdlePoller {
             let (state, (sender, receiver)) = (poller.state.clone(), mpsc::channel());
             let builder = thread::Builder::new().name(Self::THREAD_NAME.to_owned());
             poller.threads.push(builder.spawn(move || {
-                let result = pin_current_thread(&[cpu]);
+                let result = pin_current_thread(cpu);
                 _ = sender
                     .send(result.and_then(|()| SchedulingClass::Idle.apply_to_current_thread()));
                 state.poll_until_stopped();

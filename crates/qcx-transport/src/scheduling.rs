@@ -3,14 +3,11 @@
 use rustix::thread::{CpuSet, sched_setaffinity};
 use std::io;
 
-/// Each of `cpus` must be below `CpuSet::MAX_CPU`. Does nothing if there is none.
-pub fn pin_current_thread(cpus: &[usize]) -> io::Result<()> {
-    if cpus.is_empty() {
-        return Ok(());
-    }
-    let mut cpu_set = CpuSet::new();
-    cpus.iter().for_each(|&cpu| cpu_set.set(cpu));
-    Ok(sched_setaffinity(None, &cpu_set)?)
+/// `cpu` must be below `CpuSet::MAX_CPU`.
+pub fn pin_current_thread(cpu: usize) -> io::Result<()> {
+    let mut cpus = CpuSet::new();
+    cpus.set(cpu);
+    Ok(sched_setaffinity(None, &cpus)?)
 }
 
 /// Decides which of two runnable threads runs first. No class needs privileges or gets more CPU

@@ -53,6 +53,7 @@ fn divide_cpus(load_thread_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    qcx_node::start_heap_reserve()?;
     let Arguments { ordered: is_ordered, no_pinning, mut common, fault } = arguments;
     let (workload, mut options) = common.prepare_run()?;
     options.is_ordered = is_ordered;
@@ -62,7 +63,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if !no_pinning && common.cluster.has_one_group() {
         (common.cluster.cpus, options.cpus) = divide_cpus(options.thread_count.get())?;
     }
-    qcx_node::start_heap_reserve(common.cluster.cpus.iter().copied().skip(5).step_by(6).collect())?;
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |route| {
         fault.is_route_affected(route)
     })?;

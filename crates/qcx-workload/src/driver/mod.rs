@@ -151,7 +151,7 @@ impl<'a> RunContext<'a> {
                     let (cpu, state) = (self.options.cpus.get(index), &state);
                     let builder = std::thread::Builder::new().name("load".to_owned());
                     builder.spawn_scoped(scope, move || {
-                        pin_current_thread(cpu.copied().as_slice())?;
+                        cpu.copied().map_or(Ok(()), pin_current_thread)?;
                         SchedulingClass::EventLoop.apply_to_current_thread()?;
                         worker.run_phase(phase, state)
                     })
