@@ -58,8 +58,8 @@ pub struct ThreadConfig {
     pub frontend_count: Option<NonZeroU16>,
     /// CPUs that no other node uses. The busiest threads are pinned to one each.
     pub cpus: Vec<usize>,
-    /// How long `cpus` poll instead of halting after a request arrives. 0 saves that CPU time, but
-    /// can double the latency in a virtual machine; see journal/thread-placement.md.
+    /// How long `cpus` poll instead of halting after a request arrives, while the host is contended.
+    /// 0 saves that CPU time, but can double the latency; see journal/thread-placement.md.
     pub idle_poll_ms: u16,
 }
 

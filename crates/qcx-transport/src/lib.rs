@@ -20,6 +20,7 @@ mod idle_poller;
 mod pacer;
 mod poller;
 mod scheduling;
+mod steal_monitor;
 mod tls;
 
 pub use clock::Clock;
