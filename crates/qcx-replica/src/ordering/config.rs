@@ -44,7 +44,7 @@ impl Default for OrderingConfig {
     fn default() -> Self {
         Self {
             segment_interval_us: 500,
-            block_interval_us: 2500,
+            block_interval_us: 1500,
             verification_interval_us: 1000,
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
