@@ -97,7 +97,7 @@ impl Default for ExecutionConfig {
     fn default() -> Self {
         Self {
             worker_thread_count: 5,
-            min_events_per_thread: 96,
+            min_events_per_thread: 48,
             max_waiting_reads: 65_536,
             max_waiting_reads_per_connection: 4_096,
         }
