@@ -35,6 +35,7 @@ struct RunContext<'a> {
     cluster_id: Digest,
     account_keys: AccountKeys,
     clock: Clock,
+    idle_poller: IdlePoller,
     cache: VerificationCache,
 }
 
@@ -93,6 +94,7 @@ impl<'a> RunContext<'a> {
             return Err(LoadError::TooManyRows(workload.rows.len()));
         }
         let cluster_id = target.genesis.compute_cluster_id();
+        let clock = Clock::start();
         let markets = workload.listing.markets.iter();
         Ok(Self {
             workload,
@@ -101,7 +103,8 @@ impl<'a> RunContext<'a> {
             shards: markets.map(|market| (market.pair, market.shard)).collect(),
             cluster_id,
             account_keys: AccountKeys::new(&cluster_id, &target.custodian_keys[0]),
-            clock: Clock::start(),
+            clock,
+            idle_poller: IdlePoller::start(&options.cpus, 2 * PROGRESS_INTERVAL, clock)?,
             cache: VerificationCache::default(),
         })
     }
@@ -142,7 +145,6 @@ impl<'a> RunContext<'a> {
             unfinished_thread_count: workers.len().into(),
             ..PhaseState::default()
         };
-        let idle_poller = IdlePoller::start(&self.options.cpus, 2 * PROGRESS_INTERVAL, self.clock)?;
         std::thread::scope(|scope| {
             let threads = workers
                 .iter_mut()
@@ -160,7 +162,7 @@ impl<'a> RunContext<'a> {
                 .inspect_err(|_| state.is_cancelled.store(true, Relaxed))?;
             let mut is_phase_finished = false;
             while !is_phase_finished {
-                idle_poller.record_activity();
+                self.idle_poller.record_activity();
                 std::thread::sleep(PROGRESS_INTERVAL);
                 is_phase_finished = threads.iter().any(|thread| thread.is_finished());
                 let completed_count = state.completed_count.load(Relaxed);
