@@ -174,6 +174,20 @@ fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
 }
 
 #[test]
+fn end_of_a_debt_releases_no_burst() -> TestResult {
+    let mut experiment = start_attack(Strategy::InflateBlocks, create_config())?;
+    experiment.send_pairs(create_load(1000))?;
+    for _ in 0..20 {
+        let initial_count = count_relayed_requests(&experiment, 0);
+        experiment.send_pairs(create_load(100))?;
+        let event_count = 128 * (count_relayed_requests(&experiment, 0) - initial_count);
+        // Two status intervals of three quotas, and their overdrafts.
+        assert!(event_count <= 15_000, "{event_count} events were relayed at once");
+    }
+    Ok(())
+}
+
+#[test]
 fn relay_quota_charges_for_every_signature_of_a_failed_batch() -> TestResult {
     let mut experiment = start_attack(Strategy::FailBatches, create_config())?;
     experiment.send_pairs(create_load(1500))?;

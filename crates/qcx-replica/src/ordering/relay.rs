@@ -226,14 +226,19 @@ impl Ordering {
         let proposal_checks = (view_state.candidates.iter_mut())
             .flat_map(|candidate| &mut candidate.checks)
             .filter(|check| check.holder == peer)
-            .map(|check| (check.author, &mut check.availability));
-        let log_checks =
-            arrival.peer_logs[peer.index()].resume_checks(is_available).map(|check| (peer, check));
+            .map(|check| (check.author, &mut check.availability, false));
+        let log_checks = arrival.peer_logs[peer.index()]
+            .resume_checks(is_available)
+            .map(|check| (peer, check, true));
         let mut keys = Vec::new();
         let mut scanned_count = 0;
-        for (author, check) in proposal_checks.chain(log_checks.take_while(|_| has_quota)) {
+        for (author, check, is_log) in proposal_checks.chain(log_checks.take_while(|_| has_quota)) {
             if scanned_count >= MAX_SEGMENT_ENTRIES {
                 relay.schedule_scan(*now);
+                break;
+            }
+            if is_log && !relay.is_quota_suspended && !relay.quota.can_fetch_segment(peer) {
+                relay.schedule_scan(*now + 4 * SCAN_INTERVAL);
                 break;
             }
             if check.fetch_at <= arrival.intake_watermark {
@@ -286,6 +291,7 @@ impl Ordering {
     ) -> Result<(), PeerError> {
         let is_leader =
             self.view_state.candidates.iter().any(|candidate| candidate.author == sender);
+        self.relay.quota.record_reply(sender);
         for request in requests {
             let key = RequestKey::from(&request);
             let Some(fetch) = self.relay.fetches.remove(&key) else { continue };

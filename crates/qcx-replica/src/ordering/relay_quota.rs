@@ -21,6 +21,11 @@ const FORGERY_DEBT: f64 = 2_000_000.0;
 /// Bounds both the balance and the debt from valid requests.
 const MAX_BALANCE: f64 = 100_000.0;
 const OVERDRAFT: f64 = 32_768.0;
+/// The expected overdraft of a log. It executes in one block, so every request waits for it.
+const LOG_OVERDRAFT: f64 = 512.0;
+/// An unanswered fetch stops counting against `LOG_OVERDRAFT` after about this time.
+const REPLY_DECAY_TIME: Duration = Duration::from_millis(40);
+const MEAN_SIZE_SAMPLE_COUNT: f64 = 64.0;
 const BYTES_PER_UNIT: usize = 256;
 const FORWARDED_SHARE: f64 = 0.5;
 
@@ -36,6 +41,9 @@ struct PeerQuota {
     forwarding_balance: f64,
     /// The units of bodies that are still accepted from the peer.
     body_allowance: f64,
+    mean_body_units: f64,
+    /// The estimated units of the bodies that were fetched since the peer's latest reply.
+    expected_units: f64,
     proposal_view: View,
     invalid_allowance: f64,
 }
@@ -71,6 +79,7 @@ impl RelayQuota {
         let seconds = elapsed.as_secs_f64();
         for quota in &mut self.peers {
             quota.credit_units(seconds * UNITS_PER_SECOND);
+            quota.expected_units *= REPLY_DECAY_TIME.div_duration_f64(REPLY_DECAY_TIME + elapsed);
             let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
             quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
         }
@@ -84,7 +93,19 @@ impl RelayQuota {
     }
 
     pub fn charge_fetch(&mut self, peer: OperatorId) {
-        self.peers[peer.index()].add_units(-1.0);
+        let quota = &mut self.peers[peer.index()];
+        quota.add_units(-1.0);
+        quota.expected_units += quota.mean_body_units;
+    }
+
+    pub fn record_reply(&mut self, peer: OperatorId) {
+        self.peers[peer.index()].expected_units = 0.0;
+    }
+
+    /// Whether the bodies in flight leave quota for another segment of the peer's log.
+    pub fn can_fetch_segment(&self, peer: OperatorId) -> bool {
+        let quota = &self.peers[peer.index()];
+        quota.expected_units < quota.balance + LOG_OVERDRAFT
     }
 
     pub fn charge_invalid_signature(&mut self, author: OperatorId) {
@@ -133,6 +154,7 @@ impl RelayQuota {
     pub fn charge_body(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
         let quota = &mut self.peers[sender.index()];
         let unit_count = count_units(request);
+        quota.mean_body_units += (unit_count - quota.mean_body_units) / MEAN_SIZE_SAMPLE_COUNT;
         if quota.body_allowance < unit_count {
             return false;
         }
