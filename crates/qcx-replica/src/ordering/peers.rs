@@ -122,7 +122,9 @@ impl Ordering {
         let peers = self.context.operator.peers();
         (peers.into_iter().find(|peer| self.peers[peer.index()].is_dead_or_lagging(self.now)))
             .or_else(|| self.reputation.get_complaint(self.context.operator, self.now))
-            .or_else(|| peers.into_iter().find(|&peer| self.relay.is_over_quota(peer)))
+            .or_else(|| {
+                peers.into_iter().find(|&peer| self.relay.was_recently_over_quota(peer, self.now))
+            })
             .filter(|_| self.config.leader_reputation)
     }
 

@@ -11,6 +11,8 @@ use std::time::Duration;
 const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
+/// Bridges the moments in which a peer that keeps spending its quota has no debt.
+const DEBT_COMPLAINT_PERIOD: Duration = Duration::from_millis(200);
 /// From this pool size on, a request is fetched from one holder at a time.
 const CONGESTED_EVENT_COUNT: u64 = 10_000;
 
@@ -45,11 +47,19 @@ pub(super) struct Relay {
     /// While a peer is in debt: a request that waits for the horizon, and since when.
     awaited_request: Option<(RequestKey, Timestamp)>,
     is_quota_suspended: bool,
+    /// The latest scan that found each peer over its quota.
+    over_quota_at: [Option<Timestamp>; OPERATOR_COUNT],
 }
 
 impl Relay {
     pub fn is_over_quota(&self, peer: OperatorId) -> bool {
         self.quota.has_debt(peer) && !self.is_quota_suspended
+    }
+
+    pub fn was_recently_over_quota(&self, peer: OperatorId, now: Timestamp) -> bool {
+        self.is_over_quota(peer)
+            || self.over_quota_at[peer.index()]
+                .is_some_and(|time| now < time + DEBT_COMPLAINT_PERIOD)
     }
 
     pub fn charge_invalid_signature(&mut self, author: OperatorId, now: Timestamp) {
@@ -112,6 +122,9 @@ impl Ordering {
         self.relay.next_scan_at = None;
         let mut has_fetched = false;
         for peer in self.context.operator.peers() {
+            if self.relay.is_over_quota(peer) {
+                self.relay.over_quota_at[peer.index()] = Some(now);
+            }
             let keys = self.collect_missing_keys(peer, retry_interval);
             if !keys.is_empty() {
                 self.send_message(peer, OrderingMessage::FetchRequests(keys));
