@@ -34,6 +34,9 @@ With 0.05 ms links (healthy p99 3.6 ms):
 We guessed that the proposals' delay mattered most; the logs' did. No delay at all would fetch
 requests that are about to arrive, so the delay is at most a quarter of the typical leader delay.
 
+That left `client-conflicting-content` at 17.5 ms, 2.04 times the healthy p99. A delay of 0.3 ms gave 15.0 ms, but 0.35 ms
+quadrupled p50 at peak in two of three runs on a busy host. Only a proposal's delay is therefore divided by four again, which gives 16.1 ms.
+
 **Framing by a client.** Sending 10,000 requests/s to all but one replica made that leader's cuts a
 fetch older, and excluded it for 24% of 10 s. At 500/s nothing showed. A leader that fetched from the
 observer is now allowed half a typical delay, and the same run excludes nobody.
@@ -106,8 +109,16 @@ needs that replica's log. So the quota gives way when the horizon stalls. A bloc
 reproduced; the pool's byte limit is argued, not measured.
 
 The quota has a cost. On real processes at 10,000 events/s, one run each, p99 was 12 ms healthy, 16 ms
-under attack without the quota, and 63 ms with it. Disk use was 236, 341 and 283 bytes per event. The likely
-cause is the burst at the end of each debt. A smaller overdraft for logs has not been measured.
+under attack without the quota, and 63 ms with it. Disk use was 236, 341 and 283 bytes per event. The main
+cause was the burst at the end of each debt. `qcx-lab overtakes --pairs 20000 --rate 2000` on 8 cores has a healthy p99 of 6.1 and 7.4 ms:
+
+| Version | p99 under `inflate-blocks`, ms | `drain-relay-quota` | `frame-relay-quota` | Simulated burst, events |
+| --- | --- | --- | --- | --- |
+| A log overdraws as much as a proposal | 60, 60, 71 | 69 | 95 | 65,408 |
+| A fetch stops when the expected bodies exceed the balance by 512 units | 13, 45, 71 | 100 | 11 | 36,608 |
+| The complaint also outlasts the debt by 200 ms (chosen) | 22, 11, 39 | 15 | 11 | under 15,000 |
+
+In the second row, the liar led whenever its small debt ended, and overdrew with that proposal. The remaining bursts were not traced.
 
 ## Thirty thousand seeds
 

@@ -67,6 +67,25 @@ Both clusters that we traced afterwards had **two** stalled honest nodes. In the
 log was 4.5 ms late. In [seven overtakes under `censor`](../docs/threat-model.md#on-real-processes), two frontends had stalled for about 10 ms.
 Only one honest log then shows the gap, and no merge rule can tell it from a liar's.
 
+## The client's congestion control
+
+The two kernel causes exclude each other on loopback. We wrote 200 bytes every 0.5 ms to a socket whose reader paused for 4 or 10 ms.
+`TCP_WINDOW_CLAMP` with a large buffer, meant to keep acknowledgements flowing, raised the share of late timestamps from 0 and 11% to
+52 and 71%. We infer that only acknowledged packets merge. So the sender needs a window that outlasts the pause, and BBR keeps its window small.
+
+Overtakes in 40,000 pairs at a gap of 2 ms under `reorder`, on 4 cores with six busy loops, in alternating runs:
+
+| Algorithm | Runs | Mean |
+| --- | --- | --- |
+| BBR on all sockets | 0, 17, 9, 196, 552, 192, 137, 229 | 167 |
+| CUBIC on all sockets | 13, 24, 223, 0, 57, 3, 95, 0 | 52 |
+| Reno on all sockets | 9, 0, 3, 166, 2, 28, 4, 218 | 54 |
+| Second series: BBR | 713, 77, 125, 503, 29, 2, 196, 505, 76, 488 | 271 |
+| Reno in the SDK (chosen), with the shorter view timeout | 250, 9, 41, 98, 50, 337, 19, 216, 2, 195 | 122 |
+
+Reno needs no privilege, unlike CUBIC on a BBR host. It halves the overtakes and does not remove them. We did not measure it on a lossy link.
+The [one overtake without busy loops](../docs/threat-model.md#on-real-processes) was not traced.
+
 ## Chaos runs
 
 A 30-minute run reported 169,169 overtakes. In 200 s of the same seed there were 29,576:

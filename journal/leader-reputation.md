@@ -26,3 +26,24 @@ minute, and that one long stall causes no complaint.
 `--profile peak --seconds 12 --fault slow-leader` on Zen 3, one run each: p50 23 ms and p99 63 ms with
 reputation, 61 and 131 ms without. The other defences were switched off only in the simulator
 ([byzantine-defences.md](byzantine-defences.md)).
+
+## A timeout that scales
+
+With a healthy p99 of 16 ms at peak, `slow-leader` gave 45 ms and `pause` 31. Three stalls of just under the 40 ms minimum
+timeout were enough, and no budget can prevent the first one.
+
+| Option | Result |
+| --- | --- |
+| Complain after one long stall | Not built. The healthy hour pauses honest nodes for up to 30 ms. |
+| Longer exclusions | Not built. They remove only the later stalls. |
+| Time out after 3 typical delays, at least 5 ms (chosen) | A request takes about three delays, so a stall at most doubles it, even without reputation. |
+
+Simulated p99 over the first 600 ms of the attack (healthy: 7.5 ms) was 36.9 ms before. With the new timeout and no reputation it is 12.1 ms.
+[On real processes](byzantine-defences.md#each-defence-off-on-real-processes), `slow-leader` no longer moves p99, and `pause` gave 23 ms against 18.5.
+
+Three changes came with it and were not measured separately:
+
+- A short pause now ends a view, and a silent leader used to draw a complaint at once. Now its views only end early, and the
+  complaint follows after 30 ms more. The healthy simulated hour still excludes nobody.
+- Short stalls fill the budget slowly, so the nth consecutive one counts n times.
+- Fetch retries shared the view timeout. They keep the old one.

@@ -46,3 +46,25 @@ next takes 2,048 signatures. A slow view does not count as such a stall, or the 
 With 100,000 pairs, p99 under `frame-relay` fell from 63 to 9.2 ms (healthy: 8.6), and no honest operator was excluded. Under
 `client-conflicting-content` it rose from 15.7 to 17.5 ms. Each of its requests now passes through the verification stage, and can make
 the horizon [wait a block](fairness-by-send-times.md#tracing-the-remaining-overtakes). We did not separate the two.
+
+## Three ways around the quota
+
+| Attack | Evidence | Fix |
+| --- | --- | --- |
+| `forge-postdated` gives its forgeries future timestamps. Until a second honest replica logs one, it looks like a stalled horizon, which cancels the debt. | 975 requests were relayed instead of 133. The first test passed, because simulated heartbeats are simultaneous. | Only a request whose fair time has passed counts as stalled. |
+| A restart logged every request of the write-ahead log, including forgeries. | A peer fetched 132 requests from the restarted replica. | They are verified first. A flag in the record would have changed the disk format. |
+| `frame-relay-quota` feeds one replica, whose peers grant it only the quota that it grants the liar. | Two complaints against that replica. The liar lost the tie only by its index, so the test counts complaints. | Beyond half a quota, the replica logs after the liar's log commits. A leader is not charged for another log's requests. |
+
+Accounts that flood one replica can still put it in debt. Untried: peers report the debt, and the replica omits its own log from its proposals.
+
+## A client that floods invalid signatures
+
+`bench --profile peak --seconds 9 --fault invalid-signatures`. Execution verifies each deferred invalid signature singly, so the limit per account bounds the stall.
+
+| Deferred requests per account | p99 in the second before the flood, ms | In its first second | Machine |
+| --- | --- | --- | --- |
+| 1,024 | 37 | 146 | A busy host. A second run was too noisy to show anything. |
+| 128 (chosen) | 12 | 20 | A quiet host. |
+
+The rows are not comparable with each other. With 128, p99 stayed at 17 to 25 ms during the flood, against 12 to 19 in the
+same seconds of a healthy run. The flooding thread shared the machine.

@@ -216,14 +216,11 @@ A wrong guess: two entries of one pipeline in the SDK's flush queue would break 
 
 ## Open
 
-- A liar, or enough cheating accounts, can have an honest operator skipped as leader while no other is dead or slow.
-- An account's deferred invalid signatures, up to 1,024 once for each frontend, fail batches of the verification and
-  execution stages. The delay is not measured on real processes.
+- Accounts that flood one replica alone, or enough that send invalid signatures, can have an honest operator skipped as leader while no other is dead or slow.
+- Each account can have 128 invalid signatures deferred, once for each frontend. Only [one such account](relayed-forgeries.md#a-client-that-floods-invalid-signatures) was measured.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.
 - A peer's largest frame is still decoded, and freed on the receiving stage's thread.
 - A rejected `fok` or `too_many_fills` order reads the resting orders that it crosses, and can be repeated.
 - A cancellation that was sent before the refusal arrived still waits for its predecessor.
-- By reading, a restart logs the forgeries that were in quarantine, so peers can charge them to the restarted replica.
-- By reading, replicas log a committed forgery at different times. A liar can use that stall to have its forgery debt cancelled.
 - A client with 32 connections can fill the results cache, which has 384 MiB for the whole node.

@@ -74,7 +74,7 @@ from genesis on eight cores in 1.4 to 2.1 s. Without the delay, blocks are more 
 | --- | --- |
 | Gateway requests waited 2.4 to 2.8 s after three consecutive kills of everything. | Each 2-vCPU machine replayed four groups of about 7,000 blocks. With two groups, no restart cost over 1.5 s. |
 | Under `forge`, three waits were 2.1 to 2.2 s. | Each followed the restart of an honest node, which the quorum then needs. |
-| Under `forge`, an SDK event waited 49 s. | A power loss and four kills of honest nodes, one for 16 s, fell within 40 s, and a restart took up to 4.7 s. The last queued events completed about 9 s after the last restart. That tail was not traced. |
+| Under `forge`, an SDK event waited 49 s. | A power loss and four kills of honest nodes, one for 16 s, fell within 40 s, and a restart took up to 4.7 s. The logs show three voting honest replicas in the slower group for about 3 s of the first 42 s. A receipt needs all three. Afterwards, 109,000 receipts arrived in 7 s, at least 5,500 in each second, so the tail was a backlog and not a stall. In the simulator, which charges no CPU time, 8,000 events of such a 16 s outage all have receipts within 2 s. `receipts_follow_promptly_when_the_third_honest_replica_returns` checks 400. |
 | Requests waited 3.5 s and 6.7 s after a power loss of the gateway's machine. | No reset reaches a client that only waits. In the second case, eight requests completed 20.1 s after they were sent, which is the client's timeout, and the others 1.4 s after the restart. After the first case, at `98038e4`, the client's REST connections got TCP keepalive. |
 
 ## Planted bugs at e741066
