@@ -151,6 +151,34 @@ delays that the trader knows from the physical layout help, so the SDK does not 
 
 ## Each defence off, on real processes
 
+`qcx-lab bench --profile peak --seconds 9` on a dedicated machine of 32 AMD EPYC cores at `dc66b26`. Each run certified every event and refused none.
+
+| fault | none | `slow-leader` | `reorder` | `censor` | `equivocate` | `forge` |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99 in ms | 27, 29, 29 | 31 | 38 | 31 | 37 | 50, 55 |
+| max in ms | 45, 46, 46 | 45 | 58 | 50 | 52 | 83, 98 |
+
+`forge` is at 1.9 times the healthy p99. Each receipt then needs all three honest nodes, and each of them verifies a third more.
+
+The runs with a defence off had a shared 32-core machine, at about `5340d8a` without LTO. Its healthy p99 was 18.5 and 17.2 ms. Each figure is one run.
+
+| fault | p99 in ms | defence that is off | p99 in ms |
+| --- | --- | --- | --- |
+| `slow-leader` | 18 (p50 7.5) | `leader_reputation` | 36 (p50 15) |
+| | | the adaptive timer (`min_view_timeout_ms=100`) | 122 (p50 10) |
+| | | both | 135 (p50 57) |
+| `reorder` | 19 | `leader_reputation` | 26 |
+| `forge` | 24 | `relay_quota` | 79 |
+| `censor` | 33, with 11 s of steal time | `leader_reputation` | 29 |
+| `equivocate`, with 17 to 41 s of steal time | 59 | `leader_reputation`; `block_repair` | 102; 242 |
+
+We repeated the last two rows, and the machine was then overloaded before each fault began, with a p99 of 91 to 495 ms in the first second.
+`censor` gave 308 ms, and all three `equivocate` runs refused 4 to 12% of the events. A healthy run before them gave 48 ms. We did not trace this.
+On another busy host, healthy runs had a p99 of 39 and 127 ms with the 5 ms minimum timeout, and 39 and 58 ms with 40 ms. A third pair was overloaded
+with both. So a cost of the short timeout on a contended host is neither shown nor excluded.
+
+### With a minimum timeout of 40 ms
+
 `qcx-lab bench --profile peak --seconds 9` on 32 Zen 3 cores at `9b7a58f`, without LTO. The table was run three times, each
 fault directly before its run with the defence off. The virtual CPUs waited for the host for 215, 23 and 3 s in the
 three passes. The six healthy runs had a p99 of 153, 28, 28, 29, 25 and 22 ms, and the first a maximum of 330.

@@ -39,7 +39,7 @@ timeout were enough, and no budget can prevent the first one.
 | Time out after 3 typical delays, at least 5 ms (chosen) | A request takes about three delays, so a stall at most doubles it, even without reputation. |
 
 Simulated p99 over the first 600 ms of the attack (healthy: 7.5 ms) was 36.9 ms before. With the new timeout and no reputation it is 12.1 ms.
-[On real processes](byzantine-defences.md#each-defence-off-on-real-processes), `slow-leader` no longer moves p99, and `pause` gave 23 ms against 18.5.
+[On real processes](byzantine-defences.md#each-defence-off-on-real-processes), `slow-leader` gave 18 ms against 18.5 and 31 against 27, and `pause` gave 23 ms against 18.5.
 
 Three changes came with it and were not measured separately:
 
