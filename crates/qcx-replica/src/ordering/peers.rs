@@ -142,7 +142,7 @@ impl Ordering {
         let horizon = self.chain.sequencer.horizon();
         self.pool.remove_matching(|key| key.expires_at < horizon);
         self.release_invalid_requests();
-        self.drop_invalid_requests();
+        self.drop_unlogged_requests();
         self.expire_fetches();
         self.fetch_scheduled_requests();
         self.halt_if_retired();

@@ -15,6 +15,15 @@ pub(super) enum PoolState {
     Quarantined,
     /// Fetched, with an invalid signature. It does not count as load.
     Invalid,
+    /// Fetched, and waiting for its author's log to commit. A liar's log may never commit, so it
+    /// does not count as load.
+    Uncommitted,
+}
+
+impl PoolState {
+    fn is_load(self) -> bool {
+        matches!(self, Self::Logged | Self::Quarantined)
+    }
 }
 
 #[derive(Debug)]
@@ -34,14 +43,16 @@ struct PoolLoad {
 }
 
 impl PoolLoad {
-    fn add_request(&mut self, request: &SignedRequest) {
-        self.request_count += 1;
-        self.event_count += request.event_count() as u64;
-        self.byte_count += request.as_bytes().len();
+    fn add_request(&mut self, request: &SignedRequest, state: PoolState) {
+        if state.is_load() {
+            self.request_count += 1;
+            self.event_count += request.event_count() as u64;
+            self.byte_count += request.as_bytes().len();
+        }
     }
 
     fn subtract_request(&mut self, PooledRequest { request, state, .. }: &PooledRequest) {
-        if *state != PoolState::Invalid {
+        if state.is_load() {
             self.request_count -= 1;
             self.event_count -= request.event_count() as u64;
             self.byte_count -= request.as_bytes().len();
@@ -96,14 +107,14 @@ impl RequestPool {
                     state,
                 });
                 self.arrival_count += 1;
-                self.load.add_request(request);
+                self.load.add_request(request, state);
                 return None;
             }
         };
         let previous_state = pooled.state;
         if state == PoolState::Logged && previous_state != state {
             self.load.subtract_request(pooled);
-            self.load.add_request(request);
+            self.load.add_request(request, state);
             // A frontend that deferred `request` waits for the verdict of that copy.
             (pooled.request, pooled.state) = (request.clone(), state);
         }
@@ -111,12 +122,13 @@ impl RequestPool {
     }
 
     /// Has no effect on a request that was logged meanwhile.
-    pub fn mark_invalid(&mut self, key: &RequestKey) {
-        if let Some(pooled @ PooledRequest { state: PoolState::Quarantined, .. }) =
-            self.requests.get_mut(key)
+    pub fn set_state(&mut self, key: &RequestKey, state: PoolState) {
+        if let Some(pooled) = self.requests.get_mut(key)
+            && pooled.state != PoolState::Logged
         {
             self.load.subtract_request(pooled);
-            pooled.state = PoolState::Invalid;
+            self.load.add_request(&pooled.request, state);
+            pooled.state = state;
         }
     }
 

@@ -18,12 +18,12 @@ const MAX_UNVERIFIED_PER_AUTHOR: usize = 2 * MAX_SEGMENT_ENTRIES;
 /// Lets the peers reach their own verdicts, so that their execution stages need not verify.
 const INVALID_RELEASE_DELAY: Duration = Duration::from_millis(400);
 /// In consensus time, so that a stall drops nothing.
-const INVALID_RETENTION: Duration = Duration::from_secs(2);
+const UNLOGGED_RETENTION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Quarantine {
-    /// Requests that wait for a committed log to hold them, with their authors.
-    uncommitted_keys: Vec<(RequestKey, OperatorId)>,
+    /// Requests that wait for a committed log to hold them, with their authors and arrival times.
+    uncommitted_keys: Vec<(RequestKey, OperatorId, Timestamp)>,
     /// The height at which `uncommitted_keys` was last searched.
     searched_height: Height,
     /// Requests that wait for the intake watermark to reach their arrival times.
@@ -52,14 +52,19 @@ impl Ordering {
         needs_commit: bool,
     ) {
         let sequence = self.persistence.next_sequence;
+        let state = if needs_commit { PoolState::Uncommitted } else { PoolState::Quarantined };
         if self.chain.sequencer.is_settled(&RequestKey::from(&request)) {
             self.chain.supply_request(&request);
         } else if request.expires_at <= self.arrival.expiry_limit.get_limit(self.now)
-            && self.pool.insert(&request, PoolState::Quarantined, sequence).is_none()
+            && self.pool.insert(&request, state, sequence).is_none()
         {
             self.queue_for_persistence(request.clone());
             if needs_commit {
-                self.quarantine.uncommitted_keys.push((RequestKey::from(&request), author));
+                self.quarantine.uncommitted_keys.push((
+                    RequestKey::from(&request),
+                    author,
+                    self.now,
+                ));
             } else {
                 self.quarantine.push_arrival(author, request, self.now);
             }
@@ -80,12 +85,13 @@ impl Ordering {
         if std::mem::replace(&mut quarantine.searched_height, chain.height) == chain.height {
             return;
         }
-        for (key, author) in std::mem::take(&mut quarantine.uncommitted_keys) {
+        for (key, author, arrived_at) in std::mem::take(&mut quarantine.uncommitted_keys) {
             let Some(request) = pool.get(&key) else { continue };
             if chain.sequencer.is_pending(&key) {
                 quarantine.push_arrival(author, request.clone(), *now);
+                pool.set_state(&key, PoolState::Quarantined);
             } else {
-                quarantine.uncommitted_keys.push((key, author));
+                quarantine.uncommitted_keys.push((key, author, arrived_at));
             }
         }
     }
@@ -118,7 +124,7 @@ impl Ordering {
                 self.log_request(request, received_at);
             } else {
                 self.relay.charge_invalid_signature(author, self.now);
-                self.pool.mark_invalid(&key);
+                self.pool.set_state(&key, PoolState::Invalid);
                 self.quarantine.invalid_keys.push((key, self.now));
             }
         }
@@ -140,17 +146,21 @@ impl Ordering {
         }
     }
 
-    /// Drops the old invalid requests that no block names. Until its expiry, each would retain
+    /// Drops the old unlogged requests that no block names. Until its expiry, each would retain
     /// memory outside the pool's limit, and all later records of the write-ahead log.
-    pub(super) fn drop_invalid_requests(&mut self) {
+    pub(super) fn drop_unlogged_requests(&mut self) {
         let Self { quarantine, chain, tree, pool, arrival, .. } = self;
         let time = self.now.min(chain.sequencer.horizon() - arrival.clock_offset);
-        let old_keys = quarantine.invalid_keys.iter().filter(|&(key, verified_at)| {
-            *verified_at + INVALID_RETENTION <= time
-                && pool.has_state(key, PoolState::Invalid)
+        let invalid =
+            quarantine.invalid_keys.iter().map(|&(key, since)| (key, PoolState::Invalid, since));
+        let uncommitted = (quarantine.uncommitted_keys.iter())
+            .map(|&(key, _, since)| (key, PoolState::Uncommitted, since));
+        let old_keys = invalid.chain(uncommitted).filter(|(key, state, since)| {
+            *since + UNLOGGED_RETENTION <= time
+                && pool.has_state(key, *state)
                 && !chain.sequencer.is_pending(key)
         });
-        let mut keys: HashSet<_> = old_keys.map(|&(key, _)| key).collect();
+        let mut keys: HashSet<_> = old_keys.map(|(key, ..)| key).collect();
         if keys.is_empty() {
             return;
         }
@@ -158,6 +168,7 @@ impl Ordering {
             segment.entries().iter().for_each(|entry| _ = keys.remove(&entry.key));
         }
         quarantine.invalid_keys.retain(|(key, _)| !keys.contains(key));
+        quarantine.uncommitted_keys.retain(|(key, ..)| !keys.contains(key));
         pool.remove_matching(|key| keys.contains(key));
         arrival.peer_logs.iter_mut().for_each(|log| log.rewind_checks(|key| keys.contains(key)));
         self.schedule_fetch();

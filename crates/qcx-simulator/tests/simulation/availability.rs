@@ -236,3 +236,36 @@ fn uncommitted_forgery_does_not_retain_the_write_ahead_log() -> TestResult {
     }));
     Ok(())
 }
+
+/// The requests exceed what a replica logs before their segment commits, which it never does.
+#[test]
+fn requests_of_an_uncommitted_log_are_no_backlog_and_are_dropped() -> TestResult {
+    let mut script = Script::start()?;
+    script.set_filter(|sender, _, _| sender != LIAR);
+    let requests = Vec::from_iter((0..450).map(|_| {
+        let (asset, amount, address) = (AssetId(0), Amount::ONE, "a".repeat(32_000));
+        let number = script.simulation.reserve_number(0);
+        let event = Event { number, action: Action::Withdraw { asset, amount, address } };
+        script.simulation.sign_request(0, event, None)
+    }));
+    let mut keys = Vec::from_iter(requests.iter().map(RequestKey::from));
+    let last_key = keys[keys.len() - 1];
+    keys.push(RequestKey { digest: Digest::ZERO, ..last_key });
+    let segment = script.create_segment(script.liar_tip, 0, &keys);
+    script.send_message(0, OrderingMessage::Segment(segment.into()));
+    script.simulation.run_for(SECOND / 50)?;
+    script.send_message(0, OrderingMessage::Requests(requests));
+    script.simulation.run_for(SECOND)?;
+    let status = &get_status(&script.simulation, 0).ordering;
+    assert!(status.relayed_request_count >= 450);
+    assert_eq!(status.pending_request_count, 0);
+    script.messages.take();
+    for _ in 0..20 {
+        commit_orders(&mut script.simulation, 1)?;
+        script.simulation.run_for(SECOND / 10)?;
+    }
+    assert!(script.messages.take().iter().any(|(_, _, message)| {
+        matches!(message, OrderingMessage::FetchRequests(keys) if keys.contains(&last_key))
+    }));
+    Ok(())
+}
