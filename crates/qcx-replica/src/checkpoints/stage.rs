@@ -3,6 +3,7 @@
 use super::discovery::Discovery;
 use super::download::Download;
 use super::published::PublishedCheckpoints;
+use super::snapshot_queue::SnapshotQueue;
 use super::writer::SnapshotWriter;
 use super::*;
 use crate::execution::ExecutionInput;
@@ -34,8 +35,7 @@ pub struct CheckpointStage {
     workers: Workers,
     min_free_bytes: u64,
     published: PublishedCheckpoints,
-    /// The newest snapshot that is waiting for `writer`.
-    queued_snapshot: Option<Box<Snapshot>>,
+    snapshot_queue: SnapshotQueue,
     writer: Option<SnapshotWriter>,
     write_limiter: RateLimiter,
     archived_height: Height,
@@ -66,7 +66,7 @@ impl CheckpointStage {
             disk,
             workers,
             min_free_bytes: config.min_free_bytes,
-            queued_snapshot: None,
+            snapshot_queue: SnapshotQueue::default(),
             writer: None,
             write_limiter: RateLimiter::new(config.write_bytes_per_second),
             archived_height: 0,
@@ -123,7 +123,7 @@ impl CheckpointStage {
     fn write_snapshot(&mut self, now: Timestamp) -> io::Result<Option<Timestamp>> {
         let newest_height = self.published.get_newest_height();
         if self.writer.is_none()
-            && let Some(snapshot) = self.queued_snapshot.take()
+            && let Some(snapshot) = self.snapshot_queue.pop()
             && snapshot.ordering.height > newest_height
         {
             let store = &mut self.published.store;
@@ -142,7 +142,7 @@ impl CheckpointStage {
         if writer.is_complete() && writer.manifest.height <= self.archived_height {
             self.published.publish_checkpoint(&self.context, writer.manifest, writer.file)?;
             self.status.written_count += 1;
-            return Ok(self.queued_snapshot.is_some().then_some(now));
+            return Ok((!self.snapshot_queue.is_empty()).then_some(now));
         }
         let deadline = (!writer.is_complete()).then_some(self.write_limiter.ready_at());
         self.writer = Some(writer);
@@ -178,7 +178,7 @@ impl CheckpointStage {
             self.status.skipped_count += 1;
             return Ok(());
         }
-        (self.writer, self.queued_snapshot) = (None, None);
+        (self.writer, self.snapshot_queue) = Default::default();
         let mut file = self.published.store.create_checkpoint(size)?;
         let (write_result, snapshot) = self.workers.run_pair(
             || chunks.iter().try_for_each(|chunk| file.append_record(chunk)),
@@ -260,8 +260,7 @@ impl Stage for CheckpointStage {
         match input {
             CheckpointInput::Store(snapshot) => {
                 self.advance_committed_height(snapshot.ordering.height);
-                let superseded = self.queued_snapshot.replace(snapshot);
-                self.status.skipped_count += u64::from(superseded.is_some());
+                self.status.skipped_count += u64::from(self.snapshot_queue.push(snapshot));
             }
             CheckpointInput::Archived { height } => self.archived_height = height,
             CheckpointInput::Fetch { committed_height } => {

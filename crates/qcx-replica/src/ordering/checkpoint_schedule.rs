@@ -12,22 +12,30 @@ const BLOCK_REPLAY_COST: u64 = 50;
 const MAX_SPACING: Duration = Duration::from_secs(3);
 /// Shortens the spacing in proportion to a `checkpoint_interval` below the default.
 const SPACING_MICROSECONDS_PER_EVENT: u64 = 30;
+/// A liar's segments alone make blocks commit without advancing the consensus time.
+const MAX_SPACING_BLOCK_COUNT: u64 = 8000;
 
 #[derive(Default)]
 pub(super) struct CheckpointSchedule {
     /// Of the blocks since the last checkpoint.
     replay_cost: u64,
+    block_count: u64,
     last_time: Timestamp,
     last_epoch: Epoch,
 }
 
 impl CheckpointSchedule {
     pub fn new(snapshot: &OrderingSnapshot) -> Self {
-        Self { replay_cost: 0, last_time: snapshot.sequencer.horizon(), last_epoch: snapshot.epoch }
+        Self {
+            last_time: snapshot.sequencer.horizon(),
+            last_epoch: snapshot.epoch,
+            ..Self::default()
+        }
     }
 
     pub fn record_block(&mut self, request_count: u64, event_count: u64) {
         self.replay_cost += BLOCK_REPLAY_COST + request_count + event_count;
+        self.block_count += 1;
     }
 
     /// Returns whether the last recorded block has a checkpoint. Each epoch begins with one, so that
@@ -35,10 +43,11 @@ impl CheckpointSchedule {
     pub fn take_due_checkpoint(&mut self, interval: u64, time: Timestamp, epoch: Epoch) -> bool {
         let spacing =
             Duration::from_micros(interval.saturating_mul(SPACING_MICROSECONDS_PER_EVENT));
-        let is_due = epoch != self.last_epoch
-            || (self.replay_cost >= interval && time >= self.last_time + spacing.min(MAX_SPACING));
+        let is_spaced = time >= self.last_time + spacing.min(MAX_SPACING)
+            || self.block_count >= MAX_SPACING_BLOCK_COUNT;
+        let is_due = epoch != self.last_epoch || (self.replay_cost >= interval && is_spaced);
         if is_due {
-            *self = Self { replay_cost: 0, last_time: time, last_epoch: epoch };
+            *self = Self { last_time: time, last_epoch: epoch, ..Self::default() };
         }
         is_due
     }
@@ -64,5 +73,15 @@ mod tests {
         assert_eq!(compute_period(80, 150, 200), Some(20_000));
         assert_eq!(compute_period(5, 0, 0), Some(10_000));
         assert_eq!(compute_period(5, 300, 1250), Some(3_000));
+    }
+
+    #[test]
+    fn blocks_that_do_not_advance_the_time_get_a_checkpoint() {
+        let mut schedule = CheckpointSchedule::default();
+        let due_height = (1..100_000).find(|_| {
+            schedule.record_block(0, 0);
+            schedule.take_due_checkpoint(DEFAULT_CHECKPOINT_INTERVAL, Timestamp::ZERO, 0)
+        });
+        assert_eq!(due_height, Some(8000));
     }
 }

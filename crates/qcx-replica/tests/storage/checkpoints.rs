@@ -2,7 +2,7 @@ use crate::chain::{CONTEXTS, Chain, create_order};
 use crate::driver::{Driver, TICK};
 use bytes::Bytes;
 use qcx_protocol::event::Side;
-use qcx_protocol::{Height, OperatorId};
+use qcx_protocol::{Height, OperatorId, Timestamp};
 use qcx_replica::checkpoints::*;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::history::HistoryInput;
@@ -250,4 +250,39 @@ fn a_slow_download_does_not_suspend_the_fetching_of_blocks() {
         matches!(inputs[..], [_, ReplicaInput::Ordering(OrderingInput::SetDownloading(false))]),
         "{inputs:?}"
     );
+}
+
+/// Each write lasts four snapshots, and the writes of the two replicas start two snapshots apart.
+#[test]
+fn replicas_that_skip_snapshots_regularly_offer_the_same_checkpoint() {
+    let mut stages = [1, 2].map(|index| open_checkpoints(index, &MemoryDisk::new()).0);
+    let mut last_match_height = 0;
+    for height in 1..100 {
+        let mut snapshot = SNAPSHOTS[0].clone();
+        snapshot.ordering.height = height;
+        snapshot.execution.height = height;
+        snapshot.execution.header.time = Timestamp::ZERO + 3 * SECOND * height as u32;
+        let [first, second] = [0, 1].map(|index| {
+            let stage = &mut stages[index];
+            stage.send_input(CheckpointInput::Store(snapshot.clone()));
+            if height % 4 == 2 * index as Height {
+                stage.send_input(CheckpointInput::Archived { height });
+            }
+            let request = CheckpointMessage::OfferRequest;
+            stage.send_input(CheckpointInput::Peer(OperatorId::ALL[0], request));
+            let offers = stage.advance_time(SECOND).into_iter().flat_map(|effect| match effect {
+                Effect::SendToPeer(
+                    _,
+                    _,
+                    PeerMessage::Checkpoint(CheckpointMessage::Offers(offers)),
+                ) => offers,
+                _ => Vec::new(),
+            });
+            Vec::from_iter(offers.map(|offer| offer.manifest.height))
+        });
+        if first.iter().any(|offered_height| second.contains(offered_height)) {
+            last_match_height = height;
+        }
+        assert!(height <= last_match_height + 16, "no match since height {last_match_height}");
+    }
 }
