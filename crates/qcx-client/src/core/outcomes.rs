@@ -70,8 +70,15 @@ impl ClientCore {
                 continue;
             };
             let id = identify_event(&certified.update, event);
-            let create_execution = |is_resubmission, sent_at| {
-                Ok(Execution { update: certified.clone(), record_index, is_resubmission, sent_at })
+            let create_execution = |is_resubmission, send_times: Option<_>| {
+                let (first_sent_at, sent_at) = send_times.unzip();
+                Ok(Execution {
+                    update: certified.clone(),
+                    record_index,
+                    is_resubmission,
+                    sent_at,
+                    first_sent_at,
+                })
             };
             for detached in self.take_detached(id, |_| true) {
                 // After a retry, the duplicate may be a later version of the same submission.
@@ -84,12 +91,12 @@ impl ClientCore {
             // A leaf that was fetched for another number may be older than a submission in flight.
             // Only that submission's own record shows whether it is a duplicate.
             if !is_outcome_lookup
-                && let Some(SentSubmission { submission, sent_at, .. }) =
+                && let Some(SentSubmission { submission, first_sent_at, sent_at, .. }) =
                     self.submissions.take_used(&self.context, id)
             {
                 self.context.complete_submission(
                     submission.id,
-                    create_execution(submission.event != *event, Some(sent_at)),
+                    create_execution(submission.event != *event, Some((first_sent_at, sent_at))),
                 );
             }
         }

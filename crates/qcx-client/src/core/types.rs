@@ -163,6 +163,8 @@ pub struct Execution {
     pub is_resubmission: bool,
     /// Local time at which the event was last signed and sent. `None` for an outcome from history.
     pub sent_at: Option<Timestamp>,
+    /// Like `sent_at`, but before any retry.
+    pub first_sent_at: Option<Timestamp>,
 }
 
 impl Execution {

@@ -98,6 +98,18 @@ fn later_order_waits_for_an_overtaking_cancellation_that_is_lost() {
 }
 
 #[test]
+fn retry_keeps_the_first_send_time() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let id = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    venue.run_milliseconds(3500);
+    let execution = venue.get_execution(id);
+    assert!(execution.first_sent_at.unwrap() < execution.sent_at.unwrap());
+}
+
+#[test]
 fn retry_of_an_unchained_event_does_not_hold_back_the_chain() {
     let mut venue = Venue::new();
     venue.is_stalled = true;

@@ -86,7 +86,7 @@ impl Worker<'_> {
                         sample.is_resubmission = execution.is_resubmission;
                         // The SDK's congestion window outlasts the refusal that reduced it.
                         if execution
-                            .sent_at
+                            .first_sent_at
                             .is_some_and(|time| self.was_send_delayed(submitted_at, time))
                         {
                             self.record_delay(sample.row_index);

@@ -64,6 +64,7 @@ pub(super) fn count_event_bytes(submissions: &VecDeque<Submission>) -> usize {
 /// A submission that has left its request.
 pub(super) struct SentSubmission {
     pub submission: Submission,
+    pub first_sent_at: Timestamp,
     pub sent_at: Timestamp,
     /// The latest expiry of any request that carried it.
     pub expires_at: Timestamp,
@@ -92,6 +93,7 @@ struct InFlightRequest {
     submissions: VecDeque<Submission>,
     /// The latest version.
     signed: SignedPart,
+    first_sent_at: Timestamp,
     sent_at: Timestamp,
     max_expires_at: Timestamp,
     refusers: OperatorSet,
@@ -110,6 +112,7 @@ impl InFlightRequest {
             submissions,
             max_expires_at: signed.request.expires_at,
             signed,
+            first_sent_at: sent_at,
             sent_at,
             refusers: OperatorSet::EMPTY,
             last_refusal: None,
@@ -133,6 +136,7 @@ impl InFlightRequest {
             *self;
         SentSubmission {
             submission,
+            first_sent_at: self.first_sent_at,
             sent_at: self.sent_at,
             expires_at,
             last_refusal,

@@ -208,6 +208,7 @@ impl Pipeline {
             max_expires_at: request.max_expires_at.max(signed.expires_at),
             last_refusal: request.last_refusal,
             was_retried: true,
+            first_sent_at: request.first_sent_at,
             ..InFlightRequest::new(std::mem::take(&mut request.submissions), signed, context.now)
         };
         self.requests.set_state(serial, RequestState::Sent);
