@@ -214,8 +214,41 @@ A wrong guess: two entries of one pipeline in the SDK's flush queue would break 
 | The fair-order property test | It never reached the horizon's wait, because its times were nanoseconds. It now does, and 50,000 cases pass. The sequencer's model check still does not. |
 | `rest.test.js` adds a kill without a quorum (judged by another reader) | As strict for the product: every assertion and earlier kill remains. The added kill satisfies the coverage assertion, which therefore no longer shows that a kill under load interrupted an order. |
 
+## Sixth review
+
+A reader who wrote none of it read the changes since `e741066`: the checkpoint schedule and download, the shorter view timeout, the
+relay's forwarding limit, parallel restore, paced logins, idle polling, and the gateway's recovery against fjall 3.1.14's journal reader.
+It found no fork, wrong answer or reachable panic. Three defects each got a failing test first.
+
+| defect | fix |
+| --- | --- |
+| A request beyond the forwarding limit waited for the liar's log to commit, and counted as backlog until its expiry, up to 120 s. In the test, 53 of 450 stayed. By reasoning, a liar could add 10,000 events/s at each honest replica until all refused their clients. | It is no backlog, and is dropped after 2 s like a forgery. Logging it after a timeout would restore the framing. |
+| A replica that writes a checkpoint for longer than their spacing took the newest snapshot next. Two whose writes began at different times never offered the same height, so an empty disk could download nothing. The 3 s spacing lowered that threshold to about 100 MB of state. | A queued snapshot is replaced only by one that starts an equal or longer power-of-two period of time. Unpaced writes would delay the log's fsyncs. |
+| Blocks that leave the consensus time constant got no checkpoint. By reasoning, a liar's segments alone commit such blocks in an idle group, and lengthen its replay. | 8,000 blocks replace the 3 s. |
+
+A wrong guess: the 5 ms floor of the view timeout would recover more slowly than 40 ms from a sudden slowdown. The first order
+after an idle period took, in simulated milliseconds with one seed:
+
+| floor | one-way delay of 30 ms | 60 ms | 100 ms | 150 ms | every fsync 150 ms |
+| --- | --- | --- | --- | --- | --- |
+| 40 ms | 339 | 1,511 | 2,558 | 4,549 | 302 |
+| 5 ms | 271 | 1,686 | 1,209 | 4,424 | 302 |
+
+The next 13 orders took under 1.7 s each, and no operator was excluded at the end.
+
+| change | verdict |
+| --- | --- |
+| The overtake count exempts events that the SDK sent after their first flush | Weaker: it used the time of the last retry, so it also exempted a request that was sent on time and then lost or censored. It now uses the first send. That is sound, because fair order starts at a replica. |
+| The timed phase starts later after a preload | As strict for every check. Latency figures no longer include the first moments after saturation. |
+| Two slow-leader tests set the former 40 ms floor | As strict: the same conditions and assertions. A new test covers the default. |
+| `qcx-lab overtakes` adds a round trip to its default gap of 2 ms | Weaker by that round trip, and equal to the gap of the benchmark's check. `--gap-us 2000` gives the former one. |
+| The busiest thread excludes idle polling | Sound: it is not a check, and the total includes it. |
+
+History lag as backlog now has a test of its thresholds only.
+
 ## Open
 
+- A sudden large rise of the network delay can make the first order miss the 2 s bound, as the table above shows.
 - Accounts that flood one replica alone, or enough that send invalid signatures, can have an honest operator skipped as leader while no other is dead or slow.
 - Each account can have 128 invalid signatures deferred, once for each frontend. Only [one such account](relayed-forgeries.md#a-client-that-floods-invalid-signatures) was measured.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an

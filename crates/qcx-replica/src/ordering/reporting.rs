@@ -37,13 +37,17 @@ pub(super) struct Reporting {
     status_sent_at: Timestamp,
 }
 
+fn compute_history_backlog(unarchived_event_count: u64) -> u64 {
+    unarchived_event_count.saturating_sub(UNARCHIVED_EVENT_ALLOWANCE)
+        / UNARCHIVED_EVENTS_PER_BACKLOG_EVENT
+}
+
 impl Ordering {
     fn count_backlog_events(&self) -> u64 {
         let unarchived_count = self.chain.count_events_above(self.chain.archived_height);
         self.pool.event_count()
             + self.chain.count_events_above(self.chain.certified_height)
-            + unarchived_count.saturating_sub(UNARCHIVED_EVENT_ALLOWANCE)
-                / UNARCHIVED_EVENTS_PER_BACKLOG_EVENT
+            + compute_history_backlog(unarchived_count)
     }
 
     pub(super) fn is_accepting(&self) -> bool {
@@ -120,5 +124,20 @@ impl Ordering {
             operators,
             evidence: self.evidence.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frontend::FrontendConfig;
+
+    #[test]
+    fn lagging_history_causes_shedding_before_it_reaches_the_memory_bound() {
+        let config = FrontendConfig::default();
+        assert_eq!(compute_history_backlog(500_000), 0);
+        let shedding_range = config.shedding_backlog_events..config.max_backlog_events;
+        assert!(shedding_range.contains(&compute_history_backlog(2_000_000)));
+        assert!(compute_history_backlog(2_500_000) >= MAX_BACKLOG_EVENTS);
     }
 }

@@ -82,3 +82,22 @@ fn complaint_is_withdrawn_without_a_new_request() -> TestResult {
     assert_ne!(get_excluded(&simulation), Some(OperatorId::ALL[3]));
     simulation.finish().map(drop)
 }
+
+#[test]
+fn short_timeout_adapts_to_links_or_disks_that_became_slow_while_idle() -> TestResult {
+    let network = NetworkConditions::with_delay(Duration::from_millis(60));
+    let extra_delay = Duration::from_millis(150);
+    let slow_disks =
+        (0..4).map(|node| Fault::SlowStage { node, stage: StageKind::Log, extra_delay });
+    for faults in [vec![Fault::DegradeNetwork(network)], slow_disks.collect()] {
+        let mut config = SimulationConfig::new(8);
+        config.network = NetworkConditions::with_delay(Duration::from_micros(100));
+        let mut simulation = Simulation::start(config, None)?;
+        commit_orders(&mut simulation, 50)?;
+        simulation.run_for(2 * SECOND)?;
+        faults.into_iter().for_each(|fault| simulation.inject_fault(fault, 500 * SECOND));
+        commit_orders(&mut simulation, 10)?;
+        assert_eq!(get_excluded(&simulation), None);
+    }
+    Ok(())
+}
