@@ -8,8 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
-/// A batch of 64 costs about a third more per signature.
-const MIN_REQUESTS_PER_THREAD: usize = 256;
+const MIN_REQUESTS_PER_THREAD: usize = 64;
 const MAX_BATCH_SIZE: usize = 512;
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
