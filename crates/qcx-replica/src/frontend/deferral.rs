@@ -12,7 +12,10 @@ use std::time::Duration;
 
 const INITIAL_LIMIT: u32 = 16;
 /// Each invalid signature is verified singly before its block executes, which delays every account.
-const MAX_LIMIT: u32 = 128;
+const IDLE_LIMIT: u32 = 128;
+/// The limit grows to this with the other accounts' unverified requests. Otherwise a large poll
+/// would verify most requests of the busiest accounts, which makes the next poll larger.
+const MAX_LIMIT: u32 = 1024;
 const VALID_REQUESTS_PER_INCREMENT: u32 = 4;
 const SCAN_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -48,8 +51,9 @@ impl Deferral {
         now: Timestamp,
     ) -> bool {
         let Some(record) = self.accounts.get_mut(&request.account) else { return false };
-        let limit =
-            MAX_LIMIT.min(INITIAL_LIMIT + record.valid_count / VALID_REQUESTS_PER_INCREMENT);
+        let other_count = self.unverified.len() as u32 - record.unverified_count;
+        let earned_limit = INITIAL_LIMIT + record.valid_count / VALID_REQUESTS_PER_INCREMENT;
+        let limit = MAX_LIMIT.min(IDLE_LIMIT + other_count / 2).min(earned_limit);
         let is_deferred = !record.has_failed
             && record.unverified_count < limit
             && self.unverified.len() < max_request_count;
