@@ -21,7 +21,7 @@ pub struct FrontendConfig {
     pub max_backlog_events: u64,
     /// Under overload, shedding keeps the time to drain the backlog below about this.
     pub target_queue_delay_ms: NonZeroU32,
-    /// Requests verified in one `poll`. The excess is refused, heaviest senders first.
+    /// Requests admitted in one `poll`. The excess is refused, heaviest senders first.
     pub max_requests_per_poll: usize,
     /// Logged-in keys, summed over connections.
     pub max_logins: usize,
@@ -50,7 +50,7 @@ impl Default for FrontendConfig {
             shedding_backlog_events: 200_000,
             max_backlog_events: 400_000,
             target_queue_delay_ms: const { NonZeroU32::new(350).unwrap() },
-            max_requests_per_poll: 32_768,
+            max_requests_per_poll: 8_192,
             max_logins: 1_000_000,
             max_deferred_requests: 16_384,
             max_invalid_signatures: 8,
