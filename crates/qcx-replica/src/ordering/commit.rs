@@ -251,6 +251,9 @@ impl Ordering {
     }
 
     fn trim_arrival_logs(&mut self) {
+        // After a restart with an earlier wall clock, new timestamps must exceed the released ones.
+        let min_clock_offset = self.chain.sequencer.horizon() - self.now;
+        self.arrival.clock_offset = self.arrival.clock_offset.max(min_clock_offset);
         let cut = *self.tree.root_cut();
         for (peer_log, tip) in self.arrival.peer_logs.iter_mut().zip(&cut) {
             peer_log.commit_tip(tip);
