@@ -73,3 +73,28 @@ machine's capacity varied from 175,000 to 250,000. "Light" is below 10 events/s.
 - Approvals were first verified before admission and charged to the account, so that forgeries could not
   empty its bucket. Approvals never expire, so a trader could replay its own deposit and cause verifications
   without limit. Each approved content now has its own bucket, and is verified after admission.
+
+## Overload on 32 cores
+
+Single Zen 5 runs of `--profile capacity --rate 1500000`, unless stated.
+
+| finding | change | effect by itself |
+| --- | --- | --- |
+| Cancels overtake refused orders, so many numbers arrive out of order, and each re-encoded its chunk. That took 0.9 of 4.7 worker cores at 750,000/s. | Insert in place (`a8109cf`) | Not timed alone. |
+| Memory reached 3.3 GiB in 20 s. History ran at a lower priority and lagged by up to 4,000,000 events, where every sender is refused. | Equal priority, and the lag counts as backlog | Together, in 12 s: 3.0 to 2.3 GiB, goodput 746,000 to 783,000/s. The allowance was then halved. |
+| The overtake count included events that the SDK's congestion window had held back. | They are exempt | 7,866 to 3,188 in 6 s, with retried events exempt too; the review restored those. |
+
+Two changes that each looked harmless on Zen 5 cost 28% of the goodput on Zen 3, where a signature costs three times as much:
+verification jobs of at least 256 requests (`0e0d071`, reverted; it saved a core on Zen 5), and a fixed deferral limit of 128.
+Three alternating 10 s runs at 1,200,000/s, in 1,000 events/s:
+
+| | first machine | second machine |
+| --- | --- | --- |
+| `e741066` | 337, 365, 311 | 276, 321, 314 |
+| with both (`3df5296`) | 242, 241, 244 | |
+| `beddb13` | | 276, 310, 385 |
+
+We suspected the new relay rules and the shorter view timeout first; switching each off changed nothing beyond noise. A trace then showed
+the horizon stalled for about 1 s at the start of an overload. A frontend verifies what it may not defer, so a large poll made the
+next one larger. With AVX2 verification forced on Zen 5, the first 3 s had a goodput of 298,000/s at `max_requests_per_poll` = 32,768,
+353,000 and 372,000 at 8,192 (chosen) and 433,000 at 4,096. By estimate, 4,096 would refuse part of an 8-fold burst of singly signed events.

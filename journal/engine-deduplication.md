@@ -23,7 +23,7 @@ period. One outlier, such as `u64::MAX`, would then cut the window to its minimu
 Counting events has no such case.
 
 Weak points: an account is trimmed only by its own next event, so one that stops after a burst keeps
-its ranges. An insertion below the highest range re-encodes a chunk and can shift the chunk array.
+its ranges. An insertion into a full chunk, or between two, re-encodes them and can shift the chunk array.
 
 ## Consequences for funds
 

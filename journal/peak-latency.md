@@ -159,3 +159,13 @@ Single Zen 5 runs. None of these was committed, except the first.
 - **30 ms with loss.** Some client's connection is nearly always waiting for a retransmission. A leader or voter
   that lacks its request waits too, so a view takes about 45 ms instead of 30. Not built: pushing a request to a peer
   whose watermark has passed it.
+
+## Fourth pass
+
+[Idle polling and two defaults](thread-placement.md#idle-polling). In three alternating 12 s runs on a quiet Zen 3, where
+polling stays off, `e741066` had a p99 of 34, 28 and 27 ms, and `beddb13` of 25, 29 and 25. That includes the later start of the timed phase.
+
+| tried without gain, and not committed | single Zen 5 runs |
+| --- | --- |
+| Sign with AWS-LC | About 2 cores under overload, as before. |
+| Three proxy threads per node at a 2 ms round trip | 27 / 44 against 27 / 42 ms, with 6.8 cores instead of 3.9. |

@@ -35,3 +35,33 @@ runs on Zen 5, p50 / p99 in ms:
 | `SCHED_FIFO` by stage instead of slices | 22 / 67; an fsync took 2.9 ms instead of 0.6 |
 
 On Zen 3, the [alternating runs](peak-latency.md#third-pass) show no gain beyond noise.
+
+## Idle polling
+
+We had treated steal time as capacity that the host withholds. Most of it is the delay in waking a halted virtual CPU:
+with every CPU kept running, it fell from 5 to 7 cores to under 1. Single 5 to 6 s runs on a busy Zen 5 host, alternating:
+
+| idle CPUs | p50, ms | p99 of each second after the first, ms |
+| --- | --- | --- |
+| halt (three runs) | 32, 22, 31 | 31 to 66 |
+| repeat `pause`, with or without `sched_yield` (four runs) | 14 to 15 | 23 to 56 |
+| repeat `sched_yield` (chosen) | 12.5 | 19 to 25 |
+
+Polling at all times (`11013f7`) was wrong. On a quiet Zen 3 host it raised the p50 in five of six runs, probably
+because it takes cycles from sibling threads. So it now waits for steal time. The same runs chose two defaults.
+Each cell has three alternating 10 s runs, and the last three rows each add to the one above.
+
+| setting | p50 | p99 | p50 with spare CPUs | p99 with spare CPUs |
+| --- | --- | --- | --- | --- |
+| no polling | 17.1, 12.3, 13.2 | 36, 35, 38 | 15.3, 10.9, 10.4 | 38, 33, 33 |
+| polling | 29.4, 15.6, 13.5 | 88, 38, 35 | 15.0, 12.7, 13.2 | 36, 38, 38 |
+| a block interval of 1.5 ms instead of 2.5 (chosen) | 13.8, 14.1, 12.8 | 33, 39, 60 | 11.6, 14.0, 10.0 | 31, 43, 45 |
+| jobs of 48 events instead of 96 (chosen) | 11.3, 12.2, 11.9 | 30, 31, 38 | 11.5, 10.4, 10.8 | 30, 30, 39 |
+| read and segment intervals of 250 µs | 14.1, 14.0, 11.4 | 38, 36, 35 | 11.2, 12.2, 9.7 | 29, 34, 34 |
+
+"Spare CPUs" (`d2e952c`, reverted) confined history, checkpoints and the heap reserve to CPUs without a pinned thread.
+It did not lower the p99. Neither did pinning the execution workers.
+
+The first second of a run often had a p99 of 50 to 180 ms, while the heap reserve refilled after the preload. Each
+first touch of a page stalls its virtual CPU. The timed phase now starts 1 s later, which is a change of the
+measurement and not of the product.
