@@ -16,6 +16,7 @@ with the code and the generator of its time, so most bugs also have a scripted t
 | 9 | A dead-man switch of 0 ms cancelled a later order only if the SDK packed both into one request. 21 of 223 seeds. | Timers fired between requests, not between events. | The switch is checked right after it is set. | `dead_man_switch_of_0_ms_spares_a_later_order_of_the_same_request` |
 | 10 | A submission failed as unknown before its deadline. 4 of 3,000. | After a retry was skipped as unauthorized, the expiry check used its own, shorter timeout. | It lasts until the caller's deadline. | seeds 1099, 1961, 2391, 2669 |
 | 11 | A denied submission had no result after 20 s. 2 of 50,000. | Its expiry check was sent while the SDK's estimate of shard time was far too low, and the attempt's timeout included that difference. The nodes restarted and lost the read. | An attempt waits at most `request_lifetime` for `min_time`. | seeds 5010217, 5061277 |
+| 12 | After all nodes restarted with earlier clocks, three replicas gave a new request timestamps below those of one that had already executed. 1 of 40,000. | The log clock rose to the horizon only when a peer's clock arrived, not when a block committed again. | It also rises at each commit. | seed 94024027 |
 
 ## Mistakes in the checks
 
@@ -47,7 +48,7 @@ Sweeps at `2ea5777` (100,000 plain seeds), `67fd9e8` (10,000), `d15cdf7` (8,000)
 
 ## The check of 656ace5
 
-A reader who wrote none of the code made [the long runs](../docs/testing.md#results-of-long-runs). The 100,000 seeds had
+A reader who wrote none of the code made the long runs. The 100,000 seeds had
 882,645 faults and 36,073,132 events. Of their liveness probes, 65 took over 1 s and 2 over 1.5 s. No run on real processes had a
 wrong answer. These are all the failures.
 
@@ -82,3 +83,39 @@ from genesis on eight cores in 1.4 to 2.1 s. Without the delay, blocks are more 
 Of the 27 bugs, 11 were run again, and each was caught: `quorum-of-2`, `vote-before-fsync`,
 `commit-without-consecutive-views`, `no-deduplication-after-snapshot`, `no-escrow-check`, `read-of-uncommitted-state`,
 and the next ones in the script's order. The others were not run. At `5f1d307`, all 27 patches apply and compile.
+
+## The check of beddb13
+
+Another reader who wrote none of the code made [the long runs](../docs/testing.md#results-of-long-runs). The 100,000 seeds had
+879,214 faults and 36,330,246 events. Of their liveness probes, 78 took over 1 s and 3 over 1.5 s. `fairness --adversary all` had no
+overtake in 10,000 pairs for each adversary. Every test filter in `docs/guarantees.md` selected tests of its promise. The table lacked
+five promises of the other docs: no false denial, divergence, access, slow leaders, and archive and backup.
+
+The check began before the last fixes. No run on real processes had a wrong answer.
+
+| commit | run | result |
+| --- | --- | --- |
+| `dc66b26` | 12,000 plain and 3,000 Twins seeds | no violation |
+| `dc66b26` | separate machines, 180 s, 13 power losses | a gateway wait of 8.8 s |
+| `f6a5b00` | 40,000 plain seeds, 10,000 Twins seeds, 80 for each adversary | bug 12 |
+| `f6a5b00` | chaos for 30 minutes, seed 829174946 | 235 faults, longest wait 1.0 s |
+| `f6a5b00` | the same with a round trip of 30 ms and 1% loss, seed 1378694689 | 290 faults, 1.9 s |
+| `f6a5b00` | the run that failed at `656ace5`, seed 1029250739 | 87 faults, 1.3 s |
+| `f6a5b00` | separate machines, honest, 360 s | longest wait 1.6 s |
+| `f6a5b00` | the same with a lying operator | a gateway wait of 10.1 s; otherwise 2.0 s |
+
+Two more adversary sweeps were stopped unfinished, without a failure. They were sized for 0.2 CPU-seconds per run, and a run costs about 0.8.
+
+These are all the failures:
+
+| observation | cause |
+| --- | --- |
+| At `beddb13`, `chaos --seconds 1800 --rate 5000 --groups 2 --rtt-ms 30 --loss-percent 1 --seed 2656210480` failed: an event waited 2,101 ms with a quorum. | Unknown, not fixed and not run again. The report does not name the event, and its maxima per second are infinite where an event was refused. Replay alone does not explain it, because the nodes voted 0.47 to 0.89 s after every `crash-all`. The run had 37,187 `Overloaded` refusals at only 5,000 events/s. An untested guess is that shedding after an outage and the SDK's backoff of up to 1 s add the rest. |
+| `FairOrder` failed for seed 94024027 at `f6a5b00`. | Bug 12. No request overtook another in real time: B committed at 192 ms, and A was first sent at 230 ms. The invariant is stated in timestamps, so the replica was fixed and the check was kept. With the fix, the seed reaches the same point and A's timestamps exceed the horizon. |
+| At `beddb13`, gateway requests waited 2.0, 2.3 and 2.9 s after three gateway restarts in the run's last 90 s. | Mostly replay. fjall had one journal of 84 MB after 88,000 requests, and a start reads all of it. Three starts without load took 1.2 to 1.4 s, all of it CPU time. The longest wait followed a power loss. This is not fixed. Smaller memtables should shorten the journal, and were not tried. |
+| At `dc66b26`, eight WebSocket requests waited 8.8 s and then 7.8 s while the gateway was running. | The gateway was paused and then lost power, so no reset reached the client. They completed at the client's timeout of 20 s. Its WebSocket connections then got TCP keepalive, as its REST connections had. |
+| At `f6a5b00`, one WebSocket request waited 10.1 s, and 17 requests about 2.0 s. | The gateway lost power 0.1 s after a start, and these waits include the 1.5 s until its next one. The long wait matches the client library's handshake timeout of 10 s, and the client enabled keepalive only after the handshake. |
+
+Two weaknesses of the check remain. Chaos injects nothing while a `wipe` or `rollback` waits for a backfill, which took up to
+2 minutes late in a 30-minute run. And the checker counts overtakes by send times without attributing them to faults. Their largest gaps
+were 16 s on separate machines and 7.5 s under `crash-all`, which fits restarts of all four nodes but was not traced.
