@@ -119,3 +119,6 @@ These are all the failures:
 Two weaknesses of the check remain. Chaos injects nothing while a `wipe` or `rollback` waits for a backfill, which took up to
 2 minutes late in a 30-minute run. And the checker counts overtakes by send times without attributing them to faults. Their largest gaps
 were 16 s on separate machines and 7.5 s under `crash-all`, which fits restarts of all four nodes but was not traced.
+
+After that check, `flood_keeps_memory_flat_while_orders_commit` failed in 15 of 24 runs. Deleted slots doubled each replica's fetch table
+once, at a time that depends on the hash seed. Expiry now rebuilds the table, and 24 of 24 runs pass with the same limit.

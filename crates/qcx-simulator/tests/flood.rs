@@ -73,8 +73,7 @@ fn flood_keeps_memory_flat_while_orders_commit() -> Result<(), Violation> {
         }
         heap_sizes.push(ALLOCATOR.allocated());
     }
-    // Three replicas that kept only the votes would add 5 MB per phase. The mean tolerates the one
-    // doubling of each replica's fetch table, whose time depends on the random hash seed.
+    // Three replicas that kept only the votes would add 5 MB per phase.
     let mean_growth = heap_sizes[6].saturating_sub(heap_sizes[1]) / 5;
     assert!(mean_growth < 1_000_000, "heap sizes {heap_sizes:?}");
     simulation.finish().map(drop)

@@ -180,7 +180,10 @@ impl Ordering {
     /// Forgets unanswered fetches.
     pub(super) fn expire_fetches(&mut self) {
         let cutoff = self.now - Duration::from_secs(2);
-        self.relay.fetches.retain(|_, fetch| fetch.sent_at.iter().any(|&time| time > Some(cutoff)));
+        // Under constant turnover, a table that is not rebuilt fills with deleted slots and doubles.
+        self.relay.fetches = (std::mem::take(&mut self.relay.fetches).into_iter())
+            .filter(|(_, fetch)| fetch.sent_at.iter().any(|&time| time > Some(cutoff)))
+            .collect();
     }
 
     /// Fetches the unreleased requests of blocks that this replica caught up on without a vote. If
