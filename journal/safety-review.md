@@ -250,7 +250,7 @@ History lag as backlog now has a test of its thresholds only.
 
 - A sudden large rise of the network delay can make the first order miss the 2 s bound, as the table above shows.
 - Accounts that flood one replica alone, or enough that send invalid signatures, can have an honest operator skipped as leader while no other is dead or slow.
-- Each account can have 128 invalid signatures deferred, once for each frontend. Only [one such account](relayed-forgeries.md#a-client-that-floods-invalid-signatures) was measured.
+- Each account can have 128 invalid signatures deferred, and up to 1,024 under load or with accomplices, once for each frontend. Only [one such account](relayed-forgeries.md#a-client-that-floods-invalid-signatures) was measured.
 - After a retry, the SDK cannot tell its own first attempt from an earlier submission, because an
   executed record does not name its request.
 - A peer's largest frame is still decoded, and freed on the receiving stage's thread.
