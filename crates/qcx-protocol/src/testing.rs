@@ -3,6 +3,7 @@
 use crate::committee::{CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature};
 use crate::genesis::{Authority, GENESIS_FORMAT_VERSION, Market};
 use crate::hash::HashDomain;
+use crate::header::Header;
 use crate::signature::Statement;
 use crate::*;
 
@@ -76,4 +77,11 @@ pub fn append_test_change(chain: &mut CommitteeChain, seat: OperatorId) {
     let signatures = sign_as_test_committee(chain, &seat.peers(), &change);
     let certified = CertifiedCommitteeChange { change, signatures };
     chain.apply_changes(&[certified]).expect("the chain starts from create_test_genesis");
+}
+
+/// Its digests and its time are zero.
+pub fn create_test_header(epoch: Epoch, group: u16, height: Height) -> Header {
+    let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
+    let (group, time) = (GroupId(group), Timestamp::ZERO);
+    Header { epoch, group, height, parent, block, requests_digest, time, outcomes_root, state_root }
 }

@@ -162,32 +162,16 @@ mod tests {
     use super::*;
     use qcx_protocol::testing::*;
 
-    fn create_header(epoch: Epoch, group: u16, height: Height) -> Header {
-        let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
-        let (group, time) = (GroupId(group), Timestamp::ZERO);
-        Header {
-            epoch,
-            group,
-            height,
-            parent,
-            block,
-            requests_digest,
-            time,
-            outcomes_root,
-            state_root,
-        }
-    }
-
     #[test]
     fn a_header_needs_two_operators_once_two_seats_have_changed() {
         let mut verifier = Verifier::new(&create_test_genesis(1, 1));
-        let ([first, second, ..], header) = (OperatorId::ALL, create_header(0, 0, 1));
+        let ([first, second, ..], header) = (OperatorId::ALL, create_test_header(0, 0, 1));
         for (seat, is_confirmed) in [(first, true), (first, true), (second, false), (second, false)]
         {
             append_test_change(&mut verifier.committees, seat);
             assert_eq!(verifier.confirm_header(first, &header), is_confirmed);
         }
-        assert!(!verifier.confirm_header(second, &create_header(0, 0, 2)));
+        assert!(!verifier.confirm_header(second, &create_test_header(0, 0, 2)));
         assert!(verifier.confirm_header(second, &header));
     }
 
@@ -206,7 +190,7 @@ mod tests {
             (&former, 0, 0, 11, false),
             (&former, 0, 1, 11, true),
         ] {
-            let header = create_header(epoch, group, height);
+            let header = create_test_header(epoch, group, height);
             let signatures = sign_as_test_committee(signers, &OperatorId::ALL[..3], &header);
             let result = verifier
                 .certify_header(SignedHeader { header, signatures }, &mut Default::default());

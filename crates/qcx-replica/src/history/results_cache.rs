@@ -98,27 +98,15 @@ impl ResultsCache {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use qcx_protocol::header::{Header, SignedHeader};
-    use qcx_protocol::{Digest, GroupId, Timestamp};
+    use qcx_protocol::header::SignedHeader;
+    use qcx_protocol::testing::create_test_header;
 
     /// Returns the MiB that remain of 1 GiB of inserted batches.
     fn fill_cache(connection_count: usize) -> usize {
         let mut cache = ResultsCache::new(384 << 20);
         cache.set_connection_count(connection_count);
         for height in 0..1024 {
-            let [parent, block, requests_digest, outcomes_root, state_root] = [Digest::ZERO; 5];
-            let (epoch, group, time) = (0, GroupId(0), Timestamp::ZERO);
-            let header = Header {
-                epoch,
-                group,
-                height,
-                parent,
-                block,
-                requests_digest,
-                time,
-                outcomes_root,
-                state_root,
-            };
+            let header = create_test_header(0, 0, height);
             let certificate = SignedHeader { header, signatures: Vec::new() };
             let results = BatchResults { certificate, leaves: Vec::new() };
             cache.insert_results(results, (1 << 20) - BATCH_OVERHEAD_BYTES);
