@@ -1,9 +1,14 @@
-"""Prints src/qcx/wire.py, generated from the schema in docs/protocol.md."""
+"""Generates src/qcx/wire.py from the schema in docs/protocol.md. Needs no other package."""
 
+import argparse
+import difflib
 import re
+import sys
 from pathlib import Path
 
 PROTOCOL_PAGE = Path(__file__).resolve().parents[3] / "docs/protocol.md"
+WIRE_MODULE = Path(__file__).resolve().parents[1] / "src/qcx/wire.py"
+MAX_LINE_LENGTH = 100
 PREAMBLE = '''"""The protocol's types. Generated from docs/protocol.md by tools/generate_wire.py.
 
 An enum with content is a union of one class per variant, in the order of the variant indexes.
@@ -43,6 +48,16 @@ def format_class(name: str, fields: str, tag: str | None = None) -> str:
     return "\n".join(lines)
 
 
+def format_union(name: str, members: list[str]) -> str:
+    """Breaks lines as `ruff format` does."""
+    prefix, union = f"{name}: TypeAlias = ", " | ".join(members)
+    if len(prefix + union) <= MAX_LINE_LENGTH:
+        return prefix + union
+    if len(f"    {union}") > MAX_LINE_LENGTH:
+        union = "\n    | ".join(members)
+    return f"{prefix}(\n    {union}\n)"
+
+
 def format_enum(name: str, body: str) -> list[str]:
     variants = re.findall(r"\| (\w+)\s*([^|]*?)\s*(?=\||$)", body)
     if not any(content for _, content in variants):
@@ -53,10 +68,10 @@ def format_enum(name: str, body: str) -> list[str]:
         class_name = name + "".join(word[0].upper() + word[1:] for word in tag.split("_"))
         fields = f"value: {content[1:-1]}" if content.startswith("(") else content
         classes[class_name] = format_class(class_name, fields, tag)
-    return [*classes.values(), f"{name}: TypeAlias = {' | '.join(classes)}"]
+    return [*classes.values(), format_union(name, list(classes))]
 
 
-def main() -> None:
+def generate_module() -> str:
     page = PROTOCOL_PAGE.read_text(encoding="utf-8")
     schema = page.split("## Schema")[1].split("```text")[1].split("```")[0]
     aliases, definitions = [], []
@@ -68,7 +83,19 @@ def main() -> None:
             definitions.extend(format_enum(name, body))
         elif name != "OperatorId":  # The codec defines it with its range of 0 to 3.
             aliases.append(f"{name}: TypeAlias = {translate_type(body.removeprefix('= '))}")
-    print(PREAMBLE, "\n".join(aliases), *definitions, sep="\n")
+    return "\n\n\n".join(["\n".join([PREAMBLE, *aliases]), *definitions]) + "\n"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--check", action="store_true", help="fail if wire.py is outdated")
+    is_check, expected = parser.parse_args().check, generate_module()
+    if not is_check:
+        WIRE_MODULE.write_text(expected, encoding="utf-8")
+    elif (actual := WIRE_MODULE.read_text(encoding="utf-8")) != expected:
+        lines = (actual.splitlines(keepends=True), expected.splitlines(keepends=True))
+        sys.stderr.writelines(difflib.unified_diff(*lines, "wire.py", "docs/protocol.md"))
+        sys.exit("wire.py is outdated; run: python3 clients/python/tools/generate_wire.py")
 
 
 if __name__ == "__main__":
