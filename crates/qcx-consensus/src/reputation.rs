@@ -112,6 +112,11 @@ impl Reputation {
         }
     }
 
+    /// Forgets the delays of, and the complaint about, a seat's previous key.
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.leaders[seat.index()] = LeaderRecord::default();
+    }
+
     fn decay_excess(&mut self, now: Timestamp) {
         let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
         let factor = EXCESS_DECAY_TIME.div_duration_f64(EXCESS_DECAY_TIME + elapsed);

@@ -118,6 +118,11 @@ impl PeerMessage {
         }
     }
 
+    /// Such a message always fits in the consensus lane.
+    pub fn has_clock_sample(&self) -> bool {
+        matches!(self, Self::Ordering(OrderingMessage::Heartbeat(_) | OrderingMessage::Segment(_)))
+    }
+
     pub fn into_input(self, sender: OperatorId) -> ReplicaInput {
         match self {
             Self::Ordering(message) => ReplicaInput::Ordering(OrderingInput::Peer(sender, message)),

@@ -18,7 +18,10 @@ pub(crate) fn run_bulk_thread(
         links.handle_events(&inbox.poller);
         let mut router = Router::new(shared, Lane::Bulk);
         links.receive_messages(|sender, message, charge, _| {
-            if let Some(permit) = charge.acquire_permit() {
+            // In the ordering thread's queue, a clock sample could outlast its sender's key.
+            if !message.has_clock_sample()
+                && let Some(permit) = charge.acquire_permit()
+            {
                 router.deliver_input(group, message.into_input(sender), Some(permit));
             }
         });

@@ -3,6 +3,7 @@
 use super::Lane;
 use super::handshake::Hello;
 use super::link::{Link, MessageHandler};
+use super::quota::QuotaCharge;
 use crate::shared::Shared;
 use mio::Registry;
 use qcx_protocol::topology::Topology;
@@ -84,7 +85,14 @@ impl<'a> PeerLinks<'a> {
 
     /// Gives each peer one time slice.
     pub fn receive_messages(&mut self, mut handle_message: impl MessageHandler) {
-        self.links.iter_mut().for_each(|link| link.receive_messages(&mut handle_message));
+        for link in &mut self.links {
+            link.receive_messages(&mut |sender, message, charge: QuotaCharge, now| {
+                // The connection of a retired key stays open until the next `handle_events`.
+                if !self.committees.has_seat_changed(sender, self.epoch) {
+                    handle_message(sender, message, charge, now);
+                }
+            });
+        }
     }
 
     /// Passes each peer whose connection opened or closed, and whether it is now connected.

@@ -2,7 +2,7 @@
 
 use super::{CheckpointStatement, Manifest, SignedManifest};
 use crate::ReplicaContext;
-use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
 use qcx_storage::checkpoint::RETAINED_CHECKPOINT_COUNT;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub struct Discovery {
     /// Whether the peer may answer, which it may once for each request.
     is_response_expected: [bool; OPERATOR_COUNT],
     offers: [Vec<(CheckpointStatement, Manifest)>; OPERATOR_COUNT],
+    /// The epoch whose keys signed `offers`. A retired key must not be one of the two signers.
+    epoch: Epoch,
 }
 
 impl Discovery {
@@ -49,6 +51,9 @@ impl Discovery {
         }
         self.offers[peer.index()].clear();
         let committees = context.committees.get_chain();
+        if std::mem::replace(&mut self.epoch, committees.epoch()) != committees.epoch() {
+            self.offers = Default::default();
+        }
         offers.into_iter().take(RETAINED_CHECKPOINT_COUNT).all(|offer| {
             let SignedManifest { manifest, signature } = offer;
             if manifest.chunk_digests.len().max(manifest.part_sizes.len()) > MAX_CHUNK_COUNT {
@@ -75,5 +80,40 @@ impl Discovery {
             .clone();
         *self = Self::default();
         Some(manifest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::testing::{append_test_change, create_test_genesis, derive_test_key};
+    use qcx_protocol::{CommitteeChain, GroupId};
+
+    #[test]
+    fn offer_of_a_retired_key_does_not_count() {
+        let (genesis, group, now) = (create_test_genesis(1, 1), GroupId(0), Timestamp(1));
+        let mut chain = CommitteeChain::from_genesis(&genesis);
+        let context = ReplicaContext::new(
+            genesis.into(),
+            group,
+            OperatorId::ALL[0],
+            derive_test_key("operator", 0),
+        );
+        let mut discovery = Discovery::default();
+        discovery.start_request(now);
+        let mut offer_manifest = |index: usize| {
+            let (cluster_id, part_sizes, chunk_digests) = (context.cluster_id, vec![], vec![]);
+            let manifest = Manifest { cluster_id, group, height: 1, part_sizes, chunk_digests };
+            let signature = derive_test_key("operator", index as u64)
+                .sign(&cluster_id, &manifest.compute_statement());
+            let offers = vec![SignedManifest { manifest, signature }];
+            assert!(discovery.insert_offers(&context, OperatorId::ALL[index], offers, now));
+            discovery.take_manifest(0)
+        };
+        assert!(offer_manifest(3).is_none());
+        append_test_change(&mut chain, OperatorId::ALL[3]);
+        context.committees.apply_changes(chain.changes()).unwrap();
+        assert!(offer_manifest(2).is_none());
+        assert!(offer_manifest(1).is_some());
     }
 }

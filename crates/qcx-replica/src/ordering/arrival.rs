@@ -40,6 +40,12 @@ impl Arrival {
             sealed_at: Timestamp::ZERO,
         }
     }
+
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.peer_logs[seat.index()] = PeerLog::default();
+        self.peer_clock_offsets[seat.index()] = Duration::ZERO;
+        self.expiry_limit.set_offset(seat, None);
+    }
 }
 
 impl Ordering {
@@ -65,12 +71,12 @@ impl Ordering {
         let key = RequestKey::from(&request);
         if self.chain.sequencer.is_settled(&key) {
             self.chain.supply_request(&request);
-        } else if self.arrival.expiry_limit.admit_expiry(key.expires_at, self.now)
-            && let previous_state =
-                self.pool.insert(&request, PoolState::Logged, self.persistence.next_sequence)
+        } else if let previous_state =
+            self.pool.insert(&request, PoolState::Logged, self.persistence.next_sequence)
             && previous_state != Some(PoolState::Logged)
         {
             self.arrival.own_log.append_entry(key, received_at + self.arrival.clock_offset);
+            self.arrival.expiry_limit.record_expiry(key.expires_at);
             self.log_quota.credit_requests(1);
             self.queue_for_verification(&request);
             if previous_state.is_none() {
@@ -127,9 +133,6 @@ impl Ordering {
         author: OperatorId,
         signed: SignedSegment,
     ) -> Result<(), PeerError> {
-        if signed.segment.entries().len() > MAX_SEGMENT_ENTRIES {
-            return Err(PeerError::Malformed("segment exceeds MAX_SEGMENT_ENTRIES"));
-        }
         self.observe_peer_clock(author, signed.segment.watermark());
         if signed.parent.segment_count < self.tree.root_cut()[author.index()].segment_count
             || !self.check_log_quota(author, &signed.segment)

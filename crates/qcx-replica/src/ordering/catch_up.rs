@@ -66,6 +66,12 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.requests[seat.index()] = None;
+        self.early_replies[seat.index()] = EarlyReplies::default();
+        self.source_costs[seat.index()] = Duration::ZERO;
+    }
+
     pub fn reset_cursor(&mut self) {
         (self.cursor, self.commit_target) = (0, None);
         self.early_replies = Default::default();
@@ -353,8 +359,7 @@ impl Ordering {
         requester: OperatorId,
         first_height: Height,
     ) -> Result<(), PeerError> {
-        let known_height =
-            first_height.checked_sub(1).ok_or(PeerError::Malformed("first_height is 0"))?;
+        let known_height = first_height.saturating_sub(1);
         if !self.peers[requester.index()].has_service_budget(self.now) {
             return Ok(());
         }

@@ -29,8 +29,8 @@ type Extensions = [Vec<Arc<Segment>>; OPERATOR_COUNT];
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactProposal {
     /// Its block has only the segments that follow those of `segment_digests`.
-    proposal: Proposal,
-    segment_digests: [Vec<Digest>; OPERATOR_COUNT],
+    pub proposal: Proposal,
+    pub segment_digests: [Vec<Digest>; OPERATOR_COUNT],
 }
 
 pub(super) fn omit_held_segments(block: &Block, held_counts: HeldCounts) -> Block {
@@ -64,31 +64,46 @@ impl CompactProposal {
         });
         self.proposal.block.compute_id_with(&digests)
     }
+}
 
-    /// The error holds the segments of each log that precede its first missing one.
-    fn expand(
-        &self,
-        pinned: &Extensions,
-        caches: &[SegmentCache; OPERATOR_COUNT],
-    ) -> Result<Proposal, Extensions> {
-        let extensions: [Vec<_>; OPERATOR_COUNT] = std::array::from_fn(|index| {
-            (self.segment_digests[index].iter().enumerate())
-                .map_while(|(position, digest)| {
-                    let pinned =
-                        pinned[index].get(position).filter(|segment| segment.digest() == *digest);
-                    pinned.or_else(|| caches[index].segments.get(digest))
-                })
-                .cloned()
-                .collect()
-        });
-        let held_counts = extensions.each_ref().map(Vec::len);
-        if held_counts != self.segment_digests.each_ref().map(Vec::len) {
-            return Err(extensions);
+/// A peer's compact proposal that waits for a segment.
+struct IncompleteProposal {
+    compact: CompactProposal,
+    /// The segments of each log that precede its first missing one. Their author could evict them
+    /// from its cache after a fetch has reported them as held.
+    held: Extensions,
+    is_fetched: bool,
+}
+
+impl IncompleteProposal {
+    /// Takes over the segments that `previous` holds at the same indexes.
+    fn new(compact: CompactProposal, previous: Option<Self>) -> Self {
+        let mut held = previous.map(|previous| previous.held).unwrap_or_default();
+        for (segments, digests) in held.iter_mut().zip(&compact.segment_digests) {
+            let pairs = segments.iter().zip(digests);
+            let match_count =
+                pairs.take_while(|(segment, digest)| segment.digest() == **digest).count();
+            segments.truncate(match_count);
         }
-        Ok(Proposal {
-            block: prepend_segments(extensions, &self.proposal.block),
-            ..self.proposal.clone()
-        })
+        Self { compact, held, is_fetched: false }
+    }
+
+    /// Continues at each log's first missing segment, so that a call without progress costs one
+    /// lookup for each log. Returns whether all segments are held.
+    fn resume_expansion(&mut self, caches: &[SegmentCache; OPERATOR_COUNT]) -> bool {
+        let mut is_complete = true;
+        for ((held, digests), cache) in
+            self.held.iter_mut().zip(&self.compact.segment_digests).zip(caches)
+        {
+            let missing = digests[held.len()..].iter();
+            held.extend(missing.map_while(|digest| cache.segments.get(digest).cloned()));
+            is_complete &= held.len() == digests.len();
+        }
+        is_complete
+    }
+
+    fn view(&self) -> View {
+        self.compact.proposal.block.view
     }
 }
 
@@ -146,10 +161,7 @@ impl LogState {
 
 #[derive(Default)]
 struct PeerState {
-    /// The peer's proposal that waits for a segment, and whether it has been fetched.
-    incomplete: Option<(CompactProposal, bool)>,
-    /// The segments that the fetch reported as held. Their author could evict them from its cache.
-    pinned: Extensions,
+    incomplete: Option<IncompleteProposal>,
     /// This replica's latest compact proposal, until the peer fetches it.
     fetchable: Option<Proposal>,
     logs: [LogState; OPERATOR_COUNT],
@@ -233,22 +245,25 @@ impl ProposalCompactor {
     }
 
     fn expand_proposal(&mut self, author: OperatorId, now: Timestamp) {
-        let PeerState { incomplete, pinned, .. } = &mut self.peers[author.index()];
-        if let Some(proposal) =
-            incomplete.as_ref().and_then(|(compact, _)| compact.expand(pinned, &self.caches).ok())
+        let incomplete = &mut self.peers[author.index()].incomplete;
+        if let Some(IncompleteProposal { compact, held, .. }) =
+            incomplete.take_if(|incomplete| incomplete.resume_expansion(&self.caches))
         {
-            (*incomplete, *pinned) = Default::default();
+            let proposal = Proposal {
+                block: prepend_segments(held, &compact.proposal.block),
+                ..compact.proposal
+            };
             let input = OrderingInput::Peer(author, OrderingMessage::Proposal(Box::new(proposal)));
             self.stage.handle(input, now, &mut self.effects);
         }
     }
 
     /// The segments of block `id` that this replica holds, if its compact proposal is incomplete.
-    fn find_pinned_segments(&self, id: BlockId) -> Option<&Extensions> {
+    fn find_held_segments(&self, id: BlockId) -> Option<&Extensions> {
         self.peers.iter().find_map(|peer| {
-            let (compact, _) = peer.incomplete.as_ref()?;
+            let IncompleteProposal { compact, held, .. } = peer.incomplete.as_ref()?;
             (compact.proposal.block.view == id.view && compact.compute_block_id() == id)
-                .then_some(&peer.pinned)
+                .then_some(held)
         })
     }
 
@@ -261,7 +276,7 @@ impl ProposalCompactor {
                     PeerMessage::Ordering(OrderingMessage::FetchBlock(id, held_counts)),
                 ) => {
                     self.fetched_block_prefix =
-                        self.find_pinned_segments(*id).cloned().unwrap_or_default();
+                        self.find_held_segments(*id).cloned().unwrap_or_default();
                     *held_counts = self.fetched_block_prefix.each_ref().map(Vec::len);
                 }
                 Effect::Broadcast(_, PeerMessage::Ordering(OrderingMessage::Segment(signed))) => {
@@ -293,19 +308,23 @@ impl Stage for ProposalCompactor {
 
     fn handle(&mut self, input: OrderingInput, now: Timestamp, outbox: &mut Outbox) {
         match &input {
+            // The wrapped stage penalizes the sender.
+            OrderingInput::Peer(sender, message) if message.validate(*sender).is_err() => {
+                return self.stage.handle(input, now, &mut self.effects);
+            }
             OrderingInput::Peer(author, OrderingMessage::Segment(signed)) => {
                 self.caches[author.index()].insert_segment(&signed.segment);
             }
             OrderingInput::Peer(author, OrderingMessage::Proposal(proposal)) => {
                 let incomplete = &mut self.peers[author.index()].incomplete;
-                incomplete
-                    .take_if(|(compact, _)| compact.proposal.block.view <= proposal.block.view);
+                incomplete.take_if(|incomplete| incomplete.view() <= proposal.block.view);
             }
             _ => {}
         }
         match input {
             OrderingInput::Peer(author, OrderingMessage::CompactProposal(compact)) => {
-                self.peers[author.index()].incomplete = Some((*compact, false));
+                let incomplete = &mut self.peers[author.index()].incomplete;
+                *incomplete = Some(IncompleteProposal::new(*compact, incomplete.take()));
                 self.expand_proposal(author, now);
             }
             OrderingInput::Peer(
@@ -326,18 +345,13 @@ impl Stage for ProposalCompactor {
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         for author in self.operator.peers() {
             self.expand_proposal(author, now);
-            let PeerState { incomplete, pinned, .. } = &mut self.peers[author.index()];
-            if let Some((compact, is_fetched)) = incomplete
-                && compact.proposal.block.view > self.committed_view
-                && !std::mem::replace(is_fetched, true)
-                && let Err(held) = compact.expand(pinned, &self.caches)
+            if let Some(incomplete) = &mut self.peers[author.index()].incomplete
+                && incomplete.view() > self.committed_view
+                && !std::mem::replace(&mut incomplete.is_fetched, true)
             {
-                *pinned = held;
-                let held_counts = pinned.each_ref().map(Vec::len);
-                let message = OrderingMessage::FetchProposal {
-                    view: compact.proposal.block.view,
-                    held_counts,
-                };
+                let held_counts = incomplete.held.each_ref().map(Vec::len);
+                let message =
+                    OrderingMessage::FetchProposal { view: incomplete.view(), held_counts };
                 self.send_message(author, message, outbox);
             }
         }

@@ -9,6 +9,7 @@
 
 use super::Ordering;
 use super::message::PeerError;
+use super::voting::Candidate;
 use crate::Effect;
 use crate::frontend::FrontendNotice;
 use qcx_consensus::{QuorumCertificate, TimeoutCertificate};
@@ -27,10 +28,16 @@ impl Ordering {
             let CommitteeChange { epoch, seat, ref operator } = certified.change;
             tracing::info!(%group, epoch, %seat, name = operator.name, "the committee changed");
             self.peers[seat.index()] = Default::default();
-            self.arrival.peer_logs[seat.index()] = Default::default();
+            self.arrival.reset_seat(seat);
+            self.log_quota.reset_seat(seat);
+            self.relay.reset_seat(seat);
+            self.reputation.reset_seat(seat);
+            self.catch_up.reset_seat(seat);
             self.pacemaker.remove_shares(seat);
             self.recovery.remove_answer(seat);
         }
+        // The retired key may have authenticated their segments.
+        self.view_state.candidates.iter_mut().for_each(Candidate::reset_verification);
         self.committees = chain;
         self.append_log_record(self.tree.root());
         // Clients and peers need the change before the first message of its epoch.

@@ -33,29 +33,31 @@ impl ExpiryLimit {
     /// Returns whether to reopen the arrival log: the peers' clocks have stepped back so far that
     /// they may refuse a logged entry, or they now accept a deferred one.
     pub fn record_clock(&mut self, peer: OperatorId, clock: Timestamp, now: Timestamp) -> bool {
-        self.peer_offsets[peer.index()] = Some(i128::from(clock.0) - i128::from(now.0));
-        let mut offsets = self.peer_offsets;
-        offsets.sort_unstable();
-        self.second_highest_offset = offsets[OPERATOR_COUNT - 2].unwrap_or(0);
+        self.set_offset(peer, Some(i128::from(clock.0) - i128::from(now.0)));
         let limit = self.get_limit(now);
         self.max_logged_expiry > limit + CLOCK_STEP_TOLERANCE
             || self.min_deferred_expiry.is_some_and(|expires_at| expires_at <= limit)
     }
 
-    /// Starts a new incarnation, and removes the pooled `keys` that it must leave out.
-    pub fn filter_pooled_keys(&mut self, keys: &mut Vec<RequestKey>, now: Timestamp) {
-        self.max_logged_expiry = Timestamp::ZERO;
-        let deferred = keys.extract_if(.., |key| !self.admit_expiry(key.expires_at, now));
-        self.min_deferred_expiry = deferred.map(|key| key.expires_at).min();
+    pub fn set_offset(&mut self, peer: OperatorId, offset: Option<i128>) {
+        self.peer_offsets[peer.index()] = offset;
+        let mut offsets = self.peer_offsets;
+        offsets.sort_unstable();
+        self.second_highest_offset = offsets[OPERATOR_COUNT - 2].unwrap_or(0);
     }
 
-    /// Returns whether a request that expires at `expires_at` may be logged.
-    pub fn admit_expiry(&mut self, expires_at: Timestamp, now: Timestamp) -> bool {
-        let is_admitted = expires_at <= self.get_limit(now);
-        if is_admitted {
-            self.max_logged_expiry = self.max_logged_expiry.max(expires_at);
-        }
-        is_admitted
+    /// Starts a new incarnation, and removes the pooled `keys` that it must leave out.
+    pub fn filter_pooled_keys(&mut self, keys: &mut Vec<RequestKey>, now: Timestamp) {
+        let limit = self.get_limit(now);
+        let deferred = keys.extract_if(.., |key| key.expires_at > limit);
+        self.min_deferred_expiry = deferred.map(|key| key.expires_at).min();
+        self.max_logged_expiry = keys.iter().map(|key| key.expires_at).max().unwrap_or_default();
+    }
+
+    /// Records the expiry of a logged request. The limit applies once, when a request enters the
+    /// pool: one that a lowered limit kept out of the log would count as backlog until it expires.
+    pub fn record_expiry(&mut self, expires_at: Timestamp) {
+        self.max_logged_expiry = self.max_logged_expiry.max(expires_at);
     }
 
     /// Keeps a request above the limit. After a forward step of the clocks, clients can learn the

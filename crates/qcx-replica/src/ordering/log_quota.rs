@@ -25,6 +25,10 @@ impl LogQuota {
         self.credited_count += request_count as u64;
     }
 
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.spent_counts[seat.index()] = 0;
+    }
+
     /// Returns false, and charges nothing, if `segment` exceeds the author's quota.
     pub fn charge_segment(
         &mut self,

@@ -29,6 +29,7 @@ mod relay;
 mod relay_quota;
 mod repair;
 mod reporting;
+mod validation;
 mod verification;
 mod view_change;
 mod voting;

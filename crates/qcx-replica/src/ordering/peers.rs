@@ -91,7 +91,8 @@ impl Ordering {
             return;
         }
         (peer.heard_at, peer.suspected_at) = (Some(self.now), None);
-        if let Err(error) = self.handle_peer_message(sender, message)
+        if let Err(error) =
+            message.validate(sender).and_then(|()| self.handle_peer_message(sender, message))
             && !error.may_be_honest()
         {
             self.penalize_peer(sender, &error);
@@ -175,8 +176,13 @@ impl Ordering {
         sender: OperatorId,
         heartbeat: &Heartbeat,
     ) -> Result<(), PeerError> {
+        let previous_epoch = self.committees.epoch();
         self.context.committees.apply_changes(&heartbeat.committee_changes)?;
         self.update_committees();
+        // The transport authenticated this heartbeat before the change, so with the retired key.
+        if self.context.committees.has_seat_changed(sender, previous_epoch) {
+            return Ok(());
+        }
         self.peers[sender.index()].epoch = heartbeat.epoch;
         self.peers[sender.index()].committed_epoch =
             Some(heartbeat.certificates.commit_qc.statement.epoch);

@@ -2,13 +2,13 @@
 
 use super::message::PeerError;
 use super::relay_quota::RelayQuota;
+use super::validation::MAX_FETCH_KEYS;
 use super::{Ordering, OrderingMessage};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
 use std::time::Duration;
 
-const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
 const MAX_REPLY_BYTES: usize = 8 * 1024 * 1024;
 const SCAN_INTERVAL: Duration = Duration::from_micros(250);
 /// Bridges the moments in which a peer that keeps spending its quota has no debt.
@@ -52,6 +52,13 @@ pub(super) struct Relay {
 }
 
 impl Relay {
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        // The retired key may be one of the two holders of any fetch. The next scan repeats them.
+        self.fetches.clear();
+        self.over_quota_at[seat.index()] = None;
+        self.quota.reset_seat(seat);
+    }
+
     pub fn is_over_quota(&self, peer: OperatorId) -> bool {
         self.quota.has_debt(peer) && !self.is_quota_suspended
     }
@@ -338,9 +345,6 @@ impl Ordering {
         peer: OperatorId,
         keys: &[RequestKey],
     ) -> Result<(), PeerError> {
-        if keys.len() > MAX_FETCH_KEYS {
-            return Err(PeerError::Malformed("fetch exceeds MAX_FETCH_KEYS"));
-        }
         if !self.peers[peer.index()].has_service_budget(self.now) {
             return Ok(());
         }

@@ -75,6 +75,10 @@ impl RelayQuota {
         self.peers[peer.index()].balance < 0.0
     }
 
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.peers[seat.index()] = PeerQuota::default();
+    }
+
     pub fn credit_time(&mut self, elapsed: Duration) {
         let seconds = elapsed.as_secs_f64();
         for quota in &mut self.peers {

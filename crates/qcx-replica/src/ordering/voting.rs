@@ -23,6 +23,12 @@ pub(super) struct Candidate {
     cut: Option<Cut>,
 }
 
+impl Candidate {
+    pub fn reset_verification(&mut self) {
+        (self.cut, self.checks) = (None, Vec::new());
+    }
+}
+
 impl Ordering {
     pub(super) fn handle_proposal(
         &mut self,
@@ -31,12 +37,10 @@ impl Ordering {
     ) -> Result<(), PeerError> {
         let Proposal { block, parent_qc, tc, .. } = &proposal;
         let previous_view = tc.as_ref().map_or(parent_qc.view(), |tc| tc.view);
-        let is_well_formed = block.author == author
-            && block.parent == parent_qc.block()
+        let is_well_formed = block.parent == parent_qc.block()
             && block.parent.view < block.view
             && previous_view == block.view - 1
-            && select_leader(block.view, &parent_qc.statement) == author
-            && block.is_within_limits();
+            && select_leader(block.view, &parent_qc.statement) == author;
         if !is_well_formed {
             return Err(PeerError::Malformed(
                 "proposal is malformed or not from the view's leader",

@@ -2,10 +2,12 @@
 
 use crate::fixture::*;
 use qcx_consensus::{Block, BlockId, Certificates, ProposalStatement};
-use qcx_protocol::{OperatorId, Timestamp};
-use qcx_replica::ordering::{OrderingInput, OrderingMessage, Proposal, ProposalCompactor};
+use qcx_protocol::{Digest, OperatorId, Signature, Timestamp};
+use qcx_replica::ordering::{
+    CompactProposal, OrderingInput, OrderingMessage, Proposal, ProposalCompactor,
+};
 use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
-use qcx_sequencer::{LogTip, Segment, SignedSegment};
+use qcx_sequencer::{LogTip, MAX_UNCOMMITTED_SEGMENTS, Segment, SignedSegment};
 use std::sync::Arc;
 
 /// Broadcasts every proposal that it receives.
@@ -78,4 +80,28 @@ fn liar_cannot_evict_the_segments_that_a_fetch_reported_as_held() {
     let result = deliver_message(&mut voter, 0, reply.unwrap());
     let Some(OrderingMessage::Proposal(expanded)) = result else { panic!("{result:?}") };
     assert_eq!(expanded.block.compute_id(), id);
+}
+
+#[test]
+fn compact_proposal_with_too_many_digests_or_another_author_is_not_kept() {
+    let context = TestVenue::new(4, 2).create_replica_context(1);
+    for (sender, digest_count, is_fetch_expected) in [
+        (0, MAX_UNCOMMITTED_SEGMENTS, true),
+        (0, MAX_UNCOMMITTED_SEGMENTS + 1, false),
+        (2, 1, false),
+    ] {
+        let (author, extensions) = (OperatorId::ALL[0], Default::default());
+        let proposal = Proposal {
+            block: Block { view: 1, author, parent: BlockId::GENESIS, extensions }.into(),
+            signature: Signature([0; 64]),
+            tip_signatures: [None; 4],
+            parent_qc: Certificates::genesis(GROUP).high_qc,
+            tc: None,
+        };
+        let segment_digests = [vec![Digest::ZERO; digest_count], vec![], vec![], vec![]];
+        let message =
+            OrderingMessage::CompactProposal(CompactProposal { proposal, segment_digests }.into());
+        let mut voter = ProposalCompactor::new(Box::new(EchoStage), &context, 0);
+        assert_eq!(deliver_message(&mut voter, sender, message).is_some(), is_fetch_expected);
+    }
 }

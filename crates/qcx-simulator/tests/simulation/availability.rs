@@ -4,7 +4,7 @@ use crate::*;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::request::Request;
 use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::{Amount, AssetId, Digest, PairId, SignedRequest, Timestamp};
+use qcx_protocol::{Amount, AssetId, Digest, PairId, ShardId, SignedRequest, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage;
 use qcx_sequencer::*;
@@ -267,5 +267,54 @@ fn requests_of_an_uncommitted_log_are_no_backlog_and_are_dropped() -> TestResult
     assert!(script.messages.take().iter().any(|(_, _, message)| {
         matches!(message, OrderingMessage::FetchRequests(keys) if keys.contains(&last_key))
     }));
+    Ok(())
+}
+
+/// The Byzantine replica lowers node 0's expiry limit between the fetch of its requests and their
+/// verification.
+#[test]
+fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
+    let mut script = Script::start()?;
+    script.simulation.run_for(SECOND)?;
+    let heartbeat = script.messages.take().into_iter().rev().find_map(|message| match message {
+        (LIAR, 0, OrderingMessage::Heartbeat(heartbeat)) => Some(heartbeat),
+        _ => None,
+    });
+    let report_clock = |script: &mut Script, log_clock| {
+        let mut heartbeat = heartbeat.clone().unwrap();
+        heartbeat.log_clock = log_clock;
+        script.send_message(0, OrderingMessage::Heartbeat(heartbeat));
+    };
+    script.set_filter(|sender, _, _| sender != LIAR);
+    // The jitter separates node 0's samples of the two honest clocks by a few milliseconds.
+    let conditions = NetworkConditions::with_delay(Duration::from_millis(15));
+    script.simulation.inject_fault(Fault::DegradeNetwork(conditions), 1000 * SECOND);
+    script.simulation.run_for(SECOND)?;
+    let cluster_id = script.simulation.genesis().compute_cluster_id();
+    for incarnation in 0..20 {
+        let limit = script.simulation.estimate_shard_time(0, ShardId(0)) + 120 * SECOND;
+        let requests = Vec::from_iter((70..130).map(|milliseconds| {
+            let number = script.simulation.reserve_number(0);
+            let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
+            let original = script.simulation.sign_request(0, event, None);
+            let expires_at = limit + Duration::from_millis(milliseconds);
+            let request = Request { expires_at, ..Request::clone(original.first_part()) };
+            SignedRequest::sign(request, &cluster_id, &derive_test_key("account", 0)).unwrap()
+        }));
+        let mut keys = Vec::from_iter(requests.iter().map(RequestKey::from));
+        keys.push(RequestKey { digest: Digest::ZERO, ..keys[0] });
+        let segment = script.create_segment(script.liar_tip, incarnation, &keys);
+        script.send_message(0, OrderingMessage::Segment(segment.into()));
+        report_clock(&mut script, Timestamp::MAX);
+        script.simulation.run_for(SECOND / 10)?;
+        script.send_message(0, OrderingMessage::Requests(requests));
+        report_clock(&mut script, Timestamp::ZERO);
+        script.simulation.run_for(SECOND / 5)?;
+    }
+    for _ in 0..20 {
+        commit_orders(&mut script.simulation, 1)?;
+        script.simulation.run_for(SECOND)?;
+    }
+    assert_eq!(get_status(&script.simulation, 0).ordering.pending_request_count, 0);
     Ok(())
 }

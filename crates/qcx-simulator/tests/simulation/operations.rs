@@ -3,7 +3,7 @@
 use crate::*;
 use qcx_consensus::*;
 use qcx_protocol::testing::{append_test_change, sign_as_test_committee};
-use qcx_protocol::{Committee, CommitteeChain, Digest, ShardId};
+use qcx_protocol::{Committee, CommitteeChain, Digest, ShardId, Timestamp};
 use qcx_replica::PeerMessage;
 use qcx_replica::audit::audit_group;
 use qcx_replica::ordering::{Heartbeat, OrderingMessage};
@@ -150,6 +150,45 @@ fn new_key_completes_the_old_headers_and_a_stopped_replica_learns_the_change() -
     wait_for_epoch(&mut simulation, &[3], &chain)?;
     audit_all_nodes(&mut simulation)?;
     simulation.finish().map(drop)
+}
+
+/// Operator 3 reports a false clock and is replaced. Operator 2 reports one in the next epoch,
+/// before any message of the successor has reached node 0.
+#[test]
+fn clock_of_a_retired_key_does_not_count() -> TestResult {
+    for announces_own_retirement in [false, true] {
+        let mut simulation = start_simulation(1)?;
+        commit_orders(&mut simulation, 1)?;
+        let start_time = simulation.estimate_shard_time(0, ShardId(0));
+        let mut chain = CommitteeChain::from_genesis(simulation.genesis());
+        let mut heartbeat = capture_heartbeat(&mut simulation)?;
+        heartbeat.log_clock = Timestamp::MAX;
+        if announces_own_retirement {
+            let mut next_chain = chain.clone();
+            append_test_change(&mut next_chain, OperatorId::ALL[3]);
+            heartbeat.committee_changes = next_chain.changes().to_vec();
+            heartbeat.epoch = 1;
+        }
+        let message = PeerMessage::Ordering(OrderingMessage::Heartbeat(heartbeat));
+        simulation.set_message_filter(|sender, recipient, message| {
+            (sender, recipient) != (3, 0)
+                || matches!(message, PeerMessage::Ordering(OrderingMessage::Heartbeat(heartbeat))
+                    if heartbeat.log_clock == Timestamp::MAX)
+        });
+        simulation.send_peer_message(3, &[OperatorId::ALL[0]], &message);
+        simulation.run_for(SECOND / 10)?;
+        rotate_key(&mut simulation, &mut chain, 3)?;
+        commit_orders(&mut simulation, 3)?;
+        for _ in 0..100 {
+            simulation.send_peer_message(2, &OperatorId::ALL[2].peers(), &message);
+            simulation.run_for(SECOND / 100)?;
+        }
+        simulation.set_message_filter(|_, _, _| true);
+        simulation.run_for(60 * SECOND)?;
+        commit_orders(&mut simulation, 5)?;
+        assert!(simulation.estimate_shard_time(0, ShardId(0)) < start_time + 100 * SECOND);
+    }
+    Ok(())
 }
 
 #[test]

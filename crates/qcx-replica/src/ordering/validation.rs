@@ -1,0 +1,98 @@
+//! Size and origin checks that every peer message passes before any part of it is kept.
+//!
+//! They need no state and no signature verification, and take time linear in the message's size.
+
+use super::OrderingMessage;
+use super::message::PeerError;
+use qcx_consensus::{Block, Certificates, QuorumCertificate, TimeoutCertificate};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId};
+use qcx_sequencer::{MAX_SEGMENT_ENTRIES, MAX_UNCOMMITTED_SEGMENTS};
+
+pub(super) const MAX_FETCH_KEYS: usize = 2 * MAX_SEGMENT_ENTRIES;
+
+fn require(condition: bool, description: &'static str) -> Result<(), PeerError> {
+    condition.then_some(()).ok_or(PeerError::Malformed(description))
+}
+
+fn validate_qc(qc: &QuorumCertificate) -> Result<(), PeerError> {
+    require(qc.signatures.len() <= OPERATOR_COUNT, "QC exceeds OPERATOR_COUNT signatures")
+}
+
+fn validate_tc(tc: Option<&TimeoutCertificate>) -> Result<(), PeerError> {
+    require(
+        tc.is_none_or(|tc| tc.shares.len() <= OPERATOR_COUNT),
+        "TC exceeds OPERATOR_COUNT shares",
+    )
+}
+
+fn validate_certificates(certificates: &Certificates) -> Result<(), PeerError> {
+    validate_qc(&certificates.high_qc)?;
+    validate_qc(&certificates.commit_qc)?;
+    validate_tc(certificates.high_tc.as_ref())
+}
+
+fn validate_block(block: &Block) -> Result<(), PeerError> {
+    require(
+        block.is_within_limits(),
+        "block exceeds MAX_UNCOMMITTED_SEGMENTS or MAX_EXTENSION_ENTRIES",
+    )
+}
+
+fn validate_proposal(proposal: &super::Proposal, sender: OperatorId) -> Result<(), PeerError> {
+    require(proposal.block.author == sender, "proposal's author is not its sender")?;
+    validate_block(&proposal.block)?;
+    validate_qc(&proposal.parent_qc)?;
+    validate_tc(proposal.tc.as_ref())
+}
+
+impl OrderingMessage {
+    pub(super) fn validate(&self, sender: OperatorId) -> Result<(), PeerError> {
+        match self {
+            Self::Segment(signed) => require(
+                signed.segment.entries().len() <= MAX_SEGMENT_ENTRIES,
+                "segment exceeds MAX_SEGMENT_ENTRIES",
+            ),
+            Self::Proposal(proposal) => validate_proposal(proposal, sender),
+            Self::CompactProposal(compact) => {
+                let mut digest_counts = compact.segment_digests.iter().map(Vec::len);
+                require(
+                    digest_counts.all(|count| count <= MAX_UNCOMMITTED_SEGMENTS),
+                    "compact proposal exceeds MAX_UNCOMMITTED_SEGMENTS",
+                )?;
+                validate_proposal(&compact.proposal, sender)
+            }
+            Self::Timeout(_, certificates) => validate_certificates(certificates),
+            Self::Heartbeat(heartbeat) => {
+                let epochs =
+                    heartbeat.committee_changes.iter().map(|certified| certified.change.epoch);
+                require(
+                    epochs.is_sorted_by(|left, right| left < right),
+                    "epochs of committee_changes do not increase",
+                )?;
+                validate_certificates(&heartbeat.certificates)
+            }
+            Self::FetchRequests(keys) => {
+                require(keys.len() <= MAX_FETCH_KEYS, "fetch exceeds MAX_FETCH_KEYS")
+            }
+            // Only fetched requests are kept, and the relay quota limits their bytes.
+            Self::Requests(requests) => {
+                require(requests.len() <= MAX_FETCH_KEYS, "reply exceeds MAX_FETCH_KEYS")
+            }
+            Self::FetchChain { first_height } => require(*first_height > 0, "first_height is 0"),
+            Self::Chain { blocks, .. } => blocks.iter().try_for_each(|certified| {
+                validate_block(&certified.block)?;
+                validate_qc(&certified.certificate)
+            }),
+            Self::Certificate(qc) => validate_qc(qc),
+            Self::Block(block, _) => validate_block(block),
+            // These have a fixed size, and are stored only in their sender's slots.
+            Self::Vote(_)
+            | Self::OrderVote { .. }
+            | Self::FetchSegments { .. }
+            | Self::FetchBlock(..)
+            | Self::FetchProposal { .. }
+            | Self::Probe { .. }
+            | Self::ProbeReply { .. } => Ok(()),
+        }
+    }
+}
