@@ -60,7 +60,7 @@ pub struct ClientStatus {
     /// Whether three nodes of every shard are connected.
     pub is_ready: bool,
     pub committee: Committee,
-    /// The nodes that are not connected, each with the cause.
+    /// The needed nodes that are not connected, each with the cause.
     pub disconnected_nodes: Vec<(NodeAddress, String)>,
     pub statistics: ClientStatistics,
 }
@@ -139,6 +139,12 @@ impl Client {
         receiver.await.unwrap_or(Err(ClientError::Stopped))
     }
 
+    /// Ends the timeout of every event whose `PendingEvent` was dropped. Such an event is no longer
+    /// retried and no longer holds back later ones. It can still execute until its request expires.
+    pub fn expire_dropped_events(&self) {
+        self.shared.worker.send_command(Worker::expire_dropped_events);
+    }
+
     /// Follows moved groups and changed addresses. Pending calls and subscriptions continue.
     pub async fn set_topology(&self, topology: Topology) -> Result<(), ClientError> {
         self.call_worker(move |Worker { driver, core_index, .. }, reply| {
@@ -165,7 +171,7 @@ impl Client {
                 .nodes
                 .iter()
                 .enumerate()
-                .filter(|(_, address)| !address.groups.is_empty());
+                .filter(|(node, _)| core.is_node_needed(*node));
             let disconnected =
                 nodes.filter(|(node, _)| !core.is_connected(*node)).map(|(node, address)| {
                     let error = driver.get_connection_error(*core_index, node);

@@ -145,6 +145,12 @@ impl Worker {
         self.register_reply(result, number, reply);
     }
 
+    pub fn expire_dropped_events(&mut self) {
+        self.submissions.retain(|_, (_, reply)| !reply.is_canceled());
+        let core = self.driver.core_mut(self.core_index);
+        core.expire_submissions(|id| !self.submissions.contains_key(&id));
+    }
+
     pub fn register_reply(
         &mut self,
         submission: Result<SubmissionId, InputError>,

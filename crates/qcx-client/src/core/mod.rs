@@ -166,6 +166,12 @@ impl ClientCore {
         Ok(ids.collect())
     }
 
+    /// Moves the deadline of the matching submissions to the present. It scans all pending ones.
+    pub fn expire_submissions(&mut self, is_match: impl Fn(SubmissionId) -> bool) {
+        self.submissions.expire_submissions(self.context.now, is_match);
+        self.next_tick_at = Timestamp::ZERO;
+    }
+
     /// Keeps a quarter of `max_pending_count` for cancellations and for origins that are not refused.
     fn check_pending_reserve(&self, origin: Origin, event: &Event) -> Result<(), InputError> {
         let (Origin { shard, account, .. }, authorizer) = (origin, event.action.authorizer());

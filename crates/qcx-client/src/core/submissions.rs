@@ -45,6 +45,12 @@ impl Submissions {
         }
     }
 
+    pub fn expire_submissions(&mut self, now: Timestamp, is_match: impl Fn(SubmissionId) -> bool) {
+        for pipeline in self.pipelines.values_mut() {
+            pipeline.expire_submissions(now, &is_match);
+        }
+    }
+
     pub fn send_queued(&mut self, context: &mut Context) {
         let (mut parts, mut owners) = (Vec::new(), Vec::new());
         // A request's `after` depends on its predecessor, so each round drafts one per pipeline.

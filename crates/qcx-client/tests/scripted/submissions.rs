@@ -244,6 +244,23 @@ fn expired_predecessor_is_certified_and_releases_its_successor() {
 }
 
 #[test]
+fn expired_submissions_are_not_retried_and_release_their_successor() {
+    let mut venue =
+        Venue::with_config(ClientConfig { max_requests_in_flight: 1, ..Default::default() });
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let sent = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    let [successor, queued] = [2, 3].map(|number| venue.submit_event(create_buy(number)));
+    venue.core.expire_submissions(|id| id != successor);
+    venue.run_milliseconds(50);
+    assert_eq!(venue.get_failure(queued), SubmissionFailure::NotSent);
+    assert_eq!(venue.get_execution(successor).sequence(), venue.engine.sequence());
+    venue.run_milliseconds(4000);
+    assert!(matches!(venue.get_failure(sent), SubmissionFailure::Expired { .. }));
+}
+
+#[test]
 fn deadline_in_a_stalled_venue_ends_as_unknown() {
     let mut venue = Venue::new();
     venue.is_stalled = true;

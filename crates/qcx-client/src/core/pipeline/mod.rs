@@ -192,6 +192,17 @@ impl Pipeline {
         }
     }
 
+    /// Makes the matching submissions overdue.
+    pub fn expire_submissions(&mut self, now: Timestamp, is_match: impl Fn(SubmissionId) -> bool) {
+        let submissions = (self.requests.iter_submissions_mut())
+            .chain(self.chained_queue.iter_mut())
+            .chain(self.unchained_queue.iter_mut());
+        for submission in submissions.filter(|submission| is_match(submission.id)) {
+            submission.options.deadline = Some(now);
+            self.next_scan_at = Timestamp::ZERO;
+        }
+    }
+
     /// Drafts the next request. The caller signs it and passes it to `add_sent_request`.
     pub fn draft_request(
         &mut self,

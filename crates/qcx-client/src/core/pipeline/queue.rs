@@ -21,6 +21,12 @@ impl SubmissionQueue {
         self.submissions.iter()
     }
 
+    /// The caller may change deadlines.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Submission> {
+        self.has_unsorted_deadlines = true;
+        self.submissions.iter_mut()
+    }
+
     pub fn push(&mut self, submission: Submission) {
         self.has_unsorted_deadlines = self.submissions.back().is_some_and(|last| {
             self.has_unsorted_deadlines || last.get_deadline() > submission.get_deadline()

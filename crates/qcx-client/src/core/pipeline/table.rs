@@ -43,6 +43,11 @@ impl RequestTable {
         self.requests.values().flat_map(|request| &request.submissions)
     }
 
+    /// The caller may change deadlines.
+    pub fn iter_submissions_mut(&mut self) -> impl Iterator<Item = &mut Submission> {
+        self.requests.values_mut().flat_map(|request| &mut request.submissions)
+    }
+
     pub fn list_serials(&self, is_match: impl Fn(&InFlightRequest) -> bool) -> Vec<RequestSerial> {
         self.range(..).filter(|(_, request)| is_match(request)).map(|(serial, _)| serial).collect()
     }
