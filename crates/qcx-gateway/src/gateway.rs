@@ -75,8 +75,13 @@ impl Gateway {
         let orders = OrderEntry::start(config, &sdk, &clients, &mut tasks)?;
         let services = Arc::new(Services {
             orders: orders.0.clone(),
-            receipts: Receipts::new(sdk_config, timeout),
-            market_data: MarketData::start(&sdk, market_runtime.handle().clone(), timeout),
+            receipts: Receipts::new(sdk_config.clone(), timeout),
+            market_data: MarketData::start(
+                &sdk,
+                sdk_config,
+                market_runtime.handle().clone(),
+                timeout,
+            ),
             health: HealthMonitor::start(&sdk, &mut tasks),
             sdk: sdk.clone(),
             clients,

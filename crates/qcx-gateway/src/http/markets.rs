@@ -78,7 +78,10 @@ pub async fn list_trades(
     Query(query): Query<LimitQuery>,
 ) -> ApiResult<Json<Value>> {
     let market = services.market_data.get_market(&pair).await?;
-    let trades = market.lock_book().history.list_trades(query.limit.unwrap_or(DEFAULT_LIMIT));
+    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
+    market.history.wait_for_trades(&market.pair, limit).await;
+    let last_index = market.lock_book().sequence;
+    let trades = market.history.list_trades(&market.pair, last_index, limit).await;
     Ok(Json(json!({"trades": trades})))
 }
 
@@ -97,7 +100,6 @@ pub async fn list_candles(
 ) -> ApiResult<Json<Value>> {
     let market = services.market_data.get_market(&pair).await?;
     let interval_seconds = query.interval_seconds.unwrap_or(DEFAULT_CANDLE_INTERVAL);
-    let mut candles = market.lock_book().history.list_candles(interval_seconds);
-    candles.drain(..candles.len().saturating_sub(query.limit.unwrap_or(DEFAULT_LIMIT)));
-    Ok(Json(json!({"candles": candles})))
+    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
+    Ok(Json(json!(market.history.list_candles(&market.pair, interval_seconds, limit).await)))
 }

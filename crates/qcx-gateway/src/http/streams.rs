@@ -84,8 +84,11 @@ pub async fn stream_market(
         message["sequence"] = json!(sequence);
         encode_json(&message)
     };
+    if channel == Channel::Trades {
+        market.history.wait_for_trades(&market.pair, SNAPSHOT_TRADE_COUNT).await;
+    }
     loop {
-        let (mut cursor, snapshot) = MarketCursor::open(&market, channel);
+        let (mut cursor, snapshot) = MarketCursor::open(&market, channel).await;
         queue.send(encode_message("snapshot", cursor.sequence, snapshot)).await.ok()?;
         let mut sent_sequence = cursor.sequence;
         // A subscriber that falls behind starts again from a snapshot.
@@ -117,20 +120,25 @@ fn describe_best_levels([bid, ask]: [Option<Level>; 2]) -> Value {
 
 impl MarketCursor {
     /// Returns the cursor and the snapshot that it continues.
-    fn open(market: &Market, channel: Channel) -> (Self, Value) {
-        let book = market.lock_book();
-        let best_levels = book.get_best_levels();
-        let cursor =
-            Self { updates: market.updates.subscribe(), sequence: book.sequence, best_levels };
-        let levels = (channel == Channel::Depth).then(|| book.list_levels(usize::MAX));
-        let orders = (channel == Channel::Orders).then(|| book.list_orders());
-        let trades = book.history.list_trades(SNAPSHOT_TRADE_COUNT);
-        drop(book);
+    async fn open(market: &Market, channel: Channel) -> (Self, Value) {
+        let (cursor, levels, orders) = {
+            let book = market.lock_book();
+            let best_levels = book.get_best_levels();
+            let cursor =
+                Self { updates: market.updates.subscribe(), sequence: book.sequence, best_levels };
+            let levels = (channel == Channel::Depth).then(|| book.list_levels(usize::MAX));
+            let orders = (channel == Channel::Orders).then(|| book.list_orders());
+            (cursor, levels, orders)
+        };
         let snapshot = match (levels, orders) {
             (Some(levels), _) => describe_sides(&levels),
             (_, Some(orders)) => describe_sides(&orders),
-            _ if channel == Channel::Trades => json!({"trades": trades}),
-            _ => describe_best_levels(best_levels),
+            _ if channel == Channel::Trades => {
+                let trades =
+                    market.history.list_trades(&market.pair, cursor.sequence, SNAPSHOT_TRADE_COUNT);
+                json!({"trades": trades.await})
+            }
+            _ => describe_best_levels(cursor.best_levels),
         };
         (cursor, snapshot)
     }

@@ -1,6 +1,6 @@
 //! One pair's book by order and by price level, in decimals.
 
-use super::trades::{Trade, TradeHistory};
+use super::trades::{Trade, iter_trades};
 use crate::values::{Time, scale_step};
 use qcx_client::{ClientError, LocalBook, Pair};
 use qcx_protocol::event::Side;
@@ -42,7 +42,6 @@ pub struct Book {
     levels: [BTreeMap<Price, u128>; 2],
     /// The feed index of the initial snapshot, or of the last update that changed this pair.
     pub sequence: u64,
-    pub history: TradeHistory,
 }
 
 impl Book {
@@ -50,7 +49,7 @@ impl Book {
         let levels = SIDES.map(|side| {
             orders.iter_levels(side).map(|level| (level.price, level.lot_count)).collect()
         });
-        Self { pair, sequence: orders.feed_index(), orders, levels, history: Default::default() }
+        Self { pair, sequence: orders.feed_index(), orders, levels }
     }
 
     fn to_level(&self, price: Price, lot_count: impl Into<u128>) -> Level {
@@ -89,12 +88,9 @@ impl Book {
         time: Time,
     ) -> Result<Option<BookUpdate>, ClientError> {
         self.orders.apply_update(update)?;
-        let (mut changes, mut trades) = (Vec::new(), Vec::new());
+        let mut changes = Vec::new();
         let mut changed_prices: [BTreeSet<Price>; 2] = Default::default();
-        for (index, change) in update.changes.iter().enumerate() {
-            if change.pair != self.pair.pair {
-                continue;
-            }
+        for change in update.changes.iter().filter(|change| change.pair == self.pair.pair) {
             let (kind, side, order) = (change.kind, change.side, change.order_sequence);
             let levels = &mut self.levels[side as usize];
             let lot_count = levels.entry(change.price).or_default();
@@ -108,12 +104,6 @@ impl Book {
             changed_prices[side as usize].insert(change.price);
             let [price, quantity] = self.to_level(change.price, change.quantity.0);
             changes.push(OrderChange { kind, order, side, price, quantity });
-            if kind == BookChangeKind::Traded {
-                let trade_id = format!("{}-{}-{index}", update.shard, update.feed_index).into();
-                let trade = Trade { trade_id, price, quantity, taker_side: side.opposite(), time };
-                self.history.add_trade(trade.clone());
-                trades.push(trade);
-            }
         }
         if changes.is_empty() {
             return Ok(None);
@@ -123,6 +113,8 @@ impl Book {
             let prices = changed_prices[side].iter();
             prices.map(|price| self.to_level(*price, get_total(price))).collect()
         });
+        let trades =
+            iter_trades(update, time.0).filter(|trade| trade.change.pair == self.pair.pair);
         Ok(Some(BookUpdate {
             sequence: update.feed_index,
             previous_sequence: std::mem::replace(&mut self.sequence, update.feed_index),
@@ -130,7 +122,7 @@ impl Book {
             changes,
             levels,
             best_levels: self.get_best_levels(),
-            trades,
+            trades: trades.map(|trade| trade.to_trade(&self.pair)).collect(),
         }))
     }
 }

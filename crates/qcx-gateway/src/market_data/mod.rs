@@ -1,14 +1,17 @@
 //! Follows the certified market feed of each pair that clients use.
 
 mod book;
+mod history;
 mod trades;
 
 pub use book::{Book, BookUpdate, Level};
 
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::Time;
+use history::{FeedReader, ShardHistory};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use qcx_client::{Client, ClientError, Pair};
+use qcx_client::{Client, ClientConfig, ClientError, Pair};
+use qcx_protocol::ShardId;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, watch};
 
-/// Pairs that are followed from the start, so that their first reader finds trades and candles.
+/// Pairs that are followed from the start, so that their candles do not depend on the backfill.
 const PRELOADED_PAIR_COUNT: usize = 16;
 const UPDATE_QUEUE_CAPACITY: usize = 1024;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,33 +28,49 @@ pub struct Market {
     pub pair: Pair,
     /// Sent while `book` is locked, so a receiver created under that lock continues a snapshot.
     pub updates: broadcast::Sender<Arc<BookUpdate>>,
+    pub history: Arc<ShardHistory>,
     book: Mutex<Option<Book>>,
     /// The shard's feed index that `book` has reached.
     feed_index: watch::Sender<Option<u64>>,
 }
 
 pub struct MarketData {
-    sdk: Client,
+    reader: Arc<FeedReader>,
     runtime: Handle,
-    timeout: Duration,
+    histories: Mutex<HashMap<ShardId, Arc<ShardHistory>>>,
     markets: Mutex<HashMap<String, Arc<Market>>>,
 }
 
 impl MarketData {
-    pub fn start(sdk: &Client, runtime: Handle, timeout: Duration) -> Self {
-        let market_data = Self { sdk: sdk.clone(), runtime, timeout, markets: Mutex::default() };
+    pub fn start(
+        sdk: &Client,
+        sdk_config: ClientConfig,
+        runtime: Handle,
+        timeout: Duration,
+    ) -> Self {
+        let reader = Arc::new(FeedReader::new(sdk.clone(), sdk_config, timeout));
+        let (histories, markets) = Default::default();
+        let market_data = Self { reader, runtime, histories, markets };
         for pair in sdk.get_directory().iter_pairs().take(PRELOADED_PAIR_COUNT) {
             market_data.follow_pair(pair);
         }
         market_data
     }
 
+    fn follow_history(&self, pair: &Pair) -> Arc<ShardHistory> {
+        let _runtime_guard = self.runtime.enter();
+        let start_history = || ShardHistory::start(self.reader.clone(), pair.clone());
+        self.histories.lock().entry(pair.shard).or_insert_with(start_history).clone()
+    }
+
     fn follow_pair(&self, pair: &Pair) -> Arc<Market> {
         let create_market = || {
             let (book, feed_index) = Default::default();
             let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
-            let market = Arc::new(Market { pair: pair.clone(), updates, book, feed_index });
-            let (sdk, follower) = (self.sdk.clone(), market.clone());
+            let history = self.follow_history(pair);
+            let market =
+                Arc::new(Market { pair: pair.clone(), updates, history, book, feed_index });
+            let (sdk, follower) = (self.reader.sdk.clone(), market.clone());
             self.runtime.spawn(async move {
                 loop {
                     let Err(error) = follower.apply_updates(&sdk).await;
@@ -64,13 +83,16 @@ impl MarketData {
         self.markets.lock().entry(pair.name.clone()).or_insert_with(create_market).clone()
     }
 
-    /// Returns the market once its book is no older than the call.
+    /// Returns the market once its book and history are no older than the call.
     pub async fn get_market(&self, name: &str) -> ApiResult<Arc<Market>> {
-        let market = self.follow_pair(self.sdk.get_directory().find_pair(name)?);
-        let min_index = Some(self.sdk.get_depth(&market.pair, 0).await?.value.feed_index);
+        let market = self.follow_pair(self.reader.sdk.get_directory().find_pair(name)?);
+        let min_index = self.reader.sdk.get_depth(&market.pair, 0).await?.value.feed_index;
         let mut feed_index = market.feed_index.subscribe();
-        let catch_up = feed_index.wait_for(|&index| index >= min_index);
-        if tokio::time::timeout(self.timeout, catch_up).await.is_err() {
+        let catch_up = async {
+            market.history.wait_for_update(min_index).await;
+            feed_index.wait_for(|&index| index >= Some(min_index)).await.map(drop)
+        };
+        if tokio::time::timeout(self.reader.timeout, catch_up).await.is_err() {
             let message = format!("the gateway is still reading the book of {name}");
             return Err(ErrorCode::Unavailable.with_message(message));
         }

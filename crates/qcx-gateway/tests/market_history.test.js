@@ -1,0 +1,40 @@
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { test } from "node:test";
+import { BUYER, Venue, assertIncludes, waitUntil } from "./harness.js";
+
+async function readHistory(venue) {
+  const readMarket = (target) => venue.sendRequest(BUYER, "GET", `markets/BTC-USD/${target}`);
+  const stream = await venue.openStream(BUYER);
+  await stream.callMethod("subscribe", { channel: "trades", pair: "BTC-USD" });
+  const snapshot = await waitUntil(() => stream.listMessages("trades")[0]);
+  const { trades } = await readMarket("trades");
+  assert.deepEqual(snapshot.trades, trades);
+  return { trades, ...(await readMarket("candles?interval_seconds=3600")) };
+}
+
+test("trades and candles are the same after a restart and after a disk loss", async (context) => {
+  const venue = await Venue.start(context);
+  const executeTrade = async (price, quantity) => {
+    await venue.placeOrder(`ask-${price}`, "sell", price, quantity);
+    await venue.placeOrder(`bid-${price}`, "buy", price, quantity);
+  };
+  await executeTrade("100", "5");
+  await venue.gateway.sendSignal("SIGKILL");
+  await venue.startGateway();
+  await executeTrade("90", "1");
+  const history = await readHistory(venue);
+  assertIncludes(history, { trades: [{ price: "90" }, { price: "100" }] });
+  const hours = new Set(history.trades.map(({ time }) => new Date(time).getUTCHours()));
+  const candles =
+    hours.size === 1
+      ? [{ open: "100", high: "100", low: "90", close: "90", volume: "6" }]
+      : [{ volume: "5" }, { volume: "1" }];
+  assertIncludes(history, { candles, complete_since: null });
+
+  await venue.gateway.sendSignal("SIGKILL");
+  fs.rmSync(venue.getPath("gateway/data"), { recursive: true });
+  await venue.killNodes(0);
+  await venue.startGateway();
+  assert.deepEqual(await readHistory(venue), history);
+});
