@@ -29,6 +29,13 @@ pub enum ClientError {
     InvalidDecimal { field: &'static str, cause: AmountError },
     #[error("shard {shard} rejected the transfer: {reason}")]
     TransferRejected { shard: ShardId, reason: RejectReason },
+    #[error(
+        "the source shard debited transfer {number}, but the credit is not confirmed ({cause}); \
+         repeat the transfer with the same number to complete it"
+    )]
+    TransferIncomplete { number: OrderNumber, cause: Box<ClientError> },
+    #[error("the key lacks the withdraw scope in shard {0}, so it could not credit the transfer")]
+    MissingWithdrawScope(ShardId),
     #[error("the receipt is not that of a successful TransferOut of this account")]
     InvalidTransferReceipt,
     #[error("market update {0} is inconsistent with the local book")]
@@ -51,7 +58,9 @@ impl ClientError {
         use SubmissionFailure::{OutcomeInaccessible, Unknown};
         matches!(
             self,
-            Self::Stopped | Self::Submission { failure: Unknown { .. } | OutcomeInaccessible, .. }
+            Self::Stopped
+                | Self::TransferIncomplete { .. }
+                | Self::Submission { failure: Unknown { .. } | OutcomeInaccessible, .. }
         )
     }
 }

@@ -52,7 +52,7 @@ impl Future for PendingEvent {
 pub struct Account {
     pub(super) client: Client,
     id: AccountId,
-    key: Arc<SecretKey>,
+    pub(super) key: Arc<SecretKey>,
     options: SubmitOptions,
 }
 

@@ -1,7 +1,8 @@
 //! Moves escrow between shards: the receipt of the debit is the proof for the credit.
 
+use crate::SubmissionFailure::OutcomeInaccessible;
 use crate::{Account, ClientError, Execution};
-use qcx_protocol::event::{Action, Event};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::transfer::TransferProof;
@@ -23,12 +24,21 @@ impl Account {
     /// Debits the source, credits the destination, and returns both executions.
     ///
     /// After any failure or crash, call it again with the same `transfer`: each half takes effect
-    /// exactly once. The account must be registered in both shards.
+    /// exactly once. Every failure after the debit is `ClientError::TransferIncomplete`.
     pub async fn transfer_escrow(
         &self,
         transfer: Transfer,
     ) -> Result<(Execution, Execution), ClientError> {
         let Transfer { number, source, destination, asset, amount } = transfer;
+        if let Err(error) = self.check_destination(&transfer).await {
+            // An earlier call may have debited. A key without the read scope cannot check either.
+            match self.get_outcome(source, Authorizer::AccountManagement, number).await {
+                Ok(None) => return Err(error),
+                Ok(Some(_)) | Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
+                }
+                Err(error) => return Err(error),
+            }
+        }
         let event = Event { number, action: Action::TransferOut { destination, asset, amount } };
         let debit = self.without_chaining().submit_event(source, event.clone()).await?;
         if *debit.event() != event {
@@ -37,8 +47,28 @@ impl Account {
         if let Outcome::Rejected(reason) = *debit.outcome() {
             return Err(ClientError::TransferRejected { shard: source, reason });
         }
-        let credit = self.credit_transfer(&debit.to_receipt()).await?;
-        Ok((debit, credit))
+        let credit = self.credit_transfer(&debit.to_receipt()).await;
+        let to_error = |cause| ClientError::TransferIncomplete { number, cause: Box::new(cause) };
+        Ok((debit, credit.map_err(to_error)?))
+    }
+
+    /// Fails if this key could not credit `transfer`: the destination must have the account, the
+    /// key with the withdraw scope, and the asset.
+    pub async fn check_destination(&self, transfer: &Transfer) -> Result<(), ClientError> {
+        let (key, shard) = (self.key.public_key(), transfer.destination);
+        let settings = self.get_settings(shard).await?.value;
+        let mut api_keys = settings.api_keys.iter();
+        if settings.owner_key != key && !api_keys.any(|api| api.key == key && api.scopes.withdraw) {
+            return Err(ClientError::MissingWithdrawScope(shard));
+        }
+        // Every shard lists the genesis assets.
+        if transfer.asset.0 as usize >= self.client.genesis().assets.len() {
+            let assets = self.client.get_markets(transfer.source).await?.value.assets;
+            if let Some(listed) = assets.iter().find(|listed| listed.asset == transfer.asset) {
+                self.client.find_asset(shard, &listed.name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Credits the `TransferOut` that `receipt` certifies. If it was credited before, this still

@@ -1,7 +1,9 @@
 //! The state that all parts of the core share.
 
+use super::approval_lifetime::Authorities;
 use super::certificate::Verifier;
 use super::config::ClientConfig;
+use super::pipeline::ApprovedEvents;
 use super::sessions::Sessions;
 use super::types::*;
 use qcx_protocol::{Epoch, GroupId, Height, Timestamp};
@@ -11,6 +13,7 @@ pub(super) struct Context {
     pub config: ClientConfig,
     /// Local time of the current call into the core.
     pub now: Timestamp,
+    pub authorities: Authorities,
     pub sessions: Sessions,
     pub verifier: Verifier,
     /// The highest verified height, indexed by group.
@@ -28,6 +31,22 @@ impl Context {
     ) {
         self.pending_submission_count -= 1;
         self.events.push_back(ClientEvent::Completed(id, result));
+    }
+
+    /// Returns `denial`, or `Unknown` if `approved` can still execute after consensus time `time`.
+    pub fn confirm_denial(
+        &self,
+        denial: SubmissionFailure,
+        approved: Option<&ApprovedEvents>,
+        space: NumberSpace,
+        time: Timestamp,
+    ) -> SubmissionFailure {
+        match approved {
+            Some(approved) if self.authorities.can_execute_after(approved, space, time) => {
+                SubmissionFailure::Unknown { last_refusal: None }
+            }
+            _ => denial,
+        }
     }
 
     pub fn report_fault(&mut self, node: NodeIndex, fault: NodeFault) {

@@ -1,5 +1,6 @@
 //! The deterministic client state machine. It has no socket, thread or clock.
 
+mod approval_lifetime;
 mod assembler;
 mod calls;
 mod certificate;
@@ -87,6 +88,7 @@ impl ClientCore {
         let context = Context {
             config,
             now: Timestamp::ZERO,
+            authorities: approval_lifetime::Authorities::new(genesis, cluster_id),
             sessions: Sessions::new(genesis, cluster_id, topology)?,
             verifier,
             heights: vec![0; genesis.list_groups().len()],

@@ -3,7 +3,7 @@
 use super::ClientCore;
 use super::certificate::CertifiedUpdate;
 use super::lookups::{LookupTarget, MissReports};
-use super::pipeline::{SentSubmission, Submission};
+use super::pipeline::{ApprovedEvents, SentSubmission, Submission};
 use super::reads::{ReadPurpose, ReadResult};
 use super::types::*;
 use qcx_protocol::event::{Authorizer, Event};
@@ -34,6 +34,7 @@ pub(super) struct DetachedSubmission {
     key: KeyId,
     /// `None` for `DetachCause::LookupOnly`.
     event: Option<Event>,
+    approved: Option<Arc<ApprovedEvents>>,
     last_refusal: Option<RefusalCause>,
     was_retried: bool,
     cause: DetachCause,
@@ -43,12 +44,12 @@ pub(super) struct DetachedSubmission {
 impl DetachedSubmission {
     fn new(sent: SentSubmission, cause: DetachCause, timeout_at: Timestamp) -> Self {
         let SentSubmission {
-            submission: Submission { id, key, event, .. },
+            submission: Submission { id, key, event, approved, .. },
             last_refusal,
             was_retried,
             ..
         } = sent;
-        Self { id, key, event: Some(event), last_refusal, was_retried, cause, timeout_at }
+        Self { id, key, event: Some(event), approved, last_refusal, was_retried, cause, timeout_at }
     }
 }
 
@@ -117,6 +118,7 @@ impl ClientCore {
             id,
             key,
             event: None,
+            approved: None,
             last_refusal: None,
             was_retried: false,
             cause: DetachCause::LookupOnly,
@@ -155,7 +157,8 @@ impl ClientCore {
             }
             SkipCause::Unauthorized => {
                 match self.submissions.take_unauthorized(&self.context, id, *request) {
-                    Some(sent) if sent.was_retried => {
+                    // One expired approval voids a request, although the others may suffice.
+                    Some(sent) if sent.was_retried || self.has_valid_approvals(id, &sent) => {
                         self.start_expiry_check(id, sent, DetachCause::Unauthorized);
                     }
                     Some(sent) => {
@@ -166,6 +169,12 @@ impl ClientCore {
                 }
             }
         }
+    }
+
+    fn has_valid_approvals(&self, id: EventId, sent: &SentSubmission) -> bool {
+        sent.submission.approved.as_ref().is_some_and(|approved| {
+            self.context.authorities.can_execute_after(approved, id.space, Timestamp::ZERO)
+        })
     }
 
     fn on_number_used(&mut self, id: EventId, cause: DetachCause) {
@@ -248,10 +257,14 @@ impl ClientCore {
         };
         let last_refusal = detached.last_refusal;
         let failure = match answer.result {
-            Ok(QueryResult::OrderStatus(OrderStatus::Unused)) => match detached.cause {
-                DetachCause::Unauthorized => SubmissionFailure::Unauthorized,
-                _ => SubmissionFailure::Expired { answer, last_refusal },
-            },
+            Ok(QueryResult::OrderStatus(OrderStatus::Unused)) => {
+                let time = answer.time;
+                let denial = match detached.cause {
+                    DetachCause::Unauthorized => SubmissionFailure::Unauthorized,
+                    _ => SubmissionFailure::Expired { answer, last_refusal },
+                };
+                self.context.confirm_denial(denial, detached.approved.as_deref(), id.space, time)
+            }
             Ok(_) => return self.start_outcome_lookup(id, detached.key),
             Err(_) => SubmissionFailure::OutcomeInaccessible,
         };

@@ -202,7 +202,11 @@ impl Submissions {
             let needs_budget = self.update_pipeline(space, |pipeline, digests| {
                 let (unsent, sent) = pipeline.take_overdue(context.now, digests);
                 for submission in unsent {
-                    context.complete_submission(submission.id, Err(SubmissionFailure::NotSent));
+                    // The approvers hold copies of approvals that this client never sent.
+                    let (denial, approved) = (SubmissionFailure::NotSent, submission.approved);
+                    let failure =
+                        context.confirm_denial(denial, approved.as_deref(), space, Timestamp::ZERO);
+                    context.complete_submission(submission.id, Err(failure));
                 }
                 overdue.extend(sent.into_iter().map(|sent| (space, sent)));
                 pipeline.retry_requests(context, space, digests)

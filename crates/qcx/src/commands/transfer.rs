@@ -6,7 +6,7 @@ use crate::report::print_notice;
 use crate::session::Session;
 use crate::submission::{SenderArguments, describe_receipt};
 use anyhow::{Result, bail, ensure};
-use qcx_client::{Account, ClientError, Wait};
+use qcx_client::{Account, ClientError, Transfer, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::receipt::Receipt;
@@ -49,7 +49,9 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         session.resolve_asset(destination, &asset_name)? == asset,
         "shards {source} and {destination} list {asset_name} under different asset IDs"
     );
-    check_destination(session, &sender, destination)?;
+    if session.context.is_local_cluster() && sender.account.key_path.is_none() {
+        register_local_account(session, destination, sender.account.account)?;
+    }
 
     let debit = sender.create_submission(
         session,
@@ -57,6 +59,8 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         Action::TransferOut { destination, asset, amount },
     )?;
     let id = debit.event.number;
+    let transfer = Transfer { number: id, source, destination, asset, amount };
+    session.read_shard(destination, || debit.account.check_destination(&transfer))?;
     print_notice(format_args!("If this command is interrupted, repeat it with --id {id}"));
     let (report, receipt) = debit.execute(session, sender.event.receipt_path.as_deref())?;
     if report.failure.is_some() {
@@ -78,24 +82,6 @@ fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {
         Ok(shard) => session.check_shard(shard),
         Err(_) => Ok(session.resolve_market(text)?.shard),
     }
-}
-
-/// Fails before the debit if the key could not complete the credit.
-fn check_destination(session: &Session, sender: &SenderArguments, shard: ShardId) -> Result<()> {
-    let account = &sender.account;
-    if session.context.is_local_cluster() && account.key_path.is_none() {
-        register_local_account(session, shard, account.account)?;
-    }
-    let key = account.load_key(session)?.public_key();
-    let account = account.open_account(session)?;
-    let settings = session.read_shard(shard, || account.get_settings(shard))?.value;
-    let has_scope =
-        settings.api_keys.iter().any(|api_key| api_key.key == key && api_key.scopes.withdraw);
-    ensure!(
-        settings.owner_key == key || has_scope,
-        "key {key} lacks the withdraw scope in shard {shard}"
-    );
-    Ok(())
 }
 
 /// The credit's own ID stays out of errors: repeating the command with it would debit again.

@@ -132,3 +132,50 @@ fn pair_listed_while_running_trades_with_fees_until_halted() {
         Outcome::Rejected(RejectReason::MarketHalted)
     );
 }
+
+#[test]
+fn deposit_is_denied_only_after_its_approvals_have_expired() {
+    let mut fixture = Fixture::start();
+    fixture.cluster.nodes[0].kill().unwrap();
+    let keys = fixture.cluster.load_authority_keys(qcx_cluster::AuthorityRole::Custodian).unwrap();
+    let (shard, custodian) =
+        (ShardId(0), fixture.client.open_account(AccountId(2), keys[0].clone()));
+    let unreachable = (custodian.with_timeout(Duration::from_secs(1)))
+        .with_recipients(OperatorSet::from_iter([OperatorId::ALL[0]]));
+    let submit_deposit = |account: &Account, number, expires_at| {
+        let action = Action::Deposit { asset: USD, amount: Amount::ONE };
+        let events = vec![Event { number: OrderNumber(number), action }];
+        let sign = |key| custodian.sign_approval(shard, &events, expires_at, key);
+        let approvals = keys.iter().map(sign).collect();
+        account.submit_approved(shard, events.clone(), approvals).remove(0).wait()
+    };
+    let error = submit_deposit(&unreachable, 10, Timestamp::MAX).unwrap_err();
+    assert!(error.is_outcome_unknown(), "{error}");
+    assert_eq!(
+        *submit_deposit(&custodian, 10, Timestamp::MAX).unwrap().outcome(),
+        Outcome::Applied
+    );
+    let error = submit_deposit(&custodian, 11, Timestamp(1)).unwrap_err();
+    assert!(!error.is_outcome_unknown(), "{error}");
+}
+
+#[test]
+fn transfer_to_an_unregistered_shard_is_never_denied_after_its_debit() {
+    let fixture = Fixture::start();
+    let (source, destination, amount) = (ShardId(0), ShardId(1), Amount::from_integer(100));
+    let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
+    let account = &fixture.taker;
+    let error = account.transfer_escrow(transfer).wait().unwrap_err();
+    assert!(!error.is_outcome_unknown(), "{error}");
+    assert_eq!(get_available_usd(account, source), Amount::from_integer(INITIAL_BALANCE));
+
+    let action = Action::TransferOut { destination, asset: USD, amount };
+    account.submit_event(source, Event { number: transfer.number, action }).wait().unwrap();
+    let error = account.transfer_escrow(transfer).wait().unwrap_err();
+    assert!(error.is_outcome_unknown(), "{error}");
+
+    let owner_key = derive_test_key("account", 2).public_key();
+    fixture.execute_approved(account.id(), destination, vec![Action::Register { owner_key }]);
+    account.transfer_escrow(transfer).wait().unwrap();
+    assert_eq!(get_available_usd(account, destination), amount);
+}
