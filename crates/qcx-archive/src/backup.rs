@@ -1,6 +1,6 @@
 //! Incremental backups of a running replica.
 //!
-//! A backup omits the write-ahead log. An old log would let a replica contradict its later votes,
+//! A restored directory has no write-ahead log. An old log would let a replica contradict its later votes,
 //! whereas a replica without a log rejoins as one that may have forgotten them.
 
 use crate::ObjectDirectory;
@@ -8,7 +8,7 @@ use crate::object_directory::PART_SIZE;
 use qcx_storage::checkpoint::RETAINED_CHECKPOINT_COUNT;
 use qcx_storage::disk::{Disk, PageBuffer};
 use qcx_storage::names::FileName;
-use qcx_storage::wal::LOG_FILE_NAME;
+use qcx_storage::wal::{LOG_FILE_NAME, SAVED_LOG_FILE_NAME};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io;
@@ -62,6 +62,21 @@ pub fn create_backup(disk: &dyn Disk, backup: &ObjectDirectory) -> io::Result<Co
     Ok(summary)
 }
 
+/// Like `create_backup`, but also saves the write-ahead log, which holds the blocks that history
+/// does not have yet. The node must be stopped.
+pub fn create_offline_backup(disk: &dyn Disk, backup: &ObjectDirectory) -> io::Result<CopySummary> {
+    let mut summary = create_backup(disk, backup)?;
+    let reader = match disk.open_reader(LOG_FILE_NAME) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(summary),
+        result => result?,
+    };
+    if let size @ 1.. = reader.get_size()? {
+        backup.upload_file(SAVED_LOG_FILE_NAME, &*reader, size, |_| Ok(()))?;
+        summary.count_file(size);
+    }
+    Ok(summary)
+}
+
 /// Only other files of the backup supersede `file`, so a backup of a wiped disk deletes nothing.
 fn is_superseded(file: &FileName, files: &[FileName], sizes: &BTreeMap<String, u64>) -> bool {
     let successors = files.iter().filter(|&other| match (file, other) {
@@ -84,14 +99,31 @@ fn is_superseded(file: &FileName, files: &[FileName], sizes: &BTreeMap<String, u
 }
 
 /// Copies the files of `backup` that `disk` lacks, so it also resumes an interrupted restore.
-pub fn restore_backup(backup: &ObjectDirectory, disk: &dyn Disk) -> io::Result<CopySummary> {
+/// With `end_height`, it copies only the whole history segments below that height.
+pub fn restore_backup(
+    backup: &ObjectDirectory,
+    disk: &dyn Disk,
+    end_height: Option<u64>,
+) -> io::Result<CopySummary> {
     let local_names = disk.list_files()?;
     if local_names.iter().any(|name| name == LOG_FILE_NAME) {
         let message = format!("the directory has a {LOG_FILE_NAME}; restore into an empty one");
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
     }
     let mut sizes = backup.list_files()?;
-    sizes.retain(|name, _| FileName::parse(name).is_some());
+    let end_height = end_height.map(|limit| {
+        let segment_ends = sizes.keys().filter_map(|name| match FileName::parse(name)? {
+            FileName::SealedSegment { heights } if heights.end <= limit => Some(heights.end),
+            _ => None,
+        });
+        segment_ends.max().unwrap_or(0)
+    });
+    sizes.retain(|name, _| match (FileName::parse(name), end_height) {
+        (None, _) => name == SAVED_LOG_FILE_NAME && end_height.is_none(),
+        (Some(FileName::CommitteeChain { .. }), _) | (_, None) => true,
+        (Some(FileName::Checkpoint { height, .. }), Some(end)) => height < end,
+        (Some(file), Some(end)) => file.get_heights().is_some_and(|heights| heights.end <= end),
+    });
     let mut summary = CopySummary::default();
     for (name, &size) in sizes.iter().filter(|(name, _)| local_names.binary_search(name).is_err()) {
         disk.remove_file(TEMPORARY_NAME)?;

@@ -11,5 +11,5 @@ mod object_directory;
 mod read_cache;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
-pub use backup::{CopySummary, create_backup, restore_backup};
+pub use backup::{CopySummary, create_backup, create_offline_backup, restore_backup};
 pub use object_directory::{ObjectDirectory, StorageLocation};

@@ -5,14 +5,15 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
-use qcx_storage::disk::FileReader;
+use qcx_storage::disk::{FileReader, PRIVATE_FILE_MODE, make_private_directory};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use std::{fmt, io};
+use std::{fmt, fs, io};
 use tokio::runtime::{Builder, Runtime};
 
 /// S3 allows 10,000 parts of at least 5 MiB.
@@ -81,6 +82,8 @@ impl From<StorageLocation> for String {
 pub struct ObjectDirectory {
     store: Arc<dyn ObjectStore>,
     prefix: Path,
+    /// The directory that holds the objects, if they are on the local file system.
+    local_directory: Option<PathBuf>,
 }
 
 fn open_bucket(bucket: &str) -> io::Result<impl ObjectStore> {
@@ -108,7 +111,11 @@ impl ObjectDirectory {
             }
             StorageLocation::S3 { bucket, prefix } => (Arc::new(open_bucket(bucket)?), prefix),
         };
-        Ok(Self { store, prefix: Path::from(format!("{prefix}/{subdirectory}")) })
+        let local_directory = match location {
+            StorageLocation::Directory(path) => Some(path.join(subdirectory)),
+            StorageLocation::S3 { .. } => None,
+        };
+        Ok(Self { store, prefix: Path::from(format!("{prefix}/{subdirectory}")), local_directory })
     }
 
     fn get_path(&self, name: &str) -> Path {
@@ -158,6 +165,8 @@ impl ObjectDirectory {
         mut before_part: impl FnMut(u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut upload = RUNTIME.block_on(self.store.put_multipart(&self.get_path(name)))?;
+        // The upload has created the directory, and has written nothing yet.
+        self.local_directory.as_deref().map_or(Ok(()), make_private_directory)?;
         let result = (0..size).step_by(PART_SIZE as usize).try_for_each(|offset| {
             let part_size = PART_SIZE.min(size - offset);
             before_part(part_size)?;
@@ -171,7 +180,10 @@ impl ObjectDirectory {
         {
             tracing::warn!(name, %error, "cannot remove an incomplete upload");
         }
-        result.map(drop)
+        result?;
+        self.local_directory.as_ref().map_or(Ok(()), |directory| {
+            fs::set_permissions(directory.join(name), fs::Permissions::from_mode(PRIVATE_FILE_MODE))
+        })
     }
 
     pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {

@@ -131,13 +131,16 @@ fn a_backup_is_incremental_and_restores_without_a_log() {
     }
     assert_eq!(create_backup(&*source, &backup).unwrap(), CopySummary::default());
     create_backup(&MemoryDisk::new(), &backup).unwrap();
-    assert_eq!(restore_backup(&backup, &*source).unwrap_err().kind(), ErrorKind::AlreadyExists);
+    assert_eq!(
+        restore_backup(&backup, &*source, None).unwrap_err().kind(),
+        ErrorKind::AlreadyExists
+    );
 
     let restored = Arc::new(MemoryDisk::new());
     restored.fail_syncs_after(6);
-    restore_backup(&backup, &*restored).unwrap_err();
+    restore_backup(&backup, &*restored, None).unwrap_err();
     restored.lose_power(1);
-    restore_backup(&backup, &*restored).unwrap();
+    restore_backup(&backup, &*restored, None).unwrap();
     let mut expected_names = source.list_files().unwrap();
     assert_eq!(expected_names.pop().unwrap(), qcx_storage::wal::LOG_FILE_NAME);
     assert_eq!(expected_names.remove(0), "0.checkpoint-spare");

@@ -134,6 +134,7 @@ fn open_replica(
 ) -> Result<Replica, NodeError> {
     let failure_count = metrics.register_archive(group);
     let directory = config.get_group_directory(group);
+    qcx_storage::disk::make_private_directory(&directory)?;
     let mut disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
     let lost_peer = take_lost_peer(&directory, &*disk)?;
     if let Some(archive) = &config.archive {

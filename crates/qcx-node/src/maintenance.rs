@@ -6,7 +6,7 @@ use crate::data_directory::{
 use crate::identity::NodeIdentity;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, CopySummary, StorageLocation};
-use qcx_protocol::{Genesis, GroupId, OperatorId};
+use qcx_protocol::{Genesis, GroupId, Height, OperatorId};
 use qcx_storage::{DirectoryDisk, Disk};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -53,21 +53,32 @@ pub fn create_backup(
     if let StorageLocation::Directory(path) = location {
         std::fs::create_dir_all(path)?;
     }
+    // The lock is free only if the node is stopped, and then keeps it stopped.
+    let lock = DirectoryDisk::open(&config.data_directory).ok();
+    let copy_files = if lock.is_some() {
+        qcx_archive::create_offline_backup
+    } else {
+        qcx_archive::create_backup
+    };
     let copy_group = |&group: &GroupId| {
         let disk = DirectoryDisk::open_unlocked(config.get_group_directory(group))?;
-        Ok((group, qcx_archive::create_backup(&disk, &open_objects(location, &identity, group)?)?))
+        Ok((group, copy_files(&disk, &open_objects(location, &identity, group)?)?))
     };
     identity.groups.iter().map(copy_group).collect()
 }
 
-/// Fills an empty data directory from `location`. The node must be stopped.
+/// Fills the empty directories of `groups`, or of all groups if it is empty, from `location`. The
+/// node must be stopped.
 pub fn restore_backup(
     config: &NodeConfig,
     location: &StorageLocation,
+    groups: &[GroupId],
+    end_height: Option<Height>,
 ) -> Result<Vec<(GroupId, CopySummary)>, NodeError> {
     let identity = NodeIdentity::load(config)?;
+    check_groups_are_hosted(&identity, groups)?;
     let mut backups = Vec::new();
-    for &group in &identity.groups {
+    for &group in if groups.is_empty() { &identity.groups } else { groups } {
         let backup = open_objects(location, &identity, group)?;
         if !backup.list_files()?.is_empty() {
             backups.push((group, backup));
@@ -79,7 +90,7 @@ pub fn restore_backup(
     let _lock = lock_data_directory(config, &identity)?;
     let copy_group = |(group, backup)| {
         let disk = DirectoryDisk::open(config.get_group_directory(group))?;
-        Ok((group, qcx_archive::restore_backup(&backup, &disk)?))
+        Ok((group, qcx_archive::restore_backup(&backup, &disk, end_height)?))
     };
     backups.into_iter().map(copy_group).collect()
 }
@@ -94,13 +105,35 @@ pub fn authorize_recovery(
     if lost_peer == identity.operator {
         return Err(NodeError::OwnSeat(lost_peer));
     }
-    if let Some(&group) = groups.iter().find(|group| !identity.groups.contains(group)) {
-        return Err(NodeError::GroupNotHosted(group));
-    }
+    check_groups_are_hosted(&identity, groups)?;
     let _lock = lock_data_directory(config, &identity)?;
     for &group in groups {
         let path = config.get_group_directory(group).join(RECOVERY_FILE);
         qcx_config::save_toml(&path, &RecoveryAuthorization { lost_peer })?;
     }
     Ok(())
+}
+
+fn check_groups_are_hosted(identity: &NodeIdentity, groups: &[GroupId]) -> Result<(), NodeError> {
+    let foreign_group = groups.iter().find(|group| !identity.groups.contains(group));
+    foreign_group.map_or(Ok(()), |&group| Err(NodeError::GroupNotHosted(group)))
+}
+
+/// The local disks of a node that cannot start while this value exists.
+pub struct StoppedNode {
+    pub operator: OperatorId,
+    pub disks: GroupDisks,
+    _lock: DirectoryDisk,
+}
+
+impl StoppedNode {
+    pub fn open(config: &NodeConfig) -> Result<Self, NodeError> {
+        let identity = NodeIdentity::load(config)?;
+        let lock = lock_data_directory(config, &identity)?;
+        let mut disks = GroupDisks::new();
+        for group in identity.groups {
+            disks.insert(group, Arc::new(DirectoryDisk::open(config.get_group_directory(group))?));
+        }
+        Ok(Self { operator: identity.operator, disks, _lock: lock })
+    }
 }

@@ -15,6 +15,7 @@ pub mod audit;
 pub mod checkpoints;
 mod committees;
 pub mod context;
+pub mod disaster_recovery;
 pub mod execution;
 pub mod frontend;
 pub mod history;

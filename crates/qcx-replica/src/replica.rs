@@ -76,12 +76,7 @@ impl Replica {
             }
             result => result?,
         };
-        let records =
-            encoded_records.into_iter().map(|(sequence, bytes)| match codec::decode(&bytes) {
-                Ok(record) => Ok((sequence, record)),
-                Err(source) => Err(ReplicaError::UnreadableRecord { sequence, source }),
-            });
-        let records = records.collect::<Result<_, _>>()?;
+        let records = decode_log_records(encoded_records)?;
 
         let changes = read_stored_changes(&*disk)?;
         context.committees.apply_changes(&changes)?;
@@ -125,4 +120,14 @@ impl Replica {
             checkpoints: Box::new(checkpoints),
         })
     }
+}
+
+pub(crate) fn decode_log_records(
+    records: Vec<(u64, bytes::Bytes)>,
+) -> Result<Vec<(u64, LogRecord)>, ReplicaError> {
+    let records = records.into_iter().map(|(sequence, bytes)| match codec::decode(&bytes) {
+        Ok(record) => Ok((sequence, record)),
+        Err(source) => Err(ReplicaError::UnreadableRecord { sequence, source }),
+    });
+    records.collect()
 }

@@ -5,8 +5,12 @@ use super::{Disk, FileReader, FileWriter};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+
+/// History holds every account's orders and balances, so only the owner has access.
+pub const PRIVATE_FILE_MODE: u32 = 0o600;
+const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
 
 /// Writes bypass the page cache where the file system allows it, so that no file accumulates dirty
 /// pages whose flush would delay the write-ahead log.
@@ -45,10 +49,18 @@ impl DirectoryDisk {
     }
 }
 
+/// Creates the directory if it is missing, and denies other users access to it.
+pub fn make_private_directory(path: &Path) -> io::Result<()> {
+    create_directory(&std::path::absolute(path)?).map_err(add_context("create", path))?;
+    let permissions = fs::Permissions::from_mode(PRIVATE_DIRECTORY_MODE);
+    fs::set_permissions(path, permissions).map_err(add_context("chmod", path))
+}
+
 /// Like `fs::create_dir_all`, but makes each new directory entry durable.
 fn create_directory(path: &Path) -> io::Result<()> {
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.is_dir()).count();
-    fs::create_dir_all(path)?;
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    fs::DirBuilder::new().recursive(true).mode(PRIVATE_DIRECTORY_MODE).create(path)?;
     let mut parents = path.ancestors().skip(1).take(missing_count);
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
@@ -80,7 +92,12 @@ impl Disk for DirectoryDisk {
 
     fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
         let path = self.path.join(name);
-        let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path);
+        let file = OpenOptions::new()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(PRIVATE_FILE_MODE)
+            .open(&path);
         let file = file.map_err(add_context("open", &path))?;
         #[cfg(target_os = "linux")]
         if let Err(error) = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {

@@ -5,7 +5,7 @@ mod memory;
 mod page_buffer;
 mod reclaimer;
 
-pub use directory::DirectoryDisk;
+pub use directory::{DirectoryDisk, PRIVATE_FILE_MODE, make_private_directory};
 pub use memory::MemoryDisk;
 pub use page_buffer::PageBuffer;
 

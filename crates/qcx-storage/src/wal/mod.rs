@@ -16,6 +16,9 @@ use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 pub const LOG_FILE_NAME: &str = "write-ahead.log";
+/// A stopped node's log in a backup. Only a disaster recovery reads it: as the live log, it would
+/// let a replica contradict its later votes.
+pub const SAVED_LOG_FILE_NAME: &str = "write-ahead.saved";
 /// The file doubles, but by at most this many slots, which bounds the delay of one group.
 const MAX_GROWTH_SLOT_COUNT: Slot = 512;
 const MAX_PAGES_PER_WRITE: usize = 1024;
@@ -85,6 +88,14 @@ impl WriteAheadLog {
         // The previous process may have exited between its last write and the fsync.
         log.file.sync_data()?;
         Ok((log, recovery.records))
+    }
+
+    /// Like `open`, for the file `name`, but changes nothing.
+    pub fn read_records(disk: &dyn Disk, name: &str) -> Result<Vec<(u64, Bytes)>, LogError> {
+        match disk.read_file(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            contents => Ok(recovery::recover_log(&contents?)?.records),
+        }
     }
 
     /// Deletes all records and returns an empty log.

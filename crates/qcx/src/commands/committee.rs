@@ -9,7 +9,7 @@ use qcx_node::NodeStatus;
 use qcx_protocol::committee::{
     CertificateError, CertifiedCommitteeChange, CommitteeChange, OperatorSignature,
 };
-use qcx_protocol::{Committee, CommitteeChain, Digest, OperatorId, QUORUM};
+use qcx_protocol::{Committee, CommitteeChain, Digest, OperatorId, QUORUM, Signature};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -189,7 +189,19 @@ fn sign_proposal(chain: &CommitteeChain, path: &Path, key_path: &Path) -> Result
                 committee.epoch
             )
         })?;
-    let (file, change) = (PendingFile::create(path)?, &proposal.change);
+    let file = PendingFile::create(path)?;
+    let signature = sign_change(key_path, &committee.cluster_id, &proposal.change)?;
+    proposal.add_signatures([OperatorSignature { operator, signature }]);
+    file.write_json(&proposal)?;
+    proposal.describe(chain)
+}
+
+/// Records `change` beside the key file first, so that the key signs no other one for its epoch.
+pub fn sign_change(
+    key_path: &Path,
+    cluster_id: &Digest,
+    change: &CommitteeChange,
+) -> Result<Signature> {
     let record_path = key_path.with_extension(format!("epoch-{}.toml", change.epoch));
     ensure!(
         !record_path.try_exists()?
@@ -199,10 +211,7 @@ fn sign_proposal(chain: &CommitteeChain, path: &Path, key_path: &Path) -> Result
         record_path.display()
     );
     qcx_config::save_toml(&record_path, change)?;
-    let signature = key.sign(&committee.cluster_id, change);
-    proposal.add_signatures([OperatorSignature { operator, signature }]);
-    file.write_json(&proposal)?;
-    proposal.describe(chain)
+    Ok(KeyFile::load(key_path)?.to_secret_key().sign(cluster_id, change))
 }
 
 fn submit_change(

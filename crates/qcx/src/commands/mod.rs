@@ -15,6 +15,7 @@ mod credit_transfer;
 mod dead_man_switch;
 mod demo;
 mod deposit;
+mod disaster_recovery;
 mod evidence;
 mod gateway;
 mod genesis;
@@ -102,5 +103,6 @@ define_commands! {
     Backup => backup,
     Restore => restore,
     Recover => recover,
+    DisasterRecovery => disaster_recovery,
     Committee => committee,
 }

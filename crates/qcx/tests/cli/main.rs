@@ -3,6 +3,7 @@
 mod administration;
 mod committee;
 mod compatibility;
+mod disaster_recovery;
 mod evidence;
 mod funds;
 mod harness;

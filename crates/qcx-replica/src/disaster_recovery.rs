@@ -1,0 +1,217 @@
+//! Restarts a group's chain when too few replicas have their disks to form a quorum.
+//!
+//! The operators rotate their keys and, offline, vote for an empty *anchor* block on the highest
+//! certified block that any of them still holds. Epochs never decrease with the view, so a replica
+//! that holds the anchor's QC refuses every certificate of the lost part of the chain.
+
+use crate::ReplicaError;
+use crate::execution::CertifiedBatch;
+use crate::history::decode_batch;
+use crate::log_writer::{LogRecord, VotingState};
+use crate::replica::decode_log_records;
+use qcx_consensus::{
+    Block, Certificates, QuorumCertificate, SafetyState, View, VoteStatement, select_leader,
+};
+use qcx_protocol::event::Action;
+use qcx_protocol::header::SignedHeader;
+use qcx_protocol::outcome::{Leaf, Outcome, Record};
+use qcx_protocol::{CommitteeChain, Epoch, GroupId, Height, SignedRequest, Timestamp, codec};
+use qcx_storage::names::FileName;
+use qcx_storage::wal::{LOG_FILE_NAME, SAVED_LOG_FILE_NAME};
+use qcx_storage::{Disk, HistoryStore, WriteAheadLog};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How far the consensus times of two groups may differ.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
+/// The highest certified block that a disk holds together with its requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChainTip {
+    pub height: Height,
+    pub certificate: QuorumCertificate,
+    /// The last header in history. The blocks above it are in the write-ahead log.
+    pub last_header: Option<SignedHeader>,
+    /// Whether the disk is that of a stopped node, and so holds every block that the node voted for.
+    pub has_log: bool,
+}
+
+/// A credited transfer whose debit is above the tip of its source group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnbackedCredit {
+    pub height: Height,
+    pub source: GroupId,
+    pub source_height: Height,
+}
+
+impl ChainTip {
+    pub fn read(group: GroupId, disk: &Arc<dyn Disk>) -> Result<Self, ReplicaError> {
+        let mut store = HistoryStore::open_read_only(disk.clone())?;
+        let checkpoint_height = FileName::list_checkpoint_heights(&**disk)?.pop().unwrap_or(0);
+        let height = store.get_last_height().max(checkpoint_height);
+        let batch = (height > 0).then(|| read_batch(&mut store, height)).transpose()?;
+        let certificate = (batch.as_ref())
+            .map_or(QuorumCertificate::genesis(group), |batch| batch.block.certificate.clone());
+        let records = read_log_records(&**disk)?;
+        let has_log = records.last().is_some_and(|record| {
+            record.voting.is_some()
+                && rank_certificate(&record.certificates.high_qc) >= rank_certificate(&certificate)
+        });
+        let last_header = batch.map(|batch| batch.certificate);
+        let mut tip = Self { height, certificate, last_header, has_log };
+        tip.extend_from_log(&records);
+        Ok(tip)
+    }
+
+    /// Only a block that the replica voted for can be the tip, because a vote follows its requests.
+    fn extend_from_log(&mut self, records: &[LogRecord]) {
+        let certificates: BTreeMap<_, _> =
+            records.iter().flat_map(list_certificates).map(|qc| (qc.block(), qc)).collect();
+        let mut heights = BTreeMap::from([(self.certificate.block(), self.height)]);
+        for record in records {
+            for block in &record.blocks {
+                let Some(height) = heights.get(&block.parent).map(|height| height + 1) else {
+                    continue;
+                };
+                let id = block.compute_id();
+                heights.insert(id, height);
+                if record.voting.is_some_and(|state| state.safety.last_voted_view() == id.view)
+                    && let Some(&certificate) = certificates.get(&id)
+                    && rank_certificate(certificate) > self.get_rank()
+                {
+                    (self.height, self.certificate) = (height, certificate.clone());
+                }
+            }
+        }
+    }
+
+    /// The tip with the highest rank extends every committed block of the other tips.
+    pub fn get_rank(&self) -> (Epoch, View) {
+        rank_certificate(&self.certificate)
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.last_header.as_ref().map_or(Timestamp::ZERO, |signed| signed.header.time)
+    }
+
+    /// The anchor skips a view, so its QC commits nothing. Replicas trust the former epoch's
+    /// certificates, which they need in order to reach the tip, only until a later epoch commits.
+    fn create_anchor(&self) -> Block {
+        let (parent, view) = (self.certificate.block(), self.certificate.view() + 2);
+        let author = select_leader(view, &self.certificate.statement);
+        Block { view, author, parent, extensions: Default::default() }
+    }
+
+    /// What each operator signs with its key of `epoch` in order to continue from this tip.
+    pub fn create_anchor_statement(&self, epoch: Epoch) -> VoteStatement {
+        let (block, parent) = (self.create_anchor().compute_id(), self.certificate.block());
+        VoteStatement { epoch, block, parent, ..self.certificate.statement }
+    }
+
+    /// Writes the log of a replica that has voted for the anchor and for nothing after it. Does
+    /// nothing if the disk has reached the anchor's epoch.
+    pub fn install_anchor(
+        &self,
+        disk: Arc<dyn Disk>,
+        anchor_qc: QuorumCertificate,
+    ) -> Result<(), ReplicaError> {
+        let (records, epoch) = (read_log_records(&*disk)?, anchor_qc.statement.epoch);
+        if records.iter().flat_map(list_certificates).any(|qc| qc.statement.epoch >= epoch) {
+            return Ok(());
+        }
+        let view = anchor_qc.view();
+        let safety = SafetyState::after_rejoin(view);
+        let voting = VotingState { safety, max_proposal_view: view, last_skipped_view: 0 };
+        let commit_qc = match self.certificate.statement.get_committed_block() {
+            Some(_) => self.certificate.clone(),
+            None => QuorumCertificate::genesis(anchor_qc.statement.group),
+        };
+        let certificates = Certificates { high_qc: anchor_qc, commit_qc, high_tc: None };
+        let tip_view = self.certificate.view();
+        let mut merged = LogRecord::new(Some(voting), certificates);
+        let surviving =
+            records.iter().flat_map(list_certificates).filter(|qc| qc.view() <= tip_view);
+        merged.parent_certificates = surviving.chain([&self.certificate]).cloned().collect();
+        for record in records {
+            merged.blocks.extend(record.blocks.into_iter().filter(|block| block.view <= tip_view));
+            merged.requests.extend(record.requests);
+            merged.evidence = record.evidence;
+        }
+        merged.blocks.push(Arc::new(self.create_anchor()));
+        // An interrupted call leaves the former records under the second name.
+        if !read_voting_log(&*disk, LOG_FILE_NAME)?.is_empty() {
+            disk.rename_file(LOG_FILE_NAME, SAVED_LOG_FILE_NAME)?;
+        }
+        WriteAheadLog::reset(disk.clone())?.write_group(&[(0, &codec::encode(&merged))])?;
+        Ok(disk.remove_file(SAVED_LOG_FILE_NAME)?)
+    }
+}
+
+/// Returns the first credit on `disk` whose debit `tips` do not include.
+pub fn find_unbacked_credit(
+    disk: Arc<dyn Disk>,
+    tips: &BTreeMap<GroupId, &ChainTip>,
+    committees: &CommitteeChain,
+) -> Result<Option<UnbackedCredit>, ReplicaError> {
+    let find_credit = |action: &Action, height| {
+        let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = action else {
+            return None;
+        };
+        let (debit, signers) = (&proof.certificate, committees.get_committee(proof.signer_epoch));
+        let (source, source_height) = (debit.header.group, debit.header.height);
+        (tips.get(&source)?.height < source_height && debit.verify_quorum(signers.ok()?).is_ok())
+            .then_some(UnbackedCredit { height, source, source_height })
+    };
+    let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
+    let records = read_log_records(&*disk)?;
+    let mut store = HistoryStore::open_read_only(disk)?;
+    let mut first_credit = (records.iter().flat_map(|record| &record.requests))
+        .flat_map(SignedRequest::iter_events)
+        .find_map(|event| find_credit(&event.action, store.get_last_height() + 1));
+    for height in (1..=store.get_last_height()).rev().take_while(|_| tips.len() > 1) {
+        let batch = read_batch(&mut store, height)?;
+        if batch.certificate.header.time + MAX_CLOCK_SKEW < min_time {
+            break;
+        }
+        for leaf in &batch.leaves {
+            let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
+            for record in update.records {
+                if let Record::Executed { event, outcome: Outcome::Applied, .. } = record {
+                    first_credit = find_credit(&event.action, height).or(first_credit);
+                }
+            }
+        }
+    }
+    Ok(first_credit)
+}
+
+fn rank_certificate(certificate: &QuorumCertificate) -> (Epoch, View) {
+    (certificate.statement.epoch, certificate.view())
+}
+
+fn list_certificates(record: &LogRecord) -> impl Iterator<Item = &QuorumCertificate> {
+    let Certificates { high_qc, commit_qc, .. } = &record.certificates;
+    record.parent_certificates.iter().chain([high_qc, commit_qc])
+}
+
+fn read_batch(store: &mut HistoryStore, height: Height) -> io::Result<CertifiedBatch> {
+    let describe_gap = || io::Error::other(format!("history lacks the batch at height {height}"));
+    decode_batch(&store.read_record(height)?.ok_or_else(describe_gap)?).map_err(io::Error::other)
+}
+
+/// Reads the write-ahead log, or the copy from a backup if the replica has not voted since.
+fn read_log_records(disk: &dyn Disk) -> Result<Vec<LogRecord>, ReplicaError> {
+    let records = read_voting_log(disk, LOG_FILE_NAME)?;
+    if records.is_empty() { read_voting_log(disk, SAVED_LOG_FILE_NAME) } else { Ok(records) }
+}
+
+/// Returns no record of a replica that only tried to rejoin.
+fn read_voting_log(disk: &dyn Disk, name: &str) -> Result<Vec<LogRecord>, ReplicaError> {
+    let records = decode_log_records(WriteAheadLog::read_records(disk, name)?)?;
+    let has_voted = records.iter().any(|(_, record)| record.voting.is_some());
+    Ok(records.into_iter().filter(|_| has_voted).map(|(_, record)| record).collect())
+}
