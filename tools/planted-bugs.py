@@ -15,33 +15,40 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SAFETY = "qcx-consensus/src/safety.rs"
-ORDER_VOTES = "qcx-replica/src/ordering/order_votes.rs"
+SAFETY_RULES = "qcx-replica/src/ordering/safety_rules/mod.rs"
+QUORUMS = "qcx-replica/src/ordering/safety_rules/quorums.rs"
+VOTING = "qcx-replica/src/ordering/consensus/voting.rs"
 
 # name: (file under crates/, original code with any whitespace, replacement)
 BUGS = {
     "vote-before-fsync": (
-        "qcx-replica/src/ordering/voting.rs",
-        "self.publish_when_durable(OrderingMessage::Vote(vote), candidate.id);",
-        "self.append_log_record(candidate.id); self.publish_message(OrderingMessage::Vote(vote));",
+        SAFETY_RULES,
+        "record.sequence <= synced.get()",
+        "record.sequence <= synced.get() + 1",
     ),
     "read-of-uncommitted-state": (
-        "qcx-replica/src/ordering/commit.rs",
-        "self.get_commit_target()",
-        "self.pacemaker.high_qc().block()",
+        "qcx-replica/src/ordering/consensus/mod.rs",
+        "Some(qc_target)",
+        "Some(self.pacemaker.high_qc().block())",
     ),
     "empty-disk-votes-at-once": (
-        "qcx-replica/src/ordering/recovery.rs",
+        SAFETY_RULES,
         "phase: Phase::Rejoining { rejoin_view: None },",
         "phase: Phase::Restarting,",
     ),
     "skipped-views-not-durable": (
-        "qcx-replica/src/ordering/persistence.rs",
-        "let last_skipped_view = self.recovery.last_skipped_view;",
-        "let last_skipped_view = 0;",
+        SAFETY_RULES,
+        "last_skipped_view: self.last_skipped_view,",
+        "last_skipped_view: 0,",
     ),
     "retired-qc-accepted": (
-        "qcx-replica/src/ordering/epochs.rs",
-        "self.check_epoch_is_trusted(qc.statement.epoch)?;",
+        QUORUMS,
+        "self.check_epoch_is_trusted(committees, qc.statement.epoch)?;",
+        "",
+    ),
+    "retired-clock-counts": (
+        "qcx-replica/src/ordering/arrival_logs/mod.rs",
+        "self.clock.reset_seat(seat);",
         "",
     ),
     "transfer-credited-twice": (
@@ -65,8 +72,8 @@ BUGS = {
         "ready_view = Some(0);",
     ),
     "history-tail-not-committed": (
-        "qcx-replica/src/ordering/catch_up.rs",
-        "self.catch_up.commit_target = Some(last.certificate.block());",
+        "qcx-replica/src/ordering/chain_sync/mod.rs",
+        "self.commit_target = last_block;",
         "",
     ),
     "no-clock-sampling": (
@@ -116,12 +123,14 @@ BUGS = {
     ),
     "order-vote-after-timeout": (SAFETY, "view <= self.last_timeout_view ||", ""),
     "order-vote-before-fsync": (
-        ORDER_VOTES,
-        "self.publish_when_durable(OrderingMessage::OrderVote { epoch, block }, block);",
-        "self.append_log_record(block);"
-        "self.publish_message(OrderingMessage::OrderVote { epoch, block });",
+        VOTING,
+        "self.write_record(dependencies, header, block);",
+        "let epoch = dependencies.env.committees().epoch();"
+        "let message = crate::ordering::OrderingMessage::OrderVote { epoch, block };"
+        "self.write_record(dependencies, header, block);"
+        "dependencies.env.broadcast_message(message);",
     ),
-    "quorum-of-2-order-votes": (ORDER_VOTES, ">= QUORUM", ">= QUORUM - 1"),
+    "quorum-of-2-order-votes": (QUORUMS, ">= QUORUM", ">= QUORUM - 1"),
     "quorum-of-2": (
         "qcx-protocol/src/ids.rs",
         "const QUORUM: usize = 3;",

@@ -15,7 +15,7 @@ pub struct StoredBlock {
     /// Unverified request bodies that came with the block during catch-up.
     pub attached_requests: Vec<SignedRequest>,
     /// The write-ahead log record that holds the block.
-    pub log_sequence: Option<u64>,
+    pub wal_sequence: Option<u64>,
     /// Known once the block has been connected to the root.
     cut: Option<Cut>,
 }
@@ -45,7 +45,7 @@ impl BlockTree {
 
     pub fn insert_block(&mut self, id: BlockId, block: Arc<Block>) -> &mut StoredBlock {
         let stored =
-            StoredBlock { block, attached_requests: Vec::new(), log_sequence: None, cut: None };
+            StoredBlock { block, attached_requests: Vec::new(), wal_sequence: None, cut: None };
         self.blocks.entry(id).or_insert(stored)
     }
 
@@ -111,7 +111,7 @@ impl BlockTree {
             return;
         }
         let is_retained =
-            |stored: &StoredBlock| stored.cut.is_some() || stored.log_sequence.is_some();
+            |stored: &StoredBlock| stored.cut.is_some() || stored.wal_sequence.is_some();
         let retained = self.blocks.iter().rfind(|(_, stored)| is_retained(stored));
         let retained_view = retained.map_or(self.root.view, |(id, _)| id.view);
         evict_between(&mut self.blocks, retained_view);
@@ -120,15 +120,15 @@ impl BlockTree {
     }
 
     /// Returns the block if no write-ahead log record held it before record `sequence`.
-    pub fn assign_log_sequence(&mut self, id: BlockId, sequence: u64) -> Option<Arc<Block>> {
-        let stored = self.blocks.get_mut(&id).filter(|stored| stored.log_sequence.is_none())?;
-        stored.log_sequence = Some(sequence);
+    pub fn assign_wal_sequence(&mut self, id: BlockId, sequence: u64) -> Option<Arc<Block>> {
+        let stored = self.blocks.get_mut(&id).filter(|stored| stored.wal_sequence.is_none())?;
+        stored.wal_sequence = Some(sequence);
         Some(stored.block.clone())
     }
 
     /// The oldest write-ahead log record that holds an uncommitted block.
-    pub fn min_log_sequence(&self) -> Option<u64> {
-        self.blocks.values().filter_map(|stored| stored.log_sequence).min()
+    pub fn min_wal_sequence(&self) -> Option<u64> {
+        self.blocks.values().filter_map(|stored| stored.wal_sequence).min()
     }
 }
 

@@ -38,7 +38,7 @@ struct LeaderRecord {
     excess: Duration,
     consecutive_stall_count: u32,
     /// When it last gave cause for a complaint.
-    offended_at: Timestamp,
+    last_violation_at: Timestamp,
     complaint_end: Timestamp,
     complaint_period: Duration,
 }
@@ -60,7 +60,7 @@ impl Reputation {
         self.latest_certified_delay
     }
 
-    /// The second largest smoothed delay, which one liar cannot raise above an honest one.
+    /// The second largest smoothed delay, which one Byzantine replica cannot raise above an honest one.
     pub fn get_typical_delay(&self) -> Option<Duration> {
         let mut delays = self.leaders.map(|record| record.delay);
         delays.sort_unstable();
@@ -128,7 +128,7 @@ impl Reputation {
     /// Complains for a period that doubles on each repeat and resets after long good behaviour.
     pub fn start_complaint(&mut self, operator: OperatorId, now: Timestamp) {
         let record = &mut self.leaders[operator.index()];
-        record.offended_at = now;
+        record.last_violation_at = now;
         if now < record.complaint_end {
             return;
         }
@@ -140,10 +140,10 @@ impl Reputation {
         record.complaint_end = now + record.complaint_period;
     }
 
-    /// Of the peers of `own_operator` with a running complaint, the one that offended last.
+    /// Of the peers of `own_operator` with a running complaint, the one with the latest violation.
     pub fn get_complaint(&self, own_operator: OperatorId, now: Timestamp) -> Option<OperatorId> {
         let get_record = |operator: &OperatorId| self.leaders[operator.index()];
         (own_operator.peers().into_iter().filter(|peer| get_record(peer).complaint_end > now))
-            .max_by_key(|peer| get_record(peer).offended_at)
+            .max_by_key(|peer| get_record(peer).last_violation_at)
     }
 }

@@ -1,7 +1,7 @@
 //! The voting, timeout and commit rules of two-chain HotStuff.
 //!
-//! Callers pass verified certificates, and make the changed state durable before they send the
-//! statement that it permits.
+//! These are pure, so that a model check can explore them. A replica applies them only through the
+//! ordering stage's `SafetyRules`, which makes the changed state durable before it signs.
 //!
 //! Why it is safe: if B commits, two honest replicas voted for its child or sent an order vote for
 //! it, and so have `one_chain_view >= B.view`. Every TC that can justify a sibling of that child or
@@ -24,6 +24,8 @@ pub struct SafetyState {
 pub enum SafetyError {
     #[error("view {view} is closed: last_voted_view is {last_voted_view}")]
     ViewClosed { view: View, last_voted_view: View },
+    #[error("view {view} is skipped: last_skipped_view is {last_skipped_view}")]
+    ViewSkipped { view: View, last_skipped_view: View },
     #[error("neither the QC of view {qc_view} nor a TC justifies view {view}")]
     Unjustified { view: View, qc_view: View },
     #[error("high_qc_view {high_qc_view} is below one_chain_view {one_chain_view}")]

@@ -45,6 +45,16 @@ pub enum LogInput {
     DiscardBefore { sequence: u64 },
 }
 
+/// Proves that the records up to a sequence number are synced. Only `LogWriter` creates one.
+#[derive(Clone, Copy, Debug)]
+pub struct SyncedSequence(u64);
+
+impl SyncedSequence {
+    pub fn get(self) -> u64 {
+        self.0
+    }
+}
+
 pub struct LogWriter {
     group: GroupId,
     log: WriteAheadLog,
@@ -111,7 +121,9 @@ impl Stage for LogWriter {
         outbox.push(match self.write_queued() {
             Ok(()) => Effect::Deliver(
                 self.group,
-                ReplicaInput::Ordering(OrderingInput::Durable { sequence }),
+                ReplicaInput::Ordering(OrderingInput::Durable {
+                    sequence: SyncedSequence(sequence),
+                }),
             ),
             Err(error) => Effect::Halt(format!("write-ahead log of group {}: {error}", self.group)),
         });

@@ -1,7 +1,7 @@
 //! The fair merge of committed arrival logs.
 //!
 //! A request's fair time is its second smallest timestamp, which lies in the honest replicas'
-//! range. The horizon is the third largest watermark. When B is released, three logs reach its
+//! range. The horizon is the third largest watermark. When B is sequenced, three logs reach its
 //! fair time. Two of them are honest, and so already hold every A that all honest replicas
 //! received before B, which gives A the smaller fair time.
 //!
@@ -34,9 +34,9 @@ pub struct Sequencer {
 
 /// The effect of one block on the sequencer that prepared it.
 #[derive(Debug)]
-pub struct PreparedRelease {
+pub struct PreparedMerge {
     merge: MergeState,
-    released: Vec<RequestKey>,
+    sequenced: Vec<RequestKey>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,12 +73,12 @@ impl Sequencer {
         self.merge.horizon < self.merge.get_complete_until()
     }
 
-    /// The smallest horizon at which a pending request is released or expires.
+    /// The smallest horizon at which a pending request is sequenced or expires.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.merge.next_deadline
     }
 
-    /// Whether the request was released or has expired, so that further entries have no effect.
+    /// Whether the request was sequenced or has expired, so that further entries have no effect.
     /// A settled key stays settled.
     pub fn is_settled(&self, key: &RequestKey) -> bool {
         self.merge.is_settled(key, &self.tombstones)
@@ -94,7 +94,7 @@ impl Sequencer {
         self.iter_due_keys(LATEST)
     }
 
-    /// The requests that a horizon of `time` would release.
+    /// The requests that a horizon of `time` would sequence.
     pub fn iter_due_keys(&self, time: Timestamp) -> impl Iterator<Item = RequestKey> {
         let pending = self.merge.pending.iter();
         pending
@@ -107,38 +107,38 @@ impl Sequencer {
         self.merge.apply_segment(author, segment, &self.tombstones);
     }
 
-    /// Ends a block: advances the horizon and returns the released requests in execution order.
-    pub fn release_requests(&mut self) -> Vec<RequestKey> {
-        let released = self.merge.release_requests();
-        self.add_tombstones(&released);
-        released
+    /// Ends a block: advances the horizon and returns the sequenced requests in execution order.
+    pub fn sequence_requests(&mut self) -> Vec<RequestKey> {
+        let sequenced = self.merge.sequence_requests();
+        self.add_tombstones(&sequenced);
+        sequenced
     }
 
-    /// Does the work of `apply_segment` and `release_requests` for a block that may never commit.
-    pub fn prepare_release<'a>(
+    /// Does the work of `apply_segment` and `sequence_requests` for a block that may never commit.
+    pub fn prepare_merge<'a>(
         &self,
         segments: impl Iterator<Item = (OperatorId, &'a Segment)> + Clone,
-    ) -> PreparedRelease {
+    ) -> PreparedMerge {
         let entry_count: usize = segments.clone().map(|(_, segment)| segment.entries().len()).sum();
         let mut pending = HashMap::with_capacity(self.merge.pending.len() + entry_count / 3);
         pending.extend(&self.merge.pending);
         let mut merge = MergeState { pending, ..self.merge };
         segments
             .for_each(|(author, segment)| merge.apply_segment(author, segment, &self.tombstones));
-        PreparedRelease { released: merge.release_requests(), merge }
+        PreparedMerge { sequenced: merge.sequence_requests(), merge }
     }
 
-    /// Returns the released requests. The sequencer must be unchanged since `prepare_release`.
-    pub fn commit_release(&mut self, prepared: PreparedRelease) -> Vec<RequestKey> {
+    /// Returns the sequenced requests. The sequencer must be unchanged since `prepare_merge`.
+    pub fn commit_merge(&mut self, prepared: PreparedMerge) -> Vec<RequestKey> {
         self.merge = prepared.merge;
-        self.add_tombstones(&prepared.released);
-        prepared.released
+        self.add_tombstones(&prepared.sequenced);
+        prepared.sequenced
     }
 
-    fn add_tombstones(&mut self, released: &[RequestKey]) {
+    fn add_tombstones(&mut self, sequenced: &[RequestKey]) {
         let horizon = self.horizon();
         self.tombstones.remove_expired(horizon);
-        self.tombstones.insert_keys(released.iter().filter(|key| key.expires_at >= horizon));
+        self.tombstones.insert_keys(sequenced.iter().filter(|key| key.expires_at >= horizon));
     }
 }
 
@@ -183,22 +183,22 @@ impl MergeState {
                 self.pending.insert(entry.key, timestamps);
             }
         }
-        // A watermark may decrease, so that a seat recovers from a liar's far-future value.
+        // A watermark may decrease, so that a seat recovers from a Byzantine replica's far-future value.
         self.watermarks[author.index()] = segment.watermark().min(LATEST);
     }
 
-    fn release_requests(&mut self) -> Vec<RequestKey> {
+    fn sequence_requests(&mut self) -> Vec<RequestKey> {
         let floor = self.previous_complete_until.take().unwrap_or(Timestamp::MAX).max(self.horizon);
         // After the clocks step back, the logs are incomplete between this time and the horizon.
         let complete_until = self.get_complete_until().min(self.compute_horizon_limit().max(floor));
         let horizon = self.horizon.max(complete_until);
         self.horizon = horizon;
-        let mut released = Vec::new();
+        let mut sequenced = Vec::new();
         let mut next_deadline = Timestamp::MAX;
         self.pending.retain(|key, timestamps| {
             let fair_time = select_second_smallest(*timestamps);
             if fair_time <= complete_until {
-                released.push((fair_time, *key));
+                sequenced.push((fair_time, *key));
                 return false;
             }
             let is_live = key.expires_at >= horizon;
@@ -209,7 +209,7 @@ impl MergeState {
             is_live
         });
         self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
-        released.sort_unstable();
-        released.into_iter().map(|(_, key)| key).collect()
+        sequenced.sort_unstable();
+        sequenced.into_iter().map(|(_, key)| key).collect()
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 pub const MAX_BUFFERED_SEGMENTS: usize = 2 * MAX_UNCOMMITTED_SEGMENTS;
 pub const MAX_BUFFERED_ENTRIES: usize = 512 * 1024;
 
-/// Incremental check that every request of a segment is available: held, released or expired.
+/// Incremental check that every request of a segment is available: held, sequenced or expired.
 #[derive(Clone, Debug)]
 pub struct AvailabilityCheck {
     segment: Arc<Segment>,

@@ -1,4 +1,4 @@
-//! Released requests that have not expired, so that late log entries do not release them again.
+//! Sequenced requests that have not expired, so that late log entries do not sequence them again.
 //!
 //! A key that is reported here must stay reported until it expires, because replicas accept its log
 //! entries without holding its body. Buckets by expiry time keep the active set in cache, make

@@ -17,7 +17,7 @@ fn apply_entries(sequencer: &mut Sequencer, author: usize, entries: &[(u8, u64)]
 }
 
 fn release_ids(sequencer: &mut Sequencer) -> Vec<u8> {
-    sequencer.release_requests().iter().map(|key| key.digest.0[0]).collect()
+    sequencer.sequence_requests().iter().map(|key| key.digest.0[0]).collect()
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn horizon_waits_one_block_for_a_log_that_can_correct_an_overtake() {
 fn horizon_does_not_wait_for_a_dead_operators_log() {
     let mut sequencer = Sequencer::default();
     (0..3).for_each(|author| apply_entries(&mut sequencer, author, &[], 300 * MS));
-    sequencer.release_requests();
+    sequencer.sequence_requests();
     for (author, time) in [(0, 301), (1, 305), (2, 305)] {
         apply_entries(&mut sequencer, author, &[(1, time * MS)], 305 * MS);
     }
@@ -102,11 +102,11 @@ proptest! {
         let mut sequencer = Sequencer::default();
         let segment = Segment::new(0, vec![Entry { key, timestamp: Timestamp(1) }], Timestamp(1), None);
         OperatorId::ALL.into_iter().for_each(|author| sequencer.apply_segment(author, &segment));
-        prop_assert_eq!(sequencer.release_requests(), [key]);
+        prop_assert_eq!(sequencer.sequence_requests(), [key]);
         let settled: Vec<_> = aliases.filter(|alias| sequencer.is_settled(alias)).chain([key]).collect();
         for time in (0..101 * EXPIRY).step_by(step as usize) {
             (0..4).for_each(|author| apply_entries(&mut sequencer, author, &[], time));
-            sequencer.release_requests();
+            sequencer.sequence_requests();
             prop_assert!(settled.iter().all(|key| sequencer.is_settled(key)), "at horizon {time}");
         }
     }
@@ -163,7 +163,7 @@ fn timestamps_below_the_horizon_wait_for_three_logs_after_the_clocks_step_back()
         let entries = entries.iter().map(|&(key, time)| Entry { key, timestamp: Timestamp(time) });
         let segment = Segment::new(0, entries.collect(), Timestamp(watermark), None);
         sequencer.apply_segment(OperatorId::ALL[author], &segment);
-        sequencer.release_requests()
+        sequencer.sequence_requests()
     };
     for (author, watermark) in [500, 10].into_iter().flat_map(|time| (0..4).zip([time; 4])) {
         commit_segment(author, &[], watermark);

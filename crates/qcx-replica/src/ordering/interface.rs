@@ -1,6 +1,7 @@
 //! What the ordering stage exchanges with the other stages.
 
 use super::OrderingMessage;
+use crate::log_writer::SyncedSequence;
 use crate::verification::RelayedRequest;
 use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
@@ -25,7 +26,7 @@ pub enum OrderingInput {
     },
     /// From the log writer: the records up to `sequence` are durable.
     Durable {
-        sequence: u64,
+        sequence: SyncedSequence,
     },
     /// From execution, at start and after each run of blocks. `deadline` is the earliest consensus
     /// time for which the engines or a read are waiting.
@@ -59,7 +60,7 @@ pub struct AdmittedRequest {
 pub struct CertifiedBlock {
     pub block: Arc<Block>,
     pub certificate: QuorumCertificate,
-    /// The requests that committing the block releases, in execution order.
+    /// The requests that committing the block sequences, in execution order.
     pub requests: Vec<SignedRequest>,
 }
 

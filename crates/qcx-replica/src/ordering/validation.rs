@@ -96,3 +96,44 @@ impl OrderingMessage {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ordering::CertifiedBlock;
+    use crate::ordering::fixture::*;
+    use qcx_sequencer::{MAX_EXTENSION_ENTRIES, RequestKey};
+
+    #[test]
+    fn each_list_is_valid_up_to_its_limit() {
+        let request = create_request(1, SECOND);
+        for excess in [0, 1] {
+            let create_keys = |limit| vec![RequestKey::from(&request); limit + excess];
+            let large = create_proposal(&PEERS[..1], &create_keys(MAX_EXTENSION_ENTRIES));
+            let (block, certificate) = (large.block.clone(), certify_block(&large.block));
+            let mut qc = certificate.clone();
+            qc.signatures.resize(OPERATOR_COUNT + excess, qc.signatures[0]);
+            let (mut heartbeat, mut proposal) = (create_heartbeat(), create_proposal(&[], &[]));
+            (heartbeat.certificates.commit_qc, proposal.parent_qc) = (qc.clone(), qc.clone());
+            let certified =
+                CertifiedBlock { block: block.clone(), certificate, requests: Vec::new() };
+            let messages = [
+                OrderingMessage::Segment(
+                    create_segment(PEERS[0], &create_keys(MAX_SEGMENT_ENTRIES)).into(),
+                ),
+                OrderingMessage::Proposal(large.into()),
+                OrderingMessage::Proposal(proposal.into()),
+                OrderingMessage::Block(block, None),
+                OrderingMessage::Chain { first_height: 1, blocks: vec![certified.into()] },
+                OrderingMessage::Heartbeat(heartbeat.into()),
+                OrderingMessage::Certificate(qc),
+                OrderingMessage::FetchRequests(create_keys(MAX_FETCH_KEYS)),
+                OrderingMessage::Requests(vec![request.clone(); MAX_FETCH_KEYS + excess]),
+            ];
+            assert_eq!(
+                messages.map(|message| message.validate(PEERS[0]).is_ok()),
+                [excess == 0; 9]
+            );
+        }
+    }
+}

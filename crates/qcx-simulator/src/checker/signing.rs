@@ -58,8 +58,8 @@ impl Signer {
                 self.unsynced.insert(*sequence, record.voting);
             }
             Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Durable { sequence })) => {
-                self.durable = self.unsynced.remove(sequence).flatten();
-                self.unsynced = self.unsynced.split_off(sequence);
+                self.durable = self.unsynced.remove(&sequence.get()).flatten();
+                self.unsynced = self.unsynced.split_off(&sequence.get());
             }
             Effect::Broadcast(_, PeerMessage::Ordering(message))
             | Effect::SendToPeer(_, _, PeerMessage::Ordering(message)) => {

@@ -44,7 +44,7 @@ impl State {
 
     fn end_block(&self) -> Self {
         let mut next = self.clone();
-        next.released.extend(next.sequencer.release_requests());
+        next.released.extend(next.sequencer.sequence_requests());
         let horizon = next.sequencer.horizon();
         let is_in_range = self.clocks.iter().any(|&clock| clock <= horizon)
             && self.clocks.iter().any(|&clock| clock >= horizon);

@@ -1,0 +1,307 @@
+//! Writes this replica's arrival log, buffers the peers' logs and keeps the log clock.
+
+mod log_clock;
+mod log_quota;
+#[cfg(test)]
+mod tests;
+
+use super::OrderingMessage;
+use super::committed_chain::CommittedChain;
+use super::environment::Environment;
+use super::peer_health::PeerHealth;
+use super::safety_rules::TipSigner;
+use log_clock::LogClock;
+use log_quota::LogQuota;
+use qcx_consensus::{Conflict, Signed};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_sequencer::*;
+use std::time::Duration;
+
+/// An uncommitted segment of this age indicates a stall.
+const STALL_AGE: Duration = Duration::from_millis(200);
+const MAX_SEGMENT_BACKOFF: Duration = Duration::from_millis(25);
+
+pub(super) struct ArrivalLogs {
+    own_log: OwnLog,
+    signer: TipSigner,
+    sealed_at: Timestamp,
+    /// Indexed by operator. This replica's entry stays empty.
+    peer_logs: [PeerLog; OPERATOR_COUNT],
+    segments_fetched_at: [Option<Timestamp>; OPERATOR_COUNT],
+    committed_cut: Cut,
+    clock: LogClock,
+    quota: LogQuota,
+}
+
+impl ArrivalLogs {
+    pub fn new(
+        signer: TipSigner,
+        incarnation: u64,
+        operator: OperatorId,
+        committed_cut: Cut,
+    ) -> Self {
+        Self {
+            own_log: OwnLog::new(incarnation, committed_cut[operator.index()]),
+            signer,
+            sealed_at: Timestamp::ZERO,
+            peer_logs: Default::default(),
+            segments_fetched_at: Default::default(),
+            committed_cut,
+            clock: LogClock::default(),
+            quota: LogQuota::default(),
+        }
+    }
+
+    pub fn own_log(&self) -> &OwnLog {
+        &self.own_log
+    }
+
+    pub fn get_peer_log(&self, author: OperatorId) -> &PeerLog {
+        &self.peer_logs[author.index()]
+    }
+
+    /// The log clock minus the local clock.
+    pub fn clock_offset(&self) -> Duration {
+        self.clock.offset()
+    }
+
+    pub fn record_peer_clock(
+        &mut self,
+        sequencer: &Sequencer,
+        peer: OperatorId,
+        clock: Timestamp,
+        now: Timestamp,
+    ) {
+        self.clock.record_peer_clock(peer, clock, now);
+        self.clock.advance_to_horizon(sequencer.horizon(), now);
+    }
+
+    pub fn discard_peer_log(&mut self, author: OperatorId) {
+        self.peer_logs[author.index()] = PeerLog::default();
+    }
+
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.discard_peer_log(seat);
+        self.segments_fetched_at[seat.index()] = None;
+        self.clock.reset_seat(seat);
+        self.quota.reset_seat(seat);
+    }
+
+    /// `received_at` is a time of the local clock.
+    pub fn append_entry(&mut self, key: RequestKey, received_at: Timestamp) {
+        self.own_log.append_entry(key, received_at + self.clock.offset());
+        self.quota.credit_requests(1);
+    }
+
+    pub fn credit_sequenced_requests(&mut self, request_count: usize) {
+        self.quota.credit_requests(request_count);
+    }
+
+    /// Starts an incarnation that follows `base_tip` with entries for `keys`.
+    pub fn reopen_own_log(
+        &mut self,
+        incarnation: u64,
+        base_tip: LogTip,
+        keys: Vec<RequestKey>,
+        now: Timestamp,
+    ) {
+        self.own_log = OwnLog::new(incarnation, base_tip);
+        let log_clock = now + self.clock.offset();
+        for (index, key) in (0..).zip(keys) {
+            self.own_log.append_entry(key, log_clock + Duration::from_nanos(index));
+        }
+    }
+
+    /// Drops the segments up to `cut`. Returns whether the log of a replica that `is_voting` must be
+    /// reopened, because a fork of an earlier incarnation has committed.
+    #[must_use]
+    pub fn commit_cut(
+        &mut self,
+        env: &Environment,
+        cut: &Cut,
+        horizon: Timestamp,
+        is_voting: bool,
+    ) -> bool {
+        self.committed_cut = *cut;
+        self.clock.advance_to_horizon(horizon, env.now);
+        for (peer_log, tip) in self.peer_logs.iter_mut().zip(cut) {
+            peer_log.commit_tip(tip);
+        }
+        is_voting && !self.own_log.commit_tip(&cut[env.operator.index()])
+    }
+
+    pub fn is_committed(&self, author: OperatorId, signed: &SignedSegment) -> bool {
+        signed.parent.segment_count < self.committed_cut[author.index()].segment_count
+    }
+
+    /// Charges `segment` to its author's quota. Beyond the quota, complains and returns false.
+    pub fn try_charge_segment(
+        &mut self,
+        env: &Environment,
+        health: &mut PeerHealth,
+        author: OperatorId,
+        segment: &Segment,
+        is_accepting: bool,
+    ) -> bool {
+        // A replica that accepts no requests does not know their rate.
+        let is_allowed = !env.config.log_quota
+            || !is_accepting
+            || self.quota.charge_segment(author, segment, env.now);
+        if !is_allowed {
+            health.start_complaint(author, env.now);
+        }
+        is_allowed
+    }
+
+    /// Buffers a peer's segment, whose missing requests are to be fetched at `fetch_at`.
+    pub fn insert_segment(
+        &mut self,
+        env: &Environment,
+        health: &mut PeerHealth,
+        author: OperatorId,
+        signed: SignedSegment,
+        fetch_at: Timestamp,
+    ) {
+        assert_ne!(author, env.operator, "the own log has no peer log");
+        if let Some(replaced) =
+            self.peer_logs[author.index()].insert_segment(signed.clone(), fetch_at)
+        {
+            let pair = [replaced, signed].map(|segment| Signed {
+                statement: TipStatement { group: env.group, tip: segment.compute_tip() },
+                signature: segment.signature,
+            });
+            health.record_conflict(env, author, Conflict::Segments(pair));
+        }
+    }
+
+    /// Resumes the availability checks of `author`'s segments, and returns the incomplete ones.
+    pub fn resume_checks(
+        &mut self,
+        author: OperatorId,
+        is_available: impl Fn(&RequestKey) -> bool + Copy,
+    ) -> impl Iterator<Item = &mut AvailabilityCheck> {
+        self.peer_logs[author.index()].resume_checks(is_available)
+    }
+
+    /// Makes each availability check resume at its first request that is no longer held.
+    pub fn rewind_checks(&mut self, is_dropped: impl Fn(&RequestKey) -> bool) {
+        self.peer_logs.iter_mut().for_each(|log| log.rewind_checks(&is_dropped));
+    }
+
+    /// The segments of `author` after `cut` that fit in a block. A leader includes only segments
+    /// whose requests it can serve to the voters.
+    pub fn select_extension(
+        &mut self,
+        env: &Environment,
+        author: OperatorId,
+        cut: &Cut,
+        is_available: impl Fn(&RequestKey) -> bool + Copy,
+    ) -> Vec<&SignedSegment> {
+        let tip = &cut[author.index()];
+        if author == env.operator {
+            return self.own_log.select_extension(tip);
+        }
+        self.peer_logs[author.index()].select_extension(tip, is_available)
+    }
+
+    pub fn poll(&mut self, env: &mut Environment, health: &PeerHealth, chain: &CommittedChain) {
+        let interval = self.get_segment_interval(env);
+        if self.own_log.can_seal()
+            && (self.own_log.has_unsealed_entries()
+                || self
+                    .find_watermark_deadline(chain)
+                    .is_some_and(|time| env.poll_intake_deadline(time)))
+            && env.poll_deadline(self.sealed_at + interval)
+        {
+            self.seal_segment(env, health.select_complaint(env));
+            if self.own_log.has_unsealed_entries() {
+                env.schedule_poll(env.now + interval);
+            }
+        }
+    }
+
+    /// Grows while nothing commits, because every proposal names all the uncommitted segments.
+    fn get_segment_interval(&self, env: &Environment) -> Duration {
+        let oldest_sealed_at =
+            self.own_log.get_successor_time(self.own_log.base_tip()).unwrap_or(env.now);
+        let backoff = ((env.now - (oldest_sealed_at + STALL_AGE)) / 8).min(MAX_SEGMENT_BACKOFF);
+        Duration::from_micros(env.config.segment_interval_us) + backoff
+    }
+
+    /// The local time from which the horizon waits for this log's watermark.
+    fn find_watermark_deadline(&self, chain: &CommittedChain) -> Option<Timestamp> {
+        let deadline =
+            chain.list_deadlines().filter(|&time| time > self.own_log.watermark()).min()?;
+        Some(deadline - self.clock.offset())
+    }
+
+    /// Publishes pending entries and a changed complaint, because a leader is about to choose its cut.
+    pub fn flush_own_log(&mut self, env: &mut Environment, health: &PeerHealth) {
+        let (own_log, complaint) = (&self.own_log, health.select_complaint(env));
+        if (own_log.has_unsealed_entries() || own_log.tip().complaint != complaint)
+            && own_log.can_seal()
+        {
+            self.seal_segment(env, complaint);
+        }
+    }
+
+    fn seal_segment(&mut self, env: &mut Environment, complaint: Option<OperatorId>) {
+        assert!(self.own_log.can_seal(), "the log has MAX_UNCOMMITTED_SEGMENTS segments");
+        let complete_until = env.intake_watermark + self.clock.offset();
+        let sign_tip = |tip| self.signer.sign_tip(tip);
+        let signed = self.own_log.seal_segment(complete_until, complaint, env.now, sign_tip);
+        self.sealed_at = env.now;
+        env.broadcast_message(OrderingMessage::Segment(Box::new(signed)));
+    }
+
+    /// Requests the segments that were lost before a heartbeat. A timer at the author could not
+    /// tell loss from congestion, and would add to the latter.
+    pub fn fetch_lost_segments(
+        &mut self,
+        env: &mut Environment,
+        health: &mut PeerHealth,
+        author: OperatorId,
+        announced_tip: &LogTip,
+    ) {
+        let (log, committed_tip) =
+            (&self.peer_logs[author.index()], &self.committed_cut[author.index()]);
+        let held_tip = log.find_linked_tip(committed_tip);
+        let is_complete = held_tip.incarnation == announced_tip.incarnation
+            && held_tip.segment_count >= announced_tip.segment_count;
+        let fetched_at = &mut self.segments_fetched_at[author.index()];
+        if !is_complete
+            && announced_tip.segment_count > committed_tip.segment_count
+            && health[author].probes.begin_fetch(fetched_at, env.now)
+        {
+            let last_segment_count = log.find_missing_ancestor(announced_tip).segment_count;
+            env.send_message(
+                author,
+                OrderingMessage::FetchSegments { held_tip, last_segment_count },
+            );
+        }
+    }
+
+    pub fn serve_segments(
+        &self,
+        env: &mut Environment,
+        health: &mut PeerHealth,
+        peer: OperatorId,
+        held_tip: &LogTip,
+        last_segment_count: u64,
+    ) {
+        if !health[peer].has_service_budget(env.now) {
+            return;
+        }
+        let own_log = &self.own_log;
+        let start = if own_log.contains_tip(held_tip) { held_tip } else { own_log.base_tip() };
+        let successors = own_log.list_successors(start);
+        let mut byte_count = 0;
+        for signed in
+            successors.take_while(|signed| signed.parent.segment_count < last_segment_count)
+        {
+            byte_count += size_of_val(signed) + size_of_val(signed.segment.entries());
+            env.send_message(peer, OrderingMessage::Segment(Box::new(signed.clone())));
+        }
+        health[peer].charge_service(byte_count, env.now);
+    }
+}

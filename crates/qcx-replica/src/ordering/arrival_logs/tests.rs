@@ -1,0 +1,36 @@
+use super::*;
+use crate::ordering::fixture::*;
+
+#[test]
+fn log_clock_follows_two_current_keys_and_never_goes_back() {
+    let (Components { chain, mut logs, .. }, _) = Components::start();
+    for (peer, expected) in PEERS.into_iter().zip([Duration::ZERO, Duration::ZERO, SECOND]) {
+        logs.record_peer_clock(chain.sequencer(), peer, START_TIME + SECOND, START_TIME);
+        assert_eq!(logs.clock_offset(), expected);
+        logs.reset_seat(PEERS[0]);
+    }
+    logs.record_peer_clock(chain.sequencer(), PEERS[1], START_TIME, START_TIME);
+    assert_eq!(logs.clock_offset(), SECOND);
+}
+
+#[test]
+fn second_segment_waits_for_the_interval_or_a_flush() {
+    let (Components { mut env, health, chain, mut logs, .. }, _) = Components::start();
+    for (number, expected_count) in [(1, 1), (2, 0)] {
+        logs.append_entry(RequestKey::from(&create_request(number, SECOND)), env.now);
+        logs.poll(&mut env, &health, &chain);
+        assert_eq!(take_messages(&mut env).len(), expected_count);
+    }
+    assert_eq!(env.next_poll_at() - env.now, Duration::from_micros(env.config.segment_interval_us));
+    logs.flush_own_log(&mut env, &health);
+    assert!(matches!(take_messages(&mut env)[..], [(None, OrderingMessage::Segment(_))]));
+}
+
+#[test]
+fn two_segments_at_one_index_are_evidence() {
+    let (Components { env, mut health, mut logs, .. }, _) = Components::start();
+    for keys in [&[][..], &[RequestKey::from(&create_request(1, SECOND))]] {
+        logs.insert_segment(&env, &mut health, PEERS[0], create_segment(PEERS[0], keys), env.now);
+        assert_eq!(health.evidence().len(), keys.len());
+    }
+}

@@ -1,0 +1,57 @@
+//! Answers a peer's `FetchChain` from memory, or passes it to the history stage.
+
+use super::{CommittedChain, Consensus, Environment, MAX_REPLY_BYTES, MIN_BLOCK_BYTES, PeerHealth};
+use crate::ReplicaInput;
+use crate::history::HistoryInput;
+use crate::ordering::{CertifiedBlock, OrderingMessage};
+use qcx_protocol::{Height, OperatorId};
+use std::sync::Arc;
+
+fn estimate_size(certified: &CertifiedBlock) -> usize {
+    let entry_bytes = certified.block.segments().map(|segment| size_of_val(segment.entries()) + 32);
+    let request_bytes = certified.requests.iter().map(|request| request.as_bytes().len());
+    MIN_BLOCK_BYTES + entry_bytes.chain(request_bytes).sum::<usize>()
+}
+
+/// The certified blocks above the delivered height, without request bodies.
+fn list_uncommitted_blocks(
+    chain: &CommittedChain,
+    consensus: &Consensus,
+) -> impl Iterator<Item = Arc<CertifiedBlock>> {
+    let tree = consensus.tree();
+    let path = tree.find_path(consensus.pacemaker().high_qc().block());
+    path.filter(|_| !chain.has_incomplete_block()).into_iter().flatten().map_while(|id| {
+        let block = tree.get_block(id)?.block.clone();
+        let certificate = tree.get_certificate(id)?.clone();
+        Some(Arc::new(CertifiedBlock { block, certificate, requests: Vec::new() }))
+    })
+}
+
+pub(in crate::ordering) fn serve_chain(
+    env: &mut Environment,
+    health: &mut PeerHealth,
+    chain: &CommittedChain,
+    consensus: &Consensus,
+    requester: OperatorId,
+    first_height: Height,
+) {
+    if !health[requester].has_service_budget(env.now) {
+        return;
+    }
+    let (known_height, mut byte_count) = (first_height.saturating_sub(1), 0);
+    if let Some(committed) = chain.list_blocks_above(known_height) {
+        let skipped_count = known_height.saturating_sub(chain.height()) as usize;
+        let uncommitted = list_uncommitted_blocks(chain, consensus).skip(skipped_count);
+        let within_limit = committed.cloned().chain(uncommitted).take_while(|certified| {
+            let has_room = byte_count < MAX_REPLY_BYTES;
+            byte_count += estimate_size(certified);
+            has_room
+        });
+        let blocks = within_limit.collect();
+        env.send_message(requester, OrderingMessage::Chain { first_height, blocks });
+    } else {
+        let input = HistoryInput::ReadChain { requester, first_height };
+        env.deliver_input(ReplicaInput::History(input));
+    }
+    health[requester].charge_service(byte_count, env.now);
+}

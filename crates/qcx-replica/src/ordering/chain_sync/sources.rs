@@ -1,0 +1,101 @@
+//! Tracks the chain requests to each peer, and selects the peer to ask next.
+
+use super::{Environment, PeerHealth};
+use crate::ordering::OrderingMessage;
+use crate::stage::Lane;
+use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use std::time::Duration;
+
+const RESET_INTERVAL: Duration = Duration::from_secs(1);
+/// Replaces `RESET_INTERVAL` when every idle peer has failed.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// An earlier probe could overtake a reply that the peer reads from its disk.
+const HISTORY_READ_TIME: Duration = Duration::from_millis(100);
+const FAILURE_COST: Duration = Duration::MAX;
+
+#[derive(Clone, Copy)]
+pub(super) struct ChainFetch {
+    pub source: OperatorId,
+    pub first_height: Height,
+    pub sent_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Sources {
+    /// Each peer's latest request, until its reply arrives.
+    requests: [Option<ChainFetch>; OPERATOR_COUNT],
+    /// Time per block of each peer's last reply, or zero if it is untried.
+    costs: [Duration; OPERATOR_COUNT],
+    costs_reset_at: Timestamp,
+}
+
+impl Sources {
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        (self.requests[seat.index()], self.costs[seat.index()]) = (None, Duration::ZERO);
+    }
+
+    pub fn request_chain(
+        &mut self,
+        env: &mut Environment,
+        health: &mut PeerHealth,
+        source: OperatorId,
+        first_height: Height,
+    ) -> ChainFetch {
+        env.send_message(source, OrderingMessage::FetchChain { first_height });
+        for lane in Lane::ALL {
+            health[source].probes.record_fetch(lane, env.now + HISTORY_READ_TIME);
+        }
+        *self.requests[source.index()].insert(ChainFetch { source, first_height, sent_at: env.now })
+    }
+
+    /// Removes the request that a reply from `sender` answers.
+    pub fn take_request(&mut self, sender: OperatorId, first_height: Height) -> Option<ChainFetch> {
+        self.requests[sender.index()].take_if(|request| request.first_height == first_height)
+    }
+
+    pub fn record_cost(&mut self, source: OperatorId, cost: Duration) {
+        self.costs[source.index()] = cost;
+    }
+
+    pub fn record_failure(&mut self, source: OperatorId) {
+        self.record_cost(source, FAILURE_COST);
+    }
+
+    pub fn is_in_flight(&self, health: &PeerHealth, peer: OperatorId) -> bool {
+        let sent_at =
+            self.requests[peer.index()].map(|request| request.sent_at + HISTORY_READ_TIME);
+        Lane::ALL.into_iter().any(|lane| health[peer].probes.is_in_flight(lane, sent_at))
+    }
+
+    pub fn list_idle_peers(
+        &self,
+        env: &Environment,
+        health: &PeerHealth,
+    ) -> impl Iterator<Item = OperatorId> {
+        let peers = env.operator.peers().into_iter();
+        peers.filter(|&peer| health[peer].is_reachable(env.now) && !self.is_in_flight(health, peer))
+    }
+
+    pub fn count_failed_peers(&self, env: &Environment, health: &PeerHealth) -> usize {
+        self.list_idle_peers(env, health)
+            .filter(|peer| self.costs[peer.index()] == FAILURE_COST)
+            .count()
+    }
+
+    /// The fastest reachable peer, so that one that stalls or trickles is passed over.
+    pub fn select_source(
+        &mut self,
+        env: &mut Environment,
+        health: &PeerHealth,
+    ) -> Option<OperatorId> {
+        let source =
+            self.list_idle_peers(env, health).min_by_key(|peer| self.costs[peer.index()])?;
+        let have_all_failed = self.costs[source.index()] == FAILURE_COST;
+        let interval = if have_all_failed { RETRY_INTERVAL } else { RESET_INTERVAL };
+        if env.poll_deadline(self.costs_reset_at + interval) {
+            (self.costs, self.costs_reset_at) = (Default::default(), env.now);
+            return Some(source);
+        }
+        (!have_all_failed).then_some(source)
+    }
+}

@@ -1,0 +1,33 @@
+use super::*;
+use crate::ordering::OrderingMessage;
+use crate::ordering::fixture::*;
+
+#[test]
+fn gap_is_fetched_from_another_peer_after_an_empty_reply() {
+    let (Components { mut env, mut health, mut chain, .. }, mut consensus) = Components::start();
+    let (env, health, chain) = (&mut env, &mut health, &mut chain);
+    let mut sync = ChainSync::default();
+    sync.poll(env, health, chain, &consensus);
+    assert!(sync.handle_local_chain(env, health, chain, &mut consensus, &[]).is_none());
+    assert!(sync.has_replayed_history());
+
+    let block = create_proposal(&PEERS, &[]).block;
+    let certificate = certify_block(&block);
+    consensus.process_high_qc(env, health, &certificate).unwrap();
+    sync.poll(env, health, chain, &consensus);
+    assert!(take_messages(env).is_empty());
+    env.now = env.now + GAP_TOLERANCE;
+    let certified = Arc::new(CertifiedBlock { block, certificate, requests: Vec::new() });
+    for (sender, blocks) in [(PEERS[0], Vec::new()), (PEERS[1], vec![certified])] {
+        sync.poll(env, health, chain, &consensus);
+        let [(recipient, OrderingMessage::FetchChain { first_height })] = take_messages(env)[..]
+        else {
+            panic!()
+        };
+        assert_eq!((recipient, first_height), (Some(sender), 1));
+        let reply = ChainReply { sender, first_height, blocks };
+        let range = sync.handle_reply(env, health, chain, &mut consensus, &reply).unwrap();
+        assert_eq!(range.is_none(), reply.blocks.is_empty());
+    }
+    assert!(!consensus.has_gap(chain));
+}

@@ -1,0 +1,266 @@
+//! Applies committed blocks to the sequencer, and hands the sequenced requests to execution.
+
+mod checkpoint_schedule;
+#[cfg(test)]
+mod tests;
+
+use super::environment::Environment;
+use super::{CertifiedBlock, CommittedBlock, OrderingSnapshot};
+use crate::ReplicaInput;
+use crate::execution::ExecutionInput;
+use crate::history::HistoryInput;
+use checkpoint_schedule::CheckpointSchedule;
+use foldhash::HashMap;
+use qcx_consensus::{Block, BlockId, QuorumCertificate, StoredBlock};
+use qcx_protocol::{Height, SignedRequest, Timestamp};
+use qcx_sequencer::{Cut, PreparedMerge, RequestKey, Sequencer};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Stored blocks that stay in memory for peers that are slightly behind.
+const RETAINED_BLOCK_COUNT: usize = 32;
+
+/// A committed block whose sequenced requests are not all held yet.
+struct IncompleteBlock {
+    block: Arc<Block>,
+    certificate: QuorumCertificate,
+    requests: Vec<Option<SignedRequest>>,
+    missing_indexes: HashMap<RequestKey, usize>,
+    min_wal_sequence: u64,
+}
+
+struct RecentBlock {
+    certified: Arc<CertifiedBlock>,
+    /// The oldest write-ahead log record that holds the block or one of its requests.
+    min_wal_sequence: u64,
+    /// The value of `delivered_event_count` before this block.
+    preceding_event_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct CommittedChain {
+    sequencer: Sequencer,
+    /// The last height handed to execution.
+    height: Height,
+    executed_height: Height,
+    certified_height: Height,
+    /// The last height that is durable in history.
+    stored_height: Height,
+    /// The earliest consensus time for which execution waits.
+    execution_deadline: Option<Timestamp>,
+    /// The block at `height + 1`, if it is the tree's root and already applied to the sequencer.
+    incomplete: Option<IncompleteBlock>,
+    /// The latest blocks up to `height`, including all that are not stored or not certified.
+    recent: VecDeque<RecentBlock>,
+    /// The sequencer's result for the block that is expected to commit next.
+    prepared: Option<(BlockId, PreparedMerge)>,
+    delivered_event_count: u64,
+    checkpoint_schedule: CheckpointSchedule,
+}
+
+impl CommittedChain {
+    pub fn new(snapshot: OrderingSnapshot) -> Self {
+        Self {
+            checkpoint_schedule: CheckpointSchedule::new(&snapshot),
+            sequencer: snapshot.sequencer,
+            height: snapshot.height,
+            ..Self::default()
+        }
+    }
+
+    pub fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {
+        assert!(snapshot.height > self.height, "a snapshot must not lower the height");
+        *self = Self { execution_deadline: self.execution_deadline, ..Self::new(snapshot) };
+    }
+
+    pub fn sequencer(&self) -> &Sequencer {
+        &self.sequencer
+    }
+
+    /// The last height handed to execution.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// Whether the block at `height + 1` is committed, but lacks a request or its committee.
+    pub fn has_incomplete_block(&self) -> bool {
+        self.incomplete.is_some()
+    }
+
+    /// The height of the block tree's root.
+    pub fn get_root_height(&self) -> Height {
+        self.height + Height::from(self.has_incomplete_block())
+    }
+
+    /// The times that the horizon must reach for a pending request, and for execution.
+    pub fn list_deadlines(&self) -> impl Iterator<Item = Timestamp> {
+        let execution_deadline =
+            self.execution_deadline.filter(|&time| time > self.sequencer.horizon());
+        [self.sequencer.next_deadline(), execution_deadline].into_iter().flatten()
+    }
+
+    /// Merges the logs of `block`, a child of the last applied block, before it commits.
+    pub fn prepare_commit(&mut self, id: BlockId, block: &Block) {
+        if self.prepared.as_ref().is_none_or(|(prepared_id, _)| *prepared_id != id) {
+            self.prepared = Some((id, block.prepare_merge(&self.sequencer)));
+        }
+    }
+
+    /// Applies the next committed block, and returns how many requests it sequences. `take_request`
+    /// removes a request from the pool, and returns it with its write-ahead log sequence number.
+    pub fn apply_block(
+        &mut self,
+        stored: StoredBlock,
+        certificate: QuorumCertificate,
+        mut take_request: impl FnMut(&RequestKey) -> Option<(SignedRequest, u64)>,
+    ) -> usize {
+        assert!(
+            self.incomplete.is_none(),
+            "the block after height {} is not delivered",
+            self.height
+        );
+        let prepared = match self.prepared.take() {
+            Some((id, prepared)) if id == certificate.block() => prepared,
+            _ => stored.block.prepare_merge(&self.sequencer),
+        };
+        let keys = self.sequencer.commit_merge(prepared);
+        let mut incomplete = IncompleteBlock {
+            block: stored.block,
+            certificate,
+            requests: Vec::with_capacity(keys.len()),
+            missing_indexes: HashMap::default(),
+            min_wal_sequence: stored.wal_sequence.unwrap_or(u64::MAX),
+        };
+        let mut attached_requests = stored.attached_requests.into_iter();
+        for (index, key) in keys.into_iter().enumerate() {
+            let attached =
+                attached_requests.next().filter(|request| RequestKey::from(request) == key);
+            let pooled = take_request(&key).map(|(request, wal_sequence)| {
+                incomplete.min_wal_sequence = incomplete.min_wal_sequence.min(wal_sequence);
+                request
+            });
+            // A copy from local history has its verdict, unlike one from the write-ahead log.
+            let has_verdict = attached.as_ref().is_some_and(|request| request.verdict().is_some());
+            let request = pooled.filter(|_| !has_verdict).or(attached);
+            if request.is_none() {
+                incomplete.missing_indexes.insert(key, index);
+            }
+            incomplete.requests.push(request);
+        }
+        self.incomplete.insert(incomplete).requests.len()
+    }
+
+    /// Offers a body to the incomplete block. Its digest authenticates it.
+    pub fn supply_request(&mut self, request: &SignedRequest) {
+        if let Some(incomplete) = &mut self.incomplete
+            && let Some(index) = incomplete.missing_indexes.remove(&request.into())
+        {
+            incomplete.requests[index] = Some(request.clone());
+        }
+    }
+
+    /// Hands the applied block, which ends at `cut`, to execution if it is complete.
+    pub fn try_deliver_block(&mut self, env: &mut Environment, cut: &Cut) -> bool {
+        let is_complete = |block: &mut IncompleteBlock| {
+            block.missing_indexes.is_empty()
+                && block.certificate.statement.epoch <= env.committees().epoch()
+        };
+        let Some(complete) = self.incomplete.take_if(is_complete) else { return false };
+        let IncompleteBlock { block, certificate, requests, min_wal_sequence, .. } = complete;
+        let requests: Vec<_> = requests.into_iter().flatten().collect();
+        let event_count: u64 = requests.iter().map(|request| request.event_count() as u64).sum();
+        let (id, epoch) = (certificate.block(), certificate.statement.epoch);
+        let certified = Arc::new(CertifiedBlock { block, certificate, requests });
+        self.recent.push_back(RecentBlock {
+            certified: certified.clone(),
+            min_wal_sequence,
+            preceding_event_count: self.delivered_event_count,
+        });
+        self.height += 1;
+        self.delivered_event_count += event_count;
+        self.checkpoint_schedule.record_block(certified.requests.len() as u64, event_count);
+        let (height, time) = (self.height, self.sequencer.horizon());
+        let interval = env.genesis.checkpoint_interval;
+        let snapshot =
+            self.checkpoint_schedule.take_due_checkpoint(interval, time, epoch).then(|| {
+                let sequencer = self.sequencer.clone();
+                Box::new(OrderingSnapshot { height, block: id, epoch, cut: *cut, sequencer })
+            });
+        let committed = CommittedBlock { height, time, certified, snapshot };
+        env.deliver_input(ReplicaInput::Execution(ExecutionInput::Execute(committed)));
+        true
+    }
+
+    pub fn record_execution(
+        &mut self,
+        env: &mut Environment,
+        executed_height: Height,
+        certified_height: Height,
+        deadline: Option<Timestamp>,
+    ) {
+        (self.executed_height, self.certified_height) = (executed_height, certified_height);
+        self.execution_deadline = deadline;
+        self.free_stale_blocks(env);
+    }
+
+    pub fn record_storage(&mut self, env: &mut Environment, stored_height: Height) {
+        self.stored_height = stored_height;
+        self.free_stale_blocks(env);
+    }
+
+    /// Sends the blocks that memory no longer needs to hold to the history stage, which frees them.
+    fn free_stale_blocks(&mut self, env: &mut Environment) {
+        let needed_count =
+            self.height.saturating_sub(self.stored_height.min(self.certified_height));
+        let retained_count = RETAINED_BLOCK_COUNT.max(needed_count as usize);
+        let stale = self.recent.drain(..self.recent.len().saturating_sub(retained_count));
+        let blocks: Vec<_> = stale.map(|block| block.certified).collect();
+        if !blocks.is_empty() {
+            env.deliver_input(ReplicaInput::History(HistoryInput::Release(blocks)));
+        }
+    }
+
+    fn list_recent_above(&self, height: Height) -> impl Iterator<Item = &RecentBlock> {
+        let count = self.height.saturating_sub(height) as usize;
+        self.recent.range(self.recent.len().saturating_sub(count)..)
+    }
+
+    fn count_events_above(&self, height: Height) -> u64 {
+        let first = self.list_recent_above(height).next();
+        first.map_or(0, |block| self.delivered_event_count - block.preceding_event_count)
+    }
+
+    pub fn count_unexecuted_events(&self) -> u64 {
+        self.count_events_above(self.executed_height)
+    }
+
+    pub fn count_uncertified_events(&self) -> u64 {
+        self.count_events_above(self.certified_height)
+    }
+
+    pub fn count_unstored_events(&self) -> u64 {
+        self.count_events_above(self.stored_height)
+    }
+
+    /// The blocks above `height`, or `None` if memory no longer holds them all.
+    pub fn list_blocks_above(
+        &self,
+        height: Height,
+    ) -> Option<impl Iterator<Item = &Arc<CertifiedBlock>>> {
+        let is_in_memory = self.height.saturating_sub(height) <= self.recent.len() as u64;
+        is_in_memory.then(|| self.list_recent_above(height).map(|block| &block.certified))
+    }
+
+    /// Sequenced requests, newest block first.
+    pub fn list_latest_requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        let blocks = self.recent.iter().rev().take(RETAINED_BLOCK_COUNT);
+        blocks.flat_map(|block| &block.certified.requests)
+    }
+
+    /// The oldest write-ahead log record that a block outside durable history depends on.
+    pub fn find_min_wal_sequence(&self) -> Option<u64> {
+        let unstored =
+            self.list_recent_above(self.stored_height).map(|block| block.min_wal_sequence);
+        unstored.chain(self.incomplete.as_ref().map(|block| block.min_wal_sequence)).min()
+    }
+}

@@ -1,0 +1,23 @@
+use super::*;
+use crate::ordering::fixture::*;
+use qcx_consensus::BlockTree;
+
+#[test]
+fn block_is_delivered_only_with_all_its_sequenced_requests() {
+    let (Components { mut env, mut chain, .. }, _) = Components::start();
+    let request = create_request(1, SECOND);
+    let block = create_proposal(&PEERS, &[RequestKey::from(&request)]).block;
+    let mut tree = BlockTree::new(BlockId::GENESIS, OrderingSnapshot::default().cut);
+    tree.insert_block(block.compute_id(), block.clone()).attached_requests =
+        vec![create_request(2, SECOND)];
+    tree.insert_certificate(certify_block(&block));
+    let (stored, certificate) = tree.commit_child(block.compute_id()).unwrap();
+    assert_eq!(chain.apply_block(stored, certificate, |_| None), 1);
+    assert!(!chain.try_deliver_block(&mut env, tree.root_cut()));
+    assert_eq!((chain.height(), chain.get_root_height()), (0, 1));
+    chain.supply_request(&request);
+    assert!(chain.try_deliver_block(&mut env, tree.root_cut()));
+    assert!(chain.list_latest_requests().map(SignedRequest::digest).eq([request.digest()]));
+    chain.record_execution(&mut env, 1, 0, None);
+    assert_eq!((chain.count_unexecuted_events(), chain.count_uncertified_events()), (0, 1));
+}

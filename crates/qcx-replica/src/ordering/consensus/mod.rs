@@ -1,0 +1,268 @@
+//! Agrees with the peers on a chain of blocks, each of which extends the four arrival logs.
+//!
+//! The files hold the roles in a view: `proposing`, `voting` and `view_change`. They receive through
+//! `messages` and `certificates`, and write through `persistence`. `repair` completes what a leader
+//! sent to only some replicas. All of them affect only progress; `SafetyRules` decides the rest.
+
+mod certificates;
+mod messages;
+mod persistence;
+mod proposing;
+mod repair;
+#[cfg(test)]
+mod tests;
+mod timeouts;
+mod view_change;
+mod voting;
+
+use super::arrival_logs::ArrivalLogs;
+use super::committed_chain::CommittedChain;
+use super::environment::Environment;
+use super::peer_health::PeerHealth;
+use super::request_store::RequestStore;
+use super::safety_rules::SafetyRules;
+use super::{CertifiedBlock, LatestStatements, Proposal};
+use qcx_consensus::*;
+use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, Timestamp};
+use qcx_sequencer::{AvailabilityCheck, Cut, Segment, Sequencer};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A replica this many views behind the known commits fetches only the chain.
+pub(super) const MAX_VIEW_LAG: View = 128;
+
+/// The components that `Consensus` uses to build, check and persist a block.
+pub(super) struct Dependencies<'a> {
+    pub env: &'a mut Environment,
+    pub health: &'a mut PeerHealth,
+    pub store: &'a mut RequestStore,
+    pub logs: &'a mut ArrivalLogs,
+    pub sequencer: &'a Sequencer,
+}
+
+pub(super) enum ConsensusEvent {
+    /// A vote may wait for requests. `list_body_checks` names their segments.
+    NeedBodies { fetch_at: Timestamp },
+    /// A proposal holds a segment that its leader did not broadcast, so no quota has counted it.
+    UnchargedSegment { author: OperatorId, segment: Arc<Segment> },
+}
+
+/// A proposed segment with a request that this replica lacks.
+pub(super) struct BodyCheck {
+    pub author: OperatorId,
+    pub availability: AvailabilityCheck,
+    /// The peer to fetch from: the leader, or one that has voted.
+    holder: OperatorId,
+}
+
+/// A justified proposal of the current view that waits for its ancestors or request bodies.
+struct Candidate {
+    id: BlockId,
+    proposal: Proposal,
+    /// Set once the parent is known and the log tips are verified.
+    cut: Option<Cut>,
+    checks: Vec<BodyCheck>,
+}
+
+#[derive(Default)]
+struct ViewState {
+    view: View,
+    leader: Option<OperatorId>,
+    candidates: Vec<Candidate>,
+    propose_at: Option<Timestamp>,
+    /// When this replica formed the QC that opened the view, until it forwards that QC.
+    qc_formed_at: Option<Timestamp>,
+    /// The fallback to round-robin chose the leader whose view has just failed.
+    has_leader_failed: bool,
+    /// The view was abandoned for a silence that an earlier view has already charged to its leader.
+    is_leader_suspected: bool,
+    timer_started_at: Option<Timestamp>,
+    /// How long this replica's oldest segment outside the proposed cut had been published.
+    cut_age: Duration,
+    timed_out_at: Option<Timestamp>,
+}
+
+pub(super) struct Consensus {
+    safety: SafetyRules,
+    pacemaker: Pacemaker,
+    tree: BlockTree,
+    view_state: ViewState,
+    latest_proposals: [Option<Signed<ProposalStatement>>; OPERATOR_COUNT],
+    latest_statements: [LatestStatements; OPERATOR_COUNT],
+    /// When the latest proposal by any leader arrived.
+    last_proposal_at: Timestamp,
+    requested_block: Option<BlockId>,
+    view_timeout_count: u64,
+    events: VecDeque<ConsensusEvent>,
+}
+
+impl Consensus {
+    /// `root` is the last committed block, and ends at `root_cut`.
+    pub fn new(env: &Environment, safety: SafetyRules, root: BlockId, root_cut: Cut) -> Self {
+        Self {
+            safety,
+            pacemaker: Pacemaker::new(env.group, env.operator, Certificates::genesis(env.group)),
+            tree: BlockTree::new(root, root_cut),
+            view_state: ViewState::default(),
+            latest_proposals: Default::default(),
+            latest_statements: Default::default(),
+            last_proposal_at: Timestamp::ZERO,
+            requested_block: None,
+            view_timeout_count: 0,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn safety(&self) -> &SafetyRules {
+        &self.safety
+    }
+
+    pub fn pacemaker(&self) -> &Pacemaker {
+        &self.pacemaker
+    }
+
+    pub fn tree(&self) -> &BlockTree {
+        &self.tree
+    }
+
+    pub fn view_timeout_count(&self) -> u64 {
+        self.view_timeout_count
+    }
+
+    pub fn get_latest_statements(&self, operator: OperatorId) -> LatestStatements {
+        self.latest_statements[operator.index()]
+    }
+
+    pub fn pop_event(&mut self) -> Option<ConsensusEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.safety.reset_seat(seat);
+        self.pacemaker.remove_shares(seat);
+        self.latest_proposals[seat.index()] = None;
+        self.latest_statements[seat.index()] = LatestStatements::default();
+        // The retired key may have authenticated their segments.
+        for candidate in &mut self.view_state.candidates {
+            (candidate.cut, candidate.checks) = (None, Vec::new());
+        }
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.safety.is_voting()
+    }
+
+    /// The epoch of the last committed block, or 0 until a block follows the checkpoint.
+    pub fn get_committed_epoch(&self) -> Epoch {
+        self.tree.get_certificate(self.tree.root()).map_or(0, |qc| qc.statement.epoch)
+    }
+
+    pub fn get_view_lag(&self) -> View {
+        self.pacemaker.commit_target().view.saturating_sub(self.tree.root().view)
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.get_view_lag() > MAX_VIEW_LAG
+    }
+
+    /// Whether a block, QC or request that this replica needs is missing.
+    pub fn has_gap(&self, chain: &CommittedChain) -> bool {
+        let high_block = self.pacemaker.high_qc().block();
+        self.get_view_lag() > 0
+            || chain.has_incomplete_block()
+            || (high_block.view > self.tree.root().view
+                && self.tree.find_path(high_block).is_none())
+    }
+
+    /// Whether a certified block with segments still needs a further view in order to commit, or
+    /// to sequence its requests.
+    pub fn has_uncommitted_segments(&self, sequencer: &Sequencer) -> bool {
+        let committed_view = self.pacemaker.commit_target().view.max(self.tree.root().view);
+        let mut id = self.pacemaker.high_qc().block();
+        while id.view > committed_view {
+            match self.tree.get_block(id) {
+                Some(stored) if stored.block.is_empty() => id = stored.block.parent,
+                _ => return true,
+            }
+        }
+        sequencer.is_awaiting_block()
+    }
+
+    /// Whether a peer that has timed out or is rejoining, or a new epoch, needs this view to end.
+    fn is_view_requested(&self, env: &Environment, health: &PeerHealth) -> bool {
+        let qc_view = Some(self.pacemaker.high_qc().view());
+        self.pacemaker.list_timed_out().next().is_some()
+            || env.operator.peers().into_iter().any(|peer| health[peer].rejoin_view() > qc_view)
+            || self.get_committed_epoch() < env.committees().epoch()
+    }
+
+    /// The cut of the highest certified block, unless a block is missing.
+    pub fn find_certified_cut(&mut self) -> Option<Cut> {
+        self.tree.compute_cut(self.pacemaker.high_qc().block())
+    }
+
+    /// Whether a proposal by `leader` waits for this replica's vote.
+    pub fn has_candidate(&self, leader: OperatorId) -> bool {
+        self.view_state.candidates.iter().any(|candidate| candidate.proposal.block.author == leader)
+    }
+
+    /// The segments whose missing requests `holder` can serve, and for which a vote waits.
+    pub fn list_body_checks(&mut self, holder: OperatorId) -> impl Iterator<Item = &mut BodyCheck> {
+        let candidates = self.view_state.candidates.iter_mut();
+        candidates
+            .flat_map(|candidate| &mut candidate.checks)
+            .filter(move |check| check.holder == holder)
+    }
+
+    /// Adds consecutive blocks whose QCs are recorded. Returns the distance of the last one from the
+    /// root, if it connects to the root.
+    pub fn insert_certified_blocks(&mut self, blocks: &[Arc<CertifiedBlock>]) -> Option<usize> {
+        for certified in blocks {
+            let id = certified.certificate.block();
+            if id.view > self.tree.root().view {
+                let stored = self.tree.insert_block(id, certified.block.clone());
+                stored.attached_requests = certified.requests.clone();
+            }
+        }
+        let last_id = blocks.last()?.certificate.block();
+        // Connected blocks are exempt from eviction once their cuts are known.
+        self.tree.compute_cut(last_id)?;
+        self.tree.find_path(last_id).map(|path| path.len())
+    }
+
+    pub fn evict_orphans(&mut self) {
+        self.tree.evict_orphans();
+    }
+
+    /// The certified child of the root, while the vote that can commit it is being synced.
+    pub fn find_next_commit(&self) -> Option<(BlockId, &Block)> {
+        let id = self.pacemaker.high_qc().block();
+        let block = &*self.tree.get_block(id)?.block;
+        let is_next =
+            self.safety.state().one_chain_view() == id.view && block.parent == self.tree.root();
+        is_next.then_some((id, block))
+    }
+
+    /// The committed blocks above the root, oldest first. `fetched_target` is the highest block
+    /// that the QCs of a fetched range commit.
+    pub fn find_commit_path(&self, fetched_target: Option<BlockId>) -> Vec<BlockId> {
+        let fetched_target = fetched_target.filter(|target| target.view > self.tree.root().view);
+        let qc_target = fetched_target.unwrap_or(self.pacemaker.commit_target());
+        let targets = [Some(qc_target), self.safety.ordered_block()];
+        let paths = targets.into_iter().filter_map(|target| self.tree.find_path(target?));
+        paths.max_by_key(Vec::len).unwrap_or_default()
+    }
+
+    /// Makes the next block of `find_commit_path` the root, if its QC is known.
+    pub fn commit_block(&mut self, id: BlockId) -> Option<(StoredBlock, QuorumCertificate)> {
+        let root = self.tree.root();
+        let (stored, certificate) = self.tree.commit_child(id)?;
+        assert_eq!(stored.block.parent, root, "a commit skipped a block");
+        Some((stored, certificate))
+    }
+
+    pub fn install_root(&mut self, root: BlockId, root_cut: Cut) {
+        self.tree.set_root(root, root_cut);
+    }
+}

@@ -1,0 +1,88 @@
+//! Writes and restores write-ahead log records, and sends the statements that they cover.
+
+use super::{Consensus, Dependencies, Environment};
+use crate::ReplicaInput;
+use crate::log_writer::{LogRecord, SyncedSequence};
+use crate::ordering::safety_rules::{RecordHeader, Resumption};
+use crate::ordering::{Heartbeat, OrderingMessage};
+use qcx_consensus::{BlockId, Pacemaker};
+use qcx_protocol::OperatorId;
+
+impl Consensus {
+    pub fn restore_record(&mut self, env: &Environment, sequence: u64, record: &LogRecord) {
+        for block in &record.blocks {
+            self.tree.insert_block(block.compute_id(), block.clone()).wal_sequence = Some(sequence);
+        }
+        let highest = [&record.certificates.high_qc, &record.certificates.commit_qc];
+        for qc in record.parent_certificates.iter().chain(highest) {
+            self.tree.insert_certificate(qc.clone());
+        }
+        self.pacemaker = Pacemaker::new(env.group, env.operator, record.certificates.clone());
+        self.safety.restore_state(sequence, record.voting);
+    }
+
+    /// Writes the voting state and the unwritten requests.
+    pub fn write_state(&mut self, dependencies: &mut Dependencies) {
+        let header = self.safety.begin_record(self.pacemaker.view());
+        self.write_record(dependencies, header, self.tree.root());
+    }
+
+    /// Writes `header`, the unwritten requests and the unwritten blocks up to `last_block`.
+    pub(super) fn write_record(
+        &mut self,
+        Dependencies { env, health, store, .. }: &mut Dependencies,
+        header: RecordHeader,
+        last_block: BlockId,
+    ) {
+        let mut record = LogRecord::new(None, self.pacemaker.certificates().clone());
+        record.evidence = health.evidence().to_vec();
+        record.requests = store.take_unwritten_requests(header.sequence());
+        for id in self.tree.find_path(last_block).unwrap_or_default() {
+            if let Some(block) = self.tree.assign_wal_sequence(id, header.sequence()) {
+                record.parent_certificates.extend(self.tree.get_certificate(block.parent).cloned());
+                record.blocks.push(block);
+            }
+        }
+        env.deliver_input(ReplicaInput::Log(header.into_input(record)));
+    }
+
+    pub fn send_durable_statements(
+        &mut self,
+        Dependencies { env, health, logs, .. }: &mut Dependencies,
+        synced: SyncedSequence,
+    ) {
+        while let Some(message) = self.safety.sign_durable_statement(synced) {
+            if !matches!(message, OrderingMessage::OrderVote { .. }) {
+                logs.flush_own_log(env, health);
+            }
+            self.publish_statement(env, health, message);
+        }
+    }
+
+    /// Returns whether `heartbeat` proves that this replica's write-ahead log was rolled back. The
+    /// caller must then call `write_state`, so that the replica also rejoins after a restart.
+    #[must_use]
+    pub fn record_restart_answer(
+        &mut self,
+        env: &Environment,
+        sender: OperatorId,
+        heartbeat: &Heartbeat,
+    ) -> bool {
+        self.safety.record_answer(env.committees().latest(), sender, heartbeat)
+    }
+
+    pub fn try_resume_voting(
+        &mut self,
+        dependencies: &mut Dependencies,
+        is_caught_up: bool,
+    ) -> Option<Resumption> {
+        let epoch = dependencies.env.committees().epoch();
+        let resumption = self.safety.try_resume_voting(&self.pacemaker, epoch, is_caught_up)?;
+        if resumption == Resumption::Rejoined {
+            let header = self.safety.begin_record(self.pacemaker.view());
+            self.write_record(dependencies, header, self.pacemaker.high_qc().block());
+        }
+        self.enter_current_view(dependencies.env, dependencies.health);
+        Some(resumption)
+    }
+}

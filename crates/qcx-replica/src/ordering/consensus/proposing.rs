@@ -1,0 +1,104 @@
+//! The leader's side of a view.
+
+use super::{Consensus, Dependencies};
+use crate::ordering::{OrderingMessage, Proposal};
+use qcx_consensus::Block;
+use qcx_protocol::{OperatorId, QUORUM, Signature};
+use qcx_sequencer::{Cut, RequestKey, Segment, TipStatement};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long an otherwise idle leader waits for a quorum of logs. Fewer logs sequence nothing.
+const QUORUM_WAIT: Duration = Duration::from_millis(1);
+/// With fewer pending events, blocks are cheap and `block_interval_us` shrinks in proportion.
+const BUSY_EVENT_COUNT: u32 = 1024;
+
+/// The segments of `author` to propose after `parent_cut`, with the signature of their tip.
+fn select_signed_extension(
+    Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
+    author: OperatorId,
+    parent_cut: &Cut,
+) -> Option<(Vec<Arc<Segment>>, Signature)> {
+    let is_available = |key: &RequestKey| store.is_available(sequencer, key);
+    let extension = logs.select_extension(env, author, parent_cut, is_available);
+    let last = extension.last()?;
+    if author != env.operator
+        && let statement = (TipStatement { group: env.group, tip: last.compute_tip() })
+        && let Err(error) =
+            env.committees().latest().verify_signature(author, &statement, &last.signature)
+    {
+        health.record_fault(env, author, &error.into());
+        return None;
+    }
+    Some((extension.iter().map(|signed| signed.segment.clone()).collect(), last.signature))
+}
+
+impl Consensus {
+    /// Proposes if this replica leads the view and there is work. Returns whether it did.
+    pub fn try_propose(&mut self, dependencies: &mut Dependencies) -> bool {
+        let (view, author) = (self.pacemaker.view(), dependencies.env.operator);
+        if self.pacemaker.leader() != author || self.safety.may_have_proposed(view) {
+            return false;
+        }
+        let Some(parent_cut) = self.find_certified_cut() else { return false };
+        if !self.poll_proposal_timer(dependencies, &parent_cut) {
+            return false;
+        }
+        let Some(permit) = self.safety.acquire_proposal_permit(view) else {
+            if let Some(header) = self.safety.reserve_proposal_view(view) {
+                self.write_record(dependencies, header, self.tree.root());
+            }
+            return false;
+        };
+        dependencies.logs.flush_own_log(dependencies.env, dependencies.health);
+        let parent_qc = self.pacemaker.high_qc().clone();
+        let mut block =
+            Block { view, author, parent: parent_qc.block(), extensions: Default::default() };
+        let tip_signatures = OperatorId::ALL.map(|author| {
+            let (segments, signature) = select_signed_extension(dependencies, author, &parent_cut)?;
+            block.extensions[author.index()] = segments;
+            Some(signature)
+        });
+        assert!(block.is_within_limits(), "the proposal for view {view} is too large");
+        let signature = self.safety.sign_proposal(permit, block.compute_id());
+        let (block, tc) = (Arc::new(block), self.pacemaker.high_tc().cloned());
+        let proposal = Proposal { block, signature, tip_signatures, parent_qc, tc };
+        let message = OrderingMessage::Proposal(Box::new(proposal));
+        self.publish_statement(dependencies.env, dependencies.health, message);
+        true
+    }
+
+    /// Returns whether there is work for a block, and the block interval has passed.
+    fn poll_proposal_timer(&mut self, dependencies: &mut Dependencies, parent_cut: &Cut) -> bool {
+        // After a restart, no known QC may commit the root. Peers that lack it need further views.
+        let is_root_proven = self.pacemaker.commit_target().view >= self.tree.root().view;
+        let has_work = !is_root_proven
+            || self.has_uncommitted_segments(dependencies.sequencer)
+            || self.poll_new_work(dependencies, parent_cut);
+        let Dependencies { env, store, .. } = dependencies;
+        let event_count = store.event_count().min(BUSY_EVENT_COUNT.into()) as u32;
+        let max_interval = Duration::from_micros(env.config.block_interval_us);
+        has_work
+            && env.poll_deadline(
+                self.last_proposal_at + max_interval * event_count / BUSY_EVENT_COUNT,
+            )
+    }
+
+    fn poll_new_work(
+        &mut self,
+        Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
+        parent_cut: &Cut,
+    ) -> bool {
+        let is_available = |key: &RequestKey| store.is_available(sequencer, key);
+        let extended_count = (OperatorId::ALL.into_iter())
+            .filter(|&author| {
+                !logs.select_extension(env, author, parent_cut, is_available).is_empty()
+            })
+            .count();
+        if extended_count == 0 && !self.is_view_requested(env, health) {
+            return false;
+        }
+        let deadline = *self.view_state.propose_at.get_or_insert(env.now + QUORUM_WAIT);
+        extended_count >= QUORUM || env.poll_deadline(deadline)
+    }
+}

@@ -1,0 +1,56 @@
+use super::*;
+use crate::log_writer::LogInput;
+use crate::ordering::OrderingMessage;
+use crate::ordering::fixture::*;
+use crate::{Effect, ReplicaInput};
+use qcx_sequencer::RequestKey;
+
+#[test]
+fn vote_waits_for_the_requests_and_then_for_the_record_that_holds_them() {
+    let (mut components, mut consensus) = Components::start();
+    let request = create_request(1, SECOND);
+    let proposal = create_proposal(&PEERS[1..2], &[RequestKey::from(&request)]);
+    consensus.handle_proposal(&components.env, &mut components.health, proposal).unwrap();
+    assert!(!consensus.try_vote(&mut components.borrow_dependencies()));
+    assert!(matches!(consensus.pop_event(), Some(ConsensusEvent::NeedBodies { .. })));
+    assert!(consensus.list_body_checks(PEERS[0]).map(|check| check.author).eq([PEERS[1]]));
+
+    components.store.insert_fetched(&mut components.chain, PEERS[1], request, false, START_TIME);
+    let dependencies = &mut components.borrow_dependencies();
+    assert!(consensus.try_vote(dependencies));
+    let [effect] = take_effects(dependencies.env).try_into().unwrap();
+    let Effect::Deliver(_, ReplicaInput::Log(input)) = effect else { panic!("{effect:?}") };
+    let LogInput::Append { record, .. } = &input else { panic!("{input:?}") };
+    assert_eq!((record.blocks.len(), record.requests.len()), (1, 1));
+    consensus.send_durable_statements(dependencies, TestWal::new().sync_record(input));
+    assert!(matches!(take_messages(dependencies.env)[..], [(None, OrderingMessage::Vote(_))]));
+}
+
+#[test]
+fn leader_that_forges_a_segment_gets_no_vote_and_its_view_ends_at_once() {
+    let (mut components, mut consensus) = Components::start();
+    let dependencies = &mut components.borrow_dependencies();
+    let mut proposal = create_proposal(&PEERS[1..2], &[]);
+    proposal.tip_signatures[PEERS[1].index()] = Some(proposal.signature);
+    consensus.handle_proposal(dependencies.env, dependencies.health, proposal).unwrap();
+    assert!(!consensus.try_vote(dependencies));
+    assert_eq!(dependencies.health.pop_faulty_peer(), Some(PEERS[0]));
+    dependencies.logs.flush_own_log(dependencies.env, dependencies.health);
+    assert_eq!(consensus.safety().state().last_voted_view(), 0);
+    consensus.poll_view_timer(dependencies);
+    assert_eq!(consensus.safety().state().last_voted_view(), 1);
+}
+
+#[test]
+fn certified_block_commits_only_with_three_order_votes() {
+    let (Components { env, mut health, .. }, mut consensus) = Components::start();
+    let proposal = create_proposal(&PEERS, &[]);
+    let qc = certify_block(&proposal.block);
+    consensus.handle_proposal(&env, &mut health, proposal).unwrap();
+    consensus.process_high_qc(&env, &mut health, &qc).unwrap();
+    for voter in PEERS {
+        assert_eq!(consensus.find_commit_path(None), []);
+        consensus.handle_order_vote(&env, voter, 0, qc.block());
+    }
+    assert_eq!(consensus.find_commit_path(None), [qc.block()]);
+}

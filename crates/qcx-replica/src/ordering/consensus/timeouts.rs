@@ -1,0 +1,50 @@
+//! The durations of the view timeout and the fetch timeout, which adapt to the leaders' delays.
+
+use super::{Consensus, Environment, PeerHealth};
+use qcx_consensus::View;
+use qcx_protocol::OPERATOR_COUNT;
+use std::time::Duration;
+
+const INITIAL_TIMEOUT: Duration = Duration::from_millis(200);
+/// Backoff stops here, so that a healed partition recovers quickly however long it lasted.
+const MAX_BACKOFF_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_BASE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A fetch can carry megabytes, and a premature retry doubles them.
+const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(40);
+/// In typical leader delays. A request takes about as many, so a stall at most doubles its latency.
+const VIEW_TIMEOUT_FACTOR: u32 = 3;
+const FETCH_TIMEOUT_FACTOR: u32 = 4;
+
+impl Consensus {
+    /// The view timeout before backoff.
+    pub fn get_base_timeout(&self, env: &Environment, health: &PeerHealth) -> Duration {
+        let min_timeout = Duration::from_millis(env.config.min_view_timeout_ms);
+        self.scale_typical_delay(health, VIEW_TIMEOUT_FACTOR).max(min_timeout)
+    }
+
+    pub(super) fn get_view_timeout(&self, env: &Environment, health: &PeerHealth) -> Duration {
+        let base = self.get_base_timeout(env, health);
+        (base * (1 << self.count_failed_views().min(8))).min(MAX_BACKOFF_TIMEOUT).max(base)
+    }
+
+    pub fn get_fetch_timeout(&self, health: &PeerHealth) -> Duration {
+        self.scale_typical_delay(health, FETCH_TIMEOUT_FACTOR).max(MIN_FETCH_TIMEOUT)
+    }
+
+    fn scale_typical_delay(&self, health: &PeerHealth, factor: u32) -> Duration {
+        let reputation = health.reputation();
+        let adaptive =
+            reputation.get_typical_delay().map_or(INITIAL_TIMEOUT, |delay| factor * delay);
+        // An outage inflates the averages for many views, and a Byzantine leader would use the whole
+        // timeout. So one fast view limits the timeout, until every leader has failed again.
+        let has_rotation_failed = self.count_failed_views() >= OPERATOR_COUNT as View;
+        let latest_delay = reputation.latest_certified_delay().filter(|_| !has_rotation_failed);
+        let limit = latest_delay
+            .map_or(MAX_BASE_TIMEOUT, |delay| (4 * delay).clamp(INITIAL_TIMEOUT, MAX_BASE_TIMEOUT));
+        adaptive.min(limit)
+    }
+
+    fn count_failed_views(&self) -> View {
+        self.pacemaker.view() - self.pacemaker.high_qc().view() - 1
+    }
+}

@@ -1,0 +1,174 @@
+//! The voter's side of a view: checks a proposal's segments and requests, and then votes.
+
+use super::{BodyCheck, Candidate, Consensus, ConsensusEvent, Dependencies};
+use crate::ordering::Proposal;
+use crate::ordering::message::PeerError;
+use qcx_consensus::{VoteStatement, select_excluded};
+use qcx_protocol::OperatorId;
+use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, TipStatement};
+use std::time::Duration;
+
+impl Consensus {
+    /// Returns whether it sent an order vote for the highest QC to the write-ahead log.
+    pub fn try_order_vote(&mut self, dependencies: &mut Dependencies) -> bool {
+        let (env, qc) = (&*dependencies.env, self.pacemaker.high_qc());
+        let block = qc.block();
+        let is_useful = env.config.order_votes
+            && qc.statement.epoch == env.committees().epoch()
+            && (self.tree.get_block(block)).is_some_and(|stored| {
+                !stored.block.is_empty() || dependencies.sequencer.is_awaiting_block()
+            });
+        if is_useful && let Ok(header) = self.safety.record_order_vote(qc, self.pacemaker.view()) {
+            self.write_record(dependencies, header, block);
+            return true;
+        }
+        false
+    }
+
+    /// Votes for the first candidate that is complete. Returns whether it did.
+    pub fn try_vote(&mut self, dependencies: &mut Dependencies) -> bool {
+        for mut candidate in std::mem::take(&mut self.view_state.candidates) {
+            let (author, parent_epoch) =
+                (candidate.proposal.block.author, candidate.proposal.parent_qc.statement.epoch);
+            match self.resume_candidate_checks(dependencies, &mut candidate) {
+                Ok(Some(cut)) if self.vote_for_candidate(dependencies, &candidate, &cut) => {
+                    return true;
+                }
+                Ok(Some(_)) => {}
+                Ok(None) => self.view_state.candidates.push(candidate),
+                // The leader may have extended a log before it knew that its key was retired.
+                Err(PeerError::Signature(_))
+                    if parent_epoch < dependencies.env.committees().epoch() => {}
+                Err(error) => dependencies.health.record_fault(dependencies.env, author, &error),
+            }
+        }
+        false
+    }
+
+    /// Returns the candidate's cut once this replica holds its ancestors and all its requests.
+    fn resume_candidate_checks(
+        &mut self,
+        dependencies: &Dependencies,
+        candidate: &mut Candidate,
+    ) -> Result<Option<Cut>, PeerError> {
+        if candidate.cut.is_none() {
+            let Some(parent_cut) = self.tree.compute_cut(candidate.proposal.block.parent) else {
+                return Ok(None);
+            };
+            let cut = self.verify_extensions(dependencies, candidate, parent_cut)?;
+            self.view_state.cut_age = self.compute_cut_age(dependencies, &cut);
+            candidate.cut = Some(cut);
+        }
+        let Dependencies { store, sequencer, .. } = dependencies;
+        let is_available = |key: &RequestKey| store.is_available(sequencer, key);
+        candidate.checks.retain_mut(|check| !check.availability.resume(is_available));
+        self.add_voters_as_holders(dependencies, candidate);
+        Ok(candidate.cut.filter(|_| candidate.checks.is_empty()))
+    }
+
+    fn compute_cut_age(
+        &self,
+        Dependencies { env, health, logs, .. }: &Dependencies,
+        cut: &Cut,
+    ) -> Duration {
+        let sealed_at = logs.own_log().get_successor_time(&cut[env.operator.index()]);
+        let Some(sealed_at) = sealed_at else { return Duration::ZERO };
+        // A client can make any leader fetch, by sending its requests only to the other replicas.
+        let has_fetched = health[self.pacemaker.leader()].was_served_since(sealed_at);
+        let fetch_time =
+            health.reputation().get_typical_delay().filter(|_| has_fetched).unwrap_or_default() / 2;
+        env.now - (sealed_at + fetch_time)
+    }
+
+    /// A leader may serve a request to one voter only. If it is invalid, that voter never logs it.
+    fn add_voters_as_holders(
+        &mut self,
+        Dependencies { env, health, .. }: &Dependencies,
+        Candidate { id, proposal, checks, .. }: &mut Candidate,
+    ) {
+        for holder in env.operator.peers() {
+            if !checks.is_empty()
+                && (self.pacemaker.get_vote(holder, id.view))
+                    .is_some_and(|vote| vote.statement.block == *id)
+                && checks.iter().all(|check| check.holder != holder)
+            {
+                let fetch_at = env.now + health.get_relay_delay(env);
+                self.events.push_back(ConsensusEvent::NeedBodies { fetch_at });
+                let originals = checks.iter().filter(|check| check.holder == proposal.block.author);
+                let copies = originals.map(|check| {
+                    let mut availability = check.availability.clone();
+                    availability.fetch_at = fetch_at;
+                    BodyCheck { author: check.author, holder, availability }
+                });
+                checks.extend(Vec::from_iter(copies));
+            }
+        }
+    }
+
+    /// Checks that each log's author wrote the proposed segments, and lists those to fetch for.
+    fn verify_extensions(
+        &mut self,
+        Dependencies { env, health, logs, .. }: &Dependencies,
+        Candidate { proposal: Proposal { block, tip_signatures, .. }, checks, .. }: &mut Candidate,
+        mut cut: Cut,
+    ) -> Result<Cut, PeerError> {
+        // The requests have already had time to reach the leader.
+        let fetch_at = env.now + health.get_relay_delay(env) / 4;
+        self.events.push_back(ConsensusEvent::NeedBodies { fetch_at });
+        let mut uncharged = Vec::new();
+        for (author, segments) in OperatorId::ALL.into_iter().zip(&block.extensions) {
+            let tip = &mut cut[author.index()];
+            let mut is_authenticated = true;
+            for segment in segments {
+                *tip = tip.append_segment(segment);
+                let is_own = author == env.operator && logs.own_log().contains_tip(tip);
+                let received = logs.get_peer_log(author).find_tip(tip);
+                is_authenticated = is_own || received.is_some();
+                if author == block.author && !is_authenticated {
+                    uncharged.push(ConsensusEvent::UnchargedSegment {
+                        author,
+                        segment: segment.clone(),
+                    });
+                }
+                if !is_own && !received.is_some_and(AvailabilityCheck::is_complete) {
+                    let availability = AvailabilityCheck::new(segment.clone(), fetch_at);
+                    checks.push(BodyCheck { author, holder: block.author, availability });
+                }
+            }
+            if !is_authenticated {
+                let signature = tip_signatures[author.index()]
+                    .ok_or(PeerError::Malformed("proposal extends a log without its signature"))?;
+                let statement = TipStatement { group: env.group, tip: *tip };
+                env.committees().latest().verify_signature(author, &statement, &signature)?;
+            }
+        }
+        self.events.extend(uncharged);
+        Ok(cut)
+    }
+
+    fn vote_for_candidate(
+        &mut self,
+        dependencies: &mut Dependencies,
+        candidate: &Candidate,
+        cut: &Cut,
+    ) -> bool {
+        assert_eq!(candidate.id.view, self.pacemaker.view(), "a candidate outlived its view");
+        let vote = VoteStatement {
+            epoch: dependencies.env.committees().epoch(),
+            group: dependencies.env.group,
+            block: candidate.id,
+            parent: candidate.proposal.block.parent,
+            excluded: select_excluded(cut),
+        };
+        match self.safety.record_vote(vote, candidate.proposal.tc.as_ref()) {
+            Ok(header) => {
+                self.write_record(dependencies, header, candidate.id);
+                true
+            }
+            Err(error) => {
+                tracing::debug!(group = %vote.group, %error, "not voting");
+                false
+            }
+        }
+    }
+}

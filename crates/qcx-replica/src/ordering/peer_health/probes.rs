@@ -1,0 +1,62 @@
+//! Tells a lost reply from a slow one.
+//!
+//! A fetch that is repeated on a timer queues a duplicate behind the slow reply, until duplicates
+//! fill the link. So a `Probe` follows each fetch, and its `ProbeReply` queues behind the fetch's
+//! reply. A peer is asked for the same data again only after that has arrived.
+
+use crate::ordering::OrderingMessage;
+use crate::ordering::environment::Environment;
+use crate::stage::Lane;
+use qcx_protocol::{OperatorId, Timestamp};
+use std::time::Duration;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The state of one peer, indexed by `Lane`.
+#[derive(Default)]
+pub struct Probes {
+    fetched_at: [Option<Timestamp>; Lane::ALL.len()],
+    answered_until: [Timestamp; Lane::ALL.len()],
+    next_probe_at: Timestamp,
+}
+
+impl Probes {
+    /// Records a fetch whose reply may arrive on `lane`. Probes continue until one follows `time`.
+    pub fn record_fetch(&mut self, lane: Lane, time: Timestamp) {
+        self.fetched_at[lane as usize] = self.fetched_at[lane as usize].max(Some(time));
+    }
+
+    /// Returns whether a fetch on the consensus lane may be sent, and then updates its `sent_at`.
+    pub fn begin_fetch(&mut self, sent_at: &mut Option<Timestamp>, now: Timestamp) -> bool {
+        let is_permitted = !self.is_in_flight(Lane::Consensus, *sent_at);
+        if is_permitted {
+            *sent_at = Some(now);
+            self.record_fetch(Lane::Consensus, now);
+        }
+        is_permitted
+    }
+
+    pub fn record_reply(&mut self, lane: Lane, sent_at: Timestamp) {
+        self.answered_until[lane as usize] = sent_at.max(self.answered_until[lane as usize]);
+    }
+
+    /// Whether the reply to a fetch that was sent at `sent_at` may still arrive on `lane`.
+    pub fn is_in_flight(&self, lane: Lane, sent_at: Option<Timestamp>) -> bool {
+        sent_at >= Some(self.answered_until[lane as usize])
+    }
+
+    /// Probes each lane of `peer` on which a fetch is unanswered.
+    pub(super) fn poll(&mut self, env: &mut Environment, peer: OperatorId) {
+        let lanes = Lane::ALL
+            .map(|lane| self.is_in_flight(lane, self.fetched_at[lane as usize]).then_some(lane));
+        if lanes.iter().any(Option::is_some) && env.poll_deadline(self.next_probe_at) {
+            self.next_probe_at = env.now + PROBE_INTERVAL;
+            env.schedule_poll(self.next_probe_at);
+            // The probe also covers the fetches of this `poll`.
+            let sent_at = env.now + Duration::from_nanos(1);
+            for lane in lanes.into_iter().flatten() {
+                env.send_message(peer, OrderingMessage::Probe { lane, sent_at });
+            }
+        }
+    }
+}

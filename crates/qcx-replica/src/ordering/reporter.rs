@@ -1,0 +1,172 @@
+//! Tells the frontends how loaded the replica is, and the node what to show in its status.
+
+use super::arrival_logs::ArrivalLogs;
+use super::committed_chain::CommittedChain;
+use super::consensus::Consensus;
+use super::environment::Environment;
+use super::peer_health::PeerHealth;
+use super::request_fetcher::RequestFetcher;
+use super::request_store::RequestStore;
+use super::{OperatorStatus, OrderingStatus};
+use crate::Effect;
+use crate::frontend::{FrontendNotice, OrderingLoad};
+use crate::stage::StageReport;
+use qcx_consensus::{View, count_complaints};
+use qcx_protocol::{Height, OperatorId, Timestamp};
+use std::time::Duration;
+
+const LOAD_INTERVAL: Duration = Duration::from_millis(5);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// A hard memory bound. The frontends shed load well before it is reached.
+const MAX_BACKLOG_EVENTS: u64 = 500_000;
+/// Memory holds each event until history has stored it. Beyond this many, a share of them counts as
+/// backlog, so that a slow history causes fair shedding instead of a refusal of every sender.
+const UNSTORED_EVENT_ALLOWANCE: u64 = 500_000;
+const UNSTORED_EVENTS_PER_BACKLOG_EVENT: u64 = 4;
+/// After an outage, clients send their queues at once, and no batch has shown the drain rate yet.
+/// The backlog limits therefore start low, and double each interval once blocks commit.
+const INITIAL_LIMIT_HALVING_COUNT: u32 = 3;
+const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(300);
+/// A replica that refuses requests during a short catch-up must fetch them before it can vote.
+const MAX_ADMISSION_VIEW_LAG: View = 512;
+
+fn compute_history_backlog(unstored_event_count: u64) -> u64 {
+    unstored_event_count.saturating_sub(UNSTORED_EVENT_ALLOWANCE)
+        / UNSTORED_EVENTS_PER_BACKLOG_EVENT
+}
+
+fn count_backlog_events(chain: &CommittedChain, store: &RequestStore) -> u64 {
+    store.event_count()
+        + chain.count_uncertified_events()
+        + compute_history_backlog(chain.count_unstored_events())
+}
+
+/// Whether the replica logs new requests.
+pub(super) fn is_accepting(
+    chain: &CommittedChain,
+    store: &RequestStore,
+    consensus: &Consensus,
+) -> bool {
+    consensus.is_voting()
+        && consensus.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
+        && !store.is_full()
+        && count_backlog_events(chain, store) < MAX_BACKLOG_EVENTS
+}
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    has_admitted: bool,
+    /// The committed height at which the replica began to vote.
+    start_height: Height,
+    /// When a block above `start_height` first committed.
+    resumed_at: Option<Timestamp>,
+    load: OrderingLoad,
+    load_sent_at: Timestamp,
+    status: Option<OrderingStatus>,
+    status_sent_at: Timestamp,
+}
+
+impl Reporter {
+    /// A frontend that has passed on requests gets a report even if the load is unchanged.
+    pub fn record_admission(&mut self) {
+        self.has_admitted = true;
+    }
+
+    pub fn record_voting_start(&mut self, height: Height) {
+        self.start_height = height;
+    }
+
+    fn update_limit_halving_count(&mut self, height: Height, now: Timestamp) -> u32 {
+        if self.start_height == 0 {
+            return 0;
+        }
+        if height == self.start_height {
+            return INITIAL_LIMIT_HALVING_COUNT;
+        }
+        let elapsed = now - *self.resumed_at.get_or_insert(now);
+        let doubling_count = elapsed.div_duration_f64(LIMIT_DOUBLING_INTERVAL) as u32;
+        INITIAL_LIMIT_HALVING_COUNT.saturating_sub(doubling_count)
+    }
+
+    pub fn poll_load(
+        &mut self,
+        env: &mut Environment,
+        chain: &CommittedChain,
+        store: &RequestStore,
+        logs: &ArrivalLogs,
+        consensus: &Consensus,
+    ) {
+        let load = OrderingLoad {
+            is_accepting: is_accepting(chain, store, consensus),
+            backlog_event_count: count_backlog_events(chain, store),
+            limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
+            clock_offset: logs.clock_offset(),
+            horizon: chain.sequencer().horizon(),
+        };
+        let has_changed = load != self.load || self.has_admitted;
+        if has_changed && env.poll_deadline(self.load_sent_at + LOAD_INTERVAL) {
+            (self.load, self.load_sent_at, self.has_admitted) = (load, env.now, false);
+            env.push_effect(Effect::NotifyFrontends(env.group, FrontendNotice::Load(load)));
+        }
+    }
+
+    pub fn poll_status(
+        &mut self,
+        env: &mut Environment,
+        health: &PeerHealth,
+        chain: &CommittedChain,
+        store: &RequestStore,
+        consensus: &Consensus,
+        fetcher: &RequestFetcher,
+    ) {
+        if env.now < self.status_sent_at + STATUS_INTERVAL {
+            return;
+        }
+        self.status_sent_at = env.now;
+        let operators = OperatorId::ALL.map(|operator| {
+            let (is_responsive, committed_height) = if operator == env.operator {
+                (consensus.is_voting(), chain.height())
+            } else {
+                (health[operator].is_responsive(env.now), health[operator].height())
+            };
+            let leader_delay = health.reputation().get_delay(operator).unwrap_or_default();
+            OperatorStatus {
+                is_responsive,
+                committed_height,
+                leader_delay_us: leader_delay.as_micros() as u64,
+                complaint_count: count_complaints(consensus.tree().root_cut(), operator) as u8,
+            }
+        });
+        let status = OrderingStatus {
+            is_voting: consensus.is_voting() && !consensus.is_lagging(),
+            view: consensus.pacemaker().view(),
+            epoch: consensus.get_committed_epoch(),
+            committed_height: chain.height(),
+            view_timeout_count: consensus.view_timeout_count(),
+            base_timeout_us: consensus.get_base_timeout(env, health).as_micros() as u64,
+            pending_request_count: store.request_count() as u64,
+            relayed_request_count: fetcher.relayed_count(),
+            excluded: consensus.pacemaker().high_qc().statement.excluded,
+            operators,
+            evidence: health.evidence().to_vec(),
+        };
+        if self.status.replace(status.clone()).as_ref() != Some(&status) {
+            env.push_effect(Effect::Report(env.group, StageReport::Ordering(Box::new(status))));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frontend::FrontendConfig;
+
+    #[test]
+    fn lagging_history_causes_shedding_before_it_reaches_the_memory_bound() {
+        let config = FrontendConfig::default();
+        assert_eq!(compute_history_backlog(500_000), 0);
+        let shedding_range = config.shedding_backlog_events..config.max_backlog_events;
+        assert!(shedding_range.contains(&compute_history_backlog(2_000_000)));
+        assert!(compute_history_backlog(2_500_000) >= MAX_BACKLOG_EVENTS);
+    }
+}

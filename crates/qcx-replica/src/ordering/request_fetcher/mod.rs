@@ -1,0 +1,325 @@
+//! Fetches the requests that peers have logged and this replica lacks, within each peer's quota.
+
+mod relay_quota;
+mod server;
+#[cfg(test)]
+mod tests;
+
+pub(super) use server::serve_requests;
+
+use super::OrderingMessage;
+use super::committed_chain::CommittedChain;
+use super::consensus::{Consensus, Dependencies};
+use super::environment::Environment;
+use super::message::PeerError;
+use super::peer_health::PeerHealth;
+use super::request_store::RequestStore;
+use super::validation::MAX_FETCH_KEYS;
+use foldhash::HashMap;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
+use relay_quota::RelayQuota;
+use std::time::Duration;
+
+const SCAN_INTERVAL: Duration = Duration::from_micros(250);
+/// An unanswered fetch is forgotten after this time.
+const FETCH_RETENTION: Duration = Duration::from_secs(2);
+/// From this pool size on, a request is fetched from one holder at a time.
+const CONGESTED_EVENT_COUNT: u64 = 10_000;
+
+#[derive(Clone, Copy)]
+struct Fetch {
+    source: OperatorId,
+    /// The operator whose log introduced the request, or this replica if that log is committed.
+    author: OperatorId,
+    /// A second operator holds or has logged the request. One of the two is honest and has accepted it.
+    has_second_holder: bool,
+    /// When each peer was last asked.
+    sent_at: [Option<Timestamp>; OPERATOR_COUNT],
+    /// No fetch is repeated, from any holder, before this time.
+    hedge_at: Timestamp,
+}
+
+impl Fetch {
+    fn new(source: OperatorId, author: OperatorId, hedge_at: Timestamp) -> Self {
+        let (has_second_holder, sent_at) = (author != source, Default::default());
+        Self { source, author, has_second_holder, sent_at, hedge_at }
+    }
+
+    fn record_holder(&mut self, peer: OperatorId, quota: &mut RelayQuota) {
+        if peer != self.source && !std::mem::replace(&mut self.has_second_holder, true) {
+            quota.refund_fetch(self.source);
+        }
+    }
+}
+
+/// Under overload, fetching every request from all three peers would double the inbound traffic.
+fn get_hedge_delay(health: &PeerHealth, store: &RequestStore) -> Duration {
+    let is_congested = store.event_count() >= CONGESTED_EVENT_COUNT;
+    health.reputation().get_typical_delay().filter(|_| is_congested).unwrap_or_default() / 4
+}
+
+#[derive(Default)]
+pub(super) struct RequestFetcher {
+    fetches: HashMap<RequestKey, Fetch>,
+    next_scan_at: Option<Timestamp>,
+    scanned_at: Timestamp,
+    quota: RelayQuota,
+    /// While a peer has a deficit: a request that waits for the horizon, and since when.
+    awaited_request: Option<(RequestKey, Timestamp)>,
+    is_quota_suspended: bool,
+    relayed_count: u64,
+}
+
+impl RequestFetcher {
+    /// How many fetched requests it has accepted.
+    pub fn relayed_count(&self) -> u64 {
+        self.relayed_count
+    }
+
+    pub fn is_over_quota(&self, peer: OperatorId) -> bool {
+        self.quota.has_deficit(peer) && !self.is_quota_suspended
+    }
+
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        // The retired key may be one of the two holders of any fetch. The next scan repeats them.
+        self.fetches.clear();
+        self.quota.reset_seat(seat);
+    }
+
+    pub fn credit_admission(&mut self, event_count: usize) {
+        self.quota.credit_admission(event_count);
+    }
+
+    pub fn charge_invalid_signature(&mut self, author: OperatorId, now: Timestamp) {
+        self.quota.charge_invalid_signature(author);
+        self.schedule_scan(now);
+    }
+
+    /// Makes `poll` search the logs and proposals for missing requests by `time`.
+    pub fn schedule_scan(&mut self, time: Timestamp) {
+        self.next_scan_at = Some(self.next_scan_at.map_or(time, |scheduled| scheduled.min(time)));
+    }
+
+    /// Returns when to fetch what a segment that arrives now may lack. A request that was already
+    /// fetched from another peer in vain is not about to arrive.
+    pub fn schedule_segment_fetch(
+        &mut self,
+        env: &Environment,
+        health: &PeerHealth,
+        segment: &Segment,
+    ) -> Timestamp {
+        let is_overdue = !self.fetches.is_empty()
+            && segment.entries().iter().any(|entry| self.fetches.contains_key(&entry.key));
+        let fetch_at = if is_overdue { env.now } else { env.now + health.get_relay_delay(env) };
+        self.schedule_scan(fetch_at);
+        fetch_at
+    }
+
+    pub fn poll(&mut self, dependencies: &mut Dependencies, consensus: &mut Consensus) {
+        let Some(scan_at) = self.next_scan_at else { return };
+        let scan_at = scan_at.max(self.scanned_at + SCAN_INTERVAL);
+        if consensus.is_lagging() || !dependencies.env.poll_intake_deadline(scan_at) {
+            return;
+        }
+        let (now, timeout) =
+            (dependencies.env.now, consensus.get_fetch_timeout(dependencies.health));
+        self.quota.credit_time(now - std::mem::replace(&mut self.scanned_at, now));
+        self.update_quota_suspension(dependencies, timeout);
+        self.next_scan_at = None;
+        let mut has_fetched = false;
+        for peer in dependencies.env.operator.peers() {
+            if self.is_over_quota(peer) {
+                dependencies.health[peer].extend_quota_complaint(now);
+            }
+            let keys = self.collect_missing_keys(dependencies, consensus, peer, timeout / 2);
+            if !keys.is_empty() {
+                dependencies.env.send_message(peer, OrderingMessage::FetchRequests(keys));
+                has_fetched = true;
+            }
+        }
+        if has_fetched {
+            self.record_holders(dependencies);
+        }
+        if let Some(scan_at) = self.next_scan_at {
+            dependencies.env.schedule_poll(scan_at.max(now + SCAN_INTERVAL));
+        }
+    }
+
+    /// Finds second holders in the segments that are not due yet or whose author has a deficit.
+    fn record_holders(&mut self, Dependencies { store, logs, sequencer, .. }: &mut Dependencies) {
+        for peer in OperatorId::ALL {
+            let checks = logs.resume_checks(peer, |key| store.is_available(sequencer, key));
+            for entry in checks.flat_map(|check| check.unchecked_entries()).take(MAX_FETCH_KEYS) {
+                if let Some(fetch) = self.fetches.get_mut(&entry.key) {
+                    fetch.record_holder(peer, &mut self.quota);
+                }
+            }
+        }
+    }
+
+    /// Suspends the quota while the horizon is stalled: a client can give an honest peer a deficit
+    /// while a Byzantine replica withholds the only other watermark.
+    fn update_quota_suspension(
+        &mut self,
+        Dependencies { env, logs, sequencer, .. }: &Dependencies,
+        timeout: Duration,
+    ) {
+        let has_deficit = env.operator.peers().into_iter().any(|peer| self.quota.has_deficit(peer));
+        self.awaited_request.take_if(|(key, _)| !has_deficit || sequencer.is_settled(key));
+        if has_deficit && self.awaited_request.is_none() {
+            // A false timestamp can put a fair time in the future, where no watermark can reach it.
+            let due_keys = sequencer.iter_due_keys(env.now + logs.clock_offset());
+            self.awaited_request = due_keys.min().zip(Some(env.now));
+        }
+        // A slow view stalls the horizon too, but it also leaves this replica's log uncommitted.
+        let own_log = logs.own_log();
+        let is_committing = (own_log.get_successor_time(own_log.base_tip()))
+            .is_none_or(|sealed_at| env.now - sealed_at < timeout / 2);
+        let is_stalled = self.awaited_request.is_some_and(|(_, time)| env.now - time > timeout);
+        self.is_quota_suspended =
+            !env.config.relay_quota || (is_stalled && (is_committing || self.is_quota_suspended));
+        if self.is_quota_suspended {
+            self.quota.cancel_forgery_deficits();
+        }
+    }
+
+    /// The keys to request from `peer`, for its proposal and for its log.
+    fn collect_missing_keys(
+        &mut self,
+        Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
+        consensus: &mut Consensus,
+        peer: OperatorId,
+        retry_interval: Duration,
+    ) -> Vec<RequestKey> {
+        let (now, hedge_at) = (env.now, env.now + get_hedge_delay(health, store));
+        let is_available = |key: &RequestKey| store.is_available(sequencer, key);
+        let has_quota = !self.is_over_quota(peer) && !store.is_full();
+        if has_quota {
+            self.quota.allow_log_bodies(peer);
+        } else if consensus.has_candidate(peer) {
+            self.quota.allow_proposal_bodies(peer, consensus.pacemaker().view());
+        }
+        let proposal_checks = consensus
+            .list_body_checks(peer)
+            .map(|check| (check.author, &mut check.availability, false));
+        let log_checks = logs.resume_checks(peer, is_available).map(|check| (peer, check, true));
+        let mut keys = Vec::new();
+        let mut scanned_count = 0;
+        for (author, check, is_log) in proposal_checks.chain(log_checks.take_while(|_| has_quota)) {
+            if scanned_count >= MAX_SEGMENT_ENTRIES {
+                self.schedule_scan(now);
+                break;
+            }
+            if is_log && !self.is_quota_suspended && !self.quota.can_fetch_segment(peer) {
+                self.schedule_scan(now + 4 * SCAN_INTERVAL);
+                break;
+            }
+            if check.fetch_at <= env.intake_watermark {
+                let mut retry_at = now + retry_interval;
+                scanned_count += check.unchecked_entries().len();
+                for entry in
+                    check.unchecked_entries().iter().filter(|entry| !is_available(&entry.key))
+                {
+                    // A proposed segment can exceed `MAX_SEGMENT_ENTRIES`.
+                    if keys.len() == MAX_FETCH_KEYS {
+                        break;
+                    }
+                    let author =
+                        if sequencer.is_pending(&entry.key) { env.operator } else { author };
+                    let mut is_new = false;
+                    let fetch = self.fetches.entry(entry.key).or_insert_with(|| {
+                        is_new = true;
+                        Fetch::new(peer, author, hedge_at)
+                    });
+                    fetch.record_holder(peer, &mut self.quota);
+                    if !is_new && now < fetch.hedge_at {
+                        retry_at = retry_at.min(hedge_at);
+                    } else if health[peer].probes.begin_fetch(&mut fetch.sent_at[peer.index()], now)
+                    {
+                        if !fetch.has_second_holder {
+                            self.quota.charge_fetch(peer);
+                        }
+                        keys.push(entry.key);
+                    }
+                }
+                check.fetch_at = retry_at;
+            }
+            self.schedule_scan(check.fetch_at);
+        }
+        if !has_quota || self.quota.has_deficit(peer) {
+            self.schedule_scan(now + 4 * SCAN_INTERVAL);
+        }
+        keys
+    }
+
+    /// Forgets unanswered fetches.
+    pub fn expire_fetches(&mut self, now: Timestamp) {
+        let cutoff = now - FETCH_RETENTION;
+        // Under constant turnover, a table that is not rebuilt fills with deleted slots and doubles.
+        self.fetches = (std::mem::take(&mut self.fetches).into_iter())
+            .filter(|(_, fetch)| fetch.sent_at.iter().any(|&time| time > Some(cutoff)))
+            .collect();
+    }
+
+    /// Fetches the unsequenced requests of blocks that this replica caught up on without a vote. If
+    /// one holder's clock is far ahead, only this replica's timestamp can sequence them.
+    pub fn fetch_scheduled_requests(
+        &mut self,
+        Dependencies { env, health, store, sequencer, .. }: &mut Dependencies,
+    ) {
+        let scheduled = sequencer.iter_scheduled_keys();
+        let mut keys: Vec<_> = scheduled.filter(|key| store.get_request(key).is_none()).collect();
+        keys.sort_unstable();
+        keys.truncate(MAX_FETCH_KEYS);
+        let new_fetch = Fetch::new(env.operator, env.operator, env.now);
+        for peer in env.operator.peers() {
+            let mut keys = keys.clone();
+            keys.retain(|&key| {
+                let fetch = self.fetches.entry(key).or_insert(new_fetch);
+                fetch.has_second_holder = true;
+                health[peer].probes.begin_fetch(&mut fetch.sent_at[peer.index()], env.now)
+            });
+            if !keys.is_empty() {
+                env.send_message(peer, OrderingMessage::FetchRequests(keys));
+            }
+        }
+    }
+
+    /// Passes the fetched requests that are within the quota of `sender` to `store`.
+    pub fn handle_reply(
+        &mut self,
+        env: &Environment,
+        chain: &mut CommittedChain,
+        store: &mut RequestStore,
+        consensus: &Consensus,
+        sender: OperatorId,
+        requests: Vec<SignedRequest>,
+    ) -> Result<(), PeerError> {
+        let is_leader = consensus.has_candidate(sender);
+        self.quota.record_reply(sender);
+        for request in requests {
+            let key = RequestKey::from(&request);
+            let Some(fetch) = self.fetches.remove(&key) else { continue };
+            if request.find_group(&env.genesis) != Some(env.group) {
+                return Err(PeerError::Malformed("logged request is for a shard of another group"));
+            }
+            let is_accepted = fetch.has_second_holder
+                || store.is_available(chain.sequencer(), &key)
+                || ((is_leader || !store.is_quarantine_full(fetch.author))
+                    && self.quota.charge_body(sender, &request));
+            if is_accepted {
+                self.relayed_count += 1;
+                let needs_commit =
+                    !fetch.has_second_holder && !self.quota.charge_forwarding(sender, &request);
+                store.insert_fetched(chain, fetch.author, request, needs_commit, env.now);
+            } else {
+                self.fetches.insert(key, fetch);
+            }
+        }
+        if self.quota.has_deficit(sender) {
+            self.schedule_scan(env.now);
+        }
+        Ok(())
+    }
+}

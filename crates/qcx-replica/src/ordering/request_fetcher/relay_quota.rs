@@ -1,0 +1,217 @@
+//! Limits the requests that one peer alone can make this replica fetch, verify and execute.
+//!
+//! A peer's log is fetched while its balance is positive. Its proposal is always fetched, because
+//! a client can exhaust an honest leader's quota too, but may exceed the balance only by
+//! `BURST_ALLOWANCE` per view. An over-quota peer draws a complaint, so it soon stops leading.
+//!
+//! A replica's peers charge it in turn for the fetched requests that it logs. So it logs only half a
+//! quota of them at once, and the rest once their author's log has committed, which makes them free.
+//!
+//! Invalid signatures beyond an allowance put a peer in deficit for 100 s, or less under load. Cheating
+//! accounts can do that to an honest peer, so the deficit is cancelled once it stalls the horizon.
+
+use qcx_consensus::View;
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
+use std::time::Duration;
+
+/// In units, like the other constants. A unit is one event, or `BYTES_PER_UNIT` of a large request.
+const UNITS_PER_SECOND: f64 = 20_000.0;
+const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
+const FORGERY_DEFICIT: f64 = 2_000_000.0;
+/// Bounds both the balance and the deficit from valid requests.
+const MAX_BALANCE: f64 = 100_000.0;
+const BURST_ALLOWANCE: f64 = 32_768.0;
+/// The expected burst of a log. It executes in one block, so every request waits for it.
+const LOG_BURST_ALLOWANCE: f64 = 512.0;
+/// An unanswered fetch stops counting against `LOG_BURST_ALLOWANCE` after about this time.
+const REPLY_DECAY_TIME: Duration = Duration::from_millis(40);
+const MEAN_SIZE_SAMPLE_COUNT: f64 = 64.0;
+const BYTES_PER_UNIT: usize = 256;
+const FORWARDED_SHARE: f64 = 0.5;
+
+/// In signatures. Time refills the allowance up to the first value, a cancelled deficit to the second.
+const INVALID_ALLOWANCE: f64 = 128.0;
+const RAISED_INVALID_ALLOWANCE: f64 = 2048.0;
+const INVALID_SIGNATURES_PER_SECOND: f64 = 16.0;
+
+#[derive(Clone, Copy, Default)]
+struct PeerQuota {
+    balance: f64,
+    /// The units of the peer's requests that this replica may log before the peer's log commits.
+    forwarding_balance: f64,
+    /// The units of bodies that are still accepted from the peer.
+    body_allowance: f64,
+    mean_body_units: f64,
+    /// The estimated units of the bodies that were fetched since the peer's latest reply.
+    expected_units: f64,
+    proposal_view: View,
+    invalid_allowance: f64,
+}
+
+fn count_units(request: &SignedRequest) -> f64 {
+    request.event_count().max(1 + request.as_bytes().len() / BYTES_PER_UNIT) as f64
+}
+
+impl PeerQuota {
+    fn credit_units(&mut self, unit_count: f64) {
+        self.add_units(unit_count);
+        self.forwarding_balance = (self.forwarding_balance + unit_count * FORWARDED_SHARE)
+            .min(MAX_BALANCE * FORWARDED_SHARE);
+    }
+
+    fn add_units(&mut self, unit_count: f64) {
+        self.balance =
+            (self.balance + unit_count).clamp(self.balance.min(-MAX_BALANCE), MAX_BALANCE);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RelayQuota {
+    peers: [PeerQuota; OPERATOR_COUNT],
+}
+
+impl RelayQuota {
+    pub fn has_deficit(&self, peer: OperatorId) -> bool {
+        self.peers[peer.index()].balance < 0.0
+    }
+
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.peers[seat.index()] = PeerQuota::default();
+    }
+
+    pub fn credit_time(&mut self, elapsed: Duration) {
+        let seconds = elapsed.as_secs_f64();
+        for quota in &mut self.peers {
+            quota.credit_units(seconds * UNITS_PER_SECOND);
+            quota.expected_units *= REPLY_DECAY_TIME.div_duration_f64(REPLY_DECAY_TIME + elapsed);
+            let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
+            quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
+        }
+    }
+
+    /// Under load, the replicas admit different requests. Relays earn no credit, because a Byzantine replica's
+    /// requests are relayed between the honest replicas too.
+    pub fn credit_admission(&mut self, event_count: usize) {
+        let unit_count = event_count as f64 * UNITS_PER_ADMITTED_EVENT;
+        self.peers.iter_mut().for_each(|quota| quota.credit_units(unit_count));
+    }
+
+    pub fn charge_fetch(&mut self, peer: OperatorId) {
+        let quota = &mut self.peers[peer.index()];
+        quota.add_units(-1.0);
+        quota.expected_units += quota.mean_body_units;
+    }
+
+    pub fn record_reply(&mut self, peer: OperatorId) {
+        self.peers[peer.index()].expected_units = 0.0;
+    }
+
+    /// Whether the bodies in flight leave quota for another segment of the peer's log.
+    pub fn can_fetch_segment(&self, peer: OperatorId) -> bool {
+        let quota = &self.peers[peer.index()];
+        quota.expected_units < quota.balance + LOG_BURST_ALLOWANCE
+    }
+
+    pub fn charge_invalid_signature(&mut self, author: OperatorId) {
+        let quota = &mut self.peers[author.index()];
+        if quota.invalid_allowance >= 1.0 {
+            quota.invalid_allowance -= 1.0;
+        } else {
+            quota.balance = -FORGERY_DEFICIT;
+        }
+    }
+
+    pub fn cancel_forgery_deficits(&mut self) {
+        for quota in self.peers.iter_mut().filter(|quota| quota.balance < -MAX_BALANCE) {
+            (quota.balance, quota.invalid_allowance) = (0.0, RAISED_INVALID_ALLOWANCE);
+        }
+    }
+
+    pub fn refund_fetch(&mut self, peer: OperatorId) {
+        self.peers[peer.index()].add_units(1.0);
+    }
+
+    /// Called before a fetch for the peer's log. The sizes of the bodies are not known yet.
+    pub fn allow_log_bodies(&mut self, peer: OperatorId) {
+        let quota = &mut self.peers[peer.index()];
+        quota.body_allowance = quota.balance.max(0.0) + BURST_ALLOWANCE;
+    }
+
+    /// Called before a fetch for the peer's proposal in `view`.
+    pub fn allow_proposal_bodies(&mut self, peer: OperatorId, view: View) {
+        if std::mem::replace(&mut self.peers[peer.index()].proposal_view, view) != view {
+            self.allow_log_bodies(peer);
+        }
+    }
+
+    /// Returns whether `request`, which only `sender` holds, may be logged at once.
+    pub fn charge_forwarding(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
+        let balance = &mut self.peers[sender.index()].forwarding_balance;
+        let is_allowed = *balance >= 0.0;
+        if is_allowed {
+            *balance -= count_units(request);
+        }
+        is_allowed
+    }
+
+    /// Returns false, and charges nothing, if `request` exceeds the sender's allowance.
+    pub fn charge_body(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
+        let quota = &mut self.peers[sender.index()];
+        let unit_count = count_units(request);
+        quota.mean_body_units += (unit_count - quota.mean_body_units) / MEAN_SIZE_SAMPLE_COUNT;
+        if quota.body_allowance < unit_count {
+            return false;
+        }
+        quota.body_allowance -= unit_count;
+        // The fetch has paid for the first unit.
+        quota.add_units(1.0 - unit_count);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::event::{Action, Event};
+    use qcx_protocol::request::Request;
+    use qcx_protocol::*;
+
+    #[test]
+    fn cancelled_forgery_deficit_takes_many_more_invalid_signatures_to_renew() {
+        let (mut quota, author) = (RelayQuota::default(), OperatorId::ALL[1]);
+        quota.credit_time(Duration::from_secs(60));
+        for expected_count in [128, 2048] {
+            let free_signatures = (0..).take_while(|_| {
+                quota.charge_invalid_signature(author);
+                !quota.has_deficit(author)
+            });
+            assert_eq!(free_signatures.count(), expected_count);
+            quota.credit_time(Duration::from_secs(60));
+            assert!(quota.has_deficit(author));
+            quota.cancel_forgery_deficits();
+        }
+    }
+
+    #[test]
+    fn over_quota_leader_supplies_one_burst_per_view() {
+        let (key, action) = (SecretKey::from_seed(&[1; 32]), Action::CancelAll { pair: PairId(0) });
+        let create_event = |number| Event { number: OrderNumber(number), action: action.clone() };
+        let request = Request {
+            shard: ShardId(0),
+            account: AccountId(0),
+            key: key.public_key(),
+            after: None,
+            expires_at: Timestamp::MAX,
+            events: (0..256).map(create_event).collect(),
+            approvals: Vec::new(),
+        };
+        let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
+        let (mut quota, leader) = (RelayQuota::default(), OperatorId::ALL[1]);
+        for (view, expected_count) in [(1, 128), (1, 0), (5, 128)] {
+            quota.allow_proposal_bodies(leader, view);
+            let accepted = (0..1000).filter(|_| quota.charge_body(leader, &request));
+            assert_eq!(accepted.count(), expected_count, "view {view}");
+            assert!(quota.has_deficit(leader));
+        }
+    }
+}

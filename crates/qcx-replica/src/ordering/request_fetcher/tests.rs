@@ -1,0 +1,49 @@
+use super::*;
+use crate::ordering::fixture::*;
+use crate::stage::Lane;
+use qcx_protocol::Digest;
+use qcx_sequencer::MAX_EXTENSION_ENTRIES;
+
+#[test]
+fn fetch_is_repeated_only_after_a_probe_and_accepts_only_requested_bodies() {
+    let (mut components, mut consensus) = Components::start();
+    let mut fetcher = RequestFetcher::default();
+    let requests = [1, 2].map(|number| create_request(number, SECOND));
+    let keys = requests.each_ref().map(RequestKey::from);
+    let signed = create_segment(PEERS[0], &keys[..1]);
+    let Components { env, health, logs, .. } = &mut components;
+    let fetch_at = fetcher.schedule_segment_fetch(env, health, &signed.segment);
+    logs.insert_segment(env, health, PEERS[0], signed, fetch_at);
+    for (seconds, has_probe_reply, expected_count) in
+        [(0, false, 0), (1, false, 1), (2, false, 0), (3, true, 1)]
+    {
+        components.set_time(START_TIME + seconds * SECOND);
+        if has_probe_reply {
+            components.health[PEERS[0]].probes.record_reply(Lane::Consensus, components.env.now);
+        }
+        fetcher.poll(&mut components.borrow_dependencies(), &mut consensus);
+        assert_eq!(take_messages(&mut components.env).len(), expected_count, "{seconds} s");
+    }
+    let Components { env, chain, store, .. } = &mut components;
+    fetcher.handle_reply(env, chain, store, &consensus, PEERS[0], requests.into()).unwrap();
+    assert_eq!(keys.map(|key| store.get_request(&key).is_some()), [true, false]);
+}
+
+/// An honest voter that received an oversized fetch would ignore its honest sender.
+#[test]
+fn largest_proposed_segment_causes_a_valid_fetch() {
+    let (mut components, mut consensus) = Components::start();
+    let mut fetcher = RequestFetcher::default();
+    let keys = Vec::from_iter(
+        (0..MAX_EXTENSION_ENTRIES as u64)
+            .map(|index| RequestKey { digest: Digest::ZERO, expires_at: Timestamp(index) }),
+    );
+    let proposal = create_proposal(&PEERS[..1], &keys);
+    consensus.handle_proposal(&components.env, &mut components.health, proposal).unwrap();
+    assert!(!consensus.try_vote(&mut components.borrow_dependencies()));
+    fetcher.schedule_scan(START_TIME);
+    components.set_time(START_TIME + SECOND);
+    fetcher.poll(&mut components.borrow_dependencies(), &mut consensus);
+    let [(_, fetch)] = take_messages(&mut components.env).try_into().unwrap();
+    fetch.validate(components.env.operator).unwrap();
+}

@@ -1,0 +1,265 @@
+//! The requests that are not sequenced yet, and the decision when each enters the arrival log.
+//!
+//! A fetched request is pooled at once, so no vote waits for its verification. It is logged only if
+//! its signature is valid, so a forger cannot make an honest log repeat a forgery; see
+//! journal/relayed-forgeries.md.
+
+mod expiry_limit;
+mod pool;
+mod quarantine;
+#[cfg(test)]
+mod tests;
+mod verification_queue;
+
+use super::committed_chain::CommittedChain;
+use super::environment::Environment;
+use super::peer_health::PeerHealth;
+use crate::verification::RelayedRequest;
+use expiry_limit::ExpiryLimit;
+use foldhash::HashSet;
+use pool::{PoolState, RequestPool};
+use qcx_consensus::Block;
+use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::{RequestKey, Sequencer};
+use quarantine::Quarantine;
+use verification_queue::VerificationQueue;
+
+/// Requests are normally written with the next vote. This bounds the queue while none is cast.
+const MAX_UNWRITTEN_REQUESTS: usize = 8192;
+
+#[derive(Default)]
+pub(super) struct RequestStore {
+    pool: RequestPool,
+    quarantine: Quarantine,
+    expiry_limit: ExpiryLimit,
+    verification_queue: VerificationQueue,
+    /// Pooled requests that the write-ahead log (WAL) record `next_wal_sequence` will hold.
+    unwritten_requests: Vec<SignedRequest>,
+    next_wal_sequence: u64,
+}
+
+impl RequestStore {
+    pub fn request_count(&self) -> usize {
+        self.pool.request_count()
+    }
+
+    pub fn event_count(&self) -> u64 {
+        self.pool.event_count()
+    }
+
+    /// Whether admission and the fetches for peers' logs must pause.
+    pub fn is_full(&self) -> bool {
+        self.pool.is_full()
+    }
+
+    /// Whether too many requests of `author`'s log wait for their verification.
+    pub fn is_quarantine_full(&self, author: OperatorId) -> bool {
+        self.quarantine.is_full(author)
+    }
+
+    pub fn get_request(&self, key: &RequestKey) -> Option<&SignedRequest> {
+        self.pool.get(key)
+    }
+
+    /// Whether a log entry for `key` needs no fetch.
+    pub fn is_available(&self, sequencer: &Sequencer, key: &RequestKey) -> bool {
+        self.pool.get(key).is_some() || sequencer.is_settled(key)
+    }
+
+    /// Returns the request with the sequence number of its WAL record.
+    pub fn remove_request(&mut self, key: &RequestKey) -> Option<(SignedRequest, u64)> {
+        self.pool.remove(key).map(|pooled| (pooled.request, pooled.wal_sequence))
+    }
+
+    pub fn reset_seat(&mut self, seat: OperatorId) {
+        self.expiry_limit.set_offset(seat, None);
+    }
+
+    /// Pools a request from a frontend, or holds it until the expiry limit reaches it. Returns the
+    /// key to append to the arrival log.
+    pub fn insert_admitted(
+        &mut self,
+        env: &Environment,
+        health: &PeerHealth,
+        chain: &mut CommittedChain,
+        request: SignedRequest,
+    ) -> Option<RequestKey> {
+        if request.expires_at > self.expiry_limit.get_limit(env.now) {
+            self.expiry_limit.hold_request(request, env.now);
+            return None;
+        }
+        self.insert_loggable(env, health, chain, request)
+    }
+
+    /// Takes a request that this store has returned as loggable. Returns the key to append to the
+    /// arrival log, unless the request is settled or already logged.
+    pub fn insert_loggable(
+        &mut self,
+        env: &Environment,
+        health: &PeerHealth,
+        chain: &mut CommittedChain,
+        request: SignedRequest,
+    ) -> Option<RequestKey> {
+        let key = RequestKey::from(&request);
+        if chain.sequencer().is_settled(&key) {
+            chain.supply_request(&request);
+            return None;
+        }
+        let previous_state = self.pool.insert(&request, PoolState::Logged, self.next_wal_sequence);
+        if previous_state == Some(PoolState::Logged) {
+            return None;
+        }
+        self.expiry_limit.record_expiry(key.expires_at);
+        self.verification_queue.push_request(env, health, &request);
+        if previous_state.is_none() {
+            self.unwritten_requests.push(request);
+        }
+        Some(key)
+    }
+
+    /// Pools a request of `author`'s log. With `needs_commit`, it is verified only once a committed
+    /// log holds it.
+    pub fn insert_fetched(
+        &mut self,
+        chain: &mut CommittedChain,
+        author: OperatorId,
+        request: SignedRequest,
+        needs_commit: bool,
+        now: Timestamp,
+    ) {
+        let key = RequestKey::from(&request);
+        let state = if needs_commit { PoolState::Uncommitted } else { PoolState::Quarantined };
+        if chain.sequencer().is_settled(&key) {
+            chain.supply_request(&request);
+        } else if request.expires_at <= self.expiry_limit.get_limit(now)
+            && self.pool.insert(&request, state, self.next_wal_sequence).is_none()
+        {
+            self.unwritten_requests.push(request.clone());
+            if needs_commit {
+                self.quarantine.push_uncommitted(author, key, now);
+            } else {
+                self.quarantine.push_arrival(author, request, now);
+            }
+        }
+    }
+
+    /// Returns the request as loggable if its signature is valid, and otherwise its log's author.
+    pub fn apply_verdict(
+        &mut self,
+        RelayedRequest { author, request }: RelayedRequest,
+        now: Timestamp,
+    ) -> Result<SignedRequest, OperatorId> {
+        self.quarantine.finish_verification(author);
+        if request.verdict() == Some(true) {
+            return Ok(request);
+        }
+        let key = RequestKey::from(&request);
+        self.pool.set_state(&key, PoolState::Invalid);
+        self.quarantine.push_invalid(key, now);
+        Err(author)
+    }
+
+    /// Returns whether the arrival log must be reopened, because the expiry limit has moved.
+    #[must_use]
+    pub fn record_peer_clock(
+        &mut self,
+        sequencer: &Sequencer,
+        peer: OperatorId,
+        clock: Timestamp,
+        now: Timestamp,
+    ) -> bool {
+        // Every log clock reaches the horizon once its replica has caught up.
+        self.expiry_limit.record_clock(peer, clock.max(sequencer.horizon()), now)
+    }
+
+    /// Returns as loggable the admitted requests that the expiry limit has now reached.
+    pub fn take_held_requests(&mut self, now: Timestamp) -> Vec<SignedRequest> {
+        self.expiry_limit.take_held_requests(now)
+    }
+
+    /// Returns as loggable the invalid requests that a committed log holds. Sequencing them has no
+    /// effect, and removes them from the sequencer, which would otherwise scan them in every block.
+    pub fn take_invalid_requests(
+        &mut self,
+        sequencer: &Sequencer,
+        now: Timestamp,
+    ) -> Vec<SignedRequest> {
+        self.quarantine.take_invalid_requests(&self.pool, sequencer, now)
+    }
+
+    /// Returns the keys with which a new incarnation of the arrival log begins.
+    pub fn begin_incarnation(&mut self, sequencer: &Sequencer, now: Timestamp) -> Vec<RequestKey> {
+        self.remove_settled_requests(sequencer);
+        let mut keys = self.pool.list_logged_keys();
+        self.expiry_limit.filter_pooled_keys(&mut keys, now);
+        keys
+    }
+
+    pub fn remove_settled_requests(&mut self, sequencer: &Sequencer) {
+        self.pool.remove_matching(|key| sequencer.is_settled(key));
+    }
+
+    pub fn remove_expired_requests(&mut self, horizon: Timestamp) {
+        self.pool.remove_matching(|key| key.expires_at < horizon);
+        self.quarantine.forget_removed_requests(&self.pool);
+    }
+
+    /// Drops the unlogged requests that are old at `time` and that none of `blocks` names. Until its
+    /// expiry, each would retain memory outside the pool's limit, and all later WAL records. Returns
+    /// the dropped keys, or `None` if no request is old.
+    pub fn drop_unlogged_requests<'a>(
+        &mut self,
+        sequencer: &Sequencer,
+        blocks: impl Iterator<Item = &'a Block>,
+        time: Timestamp,
+    ) -> Option<HashSet<RequestKey>> {
+        let mut keys = self.quarantine.list_old_keys(&self.pool, sequencer, time);
+        if keys.is_empty() {
+            return None;
+        }
+        for segment in blocks.flat_map(Block::segments) {
+            segment.entries().iter().for_each(|entry| _ = keys.remove(&entry.key));
+        }
+        self.pool.remove_matching(|key| keys.contains(key));
+        self.quarantine.forget_removed_requests(&self.pool);
+        Some(keys)
+    }
+
+    pub fn restore_requests(&mut self, wal_sequence: u64, requests: &[SignedRequest]) {
+        for request in requests {
+            self.pool.insert(request, PoolState::Logged, wal_sequence);
+        }
+        self.next_wal_sequence = wal_sequence + 1;
+    }
+
+    /// The WAL holds no verdicts, so a restarted replica verifies what it logs again.
+    pub fn quarantine_restored_requests(&mut self, env: &Environment, sequencer: &Sequencer) {
+        self.remove_settled_requests(sequencer);
+        let max_expiry = self.expiry_limit.get_limit(env.now);
+        for request in self.pool.quarantine_unverified_requests(max_expiry) {
+            self.quarantine.push_arrival(env.operator, request, env.now);
+        }
+    }
+
+    pub fn needs_wal_record(&self) -> bool {
+        self.unwritten_requests.len() >= MAX_UNWRITTEN_REQUESTS
+    }
+
+    /// Must be called for every WAL record.
+    pub fn take_unwritten_requests(&mut self, wal_sequence: u64) -> Vec<SignedRequest> {
+        assert_eq!(wal_sequence, self.next_wal_sequence, "a WAL record was skipped");
+        self.next_wal_sequence += 1;
+        std::mem::take(&mut self.unwritten_requests)
+    }
+
+    /// The oldest WAL record that holds a pooled request.
+    pub fn find_min_wal_sequence(&self) -> u64 {
+        self.pool.min_wal_sequence().unwrap_or(self.next_wal_sequence)
+    }
+
+    /// Passes the requests that are due to the verification stage.
+    pub fn poll(&mut self, env: &mut Environment, chain: &CommittedChain) {
+        self.quarantine.poll(env, &mut self.pool, chain);
+        self.verification_queue.poll(env);
+    }
+}

@@ -1,0 +1,170 @@
+//! The unsequenced requests that this replica holds.
+
+use foldhash::HashMap;
+use qcx_protocol::{SignedRequest, Timestamp};
+use qcx_sequencer::RequestKey;
+use std::collections::hash_map::Entry;
+
+/// One block can sequence the union of three honest pools, and must fit in `MAX_PEER_FRAME_BYTES`.
+const MAX_POOL_BYTES: usize = crate::stage::MAX_PEER_FRAME_BYTES / 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PoolState {
+    Logged,
+    /// Fetched, and not yet verified.
+    Quarantined,
+    /// Fetched, with an invalid signature. It does not count as load.
+    Invalid,
+    /// Fetched, and waiting for its author's log to commit. A Byzantine replica's log may never commit, so it
+    /// does not count as load.
+    Uncommitted,
+}
+
+impl PoolState {
+    fn is_load(self) -> bool {
+        matches!(self, Self::Logged | Self::Quarantined)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct PooledRequest {
+    pub request: SignedRequest,
+    /// The write-ahead log record that holds, or will hold, the request.
+    pub wal_sequence: u64,
+    arrival_index: u64,
+    state: PoolState,
+}
+
+#[derive(Debug, Default)]
+struct PoolLoad {
+    request_count: usize,
+    event_count: u64,
+    byte_count: usize,
+}
+
+impl PoolLoad {
+    fn add_request(&mut self, request: &SignedRequest, state: PoolState) {
+        if state.is_load() {
+            self.request_count += 1;
+            self.event_count += request.event_count() as u64;
+            self.byte_count += request.as_bytes().len();
+        }
+    }
+
+    fn subtract_request(&mut self, PooledRequest { request, state, .. }: &PooledRequest) {
+        if state.is_load() {
+            self.request_count -= 1;
+            self.event_count -= request.event_count() as u64;
+            self.byte_count -= request.as_bytes().len();
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RequestPool {
+    requests: HashMap<RequestKey, PooledRequest>,
+    load: PoolLoad,
+    arrival_count: u64,
+}
+
+impl RequestPool {
+    pub fn request_count(&self) -> usize {
+        self.load.request_count
+    }
+
+    pub fn event_count(&self) -> u64 {
+        self.load.event_count
+    }
+
+    /// Whether admission and the fetches for peers' logs must pause.
+    pub fn is_full(&self) -> bool {
+        self.load.byte_count >= MAX_POOL_BYTES
+    }
+
+    pub fn get(&self, key: &RequestKey) -> Option<&SignedRequest> {
+        self.requests.get(key).map(|pooled| &pooled.request)
+    }
+
+    pub fn has_state(&self, key: &RequestKey, state: PoolState) -> bool {
+        self.requests.get(key).is_some_and(|pooled| pooled.state == state)
+    }
+
+    /// Returns the previous state if the request was present. Only `Logged` replaces that state.
+    pub fn insert(
+        &mut self,
+        request: &SignedRequest,
+        state: PoolState,
+        wal_sequence: u64,
+    ) -> Option<PoolState> {
+        let pooled = match self.requests.entry(request.into()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let arrival_index = self.arrival_count;
+                entry.insert(PooledRequest {
+                    request: request.clone(),
+                    wal_sequence,
+                    arrival_index,
+                    state,
+                });
+                self.arrival_count += 1;
+                self.load.add_request(request, state);
+                return None;
+            }
+        };
+        let previous_state = pooled.state;
+        if state == PoolState::Logged && previous_state != state {
+            self.load.subtract_request(pooled);
+            self.load.add_request(request, state);
+            // A frontend that deferred `request` waits for the verdict of that copy.
+            (pooled.request, pooled.state) = (request.clone(), state);
+        }
+        Some(previous_state)
+    }
+
+    /// Has no effect on a request that was logged meanwhile.
+    pub fn set_state(&mut self, key: &RequestKey, state: PoolState) {
+        if let Some(pooled) = self.requests.get_mut(key)
+            && pooled.state != PoolState::Logged
+        {
+            self.load.subtract_request(pooled);
+            self.load.add_request(&pooled.request, state);
+            pooled.state = state;
+        }
+    }
+
+    /// Moves the logged requests that have no verdict and expire by `max_expiry` back to
+    /// `Quarantined`. Returns them in order of arrival.
+    pub fn quarantine_unverified_requests(&mut self, max_expiry: Timestamp) -> Vec<SignedRequest> {
+        let keys = self.list_logged_keys().into_iter().filter(|key| key.expires_at <= max_expiry);
+        let requests = keys.filter_map(|key| {
+            let pooled =
+                self.requests.get_mut(&key).filter(|pooled| pooled.request.verdict().is_none())?;
+            pooled.state = PoolState::Quarantined;
+            Some(pooled.request.clone())
+        });
+        requests.collect()
+    }
+
+    pub fn remove(&mut self, key: &RequestKey) -> Option<PooledRequest> {
+        self.requests.remove(key).inspect(|pooled| self.load.subtract_request(pooled))
+    }
+
+    pub fn remove_matching(&mut self, is_match: impl Fn(&RequestKey) -> bool) {
+        for (_, pooled) in self.requests.extract_if(|key, _| is_match(key)) {
+            self.load.subtract_request(&pooled);
+        }
+        self.requests.shrink_to(4 * self.requests.len().max(2048));
+    }
+
+    /// In order of arrival.
+    pub fn list_logged_keys(&self) -> Vec<RequestKey> {
+        let mut entries: Vec<_> =
+            self.requests.iter().filter(|(_, pooled)| pooled.state == PoolState::Logged).collect();
+        entries.sort_unstable_by_key(|(_, pooled)| pooled.arrival_index);
+        entries.into_iter().map(|(key, _)| *key).collect()
+    }
+
+    pub fn min_wal_sequence(&self) -> Option<u64> {
+        self.requests.values().map(|pooled| pooled.wal_sequence).min()
+    }
+}

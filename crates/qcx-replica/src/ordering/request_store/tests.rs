@@ -1,0 +1,52 @@
+use super::*;
+use crate::ordering::fixture::*;
+use crate::verification::VerificationInput;
+use crate::{Effect, ReplicaInput};
+
+#[test]
+fn repeated_request_is_logged_and_written_once() {
+    let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
+    let request = create_request(1, SECOND);
+    let keys = [(); 2].map(|()| store.insert_admitted(&env, &health, &mut chain, request.clone()));
+    assert_eq!(keys, [Some(RequestKey::from(&request)), None]);
+    assert_eq!(store.take_unwritten_requests(1).len(), 1);
+    assert_eq!((store.request_count(), store.find_min_wal_sequence()), (1, 1));
+    store.remove_expired_requests(START_TIME + 2 * SECOND);
+    assert_eq!((store.request_count(), store.find_min_wal_sequence()), (0, 2));
+}
+
+#[test]
+fn distant_expiry_waits_for_the_clocks_of_two_current_keys() {
+    let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
+    assert_eq!(
+        store.insert_admitted(&env, &health, &mut chain, create_request(1, 200 * SECOND)),
+        None
+    );
+    for (peer, expected_count) in PEERS.into_iter().zip([0, 0, 1]) {
+        assert!(!store.record_peer_clock(chain.sequencer(), peer, env.now + 100 * SECOND, env.now));
+        assert_eq!(store.take_held_requests(env.now).len(), expected_count);
+        store.reset_seat(PEERS[0]);
+    }
+}
+
+#[test]
+fn fetched_request_is_available_at_once_and_loggable_only_if_valid() {
+    for is_valid in [false, true] {
+        let (Components { mut env, mut chain, mut store, .. }, _) = Components::start();
+        let request = create_request(1, SECOND);
+        store.insert_fetched(&mut chain, PEERS[0], request.clone(), false, env.now);
+        assert!(store.is_available(chain.sequencer(), &RequestKey::from(&request)));
+        store.poll(&mut env, &chain);
+        let Some(Effect::Deliver(
+            _,
+            ReplicaInput::Verification(VerificationInput::Relayed(mut relayed)),
+        )) = take_effects(&mut env).pop()
+        else {
+            panic!()
+        };
+        relayed[0].request.set_verdict(is_valid);
+        let result = store.apply_verdict(relayed.remove(0), env.now);
+        assert_eq!(result.err(), (!is_valid).then_some(PEERS[0]));
+        assert_eq!(store.request_count(), usize::from(is_valid));
+    }
+}

@@ -1,0 +1,531 @@
+//! Routes inputs to the components, and their results to one another. It holds no state besides them.
+
+use super::arrival_logs::ArrivalLogs;
+use super::chain_sync::{ChainReply, ChainSync, InsertedRange, serve_chain};
+use super::committed_chain::CommittedChain;
+use super::consensus::{Consensus, ConsensusEvent, Dependencies};
+use super::environment::Environment;
+use super::heartbeats::Heartbeats;
+use super::message::PeerError;
+use super::peer_health::PeerHealth;
+use super::recovery::Recovery;
+use super::reporter::{Reporter, is_accepting};
+use super::request_fetcher::{RequestFetcher, serve_requests};
+use super::request_store::RequestStore;
+use super::safety_rules::SafetyRules;
+use super::{
+    AdmittedRequest, Heartbeat, OrderingConfig, OrderingInput, OrderingMessage, OrderingSnapshot,
+};
+use crate::frontend::FrontendNotice;
+use crate::log_writer::{LogInput, LogRecord};
+use crate::verification::RelayedRequest;
+use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
+use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::{Segment, SignedSegment};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use std::time::Duration;
+
+pub struct Ordering {
+    env: Environment,
+    rng: ChaCha20Rng,
+    health: PeerHealth,
+    chain: CommittedChain,
+    store: RequestStore,
+    logs: ArrivalLogs,
+    consensus: Consensus,
+    fetcher: RequestFetcher,
+    sync: ChainSync,
+    recovery: Recovery,
+    heartbeats: Heartbeats,
+    reporter: Reporter,
+}
+
+/// A macro, because a method would also borrow the components that receive the result.
+macro_rules! borrow_dependencies {
+    ($ordering:expr) => {
+        &mut Dependencies {
+            env: &mut $ordering.env,
+            health: &mut $ordering.health,
+            store: &mut $ordering.store,
+            logs: &mut $ordering.logs,
+            sequencer: $ordering.chain.sequencer(),
+        }
+    };
+}
+
+impl Ordering {
+    /// Starts from a checkpoint and the write-ahead log. `seed` must be secret and fresh.
+    pub fn new(
+        context: ReplicaContext,
+        config: OrderingConfig,
+        snapshot: OrderingSnapshot,
+        wal_records: Vec<(u64, LogRecord)>,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let (incarnation, nonce) = (rng.next_u64(), rng.next_u64());
+        let env = Environment::new(&context, config);
+        let safety = SafetyRules::new(context, nonce, env.config.lost_peer);
+        let logs =
+            ArrivalLogs::new(safety.create_tip_signer(), incarnation, env.operator, snapshot.cut);
+        let mut consensus = Consensus::new(&env, safety, snapshot.block, snapshot.cut);
+        let (mut health, mut store) = (PeerHealth::default(), RequestStore::default());
+        for (sequence, record) in wal_records {
+            store.restore_requests(sequence, &record.requests);
+            consensus.restore_record(&env, sequence, &record);
+            health.restore_evidence(record.evidence);
+        }
+        let chain = CommittedChain::new(snapshot);
+        let (fetcher, sync, recovery, heartbeats, reporter) = Default::default();
+        Self {
+            env,
+            rng,
+            health,
+            chain,
+            store,
+            logs,
+            consensus,
+            fetcher,
+            sync,
+            recovery,
+            heartbeats,
+            reporter,
+        }
+    }
+
+    fn is_accepting(&self) -> bool {
+        is_accepting(&self.chain, &self.store, &self.consensus)
+    }
+
+    /// Passes on what components have queued for those that they cannot call.
+    fn route_events(&mut self) {
+        while let Some(event) = self.consensus.pop_event() {
+            match event {
+                ConsensusEvent::NeedBodies { fetch_at } => self.fetcher.schedule_scan(fetch_at),
+                ConsensusEvent::UnchargedSegment { author, segment } => {
+                    self.try_charge_segment(author, &segment);
+                }
+            }
+        }
+        while let Some(peer) = self.health.pop_faulty_peer() {
+            self.logs.discard_peer_log(peer);
+        }
+        for peer in self.env.operator.peers() {
+            self.health[peer].set_over_quota(self.fetcher.is_over_quota(peer));
+        }
+        if self.store.needs_wal_record() {
+            self.consensus.write_state(borrow_dependencies!(self));
+        }
+    }
+
+    fn admit_requests(&mut self, requests: Vec<AdmittedRequest>) {
+        self.reporter.record_admission();
+        if !self.is_accepting() {
+            return;
+        }
+        let event_counts = requests.iter().map(|admitted| admitted.request.event_count());
+        self.fetcher.credit_admission(event_counts.sum());
+        self.route_events();
+        let Self { env, health, chain, store, logs, .. } = self;
+        // Requests of one socket read share a time. Distinct timestamps keep their order.
+        for (index, AdmittedRequest { request, received_at }) in (0..).zip(requests) {
+            if let Some(key) = store.insert_admitted(env, health, chain, request) {
+                logs.append_entry(key, received_at + Duration::from_nanos(index));
+            }
+        }
+    }
+
+    fn log_request(&mut self, request: SignedRequest, received_at: Timestamp) {
+        let Self { env, health, chain, store, logs, .. } = self;
+        if let Some(key) = store.insert_loggable(env, health, chain, request) {
+            logs.append_entry(key, received_at);
+        }
+    }
+
+    fn apply_verdicts(&mut self, requests: Vec<RelayedRequest>) {
+        for (index, relayed) in (0..).zip(requests) {
+            let received_at = self.env.intake_watermark + Duration::from_nanos(index);
+            match self.store.apply_verdict(relayed, self.env.now) {
+                Ok(request) => self.log_request(request, received_at),
+                Err(author) => {
+                    self.fetcher.charge_invalid_signature(author, self.env.now);
+                    self.route_events();
+                }
+            }
+        }
+    }
+
+    /// Starts a new incarnation on the tip that leaders extend, and logs the pool's requests again.
+    fn reopen_arrival_log(&mut self) {
+        let Self { env, rng, chain, store, logs, consensus, .. } = self;
+        let cut = consensus.find_certified_cut().unwrap_or(*consensus.tree().root_cut());
+        let keys = store.begin_incarnation(chain.sequencer(), env.now);
+        logs.reopen_own_log(rng.next_u64(), cut[env.operator.index()], keys, env.now);
+    }
+
+    fn receive_peer_message(&mut self, sender: OperatorId, message: OrderingMessage) {
+        if sender == self.env.operator || self.health[sender].is_ignored(self.env.now) {
+            return;
+        }
+        self.health[sender].record_message(self.env.now);
+        if let Err(error) = self.route_peer_message(sender, message) {
+            self.health.record_fault(&self.env, sender, &error);
+        }
+    }
+
+    fn route_peer_message(
+        &mut self,
+        sender: OperatorId,
+        message: OrderingMessage,
+    ) -> Result<(), PeerError> {
+        use OrderingMessage as Message;
+        message.validate(sender)?;
+        let Self { env, health, chain, store, logs, consensus, fetcher, .. } = self;
+        match message {
+            Message::Segment(signed) => self.route_segment(sender, *signed),
+            Message::FetchSegments { held_tip, last_segment_count } => {
+                logs.serve_segments(env, health, sender, &held_tip, last_segment_count)
+            }
+            Message::FetchRequests(keys) => {
+                serve_requests(env, health, chain, store, sender, &keys)
+            }
+            Message::Requests(requests) => {
+                fetcher.handle_reply(env, chain, store, consensus, sender, requests)?
+            }
+            Message::Proposal(proposal) => consensus.handle_proposal(env, health, *proposal)?,
+            Message::Vote(vote) => consensus.handle_vote(env, health, sender, vote)?,
+            Message::OrderVote { epoch, block } => {
+                consensus.handle_order_vote(env, sender, epoch, block)
+            }
+            Message::Timeout(timeout, certificates) => {
+                consensus.handle_timeout(env, health, sender, timeout, &certificates)?
+            }
+            Message::Certificate(qc) => consensus.process_high_qc(env, health, &qc)?,
+            Message::FetchBlock(id, held_counts) => {
+                consensus.serve_block(env, health, sender, id, held_counts)
+            }
+            Message::Block(block, proposal) => {
+                consensus.handle_fetched_block(env, health, block, proposal)?
+            }
+            Message::FetchChain { first_height } => {
+                serve_chain(env, health, chain, consensus, sender, first_height)
+            }
+            Message::Chain { first_height, blocks } => {
+                self.route_chain_reply(&ChainReply { sender, first_height, blocks })?
+            }
+            Message::Heartbeat(heartbeat) => self.route_heartbeat(sender, &heartbeat)?,
+            Message::Probe { lane, sent_at } => {
+                env.send_message(sender, Message::ProbeReply { lane, sent_at })
+            }
+            Message::ProbeReply { lane, sent_at } => {
+                health[sender].probes.record_reply(lane, sent_at.min(env.now))
+            }
+            // `ProposalCompactor` consumes these.
+            Message::CompactProposal(_) | Message::FetchProposal { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn try_charge_segment(&mut self, author: OperatorId, segment: &Segment) -> bool {
+        let is_accepting = self.is_accepting();
+        self.logs.try_charge_segment(&self.env, &mut self.health, author, segment, is_accepting)
+    }
+
+    fn route_segment(&mut self, author: OperatorId, signed: SignedSegment) {
+        let watermark = signed.segment.watermark();
+        self.logs.record_peer_clock(self.chain.sequencer(), author, watermark, self.env.now);
+        if !self.logs.is_committed(author, &signed)
+            && self.try_charge_segment(author, &signed.segment)
+        {
+            let Self { env, health, logs, fetcher, .. } = self;
+            let fetch_at = fetcher.schedule_segment_fetch(env, health, &signed.segment);
+            logs.insert_segment(env, health, author, signed, fetch_at);
+        }
+    }
+
+    fn route_heartbeat(
+        &mut self,
+        sender: OperatorId,
+        heartbeat: &Heartbeat,
+    ) -> Result<(), PeerError> {
+        self.env.submit_committee_changes(&heartbeat.committee_changes)?;
+        // The transport authenticated this heartbeat before the change, so with the retired key.
+        if self.adopt_committee_changes().contains(&sender) {
+            return Ok(());
+        }
+        self.heartbeats.record_peer_epoch(sender, heartbeat.epoch);
+        let Self { env, health, consensus, .. } = self;
+        consensus.process_heartbeat_certificates(env, health, sender, heartbeat)?;
+        self.route_peer_clock(sender, heartbeat.log_clock);
+        if self.consensus.record_restart_answer(&self.env, sender, heartbeat) {
+            self.recovery.revoke_readiness(&mut self.env);
+            self.consensus.write_state(borrow_dependencies!(self));
+        }
+        let Self { env, health, chain, logs, consensus, .. } = self;
+        if !consensus.is_lagging() {
+            logs.fetch_lost_segments(env, health, sender, &heartbeat.log_tip);
+        }
+        health[sender].record_heartbeat(heartbeat, chain.height());
+        if consensus.record_peer_nonce(sender, heartbeat.nonce) {
+            self.send_heartbeats(&[sender]);
+        }
+        Ok(())
+    }
+
+    fn route_peer_clock(&mut self, peer: OperatorId, clock: Timestamp) {
+        let (sequencer, now) = (self.chain.sequencer(), self.env.now);
+        self.logs.record_peer_clock(sequencer, peer, clock, now);
+        if self.store.record_peer_clock(sequencer, peer, clock, now) && self.consensus.is_voting() {
+            self.reopen_arrival_log();
+        }
+        let requests = self.store.take_held_requests(now);
+        if self.is_accepting() {
+            for (index, request) in (0..).zip(requests) {
+                self.log_request(request, now + Duration::from_nanos(index));
+            }
+        }
+    }
+
+    fn send_heartbeats(&mut self, recipients: &[OperatorId]) {
+        let Self { env, chain, logs, consensus, recovery, heartbeats, .. } = self;
+        for &recipient in recipients {
+            heartbeats.send_heartbeat(env, chain, logs, consensus, recovery, recipient);
+        }
+    }
+
+    /// Makes every component forget the keys that new changes retire. Returns their seats.
+    fn adopt_committee_changes(&mut self) -> Vec<OperatorId> {
+        let seats = self.env.adopt_committee_changes();
+        for &seat in &seats {
+            self.health.reset_seat(seat);
+            self.store.reset_seat(seat);
+            self.logs.reset_seat(seat);
+            self.consensus.reset_seat(seat);
+            self.fetcher.reset_seat(seat);
+            self.sync.reset_seat(seat);
+            self.heartbeats.reset_seat(seat);
+        }
+        if !seats.is_empty() {
+            self.consensus.write_state(borrow_dependencies!(self));
+            // Clients and peers need the change before the first message of its epoch.
+            let notice = FrontendNotice::CommitteeChanged;
+            self.env.push_effect(Effect::NotifyFrontends(self.env.group, notice));
+            self.send_heartbeats(&self.env.operator.peers());
+        }
+        seats
+    }
+
+    fn route_chain_reply(&mut self, reply: &ChainReply) -> Result<(), PeerError> {
+        let Self { env, health, chain, consensus, sync, .. } = self;
+        if let Some(range) = sync.handle_reply(env, health, chain, consensus, reply)? {
+            self.commit_range(range);
+        }
+        Ok(())
+    }
+
+    fn commit_range(&mut self, range: InsertedRange) {
+        self.commit_blocks();
+        if self.sync.finish_range(&self.chain, range, self.env.now) {
+            self.commit_blocks();
+        }
+    }
+
+    fn commit_blocks(&mut self) {
+        let Self { env, chain, store, logs, consensus, sync, recovery, .. } = self;
+        let previous_root = consensus.tree().root();
+        let mut path = consensus.find_commit_path(sync.commit_target()).into_iter();
+        loop {
+            if chain.try_deliver_block(env, consensus.tree().root_cut()) {
+                recovery.update_readiness(env, chain, consensus);
+            }
+            let id = path.next().filter(|_| !chain.has_incomplete_block());
+            let Some((block, qc)) = id.and_then(|id| consensus.commit_block(id)) else { break };
+            let request_count = chain.apply_block(block, qc, |key| store.remove_request(key));
+            logs.credit_sequenced_requests(request_count);
+        }
+        if consensus.tree().root() != previous_root {
+            self.commit_root_cut();
+        }
+    }
+
+    fn commit_root_cut(&mut self) {
+        let (cut, horizon) = (self.consensus.tree().root_cut(), self.chain.sequencer().horizon());
+        if self.logs.commit_cut(&self.env, cut, horizon, self.consensus.is_voting()) {
+            self.reopen_arrival_log();
+        }
+    }
+
+    fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {
+        if snapshot.height > self.chain.height() {
+            self.consensus.install_root(snapshot.block, snapshot.cut);
+            self.chain.install_snapshot(snapshot);
+            self.sync.record_checkpoint_installation(self.consensus.get_view_lag(), self.env.now);
+            self.store.remove_settled_requests(self.chain.sequencer());
+            self.commit_root_cut();
+        }
+    }
+
+    /// Frees the write-ahead log records that no component needs.
+    fn discard_wal_records(&mut self) {
+        let needed = [self.consensus.tree().min_wal_sequence(), self.chain.find_min_wal_sequence()];
+        let sequence =
+            needed.into_iter().flatten().fold(self.store.find_min_wal_sequence(), u64::min);
+        self.env.deliver_input(ReplicaInput::Log(LogInput::DiscardBefore { sequence }));
+    }
+
+    /// Returns whether this replica proposed or voted.
+    fn advance_view(&mut self) -> bool {
+        let dependencies = borrow_dependencies!(self);
+        let has_acted =
+            self.consensus.try_propose(dependencies) || self.consensus.try_vote(dependencies);
+        self.route_events();
+        has_acted
+    }
+
+    fn poll_chain_sync(&mut self) {
+        let Self { env, health, chain, consensus, sync, .. } = self;
+        consensus.evict_orphans();
+        if let Some(reply) = sync.poll(env, health, chain, consensus)
+            && let Err(error) = self.route_chain_reply(&reply)
+        {
+            self.health.record_fault(&self.env, reply.sender, &error);
+            self.route_events();
+        }
+    }
+
+    fn poll_recovery(&mut self) {
+        let Self { consensus, sync, recovery, .. } = self;
+        if consensus.is_voting() {
+            if recovery.poll_leadership_delay(&mut self.env, &self.health, &self.chain) {
+                self.heartbeats.schedule_round(self.env.now);
+            }
+        } else if recovery.try_resume_voting(
+            borrow_dependencies!(self),
+            consensus,
+            sync.has_replayed_history(),
+        ) {
+            tracing::info!(group = %self.env.group, height = self.chain.height(), "voting");
+            self.reporter.record_voting_start(self.chain.height());
+            self.store.quarantine_restored_requests(&self.env, self.chain.sequencer());
+            self.reopen_arrival_log();
+            self.heartbeats.schedule_round(self.env.now);
+            self.recovery.update_readiness(&mut self.env, &self.chain, &self.consensus);
+        }
+    }
+
+    /// Runs the steps of a replica that votes. `is_outbox_empty` describes the driver's outbox.
+    fn poll_voting(&mut self, is_outbox_empty: bool) {
+        // Until a certified segment of an earlier incarnation commits, the horizon would lack this log.
+        if let Some(cut) = self.consensus.find_certified_cut()
+            && !self.logs.own_log().contains_tip(&cut[self.env.operator.index()])
+        {
+            self.reopen_arrival_log();
+        }
+        self.logs.poll(&mut self.env, &self.health, &self.chain);
+        self.fetcher.poll(borrow_dependencies!(self), &mut self.consensus);
+        self.route_events();
+        self.consensus.poll_repair(&mut self.env, &self.health);
+        self.consensus.poll_view_timer(borrow_dependencies!(self));
+        // The steps above can add a segment or settle a request that a block was waiting for.
+        if self.advance_view() {
+            self.env.schedule_poll(self.env.now);
+        } else if is_outbox_empty
+            && !self.env.has_effects()
+            && let Some((id, block)) = self.consensus.find_next_commit()
+        {
+            self.chain.prepare_commit(id, block);
+        }
+    }
+
+    /// Removes or completes the requests that the normal path has left behind.
+    fn sweep_requests(&mut self) {
+        let (now, horizon) = (self.env.now, self.chain.sequencer().horizon());
+        self.store.remove_expired_requests(horizon);
+        if self.is_accepting() {
+            for request in self.store.take_invalid_requests(self.chain.sequencer(), now) {
+                self.log_request(request, now);
+            }
+        }
+        let Self { env, health, chain, store, logs, consensus, fetcher, .. } = self;
+        let (blocks, time) =
+            (consensus.tree().iter_blocks(), now.min(horizon - logs.clock_offset()));
+        if let Some(keys) = store.drop_unlogged_requests(chain.sequencer(), blocks, time) {
+            logs.rewind_checks(|key| keys.contains(key));
+            fetcher.schedule_scan(now + health.get_relay_delay(env));
+        }
+        fetcher.expire_fetches(now);
+        if self.is_accepting() {
+            self.fetcher.fetch_scheduled_requests(borrow_dependencies!(self));
+        }
+    }
+}
+
+impl Stage for Ordering {
+    type Input = OrderingInput;
+
+    fn handle(&mut self, input: OrderingInput, now: Timestamp, outbox: &mut Outbox) {
+        let Self { env, health, chain, consensus, sync, .. } = self;
+        env.now = now;
+        match input {
+            OrderingInput::Admit(requests) => self.admit_requests(requests),
+            OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
+            OrderingInput::Verified(requests) => self.apply_verdicts(requests),
+            OrderingInput::Peer(sender, message) => self.receive_peer_message(sender, message),
+            OrderingInput::PeerLink { peer, is_connected: true } => self.send_heartbeats(&[peer]),
+            OrderingInput::PeerLink { peer, is_connected: false } => {
+                health[peer].record_disconnect()
+            }
+            OrderingInput::Durable { sequence } => {
+                consensus.send_durable_statements(borrow_dependencies!(self), sequence)
+            }
+            OrderingInput::Executed { height, certified_height, deadline } => {
+                chain.record_execution(env, height, certified_height, deadline)
+            }
+            OrderingInput::Archived { height } => {
+                chain.record_storage(env, height);
+                self.discard_wal_records();
+            }
+            OrderingInput::LocalChain(blocks) => {
+                if let Some(range) = sync.handle_local_chain(env, health, chain, consensus, &blocks)
+                {
+                    self.commit_range(range);
+                }
+            }
+            OrderingInput::SetDownloading(is_active) => sync.set_downloading_checkpoint(is_active),
+            OrderingInput::Install(snapshot) => self.install_snapshot(*snapshot),
+        }
+        self.route_events();
+        self.env.flush_effects(outbox);
+    }
+
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        self.env.begin_poll(now);
+        self.adopt_committee_changes();
+        // A proposal or vote is on every request's path, so it leaves before the other steps run.
+        if self.consensus.is_voting()
+            && (self.consensus.try_order_vote(borrow_dependencies!(self)) || self.advance_view())
+        {
+            self.env.flush_effects(outbox);
+            return Some(now);
+        }
+        self.commit_blocks();
+        self.poll_chain_sync();
+        self.poll_recovery();
+        if self.consensus.is_voting() {
+            self.poll_voting(outbox.is_empty());
+        }
+        self.store.poll(&mut self.env, &self.chain);
+        if self.heartbeats.poll_timer(&mut self.env, self.consensus.is_voting()) {
+            self.send_heartbeats(&self.env.operator.peers());
+            self.sweep_requests();
+            self.env.halt_if_retired();
+        }
+        let Self { env, health, chain, store, logs, consensus, fetcher, reporter, .. } = self;
+        health.poll_probes(env);
+        reporter.poll_load(env, chain, store, logs, consensus);
+        reporter.poll_status(env, health, chain, store, consensus, fetcher);
+        env.flush_effects(outbox);
+        Some(env.next_poll_at())
+    }
+}
