@@ -7,10 +7,11 @@ import qcx
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def cluster(tmp_path, request):
+    """An indirect parameter gives the options of `qcx cluster up`."""
     cluster = LocalCluster(tmp_path / "qcx-local")
     try:
-        cluster.start_nodes()
+        cluster.start_nodes(getattr(request, "param", ""))
         yield cluster
     finally:
         cluster.run_command("cluster down")

@@ -29,9 +29,9 @@ class LocalCluster:
         assert result.returncode == 0, f"qcx {command}: {result.stdout}{result.stderr}"
         return result.stdout
 
-    def start_nodes(self) -> None:
+    def start_nodes(self, options: str = "") -> None:
         """Starts the nodes that are not running."""
-        self.run_command("cluster up")
+        self.run_command(f"cluster up {options}")
         status = json.loads(self.run_command("cluster status --json"))
         self._process_ids = [node["pid"] for node in status["nodes"]]
 

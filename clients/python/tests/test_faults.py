@@ -44,11 +44,9 @@ async def test_every_order_fills_once_while_a_node_is_killed(
 
 
 async def test_timeout_is_unknown_and_the_retry_executes_once(cluster, maker):
-    async with qcx.Client.from_directory(cluster.directory, timeout=60) as other_client:
+    async with qcx.Client.from_directory(cluster.directory, timeout=1) as other_client:
         account = cluster.open_account(other_client, 1)
-        await account.get_balances(PAIR)
         cluster.signal_nodes(SIGSTOP, 0, 1)
-        other_client._session.timeout = 0.3
         try:
             with pytest.raises(qcx.UnknownOutcomeError) as unknown:
                 await account.place_order(PAIR, "sell", 1, price=100)
@@ -61,24 +59,11 @@ async def test_timeout_is_unknown_and_the_retry_executes_once(cluster, maker):
     assert (await maker.get_balances(PAIR))["BTC"] == qcx.Balance(9, 1)
 
 
-@pytest.mark.usefixtures("taker")
-async def test_feed_recovers_a_fill_that_happened_while_disconnected(cluster, maker):
-    order = await maker.place_order(PAIR, "sell", 1, price=100)
+async def test_slow_consumer_loses_no_update(maker):
+    # Each withdrawal is an update of its own, and a feed buffers 8,192 updates.
+    numbers = range(1, 8500)
     async with maker.open_feed(PAIR) as feed:
-        # These calls block the event loop, so the client cannot reconnect before the trade.
-        cluster.run_command("cluster down")
-        cluster.start_nodes()
-        cluster.run_command("order buy 1 BTC-USD --market --account 2")
-        update = await anext(feed)
-    assert [(fill.order_number, fill.quantity) for fill in update.fills] == [(order.number, 1)]
-    async with maker.open_feed(PAIR, first_index=1) as feed:
-        history = [await anext(feed) for _ in range(update.feed_index)]
-    assert history[-1] == update
-    assert history[-2].executions == (order,)
-
-
-async def test_slow_consumer_loses_no_update(maker, monkeypatch):
-    monkeypatch.setattr("qcx._feed_buffer._MAX_BUFFERED_COUNT", 4)
-    async with maker.open_feed(PAIR) as feed:
-        orders = [await maker.place_order(PAIR, "buy", 1, price=1) for _ in range(15)]
-        assert [(await anext(feed)).executions[0] for _ in orders] == orders
+        await asyncio.gather(
+            *(maker.withdraw_funds(PAIR, "USD", 1, "iban", number=number) for number in numbers)
+        )
+        assert [(await anext(feed)).executions[0].number for _ in numbers] == list(numbers)

@@ -1,5 +1,7 @@
 """Withdrawals and transfers on real nodes."""
 
+import asyncio
+
 import pytest
 
 import qcx
@@ -27,24 +29,30 @@ async def test_withdrawal_executes_once_and_its_receipt_verifies(cluster, maker,
     assert "iban-1" in cluster.run_command("verify", tmp_path / "withdrawal.json")
 
 
-async def test_interrupted_transfer_is_credited_once(cluster, maker, monkeypatch):
-    with pytest.raises(qcx.UnauthorizedError, match="not registered in shard 1"):
+async def test_interrupted_transfer_is_credited_once(cluster, client, maker):
+    with pytest.raises(qcx.UnauthorizedError, match="to shard 1"):
         await maker.transfer_escrow(SOURCE, DESTINATION, "USD", 100, number=1)
     assert await get_available_dollars(maker, SOURCE) == 1_000_000
     cluster.run_command(f"deposit 1 USD --pair {DESTINATION} --account 1")
-    submit_action = maker._submit_action
-
-    async def fail_credit(market, action, *arguments):
-        if isinstance(action, wire.ActionTransferIn):
-            raise qcx.UnknownOutcomeError(99, "timeout")
-        return await submit_action(market, action, *arguments)
-
-    with monkeypatch.context() as patch, pytest.raises(qcx.UnknownOutcomeError, match=r"=1$"):
-        patch.setattr(maker, "_submit_action", fail_credit)
-        await maker.transfer_escrow(SOURCE, DESTINATION, "USD", 100, number=1)
+    # The state after a crash between the debit and the credit.
+    debit = wire.ActionTransferOut(1, client.venue.genesis.assets.index("USD"), 100)
+    await maker._submit_action(await client.get_market(SOURCE), debit, 1)
+    with pytest.raises(qcx.NumberConflictError) as conflict:
+        await maker.transfer_escrow(SOURCE, DESTINATION, "USD", 99, number=1)
+    assert conflict.value.execution.action == debit
     for _ in range(2):
         assert (await maker.transfer_escrow(SOURCE, DESTINATION, "USD", 100, number=1)).is_complete
     rejected = await maker.transfer_escrow(SOURCE, DESTINATION, "USD", 10**7, number=2)
     assert (rejected.debit.reject_reason, rejected.is_complete) == ("insufficient_escrow", False)
     assert await get_available_dollars(maker, SOURCE) == 999_900
     assert await get_available_dollars(maker, DESTINATION) == 101
+
+
+async def test_concurrent_withdrawals_with_long_addresses_are_split_into_requests(maker):
+    withdrawals = await asyncio.gather(
+        *(maker.withdraw_funds(SOURCE, "USD", 1, "a" * 128, number=number) for number in range(256))
+    )
+    assert [withdrawal.reject_reason for withdrawal in withdrawals] == [None] * 256
+    with pytest.raises(ValueError, match="bytes"):
+        await maker.withdraw_funds(SOURCE, "USD", 1, "a" * 40_000, number=256)
+    assert await get_available_dollars(maker, SOURCE) == 1_000_000 - 256

@@ -3,6 +3,7 @@
 from decimal import Decimal, localcontext
 
 import pytest
+from local_cluster import LocalCluster
 
 import qcx
 from qcx import wire
@@ -53,12 +54,29 @@ def test_topology_with_bom_crlf_and_ipv6(tmp_path):
         (qcx.Topology, "", "missing field 'nodes'"),
         (qcx.Topology, '[[nodes]]\noperator = 0\nclient_address = "a"', "not HOST:PORT"),
         (qcx.Venue, "format_version = 1", "missing field 'name'"),
-        (qcx.SigningKey, "", "secret_seed"),
-        (qcx.SigningKey, f'secret_seed = "{"1" * 64}"\npublic_key = "00"', "does not match"),
+        (qcx.SigningKey, f'public_key = "{"0" * 64}"', "secret_seed"),
+        (
+            qcx.SigningKey,
+            f'secret_seed = "{"1" * 64}"\npublic_key = "{"0" * 64}"',
+            "does not match",
+        ),
     ],
 )
 def test_invalid_file_names_the_path_and_the_cause(tmp_path, file_type, content, expected):
     path = tmp_path / "input.toml"
     path.write_text(content)
-    with pytest.raises(ValueError, match=f"input.toml: .*{expected}"):
+    path.chmod(0o600)
+    with pytest.raises(ValueError, match=f"input.toml[:,] .*{expected}"):
         file_type.from_file(path)
+
+
+@pytest.mark.parametrize("mode", [0o644, 0o640, 0o602])
+def test_key_file_that_other_users_can_access_is_refused(tmp_path, mode):
+    path = tmp_path / "account.key"
+    with pytest.raises(FileNotFoundError, match=r"account\.key"):
+        qcx.SigningKey.from_file(path)
+    output = LocalCluster(tmp_path).run_command("keygen", path)
+    assert qcx.SigningKey.from_file(path).public_key.hex() in output
+    path.chmod(mode)
+    with pytest.raises(PermissionError, match=f"mode {mode:o}.*chmod 600"):
+        qcx.SigningKey.from_file(path)

@@ -23,9 +23,12 @@ async def test_market_feed_delivers_one_pair_and_resumes(client, maker, taker):
 
 
 async def test_book_from_a_paged_snapshot_under_load_matches_the_venue(
-    cluster, client, maker, taker, monkeypatch
+    cluster, client, maker, taker
 ):
-    monkeypatch.setattr("qcx.market_data.MAX_ROW_COUNT", 8)
+    # The bids exceed a page, and later bids at this price are on the second page.
+    await asyncio.gather(
+        *(taker.place_order(PAIR, "buy", "0.0001", price=102) for _ in range(10_050))
+    )
     generator = random.Random(1)
 
     async def place_random_orders(order_count):

@@ -8,8 +8,6 @@ from local_cluster import REPOSITORY
 
 import qcx
 from qcx import wire
-from qcx._connection import encode_frame
-from qcx._submitter import sign_request
 from qcx.codec import U16, decode, encode
 from qcx.crypto import Domain, encode_statement, is_valid_signature
 from qcx.text import from_text, to_text
@@ -86,7 +84,6 @@ def test_signature(name):
     key = qcx.SigningKey(bytes.fromhex(vector["secret_seed"]))
     statement = from_text(vector["statement"], getattr(wire, name))
     message = encode_statement(DOMAINS[name], VENUE.cluster_id, statement)
-    assert key.sign_message(message).hex() == vector["signature"]
     assert is_valid_signature(key.public_key, message, bytes.fromhex(vector["signature"]))
 
 
@@ -103,14 +100,6 @@ def test_signature_rule_is_zip_215():
     off_curve = (2).to_bytes(32, "little")
     assert not is_valid_signature(off_curve, b"qcx", points[0] + bytes(32))
     assert not is_valid_signature(points[0], b"qcx", off_curve + bytes(32))
-
-
-def test_signed_request():
-    vector = VECTORS["signed_request"]
-    key = qcx.SigningKey(bytes.fromhex(vector["secret_seed"]))
-    data, digest = sign_request(from_text(vector["request"], wire.Request), key, VENUE.cluster_id)
-    assert (data.hex(), digest.hex()) == (vector["bytes"], vector["digest"])
-    assert encode_frame(wire.ClientMessageSubmit(data)).hex() == vector["frame"]
 
 
 @pytest.mark.parametrize("name", VECTORS["valid_receipts"])

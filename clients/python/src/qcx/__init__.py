@@ -1,12 +1,13 @@
 """An asyncio client and an offline receipt verifier for the qcx matching engine."""
 
+from ._native import SigningKey
 from .account import Account
 from .client import Client
-from .crypto import SigningKey
 from .errors import (
     NumberBelowFloorError,
     NumberConflictError,
     QcxError,
+    RetiredSignersError,
     UnauthorizedError,
     UnavailableError,
     UnknownOutcomeError,
@@ -55,6 +56,7 @@ __all__ = [
     "RejectReason",
     "Removal",
     "RemovalCause",
+    "RetiredSignersError",
     "Side",
     "SigningKey",
     "Topology",

@@ -1,77 +1,129 @@
-"""The state that a client shares with its accounts and feeds: groups, listings and tasks."""
+"""What a client shares with its accounts and feeds. Decodes the results and errors of Rust."""
 
 import asyncio
-from collections.abc import Coroutine
-from typing import Any, TypeVar
+import logging
+import secrets
+from collections import defaultdict
+from datetime import timedelta
+from functools import lru_cache
+from typing import TypeVar
 
-from . import wire
+from . import _native, wire
+from ._bridge import Bridge, Call, ExecutionLocation
 from ._catalog import Catalog
-from ._group import Group
-from .errors import QcxError, UnauthorizedError, UnavailableError
-from .venue import OPERATOR_COUNT, Topology, Venue
+from .codec import decode, encode
+from .errors import (
+    NumberBelowFloorError,
+    QcxError,
+    UnauthorizedError,
+    UnavailableError,
+    UnknownOutcomeError,
+)
+from .results import Execution
+from .venue import Topology, Venue
 
-MAX_ROW_COUNT = 10_000
-"""The most rows that one read returns."""
+_LOGGER = logging.getLogger("qcx")
+_CONNECTION_CHECK_INTERVAL_SECONDS = 1
+_MAX_TIMEOUT_SECONDS = 10**9  # Stands for `math.inf`.
 
 _Result = TypeVar("_Result")
 
 
 class Session:
     def __init__(self, venue: Venue, topology: Topology, timeout: float) -> None:
-        self.venue = venue
-        self.topology = topology
-        self.timeout = timeout
-        self.last_number = 0
+        client = _native.Client(
+            genesis=encode(venue.genesis),
+            committee_changes=encode(
+                venue.committees.changes, tuple[wire.CertifiedCommitteeChange, ...]
+            ),
+            nodes=list_nodes(topology),
+            timeout=timedelta(seconds=min(timeout, _MAX_TIMEOUT_SECONDS)),
+            seed=secrets.randbits(64),
+        )
+        self.bridge = Bridge(client)
         self.catalog = Catalog(venue.genesis, self.read_markets)
-        self._groups: dict[int, Group] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
-        self._is_closed = False
-
-    def check_open(self) -> None:
-        if self._is_closed:
-            raise QcxError("the client is closed")
-
-    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        """Starts a task that `close` cancels."""
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-        return task
+        self._logging_task: asyncio.Task[None] | None = None
 
     async def close(self) -> None:
-        self._is_closed = True
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        if self._logging_task:
+            self._logging_task.cancel()
+        await self.bridge.close()
 
-    def get_group(self, shard: int) -> Group:
-        """Returns the group of `shard`, and starts its connections on first use."""
-        self.check_open()
-        group_id = self.venue.genesis.shard_groups[shard]
-        if group_id not in self._groups:
-            group = self._groups[group_id] = Group(group_id, self.venue, lambda: self.topology)
-            for operator in range(OPERATOR_COUNT):
-                self.start_task(group.maintain_connection(operator))
-        return self._groups[group_id]
+    async def complete_call(self, call: Call[_Result], subject: str) -> _Result:
+        """Returns the call's output. `subject` names its shard and its account in an error."""
+        if not self._logging_task or self._logging_task.done():
+            self._logging_task = asyncio.create_task(self._log_connection_failures())
+        try:
+            return await self.bridge.wait_for_output(call)
+        except _native.NativeError as error:
+            raise await self.convert_error(error, subject, call.number) from None
+
+    async def convert_error(
+        self, error: _native.NativeError, subject: str, number: int | None = None
+    ) -> QcxError:
+        kind, cause = error.args
+        details = [subject]
+        if kind in ("unknown", "unavailable"):
+            details += await self._list_connection_failures()
+        message = f"{cause} ({'; '.join(details)})"
+        if kind == "unknown" and number is not None:
+            return UnknownOutcomeError(number, message)
+        error_types: dict[str, type[QcxError]] = {
+            "below_floor": NumberBelowFloorError,
+            "unauthorized": UnauthorizedError,
+            "unavailable": UnavailableError,
+        }
+        return error_types.get(kind, QcxError)(message)
+
+    async def convert_execution(self, location: ExecutionLocation) -> Execution:
+        update, record_index = location
+        receipt = _decode_receipt(update)
+        record = receipt.update.records[record_index]
+        assert isinstance(record, wire.RecordExecuted), "record_index refers to an execution"
+        return await self.catalog.convert_execution(record, receipt)
 
     async def read_state(self, shard: int, query: wire.Query, expected: type[_Result]) -> _Result:
-        group = self.get_group(shard)
-        try:
-            async with asyncio.timeout(self.timeout):
-                result = await group.read_state(shard, query)
-        except TimeoutError:
-            raise UnavailableError(
-                f"no verified answer from shard {shard} within {self.timeout} s "
-                f"({group.describe_connections()})"
-            ) from None
-        if isinstance(result.value, expected):
-            return result.value
-        if result.value is wire.QueryError.UNAUTHORIZED and isinstance(query, wire.QueryAccount):
-            raise UnauthorizedError(
-                f"account {query.account} is not registered in shard {shard}, "
-                f"or key {query.key.hex()} may not read it"
-            )
-        raise QcxError(f"shard {shard} answered {query} with {result.value}")
+        call = self.bridge.start_call(
+            self.bridge.client.start_read(shard, encode(query, wire.Query))
+        )
+        account = f"account {query.account}, " if isinstance(query, wire.QueryAccount) else ""
+        result = decode(await self.complete_call(call, f"{account}shard {shard}"), wire.QueryResult)
+        if not isinstance(result, expected):
+            raise QcxError(f"shard {shard} answered {query} with {result}")
+        return result
 
     async def read_markets(self, shard: int) -> wire.ShardMarkets:
         return (await self.read_state(shard, wire.QueryMarkets(), wire.QueryResultMarkets)).value
+
+    async def _list_connection_failures(self) -> list[str]:
+        try:
+            call = self.bridge.start_call(self.bridge.client.start_connection_check())
+            return await self.bridge.wait_for_output(call)
+        except (QcxError, _native.NativeError):  # The client is closed.
+            return []
+
+    async def _log_connection_failures(self) -> None:
+        logged_failures: set[str] = set()
+        while not self.bridge.is_closed:
+            await asyncio.sleep(_CONNECTION_CHECK_INTERVAL_SECONDS)
+            if _LOGGER.isEnabledFor(logging.INFO):
+                failures = set(await self._list_connection_failures())
+                for failure in sorted(failures - logged_failures):
+                    _LOGGER.info("no connection to %s", failure)
+                logged_failures = failures
+
+
+@lru_cache(maxsize=64)
+def _decode_receipt(update: _native.Update) -> wire.Receipt:
+    """The executions of one request share a receipt."""
+    receipt: wire.Receipt = decode(update.encode_receipt(), wire.Receipt)
+    return receipt
+
+
+def list_nodes(topology: Topology) -> list[tuple[int, list[int], str]]:
+    """Returns the operator, the groups and the address of each node."""
+    groups_by_node = defaultdict[tuple[int, str], list[int]](list)
+    for (group, operator), (host, port) in topology.addresses.items():
+        address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        groups_by_node[operator, address].append(group)
+    return [(operator, groups, address) for (operator, address), groups in groups_by_node.items()]

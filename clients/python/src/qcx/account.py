@@ -1,25 +1,23 @@
 """Trading, reads and feeds of one account."""
 
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 from datetime import UTC, datetime, timedelta
 from typing import Literal, TypeAlias, TypeVar
 
 from . import wire
-from ._session import MAX_ROW_COUNT, Session
-from ._submitter import Submitter
+from ._native import SigningKey
+from ._session import Session
 from .amounts import DecimalLike, from_units, to_units
-from .crypto import SigningKey
-from .errors import NumberConflictError, QcxError, UnauthorizedError, UnknownOutcomeError
-from .feed import AccountFeed
+from .codec import decode, encode
+from .errors import NumberConflictError
+from .feed import AccountFeed, check_first_index
 from .results import Balance, Execution, Market, OpenOrder, SideLike, Transfer
 
 TimeInForce: TypeAlias = Literal["gtc", "ioc", "fok", "post_only"] | datetime
 SelfTrade: TypeAlias = Literal["cancel_maker", "cancel_taker", "cancel_both"]
 
 _Result = TypeVar("_Result")
-_MANAGEMENT = wire.Authorizer.ACCOUNT_MANAGEMENT
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 _TIME_IN_FORCE_BY_NAME: dict[str, wire.TimeInForce] = {
     "gtc": wire.TimeInForceGtc(),
@@ -44,12 +42,11 @@ class Account:
         self.account_id = account_id
         self._session = session
         self._key = key
-        self._submitters: dict[tuple[int, wire.Authorizer], Submitter] = {}
+        self._account_index = session.bridge.client.open_account(account_id, key)
 
     def allocate_number(self) -> int:
         """Returns a new event number: the Unix time in microseconds, made strictly increasing."""
-        self._session.last_number = max(self._session.last_number + 1, time.time_ns() // 1000)
-        return self._session.last_number
+        return self._session.bridge.client.allocate_number()
 
     async def place_order(
         self,
@@ -120,7 +117,7 @@ class Account:
         market = await self._session.catalog.find_market(pair)
         asset_id = await self._session.catalog.find_asset(market.shard, asset)
         action = wire.ActionWithdraw(asset_id, from_units(to_units(amount)), address)
-        return await self._submit_action(market, action, number, _MANAGEMENT)
+        return await self._submit_action(market, action, number)
 
     async def transfer_escrow(
         self,
@@ -141,28 +138,21 @@ class Account:
         destination = await catalog.find_market(destination_pair)
         asset_id = await catalog.find_asset(source.shard, asset)
         action = wire.ActionTransferOut(destination.shard, asset_id, from_units(to_units(amount)))
-        await self._check_destination(destination.shard, asset)
-        debit = await self._submit_action(source, action, number, _MANAGEMENT)
-        if not isinstance(debit.outcome, wire.OutcomeTransferredOut):
-            return Transfer(debit, None)
-        credit = wire.ActionTransferIn(_build_transfer_proof(debit, action, debit.outcome))
-        try:
-            return Transfer(
-                debit, await self._submit_action(destination, credit, None, _MANAGEMENT)
-            )
-        except QcxError as error:
-            # The credit's number stays out of the error: a repetition with it would debit again.
-            cause = f"the debit is final, but the credit raised {type(error).__name__}"
-            raise UnknownOutcomeError(number, cause) from None
-
-    async def _check_destination(self, shard: int, asset: str) -> None:
-        """Refuses a transfer whose credit would fail, before its debit."""
-        await self._session.catalog.find_asset(shard, asset)
-        query, key = wire.AccountQuerySettings(), self._key.public_key
-        settings = (await self._read_state(shard, query, wire.QueryResultSettings)).value
-        api_keys = [entry.key for entry in settings.api_keys if entry.scopes.withdraw]
-        if key not in (settings.owner_key, *api_keys):
-            raise UnauthorizedError(f"key {key.hex()} lacks the withdraw scope in shard {shard}")
+        encode(wire.Event(number, action))  # Checks the ranges.
+        session = self._session
+        token = session.bridge.client.start_transfer(
+            self._account_index, number, source.shard, destination.shard, asset_id, to_units(amount)
+        )
+        subject = f"{self._describe_shard(source.shard)} to shard {destination.shard}"
+        debit_location, credit_location = await session.complete_call(
+            session.bridge.start_call(token, number), subject
+        )
+        debit = await session.convert_execution(debit_location)
+        if debit.action != action:
+            raise NumberConflictError(debit)
+        return Transfer(
+            debit, await session.convert_execution(credit_location) if credit_location else None
+        )
 
     async def get_balances(self, pair: str) -> dict[str, Balance]:
         """Reads the escrow in the shard of `pair`, by asset name."""
@@ -175,19 +165,17 @@ class Account:
 
     async def get_open_orders(self, pair: str) -> list[OpenOrder]:
         """Reads the open orders in `pair`. Each page of 10,000 is a separate verified read."""
-        catalog = self._session.catalog
-        market = await catalog.find_market(pair)
-        orders: list[OpenOrder] = []
-        first_number = 0
-        while True:
-            query = wire.AccountQueryOpenOrders(first_number, MAX_ROW_COUNT)
-            rows = (await self._read_state(market.shard, query, wire.QueryResultOpenOrders)).value
-            for row in rows:
-                if row.pair == market.pair_id:
-                    orders.append(await catalog.convert_order(market.shard, row))
-            if len(rows) < MAX_ROW_COUNT:
-                return orders
-            first_number = rows[-1].number + 1
+        session = self._session
+        market = await session.catalog.find_market(pair)
+        token = session.bridge.client.start_open_orders_read(self._account_index, market.shard)
+        rows = await session.complete_call(
+            session.bridge.start_call(token), self._describe_shard(market.shard)
+        )
+        return [
+            await session.catalog.convert_order(market.shard, row)
+            for row in decode(rows, tuple[wire.OpenOrder, ...])
+            if row.pair == market.pair_id
+        ]
 
     async def get_order_status(
         self, pair: str, number: int
@@ -212,30 +200,31 @@ class Account:
     ) -> AsyncIterator[AccountFeed]:
         """Follows the account in the shard of `pair` from `first_index`, by default from now."""
         shard = (await self._session.catalog.find_market(pair)).shard
-        latest_index = (await self._read_summary(shard)).feed_index
-        first_index = latest_index + 1 if first_index is None else first_index
-        start = wire.LookupAccountFeed(shard, self.account_id, self._key.public_key, first_index)
-        with closing(AccountFeed(self._session, start, latest_index)) as feed:
+        check_first_index(first_index)
+        token = self._session.bridge.client.start_account_feed(
+            self._account_index, shard, first_index
+        )
+        with closing(AccountFeed(self._session, token, self._describe_shard(shard))) as feed:
+            await feed.wait_until_open()
             yield feed
 
     async def _submit_action(
-        self,
-        market: Market,
-        action: wire.Action,
-        number: int | None,
-        authorizer: wire.Authorizer = wire.Authorizer.ACCOUNT,
+        self, market: Market, action: wire.Action, number: int | None
     ) -> Execution:
-        shard = market.shard
-        if (shard, authorizer) not in self._submitters:
-            self._submitters[shard, authorizer] = Submitter(
-                self._session, shard, self.account_id, self._key, authorizer
-            )
-        event = wire.Event(self.allocate_number() if number is None else number, action)
-        record, receipt = await self._submitters[shard, authorizer].submit_event(event)
-        execution = await self._session.catalog.convert_execution(record, receipt)
-        if record.event != event:
+        if number is not None and (type(number) is not int or not 0 <= number < 2**64):
+            raise ValueError(f"number {number!r} is not an unsigned 64-bit integer")
+        session, shard = self._session, market.shard
+        call = session.bridge.queue_event(
+            (self._account_index, shard, encode(action, wire.Action), number)
+        )
+        location, is_conflict = await session.complete_call(call, self._describe_shard(shard))
+        execution = await session.convert_execution(location)
+        if is_conflict or execution.action != action:
             raise NumberConflictError(execution)
         return execution
+
+    def _describe_shard(self, shard: int) -> str:
+        return f"account {self.account_id}, shard {shard}"
 
     async def _read_summary(self, shard: int) -> wire.AccountSummary:
         query = wire.AccountQuerySummary()
@@ -244,29 +233,8 @@ class Account:
     async def _read_state(
         self, shard: int, query: wire.AccountQuery, expected: type[_Result]
     ) -> _Result:
-        self._session.get_group(shard).add_key(self._key)
         account_query = wire.QueryAccount(self.account_id, self._key.public_key, query)
         return await self._session.read_state(shard, account_query, expected)
-
-
-def _build_transfer_proof(
-    debit: Execution, action: wire.ActionTransferOut, outcome: wire.OutcomeTransferredOut
-) -> wire.TransferProof:
-    receipt = debit.receipt
-    assert receipt.update.feed_index is not None, "an executed record has a feed_index"
-    return wire.TransferProof(
-        source=receipt.update.shard,
-        transfer_index=outcome.transfer_index,
-        asset=action.asset,
-        asset_name=outcome.asset_name,
-        amount=action.amount,
-        number=debit.number,
-        sequence=debit.sequence,
-        feed_index=receipt.update.feed_index,
-        proof=receipt.proof,
-        certificate=receipt.certificate,
-        signer_epoch=len(receipt.committee_changes),
-    )
 
 
 def _build_order(

@@ -7,11 +7,12 @@ from pathlib import Path
 from typing import Self
 
 from . import wire
-from ._session import Session
+from ._native import SigningKey
+from ._session import Session, list_nodes
 from .account import Account
-from .crypto import SigningKey
-from .market_data import BookFeed, MarketFeed, read_book_side
-from .results import Depth, Level, Market
+from .feed import check_first_index
+from .market_data import BookFeed, MarketFeed, convert_depth
+from .results import Depth, Market
 from .venue import Topology, Venue
 
 _DEFAULT_TIMEOUT_SECONDS = 10.0
@@ -36,7 +37,7 @@ class Client:
     def from_directory(
         cls, directory: str | PathLike[str], *, timeout: float = _DEFAULT_TIMEOUT_SECONDS
     ) -> Self:
-        """Loads `genesis.toml` and `topology.toml` from `directory`."""
+        """Loads `genesis.toml`, `topology.toml` and any `committee.toml` from `directory`."""
         venue = Venue.from_file(Path(directory, "genesis.toml"))
         return cls(venue, Topology.from_file(Path(directory, "topology.toml")), timeout=timeout)
 
@@ -51,15 +52,17 @@ class Client:
         await self._session.close()
 
     def set_topology(self, topology: Topology) -> None:
-        """Sets the addresses for later connections, such as those of a replacement operator."""
-        self._session.topology = topology
+        """Follows changed addresses, such as those of a replacement operator."""
+        self._session.bridge.client.set_topology(list_nodes(topology))
 
     def open_account(self, account_id: int, key: SigningKey) -> Account:
         """Returns a handle that signs with `key`, the owner key or an API key. Sends nothing."""
         if type(account_id) is not int or not 0 <= account_id < 2**64:
             raise ValueError(f"account_id {account_id!r} is not an unsigned 64-bit integer")
-        account = Account(self._session, account_id, key)
-        return self._accounts.setdefault((account_id, key.public_key), account)
+        identity = (account_id, key.public_key)
+        if identity not in self._accounts:
+            self._accounts[identity] = Account(self._session, account_id, key)
+        return self._accounts[identity]
 
     async def get_market(self, pair: str) -> Market:
         """Returns the grids and the shard of `pair`, which may have been listed after genesis."""
@@ -68,12 +71,7 @@ class Client:
     async def get_depth(self, pair: str, *, max_levels: int = 20) -> Depth:
         """Reads the best `max_levels` price levels of each side, as two operators signed them."""
         market = await self.get_market(pair)
-        depth = await self._read_depth(market, max_levels)
-
-        def convert_level(level: wire.DepthLevel) -> Level:
-            return Level(market.to_price(level.price), market.to_quantity(level.lot_count))
-
-        return Depth(tuple(map(convert_level, depth.bids)), tuple(map(convert_level, depth.asks)))
+        return convert_depth(market, await self._read_depth(market, max_levels), max_levels)
 
     @asynccontextmanager
     async def open_market_feed(
@@ -81,18 +79,22 @@ class Client:
     ) -> AsyncIterator[MarketFeed]:
         """Follows the trades and book changes of `pair` from `first_index`, by default from now."""
         market = await self.get_market(pair)
+        check_first_index(first_index)
         latest_index = (await self._read_depth(market, 0)).feed_index
-        first_index = latest_index + 1 if first_index is None else first_index
-        with closing(MarketFeed(self._session, market, first_index, latest_index)) as feed:
+        token = self._session.bridge.client.start_market_feed(
+            market.shard, market.pair_id, first_index or latest_index + 1
+        )
+        with closing(MarketFeed(self._session, token, market)) as feed:
+            await feed.wait_until_open()
             yield feed
 
     @asynccontextmanager
     async def open_book(self, pair: str) -> AsyncIterator[BookFeed]:
         """Reads all resting orders of `pair`. Iterating over the result keeps them current."""
         market = await self.get_market(pair)
-        sides = {side: await read_book_side(self._session, market, side) for side in wire.Side}
-        with closing(BookFeed(self._session, market, sides)) as book:
-            await book.wait_until_consistent()
+        token = self._session.bridge.client.start_book_feed(market.shard, market.pair_id)
+        with closing(BookFeed(self._session, token, market)) as book:
+            await book.wait_until_open()
             yield book
 
     async def _read_depth(self, market: Market, max_levels: int) -> wire.Depth:

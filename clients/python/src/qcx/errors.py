@@ -13,11 +13,15 @@ class QcxError(Exception):
 
 
 class VerificationError(QcxError):
-    """A receipt, a committee change or a node's message is malformed or does not verify."""
+    """A receipt or a committee change is malformed or does not verify."""
+
+
+class RetiredSignersError(VerificationError):
+    """A receipt's signatures verify, but fewer than two of its signers are still operators."""
 
 
 class UnavailableError(QcxError):
-    """Two operators did not sign the same answer to a read within the timeout."""
+    """A read timed out, or the client has too many pending calls. This call had no effect."""
 
 
 class UnauthorizedError(QcxError):

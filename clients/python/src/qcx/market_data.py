@@ -1,17 +1,21 @@
 """A pair's certified trades and book changes, and a local book that follows them."""
 
-from bisect import bisect_left
-from collections import Counter
-from dataclasses import dataclass, replace
+from __future__ import annotations
+
+import sys
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
-from heapq import nsmallest
+from typing import TYPE_CHECKING
 
 from . import wire
-from ._certifier import CertifiedMarketUpdate
-from ._feed_buffer import BufferedFeed, FeedBuffer
-from ._session import MAX_ROW_COUNT, Session
+from ._session import Session
+from .codec import decode, encode
+from .feed import Feed
 from .results import Depth, Level, Market, SideLike
+
+if TYPE_CHECKING:
+    from ._native import Token, _MarketUpdate
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,36 +52,19 @@ class MarketUpdate:
         return tuple(change for change in self.changes if change.kind is wire.BookChangeKind.TRADED)
 
 
-class MarketFeed(BufferedFeed[CertifiedMarketUpdate]):
-    """An asynchronous iterator of verified updates. Created by `Client.open_market_feed`.
+class MarketFeed(Feed["_MarketUpdate"]):
+    """A pair's trades and book changes. Created by `Client.open_market_feed`."""
 
-    Cancelling a wait for the next update loses nothing. Iteration ends when the feed or its client
-    is closed.
-    """
-
-    def __init__(
-        self, session: Session, market: Market, first_index: int, latest_index: int
-    ) -> None:
+    def __init__(self, session: Session, token: Token[int | _MarketUpdate], market: Market) -> None:
+        super().__init__(session, token, f"shard {market.shard}")
         self._market = market
-        start = wire.LookupMarketFeed(market.shard, first_index)
-        handlers = session.get_group(market.shard).market_handlers[market.shard]
-        self._buffer = FeedBuffer(session, start, latest_index, handlers)
 
     async def __anext__(self) -> MarketUpdate:
-        while True:
-            certified = await self._receive_update()
-            if changes := tuple(map(self._convert_change, certified.update.changes)):
-                elapsed = timedelta(microseconds=certified.certificate.header.time // 1000)
-                time = datetime.fromtimestamp(0, UTC) + elapsed
-                return MarketUpdate(certified.update.feed_index, time, changes)
-
-    async def _receive_update(self) -> CertifiedMarketUpdate:
-        """Returns the shard's next update, without the changes of other pairs."""
-        certified = await self._buffer.peek_update()
-        self._buffer.consume_update()
-        pair_id = self._market.pair_id
-        changes = tuple(change for change in certified.update.changes if change.pair == pair_id)
-        return replace(certified, update=replace(certified.update, changes=changes))
+        feed_index, time_ns, encoded_changes = await self._receive_update()
+        self._next_index = feed_index + 1
+        changes = decode(encoded_changes, tuple[wire.BookChange, ...])
+        time = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=time_ns // 1000)
+        return MarketUpdate(feed_index, time, tuple(map(self._convert_change, changes)))
 
     def _convert_change(self, change: wire.BookChange) -> BookChange:
         market = self._market
@@ -85,89 +72,44 @@ class MarketFeed(BufferedFeed[CertifiedMarketUpdate]):
         return BookChange(change.kind, change.order_sequence, change.side, price, quantity)
 
 
-class _BookSide:
-    """The pages of a snapshot have different feed indexes, and each covers a range of priorities.
-
-    A change applies only if it is newer than the page that covers it.
-    """
-
-    def __init__(self, side: wire.Side, pages: list[wire.BookOrders]) -> None:
-        # Prices are stored multiplied by `_sign`, so that the best one sorts first.
-        self._sign = -1 if side is wire.Side.BUY else 1
-        self.order_lots = Counter[tuple[int, int]]()
-        self.level_lots = Counter[int]()
-        self.page_indexes = [page.feed_index for page in pages]
-        self._page_ends = [self._get_priority(page.orders[-1]) for page in pages[:-1]]
-        for page in pages:
-            for order in page.orders:
-                self._add_lots(self._get_priority(order), order.quantity)
-
-    def apply_change(self, feed_index: int, change: wire.BookChange) -> None:
-        priority = self._get_priority(change)
-        if feed_index > self.page_indexes[bisect_left(self._page_ends, priority)]:
-            is_added = change.kind is wire.BookChangeKind.ADDED
-            self._add_lots(priority, change.quantity if is_added else -change.quantity)
-
-    def _get_priority(self, order: wire.BookOrder | wire.BookChange) -> tuple[int, int]:
-        return self._sign * order.price, order.order_sequence
-
-    def _add_lots(self, priority: tuple[int, int], lot_count: int) -> None:
-        price, _ = priority
-        self.order_lots[priority] += lot_count
-        self.level_lots[price] += lot_count
-        if not self.order_lots[priority]:
-            del self.order_lots[priority]
-        if not self.level_lots[price]:
-            del self.level_lots[price]
-
-
-async def read_book_side(session: Session, market: Market, side: wire.Side) -> _BookSide:
-    pages, after = [], None
-    while True:
-        query = wire.QueryBookOrders(market.pair_id, side, after, MAX_ROW_COUNT)
-        page = (await session.read_state(market.shard, query, wire.QueryResultBookOrders)).value
-        pages.append(page)
-        if len(page.orders) < MAX_ROW_COUNT:
-            return _BookSide(side, pages)
-        after = (page.orders[-1].price, page.orders[-1].order_sequence)
-
-
 class BookFeed(MarketFeed):
     """A `MarketFeed` with the book after the last update delivered. See `Client.open_book`."""
 
-    def __init__(self, session: Session, market: Market, sides: dict[wire.Side, _BookSide]) -> None:
-        indexes = [index for side in sides.values() for index in side.page_indexes]
-        self._sides = sides
-        self._newest_page_index = max(indexes)
-        super().__init__(session, market, min(indexes) + 1, self._newest_page_index)
-
-    async def wait_until_consistent(self) -> None:
-        """Applies the updates that lie between the pages of the snapshot."""
-        while self.next_index <= self._newest_page_index:
-            await self._receive_update()
+    # The encoded state of a closed feed.
+    _final_depth: bytes | None = None
+    _final_orders: dict[wire.Side, bytes] | None = None
 
     def get_depth(self, max_levels: int = 20) -> Depth:
         """Returns the best price levels. `max_levels=1` gives the best bid and offer."""
-        market = self._market
-        bids, asks = (
-            tuple(
-                Level(market.to_price(abs(price)), market.to_quantity(lot_count))
-                for price, lot_count in nsmallest(max_levels, self._sides[side].level_lots.items())
-            )
-            for side in (wire.Side.BUY, wire.Side.SELL)
-        )
-        return Depth(bids, asks)
+        encoded = self._final_depth or self._client.encode_book_depth(self._token, max_levels)
+        return convert_depth(self._market, decode(encoded, wire.Depth), max_levels)
 
     def get_orders(self, side: SideLike) -> list[BookOrder]:
         """Returns the resting orders of `side` in execution priority."""
-        market, orders = self._market, self._sides[wire.Side(side)].order_lots
+        to_price, to_quantity = self._market.to_price, self._market.to_quantity
         return [
-            BookOrder(sequence, market.to_price(abs(price)), market.to_quantity(lot_count))
-            for (price, sequence), lot_count in sorted(orders.items())
+            BookOrder(order.order_sequence, to_price(order.price), to_quantity(order.quantity))
+            for order in decode(self._encode_orders(wire.Side(side)), tuple[wire.BookOrder, ...])
         ]
 
-    async def _receive_update(self) -> CertifiedMarketUpdate:
-        certified = await super()._receive_update()
-        for change in certified.update.changes:
-            self._sides[change.side].apply_change(certified.update.feed_index, change)
-        return certified
+    def close(self) -> None:
+        if self._next_index and not self._is_closed:
+            self._final_depth = self._client.encode_book_depth(self._token, sys.maxsize)
+            self._final_orders = {side: self._encode_orders(side) for side in wire.Side}
+        super().close()
+
+    def _encode_orders(self, side: wire.Side) -> bytes:
+        if self._final_orders:
+            return self._final_orders[side]
+        return self._client.encode_book_orders(self._token, encode(side))
+
+
+def convert_depth(market: Market, depth: wire.Depth, max_levels: int) -> Depth:
+    bids, asks = (
+        tuple(
+            Level(market.to_price(level.price), market.to_quantity(level.lot_count))
+            for level in levels[:max_levels]
+        )
+        for levels in (depth.bids, depth.asks)
+    )
+    return Depth(bids, asks)

@@ -1,112 +1,20 @@
-"""Offline verification of receipts: Merkle paths, committee changes and quorums."""
+"""Offline verification of receipts. It shares no code with the Rust implementation."""
 
 import json
-from collections.abc import Sequence
-from contextlib import suppress
-from operator import eq
 from os import PathLike
 from pathlib import Path
 
 from . import wire
 from .codec import encode
-from .crypto import Domain, compute_hash, encode_statement, has_small_order, is_valid_signature
-from .errors import VerificationError
+from .committees import CommitteeHistory
+from .crypto import compute_hash
+from .errors import RetiredSignersError, VerificationError
 from .text import from_text, to_text
-from .venue import QUORUM, Venue
+from .venue import Venue
 
 RECEIPT_FORMAT_VERSION = 1
 _MAX_SIBLING_COUNT = 32
-
-
-class CommitteeHistory:
-    """The operators of each epoch, derived from the genesis through verified changes."""
-
-    def __init__(self, venue: Venue) -> None:
-        self.cluster_id = venue.cluster_id
-        self.changes: tuple[wire.CertifiedCommitteeChange, ...] = ()
-        self._committees = [list(venue.genesis.operators)]
-
-    @property
-    def epoch(self) -> int:
-        return len(self.changes)
-
-    @property
-    def operators(self) -> Sequence[wire.Operator]:
-        """The operators of the latest known epoch."""
-        return self._committees[-1]
-
-    def check_epoch(self, epoch: int) -> None:
-        if epoch > self.epoch:
-            raise VerificationError(f"epoch {epoch} is above the latest known epoch {self.epoch}")
-
-    def is_retired(self, epoch: int) -> bool:
-        """Whether two seats differ between the latest committee and one from `epoch` on."""
-        return any(
-            sum(map(eq, operators, self.operators)) < QUORUM
-            for operators in self._committees[epoch:]
-        )
-
-    def apply_change(self, certified: wire.CertifiedCommitteeChange) -> None:
-        change, operators = certified.change, list(self.operators)
-        if change.epoch != self.epoch + 1:
-            raise VerificationError(
-                f"committee change has epoch {change.epoch}, expected {self.epoch + 1}"
-            )
-        new_keys = {change.operator.signing_key, change.operator.tls_key}
-        if any(new_keys & {operator.signing_key, operator.tls_key} for operator in operators):
-            raise VerificationError(f"committee change {change.epoch} reuses an operator's key")
-        if any(map(has_small_order, new_keys)):
-            raise VerificationError(f"committee change {change.epoch} has a key of small order")
-        _check_quorum_size(certified.signatures)
-        self._verify_signatures(self.epoch, Domain.COMMITTEE_CHANGE, change, certified.signatures)
-        operators[change.seat] = change.operator
-        self._committees.append(operators)
-        self.changes += (certified,)
-
-    def verify_certificate(self, certificate: wire.SignedHeader, epoch: int) -> None:
-        """Requires a quorum of the operators of `epoch`."""
-        _check_quorum_size(certificate.signatures)
-        self._verify_signatures(epoch, Domain.HEADER, certificate.header, certificate.signatures)
-
-    def find_signing_epoch(self, certificate: wire.SignedHeader) -> int:
-        """Returns the first epoch, from the header's on, under which `certificate` verifies."""
-        self.check_epoch(certificate.header.epoch)
-        for epoch in range(certificate.header.epoch, self.epoch):
-            with suppress(VerificationError):
-                self.verify_certificate(certificate, epoch)
-                return epoch
-        self.verify_certificate(certificate, self.epoch)
-        return self.epoch
-
-    def verify_header_signature(
-        self, header: wire.Header, signature: wire.OperatorSignature
-    ) -> None:
-        self.check_epoch(header.epoch)
-        self._verify_signatures(self.epoch, Domain.HEADER, header, [signature])
-
-    def _verify_signatures(
-        self,
-        epoch: int,
-        domain: Domain,
-        statement: object,
-        signatures: Sequence[wire.OperatorSignature],
-    ) -> None:
-        message = encode_statement(domain, self.cluster_id, statement)
-        for entry in signatures:
-            key = self._committees[epoch][entry.operator].signing_key
-            if not is_valid_signature(key, message, entry.signature):
-                raise VerificationError(
-                    f"invalid signature of operator {entry.operator} "
-                    f"over {type(statement).__name__}"
-                )
-
-
-def _check_quorum_size(signatures: Sequence[wire.OperatorSignature]) -> None:
-    signers = {signature.operator for signature in signatures}
-    if len(signers) != len(signatures):
-        raise VerificationError("an operator appears twice among the signatures")
-    if len(signers) < QUORUM:
-        raise VerificationError(f"{len(signers)} signatures, but a quorum needs {QUORUM}")
+_MIN_CURRENT_SIGNER_COUNT = 2
 
 
 def verify_merkle_path(leaf: bytes, proof: wire.MerkleProof, root: bytes) -> None:
@@ -123,8 +31,14 @@ def verify_merkle_path(leaf: bytes, proof: wire.MerkleProof, root: bytes) -> Non
         raise VerificationError("the Merkle path does not lead to the header's outcomes_root")
 
 
-def verify_receipt(venue: Venue, receipt: wire.Receipt) -> wire.AccountUpdate:
-    """Returns the update that `receipt` proves final, or raises `VerificationError`."""
+def verify_receipt(
+    venue: Venue, receipt: wire.Receipt, *, allow_retired_signers: bool = False
+) -> wire.AccountUpdate:
+    """Returns the update that `receipt` proves final, or raises `VerificationError`.
+
+    Retired keys can forge a receipt. So fewer than two signers in the latest committee of `venue`
+    raise `RetiredSignersError`, unless `allow_retired_signers` is set.
+    """
     if receipt.format_version != RECEIPT_FORMAT_VERSION:
         raise VerificationError(
             f"format_version is {receipt.format_version}, expected {RECEIPT_FORMAT_VERSION}"
@@ -136,14 +50,29 @@ def verify_receipt(venue: Venue, receipt: wire.Receipt) -> wire.AccountUpdate:
     header = receipt.certificate.header
     leaf = encode(wire.LeafAccount(receipt.update), wire.Leaf)
     verify_merkle_path(leaf, receipt.proof, header.outcomes_root)
-    committees = CommitteeHistory(venue)
-    for change in receipt.committee_changes:
-        committees.apply_change(change)
+    committees = CommitteeHistory(
+        venue.cluster_id, venue.genesis.operators, receipt.committee_changes
+    )
+    for known, claimed in zip(venue.committees.changes, committees.changes, strict=False):
+        if known.change != claimed.change:
+            raise VerificationError(
+                f"committee.toml has a different change for epoch {known.change.epoch}"
+            )
     if header.epoch > committees.epoch:
         raise VerificationError(
             f"header has epoch {header.epoch}, but committee_changes end at {committees.epoch}"
         )
-    committees.verify_certificate(receipt.certificate, committees.epoch)
+    committees.verify_certificate(receipt.certificate)
+    latest = venue.committees if venue.committees.epoch > committees.epoch else committees
+    current_count = sum(
+        committees.operators[entry.operator] == latest.operators[entry.operator]
+        for entry in receipt.certificate.signatures
+    )
+    if current_count < _MIN_CURRENT_SIGNER_COUNT and not allow_retired_signers:
+        raise RetiredSignersError(
+            f"the committee of epoch {latest.epoch} has {current_count} of the receipt's signers, "
+            f"expected at least {_MIN_CURRENT_SIGNER_COUNT}; retired keys may have forged it"
+        )
     return receipt.update
 
 

@@ -1,7 +1,7 @@
-"""The two files that describe a venue: the trusted genesis and the untrusted topology."""
+"""The files that describe a venue: its genesis, its committee changes and its topology."""
 
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -10,30 +10,45 @@ from urllib.parse import urlsplit
 
 from . import wire
 from .codec import OperatorId, encode
+from .committees import CommitteeHistory
 from .crypto import compute_hash
+from .errors import VerificationError
 from .text import from_text
 
-OPERATOR_COUNT = 4
-QUORUM = 3
+
+@dataclass(frozen=True)
+class _CommitteeFile:
+    changes: tuple[wire.CertifiedCommitteeChange, ...]
 
 
 class Venue:
-    """A genesis and its cluster ID: all that a client or a verifier trusts."""
+    """The trusted genesis, and the known committee changes, which are verified against it."""
 
-    def __init__(self, genesis: wire.Genesis) -> None:
+    def __init__(
+        self, genesis: wire.Genesis, committee_changes: Sequence[wire.CertifiedCommitteeChange] = ()
+    ) -> None:
         if genesis.format_version != 1:
             raise ValueError(f"format_version is {genesis.format_version}, expected 1")
         self.genesis = genesis
         self.cluster_id = compute_hash(b"qcx/1/genesis", encode(genesis))
+        self.committees = CommitteeHistory(self.cluster_id, genesis.operators, committee_changes)
 
     @classmethod
     def from_file(cls, path: str | PathLike[str]) -> Self:
-        """Loads `genesis.toml`."""
+        """Loads `genesis.toml`, and the `committee.toml` in its directory if there is one."""
         try:
             content = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
-            return cls(from_text(content, wire.Genesis))
+            venue = cls(from_text(content, wire.Genesis))
         except ValueError as error:
             raise ValueError(f"invalid genesis file {path}: {error}") from None
+        committee_path = Path(path).with_name("committee.toml")
+        try:
+            content = tomllib.loads(committee_path.read_text(encoding="utf-8-sig"))
+            return cls(venue.genesis, from_text(content, _CommitteeFile).changes)
+        except FileNotFoundError:
+            return venue
+        except (ValueError, VerificationError) as error:
+            raise ValueError(f"invalid committee file {committee_path}: {error}") from None
 
 
 @dataclass(frozen=True)

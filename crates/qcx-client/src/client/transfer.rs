@@ -29,6 +29,20 @@ impl Account {
         &self,
         transfer: Transfer,
     ) -> Result<(Execution, Execution), ClientError> {
+        let (debit, credit) = self.execute_transfer(transfer).await?;
+        let debit = check_accepted(debit)?;
+        let credit = check_accepted(credit.expect("an accepted debit has a credit"));
+        let number = transfer.number;
+        let to_error = |cause| ClientError::TransferIncomplete { number, cause: Box::new(cause) };
+        Ok((debit, credit.map_err(to_error)?))
+    }
+
+    /// Like `transfer_escrow`, but a rejection is an execution instead of an error. A rejected debit
+    /// has no credit.
+    pub async fn execute_transfer(
+        &self,
+        transfer: Transfer,
+    ) -> Result<(Execution, Option<Execution>), ClientError> {
         let Transfer { number, source, destination, asset, amount } = transfer;
         if let Err(error) = self.check_destination(&transfer).await {
             // An earlier call may have debited. A key without the read scope cannot check either.
@@ -44,12 +58,12 @@ impl Account {
         if *debit.event() != event {
             return Err(ClientError::NumberConflict(number));
         }
-        if let Outcome::Rejected(reason) = *debit.outcome() {
-            return Err(ClientError::TransferRejected { shard: source, reason });
+        if let Outcome::Rejected(_) = debit.outcome() {
+            return Ok((debit, None));
         }
-        let credit = self.credit_transfer(&debit.to_receipt()).await;
+        let credit = self.submit_credit(&debit.to_receipt()).await;
         let to_error = |cause| ClientError::TransferIncomplete { number, cause: Box::new(cause) };
-        Ok((debit, credit.map_err(to_error)?))
+        Ok((debit, Some(credit.map_err(to_error)?)))
     }
 
     /// Fails if this key could not credit `transfer`: the destination must have the account, the
@@ -74,15 +88,22 @@ impl Account {
     /// Credits the `TransferOut` that `receipt` certifies. If it was credited before, this still
     /// succeeds, with the outcome `Rejected(TransferAlreadyCredited)`.
     pub async fn credit_transfer(&self, receipt: &Receipt) -> Result<Execution, ClientError> {
+        check_accepted(self.submit_credit(receipt).await?)
+    }
+
+    async fn submit_credit(&self, receipt: &Receipt) -> Result<Execution, ClientError> {
         let (shard, proof) = TransferProof::from_receipt(receipt)
             .filter(|_| receipt.update.account == self.id())
             .ok_or(ClientError::InvalidTransferReceipt)?;
-        let credit = self.submit_action(shard, Action::TransferIn(Box::new(proof))).await?;
-        match *credit.outcome() {
-            Outcome::Rejected(reason) if reason != RejectReason::TransferAlreadyCredited => {
-                Err(ClientError::TransferRejected { shard, reason })
-            }
-            _ => Ok(credit),
+        self.submit_action(shard, Action::TransferIn(Box::new(proof))).await
+    }
+}
+
+fn check_accepted(execution: Execution) -> Result<Execution, ClientError> {
+    match *execution.outcome() {
+        Outcome::Rejected(reason) if reason != RejectReason::TransferAlreadyCredited => {
+            Err(ClientError::TransferRejected { shard: execution.update().update.shard, reason })
         }
+        _ => Ok(execution),
     }
 }

@@ -194,6 +194,13 @@ impl Pipeline {
 
     /// Makes the matching submissions overdue.
     pub fn expire_submissions(&mut self, now: Timestamp, is_match: impl Fn(SubmissionId) -> bool) {
+        // A retransmission of such a request would still carry the matching events.
+        let has_match = |request: &InFlightRequest| {
+            request.submissions.iter().any(|submission| is_match(submission.id))
+        };
+        for serial in self.requests.list_serials(has_match) {
+            self.mark_for_retry(serial);
+        }
         let submissions = (self.requests.iter_submissions_mut())
             .chain(self.chained_queue.iter_mut())
             .chain(self.unchained_queue.iter_mut());

@@ -36,7 +36,7 @@ impl Pipeline {
         }
     }
 
-    fn mark_for_retry(&mut self, serial: RequestSerial) {
+    pub(super) fn mark_for_retry(&mut self, serial: RequestSerial) {
         if self.requests[serial].state == RequestState::Sent {
             self.requests.set_state(serial, RequestState::BackingOff);
         }

@@ -1,0 +1,312 @@
+//! An SDK client and its operations. A `start_` method returns a token for `poll_operation`.
+
+use crate::error::convert_error;
+use crate::key::SigningKey;
+use crate::operation::{Feed, Operation};
+use crate::ready_queue::{ReadyQueue, Token};
+use crate::values::{Node, Output, build_topology, decode_argument, locate_execution};
+use futures_util::FutureExt;
+use pyo3::exceptions::PyKeyError;
+use pyo3::prelude::*;
+use qcx_client::{Account, ClientConfig, ClientError, Execution, LocalBook, Transfer, Wait};
+use qcx_protocol::codec::encode;
+use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::{AccountId, Amount, AssetId, OrderNumber, PairId, ShardId};
+use std::collections::HashMap;
+use std::os::fd::RawFd;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+/// An account's index, the shard, the encoded action, and the number unless it is automatic.
+type Submission = (usize, u16, Vec<u8>, Option<u64>);
+
+#[pyclass(frozen, module = "qcx._native")]
+pub struct Client {
+    ready_queue: Arc<ReadyQueue>,
+    /// `None` after `close`.
+    state: Mutex<Option<State>>,
+}
+
+/// Owns every clone of the SDK's client, so dropping it stops the SDK's thread.
+struct State {
+    client: qcx_client::Client,
+    accounts: Vec<Account>,
+    operations: HashMap<Token, (Operation, Waker)>,
+    next_token: Token,
+    ready_queue: Arc<ReadyQueue>,
+}
+
+impl State {
+    fn add_operation(&mut self, operation: Operation) -> Token {
+        let token = self.next_token;
+        self.next_token += 1;
+        self.operations.insert(token, (operation, self.ready_queue.create_waker(token)));
+        token
+    }
+
+    fn get_book(&self, token: Token) -> PyResult<&LocalBook> {
+        match self.operations.get(&token) {
+            Some((Operation::Feed(feed), _)) if let Feed::Book(feed) = &**feed => Ok(feed.book()),
+            _ => Err(PyKeyError::new_err(token)),
+        }
+    }
+}
+
+impl Client {
+    /// `access` must not create Python objects: a garbage collection can call this client again.
+    fn with_state<T>(&self, access: impl FnOnce(&mut State) -> PyResult<T>) -> PyResult<T> {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        access(state.as_mut().ok_or_else(|| convert_error(ClientError::Stopped))?)
+    }
+
+    fn start_operation(&self, create: impl FnOnce(&State) -> Operation) -> PyResult<Token> {
+        self.with_state(|state| Ok(state.add_operation(create(state))))
+    }
+}
+
+/// Replaces a number conflict by the execution that owns the number, which Python's exception holds.
+async fn resolve_conflict(
+    error: ClientError,
+    account: &Account,
+    shard: ShardId,
+    authorizer: Authorizer,
+) -> Result<Execution, ClientError> {
+    let ClientError::NumberConflict(number) = error else { return Err(error) };
+    account.get_outcome(shard, authorizer, number).await.ok().flatten().ok_or(error)
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(
+        genesis: &[u8],
+        committee_changes: &[u8],
+        nodes: Vec<Node>,
+        timeout: Duration,
+        seed: u64,
+    ) -> PyResult<Self> {
+        let config = ClientConfig {
+            committee_changes: decode_argument(committee_changes)?,
+            connects_on_demand: true,
+            // A Python call ends at its timeout.
+            expiry_check_timeout: Duration::ZERO,
+            seed,
+            ..ClientConfig::default()
+        };
+        let (genesis, topology) = (decode_argument(genesis)?, build_topology(nodes)?);
+        let client = qcx_client::Client::new(&genesis, &topology, config).map_err(convert_error)?;
+        let ready_queue = ReadyQueue::new()?;
+        let state = State {
+            client: client.with_timeout(timeout),
+            accounts: Vec::new(),
+            operations: HashMap::new(),
+            next_token: 0,
+            ready_queue: ready_queue.clone(),
+        };
+        Ok(Self { ready_queue, state: Mutex::new(Some(state)) })
+    }
+
+    /// Drops all operations, and blocks until the SDK's thread has stopped.
+    fn close(&self, python: Python<'_>) {
+        let state = self.state.lock().unwrap_or_else(PoisonError::into_inner).take();
+        python.detach(|| drop(state));
+    }
+
+    /// The descriptor that is readable while `take_ready_tokens` has a result.
+    fn fileno(&self) -> RawFd {
+        self.ready_queue.get_descriptor()
+    }
+
+    fn take_ready_tokens(&self) -> PyResult<Vec<Token>> {
+        Ok(self.ready_queue.take_tokens()?)
+    }
+
+    /// Returns the next output. After `None`, `take_ready_tokens` reports when to poll again.
+    fn poll_operation(&self, token: Token) -> PyResult<Option<Output>> {
+        self.with_state(|state| {
+            let (operation, waker) =
+                state.operations.get_mut(&token).ok_or_else(|| PyKeyError::new_err(token))?;
+            match operation.poll_output(&mut Context::from_waker(waker)) {
+                Poll::Ready(result) => result.map(Some).map_err(convert_error),
+                Poll::Pending => Ok(None),
+            }
+        })
+    }
+
+    fn drop_operation(&self, token: Token) -> PyResult<()> {
+        self.with_state(|state| {
+            state.operations.remove(&token);
+            Ok(())
+        })
+    }
+
+    fn expire_dropped_events(&self) -> PyResult<()> {
+        self.with_state(|state| {
+            state.client.expire_dropped_events();
+            Ok(())
+        })
+    }
+
+    fn allocate_number(&self) -> PyResult<u64> {
+        self.with_state(|state| Ok(state.client.allocate_number().0))
+    }
+
+    /// Waits for the SDK's thread, which validates `nodes` without any I/O.
+    fn set_topology(&self, python: Python<'_>, nodes: Vec<Node>) -> PyResult<()> {
+        let topology = build_topology(nodes)?;
+        let client = self.with_state(|state| Ok(state.client.clone()))?;
+        python.detach(move || client.set_topology(topology).wait()).map_err(convert_error)
+    }
+
+    /// Returns the `account_index` for other methods.
+    fn open_account(&self, account_id: u64, key: &SigningKey) -> PyResult<usize> {
+        self.with_state(|state| {
+            state.accounts.push(state.client.open_account(AccountId(account_id), key.0.clone()));
+            Ok(state.accounts.len() - 1)
+        })
+    }
+
+    /// Submits in list order. Returns each event's token and number.
+    fn start_events(&self, submissions: Vec<Submission>) -> PyResult<Vec<(Token, u64)>> {
+        let actions = submissions.iter().map(|(_, _, action, _)| decode_argument(action));
+        let actions: Vec<Action> = actions.collect::<PyResult<_>>()?;
+        self.with_state(|state| {
+            let mut started = Vec::with_capacity(actions.len());
+            for (&(account_index, shard, _, number), action) in submissions.iter().zip(actions) {
+                let (account, shard) = (state.accounts[account_index].clone(), ShardId(shard));
+                let authorizer = action.authorizer();
+                let pending = match number.map(OrderNumber) {
+                    Some(number) => account.submit_event(shard, Event { number, action }),
+                    None => account.submit_action(shard, action),
+                };
+                let number = pending.number();
+                let token = state.add_operation(Operation::from_call(async move {
+                    let (execution, is_conflict) = match pending.await {
+                        Ok(execution) => (execution, false),
+                        Err(error) => {
+                            (resolve_conflict(error, &account, shard, authorizer).await?, true)
+                        }
+                    };
+                    Ok(Output::Execution((locate_execution(execution), is_conflict)))
+                }));
+                started.push((token, number.0));
+            }
+            Ok(started)
+        })
+    }
+
+    fn start_transfer(
+        &self,
+        account_index: usize,
+        number: u64,
+        source: u16,
+        destination: u16,
+        asset: u32,
+        amount: u128,
+    ) -> PyResult<Token> {
+        let transfer = Transfer {
+            number: OrderNumber(number),
+            source: ShardId(source),
+            destination: ShardId(destination),
+            asset: AssetId(asset),
+            amount: Amount(amount),
+        };
+        self.start_operation(|state| {
+            let account = state.accounts[account_index].clone();
+            Operation::from_call(async move {
+                let (shard, authorizer) = (transfer.source, Authorizer::AccountManagement);
+                let (debit, credit) = match account.execute_transfer(transfer).await {
+                    Ok(executions) => executions,
+                    Err(error) => {
+                        (resolve_conflict(error, &account, shard, authorizer).await?, None)
+                    }
+                };
+                Ok(Output::Transfer((locate_execution(debit), credit.map(locate_execution))))
+            })
+        })
+    }
+
+    fn start_read(&self, shard: u16, query: &[u8]) -> PyResult<Token> {
+        let query = decode_argument(query)?;
+        self.start_operation(|state| {
+            let client = state.client.clone();
+            Operation::from_call(async move {
+                Ok(Output::Encoded(encode(&client.read_state(ShardId(shard), query).await?.value)))
+            })
+        })
+    }
+
+    fn start_open_orders_read(&self, account_index: usize, shard: u16) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let account = state.accounts[account_index].clone();
+            Operation::from_call(async move {
+                Ok(Output::Encoded(encode(&account.list_open_orders(ShardId(shard)).await?.value)))
+            })
+        })
+    }
+
+    /// The output describes each node that is needed and not connected.
+    fn start_connection_check(&self) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let client = state.client.clone();
+            Operation::from_call(async move {
+                let nodes = client.get_status().await?.disconnected_nodes;
+                let failures = nodes.iter().map(|(node, cause)| {
+                    format!("operator {} at {}: {cause}", node.operator, node.client_address)
+                });
+                Ok(Output::ConnectionFailures(failures.collect()))
+            })
+        })
+    }
+
+    fn start_account_feed(
+        &self,
+        account_index: usize,
+        shard: u16,
+        first_index: Option<u64>,
+    ) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let account = state.accounts[account_index].clone();
+            let opening = async move {
+                account.subscribe_feed(ShardId(shard), first_index).await.map(Feed::Account)
+            };
+            Operation::OpeningFeed(opening.boxed())
+        })
+    }
+
+    fn start_market_feed(&self, shard: u16, pair: u32, first_index: u64) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let feed = state.client.subscribe_market(ShardId(shard), first_index);
+            Operation::OpeningFeed(std::future::ready(Ok(Feed::Market(feed, PairId(pair)))).boxed())
+        })
+    }
+
+    fn start_book_feed(&self, shard: u16, pair: u32) -> PyResult<Token> {
+        let (shard, pair_id) = (ShardId(shard), PairId(pair));
+        self.start_operation(|state| {
+            let client = state.client.clone();
+            let opening = async move {
+                if client.get_directory().get_pair(shard, pair_id).is_none() {
+                    client.get_markets(shard).await?;
+                }
+                let directory = client.get_directory();
+                let pair = (directory.get_pair(shard, pair_id))
+                    .ok_or_else(|| ClientError::UnknownPair(pair_id.to_string()))?;
+                client.subscribe_book(pair).await.map(Feed::Book)
+            };
+            Operation::OpeningFeed(opening.boxed())
+        })
+    }
+
+    fn encode_book_depth(&self, token: Token, max_levels: usize) -> PyResult<Vec<u8>> {
+        self.with_state(|state| Ok(encode(&state.get_book(token)?.get_depth(max_levels))))
+    }
+
+    fn encode_book_orders(&self, token: Token, side: &[u8]) -> PyResult<Vec<u8>> {
+        let side = decode_argument(side)?;
+        self.with_state(|state| {
+            Ok(encode(&state.get_book(token)?.iter_orders(side).collect::<Vec<_>>()))
+        })
+    }
+}

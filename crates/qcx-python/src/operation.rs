@@ -1,0 +1,75 @@
+//! The SDK's futures and feeds behind one polling interface.
+
+use crate::values::Output;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use qcx_client::{AccountFeed, BookFeed, ClientError, MarketFeed};
+use qcx_protocol::PairId;
+use qcx_protocol::codec::encode;
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
+
+pub enum Operation {
+    /// Has one output.
+    Call(BoxFuture<'static, Result<Output, ClientError>>),
+    /// Has the output `FeedOpened`, and then becomes `Feed`.
+    OpeningFeed(BoxFuture<'static, Result<Feed, ClientError>>),
+    /// Has an output per update. Only a poll that returns an update consumes it.
+    Feed(Box<Feed>),
+}
+
+pub enum Feed {
+    Account(AccountFeed),
+    Market(MarketFeed, PairId),
+    Book(BookFeed),
+}
+
+impl Operation {
+    pub fn from_call(
+        call: impl Future<Output = Result<Output, ClientError>> + Send + 'static,
+    ) -> Self {
+        Self::Call(call.boxed())
+    }
+
+    pub fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<Result<Output, ClientError>> {
+        match self {
+            Self::Call(call) => call.poll_unpin(context),
+            Self::OpeningFeed(opening) => {
+                let feed = ready!(opening.poll_unpin(context))?;
+                let next_index = feed.get_next_index();
+                *self = Self::Feed(Box::new(feed));
+                Poll::Ready(Ok(Output::FeedOpened(next_index)))
+            }
+            // The feed's queue keeps the waker after this future is dropped.
+            Self::Feed(feed) => pin!(feed.receive_update()).poll(context),
+        }
+    }
+}
+
+impl Feed {
+    fn get_next_index(&self) -> u64 {
+        match self {
+            Self::Account(feed) => feed.next_index(),
+            Self::Market(feed, _) => feed.next_index(),
+            Self::Book(feed) => feed.book().feed_index() + 1,
+        }
+    }
+
+    async fn receive_update(&mut self) -> Result<Output, ClientError> {
+        let (changes, time) = match self {
+            Self::Account(feed) => {
+                return Ok(Output::Encoded(encode(&feed.next_update().await?.to_receipt())));
+            }
+            Self::Market(feed, pair) => loop {
+                let update = feed.next_update().await?;
+                let changes = update.changes.iter().filter(|change| change.pair == *pair);
+                let changes: Vec<_> = changes.copied().collect();
+                if !changes.is_empty() {
+                    break (changes, feed.time());
+                }
+            },
+            Self::Book(feed) => (feed.next_update().await?, feed.time()),
+        };
+        Ok(Output::MarketUpdate((self.get_next_index() - 1, time.0, encode(&changes))))
+    }
+}
