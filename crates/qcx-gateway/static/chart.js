@@ -36,8 +36,8 @@ function listGridPrices(candles, tickSize) {
   return Array.from({ length }, (_, index) => (first + index) * step);
 }
 
-/** @type {(candles: Candle[], tickSize: string) => void} */
-export function drawChart(candles, tickSize) {
+/** @type {(candles: Candle[], tickSize: string, emptyText: string) => void} */
+export function drawChart(candles, tickSize, emptyText) {
   const canvas = getTypedElement("chart", HTMLCanvasElement);
   const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
   canvas.width = canvas.clientWidth * devicePixelRatio;
@@ -53,7 +53,7 @@ export function drawChart(candles, tickSize) {
   const useColor = (/** @type {string} */ fillStyle) => Object.assign(context, { fillStyle });
   const last = candles.at(-1);
   if (!last) {
-    useColor(getColor("muted")).fillText("No trades yet.", canvas.clientWidth / 2, height / 2);
+    useColor(getColor("muted")).fillText(emptyText, canvas.clientWidth / 2, height / 2);
     return;
   }
 

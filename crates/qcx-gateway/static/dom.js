@@ -58,3 +58,22 @@ export function createDefinitions(entries) {
 export function setContent(id, ...children) {
   getElement(id).replaceChildren(...children);
 }
+
+/** Makes a double click or a held Enter key activate a button only once. */
+export function suppressRepeatedActivation() {
+  const suppressEvent = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  document.addEventListener(
+    "click",
+    (event) =>
+      event.detail > 1 && event.target instanceof HTMLButtonElement && suppressEvent(event),
+    { capture: true },
+  );
+  document.addEventListener(
+    "keydown",
+    (event) => event.repeat && event.key === "Enter" && suppressEvent(event),
+    { capture: true },
+  );
+}

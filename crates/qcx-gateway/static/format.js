@@ -15,6 +15,16 @@ export function formatDecimal(decimal, step = "1") {
   return BigInt(integer).toLocaleString("en-US") + (padded && `.${padded}`);
 }
 
+/** @type {(minuend: string, subtrahend: string) => string} */
+export function subtractDecimals(minuend, subtrahend) {
+  const digitCount = Math.max(1, countDecimalPlaces(minuend), countDecimalPlaces(subtrahend));
+  const [left, right] = [minuend, subtrahend].map((decimal) =>
+    BigInt(decimal.replace(".", "") + "0".repeat(digitCount - countDecimalPlaces(decimal))),
+  );
+  const digits = `${left - right}`.padStart(digitCount + 1, "0");
+  return `${digits.slice(0, -digitCount)}.${digits.slice(-digitCount)}`.replace(/\.?0*$/, "");
+}
+
 /**
  * For values that the console derives, such as totals and axis labels.
  * @type {(value: number, step: string) => string}

@@ -3,10 +3,11 @@
 import { AccountView } from "./account.js";
 import { Stream, fetchJson, getToken, repeatTask, saveToken, toApiError } from "./api.js";
 import { MAX_CANDLE_COUNT, drawChart } from "./chart.js";
-import { getElement, getTypedElement, setContent } from "./dom.js";
+import { getElement, getTypedElement, setContent, suppressRepeatedActivation } from "./dom.js";
 import { createStatus, refreshHealth } from "./health.js";
 import { MarketView } from "./market.js";
 import { showReceipt } from "./receipt.js";
+import { refreshUnknownOrders, restoreRequests } from "./requests.js";
 import { prepareTicket } from "./ticket.js";
 
 const RENDER_INTERVAL_MS = 100;
@@ -16,6 +17,8 @@ const stream = new Stream();
 const accountView = new AccountView();
 /** @type {MarketView} */
 let marketView;
+/** @type {Market[]} In the order of the options of `#pair`. */
+const markets = [];
 
 /** @param {"subscribe" | "unsubscribe"} method */
 function changeMarketSubscriptions(method) {
@@ -31,7 +34,7 @@ function selectMarket(market) {
   changeMarketSubscriptions("subscribe");
   accountView.selectMarket(market);
   prepareTicket(market);
-  drawChart([], market.tick_size);
+  drawChart([], market.tick_size, "Loading trades…");
 }
 
 async function refreshChart() {
@@ -42,7 +45,12 @@ async function refreshChart() {
   const response = await fetchJson(
     `markets/${encodeURIComponent(market.pair)}/candles?${query}`,
   ).catch(() => undefined);
-  if (response && market === marketView.market) drawChart(response.candles, market.tick_size);
+  if (!response || market !== marketView.market) return;
+  drawChart(
+    response.candles,
+    market.tick_size,
+    `No ${response.complete_since ? "complete candle" : "trades"} yet.`,
+  );
 }
 
 /** @param {boolean} isConnected */
@@ -56,17 +64,22 @@ function showConnection(isConnected) {
   );
 }
 
-async function startTrading() {
-  /** @type {{markets: Market[]}} */
-  const { markets } = await fetchJson("markets").catch(() => ({ markets: [] }));
-  if (markets.length === 0) {
-    setContent("connection", createStatus("degraded", "Waiting for the list of pairs"));
-    setTimeout(startTrading, REFRESH_INTERVAL_MS);
-    return;
-  }
+/** Repeats until every shard has listed its pairs. */
+async function loadMarkets() {
+  /** @type {{markets: Market[], unavailable_shards: number[]} | undefined} */
+  const response = await fetchJson("markets").catch(() => undefined);
   const pairSelect = getTypedElement("pair", HTMLSelectElement);
-  pairSelect.append(...markets.map(({ pair }) => new Option(pair)));
   pairSelect.onchange = () => selectMarket(markets[pairSelect.selectedIndex]);
+  for (const market of response?.markets ?? []) {
+    if (markets.some(({ pair }) => pair === market.pair)) continue;
+    markets.push(market);
+    pairSelect.append(new Option(market.pair));
+  }
+  if (!marketView && markets.length > 0) startTrading();
+  if (response?.unavailable_shards.length !== 0) setTimeout(loadMarkets, REFRESH_INTERVAL_MS);
+}
+
+function startTrading() {
   selectMarket(markets[0]);
   stream.openConnection({
     onOpen() {
@@ -81,7 +94,7 @@ async function startTrading() {
     },
   });
   setInterval(() => marketView.renderChanges(), RENDER_INTERVAL_MS);
-  repeatTask(() => accountView.refreshChanges(marketView.market), RENDER_INTERVAL_MS);
+  repeatTask(() => accountView.refreshChanges(), RENDER_INTERVAL_MS);
   repeatTask(refreshChart, REFRESH_INTERVAL_MS);
 }
 
@@ -112,5 +125,8 @@ getElement("receipt-lookup").onsubmit = (event) => {
   event.preventDefault();
   showReceipt(getTypedElement("receipt-id", HTMLInputElement).value.trim());
 };
+suppressRepeatedActivation();
+restoreRequests();
+repeatTask(refreshUnknownOrders, REFRESH_INTERVAL_MS);
 repeatTask(refreshHealth, REFRESH_INTERVAL_MS);
-startTrading();
+loadMarkets();

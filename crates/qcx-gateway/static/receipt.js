@@ -28,6 +28,14 @@ export async function showReceipt(id) {
   }
 }
 
+/** @param {ReceiptRecord} record */
+function describeRecord(record) {
+  const outcome = record.executed?.outcome ?? record;
+  if (typeof outcome === "string") return formatLabel(outcome);
+  const [[kind, details]] = Object.entries(outcome);
+  return formatLabel(kind === "rejected" ? `rejected (${details})` : kind);
+}
+
 /** @type {(receipt: Receipt, health: Health) => HTMLElement[]} */
 function describeReceipt({ update, certificate: { header, signatures } }, { epoch, operators }) {
   const signers = operators.map(({ name }, seat) => {
@@ -41,7 +49,7 @@ function describeReceipt({ update, certificate: { header, signatures } }, { epoc
       createElement("code", "", signature ?? ""),
     );
   });
-  const records = update.records.map((record) => formatLabel(Object.keys(record)[0]));
+  const records = update.records.map(describeRecord);
   const definitions = createDefinitions({
     Block: `${formatDecimal(`${header.height}`)} of group ${header.group}, epoch ${header.epoch}`,
     "Consensus time": new Date(header.time / 1e6).toISOString(),

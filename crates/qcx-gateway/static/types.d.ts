@@ -35,10 +35,25 @@ interface Order {
   created_at: string;
 }
 
-interface Completion {
+interface Outcome {
   order: Order | null;
-  cancelled_count: number | null;
-  receipt_id: string;
+  cancelled_count?: number | null;
+  reject_reason?: string | null;
+}
+
+interface OrderReport extends Outcome {
+  kind: string;
+  request: { client_order_id: string | null } | null;
+  fill: { price: string; quantity: string } | null;
+}
+
+interface TradingRequest {
+  /** The `client_order_id`. */
+  id: string;
+  label: string;
+  method: "POST" | "DELETE";
+  path: string;
+  body?: object;
 }
 
 interface AccountUpdate {
@@ -46,11 +61,7 @@ interface AccountUpdate {
   feed_index: number;
   receipt_id: string;
   time: string;
-  reports: {
-    kind: string;
-    order: Order | null;
-    fill: { price: string; quantity: string } | null;
-  }[];
+  reports: OrderReport[];
 }
 
 interface Health {
@@ -68,8 +79,12 @@ interface Health {
   }[];
 }
 
+interface ReceiptRecord {
+  executed?: { outcome: string | object };
+}
+
 interface Receipt {
-  update: { shard: number; records: object[] };
+  update: { shard: number; records: ReceiptRecord[] };
   certificate: {
     header: {
       epoch: number;

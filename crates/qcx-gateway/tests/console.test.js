@@ -18,8 +18,11 @@ import {
 
 const screenshotDirectory = process.env.QCX_SCREENSHOT_DIRECTORY;
 const CHART_DURATION_MS = 60_000;
+/** The time in which a request that an input event caused is expected to appear. */
+const REQUEST_DELAY_MS = 300;
+const PHONE = { viewport: { width: 390, height: 800 }, hasTouch: true, isMobile: true };
 
-async function openPage(context) {
+async function openPage(context, options = { viewport: { width: 1500, height: 900 } }) {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({
@@ -27,7 +30,7 @@ async function openPage(context) {
     args: ["--disable-quic", "--disable-sync"],
   });
   context.after(() => browser.close());
-  const page = await browser.newPage({ viewport: { width: 1500, height: 900 } });
+  const page = await browser.newPage(options);
   page.setDefaultTimeout(TIMEOUT_MS);
   const errors = [];
   page.on("pageerror", (error) => errors.push(error));
@@ -116,6 +119,11 @@ test("the console requires a token, keeps text as text, and retries safely", asy
   await waitForText("#receipt", markup);
   assert.equal(await page.locator("#injected").count(), 0);
 
+  // The account feed and reads of the order would resolve it before the retry.
+  await page.routeWebSocket("**/v1/ws", () => {});
+  await page.route("**/v1/orders/client:*", (route) => route.abort());
+  await page.reload();
+  await waitForText("#market-rules", "fee");
   const dropResponse = (route) => route.fetch().then(() => route.abort());
   await page.route("**/v1/orders", dropResponse, { times: 1 });
   await placeOrder("Sell", "100", "1");
@@ -140,5 +148,200 @@ test("the console follows an account whose updates were pruned", async (context)
   await waitUntil(async () => {
     await venue.placeOrder(`${++orderCount}`, "sell", "100", "1", { time_in_force: "ioc" });
     return page.locator("#activity", { hasText: "Accepted" }).count();
+  });
+});
+
+/** Opens the console of `SELLER`, and records its trading requests. */
+async function openConsole(context, venue, options) {
+  const view = await openPage(context, options);
+  const requests = [];
+  view.page.on("request", (request) => request.method() !== "GET" && requests.push(request));
+  context.after(() => assert.deepEqual(view.errors, []));
+  await view.page.goto(`http://${venue.addresses.http_address}/#token=${venue.getToken(SELLER)}`);
+  await view.waitForText("#connection", "Connected");
+  return { ...view, requests };
+}
+
+function getEmptyText(page) {
+  return page.getAttribute("#open-orders:empty", "data-empty");
+}
+
+async function getCenter(locator) {
+  const { x, y, width, height } = await waitUntil(() => locator.boundingBox());
+  return [x + width / 2, y + height / 2];
+}
+
+/** The second click follows `waitForResult`, as it does when the venue answers in a few ms. */
+async function doubleClick({ mouse }, locator, waitForResult) {
+  await mouse.click(...(await getCenter(locator)));
+  await waitForResult();
+  await mouse.down({ clickCount: 2 });
+  await mouse.up({ clickCount: 2 });
+}
+
+test("the console's input handling and reports", async (context) => {
+  const venue = await Venue.start(context);
+  context.afterEach(() => venue.sendRequest(SELLER, "DELETE", "orders?pair=BTC-USD"));
+
+  await context.test("a double click places one order", async (context) => {
+    const { page, requests, waitForText } = await openConsole(context, venue);
+    await page.getByLabel("Sell").check();
+    await page.fill("#price", "100");
+    await page.fill("#quantity", "1");
+    await doubleClick(page, page.locator("#submit-order"), () =>
+      waitForText("#ticket-result", "Final"),
+    );
+    await page.waitForTimeout(REQUEST_DELAY_MS);
+    assert.equal(requests.length, 1);
+  });
+
+  await context.test("a held Enter key places one order", async (context) => {
+    const { page, requests, waitForText } = await openConsole(context, venue);
+    await page.getByLabel("Sell").check();
+    await page.fill("#price", "100");
+    await page.fill("#quantity", "1");
+    for (let count = 0; count < 3; count++) {
+      await page.keyboard.down("Enter");
+      await waitForText("#ticket-result", "Final");
+    }
+    assert.equal(requests.length, 1);
+  });
+
+  await context.test("a double click or tap cancels one order", async (context) => {
+    for (const price of ["101", "102", "103"]) await venue.placeOrder(price, "sell", price, "1");
+    const { page, requests, waitForText } = await openConsole(context, venue, PHONE);
+    const buttons = page.locator("#open-orders button");
+    const waitForRows = (count) => waitUntil(async () => (await buttons.count()) === count);
+    await page.locator("#account-panel").scrollIntoViewIfNeeded();
+    await waitForRows(3);
+    await doubleClick(page, buttons.first(), () => waitForRows(2));
+    await page.waitForTimeout(REQUEST_DELAY_MS);
+    assert.equal(requests.length, 1);
+
+    // Some browsers report each tap as a first click. The page's timer bounds their interval.
+    await waitForText("#ticket-result", "Cancelled");
+    await page.locator("#open-orders").evaluate(async (list) => {
+      for (const delayMs of [300, 0]) {
+        list.querySelector("button").dispatchEvent(new Event("pointerdown", { bubbles: true }));
+        list.querySelector("button").click();
+        await new Promise((resolve) => setTimeout(resolve, delayMs));
+      }
+    });
+    await page.waitForTimeout(REQUEST_DELAY_MS);
+    assert.equal(new Set(requests.map((request) => new URL(request.url()).pathname)).size, 2);
+  });
+
+  await context.test("the receipt of a rejected order names the rejection", async (context) => {
+    const { page, placeOrder, waitForText } = await openConsole(context, venue);
+    await placeOrder("Sell", "100", "999999");
+    await waitForText("#receipt", "Records");
+    assert.match(await page.textContent("#receipt"), /shard 0: Rejected \(insufficient escrow\)/);
+  });
+
+  await context.test("activity rows show the quantity that was removed", async (context) => {
+    await venue.placeOrder("partial", "sell", "200", "10");
+    await venue.placeOrder("partial", "buy", "200", "4.1");
+    const reduction = { client_order_id: "reduction", quantity: "1" };
+    await venue.sendRequest(SELLER, "POST", "orders/client:partial/reduce", reduction);
+    await venue.sendRequest(SELLER, "DELETE", "orders/client:partial");
+    const { page, waitForText } = await openConsole(context, venue);
+    await waitForText("#activity .row", /Cancelled.*at 200/);
+    const expected = /CancelledSell 4.9 .*ReducedSell 1 .*FillSell 4.1 .*AcceptedSell 10 /;
+    assert.match(await page.textContent("#activity"), expected);
+  });
+
+  await context.test("a tap on the book sets the price, and a scroll does not", async (context) => {
+    await venue.placeOrder("level", "sell", "300", "1");
+    const { page, saveScreenshot } = await openConsole(context, venue, PHONE);
+    await page.fill("#price", "123");
+    await page.locator("#bids").scrollIntoViewIfNeeded();
+    const level = page.locator("#asks .level");
+    const [x, y] = await getCenter(level);
+    const session = await page.context().newCDPSession(page);
+    for (const [type, touchPoints] of [
+      ["touchStart", [{ x, y }]],
+      ["touchMove", [{ x, y: y - 60 }]],
+      ["touchEnd", []],
+    ])
+      await session.send("Input.dispatchTouchEvent", { type, touchPoints });
+    assert.equal(await page.inputValue("#price"), "123");
+    await level.tap();
+    assert.equal(await page.inputValue("#price"), "300");
+    await saveScreenshot("phone.png");
+  });
+
+  await context.test("a late answer does not show orders under another pair", async (context) => {
+    await venue.placeOrder("other-pair", "sell", "400", "1");
+    const { page } = await openConsole(context, venue);
+    const routes = [];
+    await page.route("**/v1/orders?pair=*", (route) => routes.push(route));
+    await venue.placeOrder("refresh", "sell", "401", "1");
+    await waitUntil(() => routes.length === 1);
+    await page.selectOption("#pair", "SOL-USD");
+    await routes[0].continue();
+    await waitUntil(() => routes.length === 2);
+    assert.equal(await page.textContent("#open-orders"), "");
+  });
+});
+
+test("the console during and after a stall", async (context) => {
+  const venue = await Venue.start(context, (config) => config.replace(`= ${TIMEOUT_MS}`, "= 2000"));
+  const signalNodes = (signal) => [0, 1, 2].forEach((index) => venue.signalNode(index, signal));
+  context.afterEach(() => signalNodes("SIGCONT"));
+
+  await context.test("a page does not report unread orders as absent", async (context) => {
+    venue.runCommand(`order sell 1 BTC-USD --price 500 -a ${SELLER}`);
+    const { page, waitForText, saveScreenshot } = await openConsole(context, venue);
+    signalNodes("SIGSTOP");
+    await page.reload();
+    await page.waitForSelector("#console");
+    assert.match(await getEmptyText(page), /^Loading/);
+    await saveScreenshot("stall.png");
+    signalNodes("SIGCONT");
+    await waitForText("#open-orders", "at 500");
+    venue.runCommand(`cancel-all BTC-USD -a ${SELLER}`);
+    await waitUntil(async () => /^No open orders/.test(await getEmptyText(page)));
+  });
+
+  await context.test("unknown orders stay listed until they are resolved", async (context) => {
+    const { page, placeOrder, waitForText, saveScreenshot } = await openConsole(context, venue);
+    const orders = [];
+    await page.route("**/v1/orders", (route) => {
+      orders.push(route.request().postDataJSON());
+      return route.abort();
+    });
+    for (const price of ["600", "700"]) {
+      await placeOrder("Sell", price, "1");
+      await waitForText("#ticket-result", "Unknown");
+    }
+    assert.equal(await page.getByText("Retry").count(), 2);
+    signalNodes("SIGSTOP");
+    await page.reload();
+    await waitForText("#notices", /at 600.*at 700/);
+    signalNodes("SIGCONT");
+    // The first request reaches the gateway late.
+    await waitUntil(
+      async () => (await venue.sendRequest(SELLER, "POST", "orders", orders[0])).order,
+    );
+    await waitForText(".notice", /at 600Open: 0 of 1 traded/);
+    await waitForText(".notice", /at 700Not found/);
+    await saveScreenshot("resolved.png");
+    assert.equal(orders.length, 2);
+  });
+
+  await context.test("an order that timed out is resolved after the stall", async (context) => {
+    const { page, placeOrder, waitForText, saveScreenshot } = await openConsole(context, venue);
+    signalNodes("SIGSTOP");
+    await placeOrder("Sell", "800", "1");
+    await waitForText("#ticket-result", "Unknown");
+    await saveScreenshot("timeout.png");
+    signalNodes("SIGCONT");
+    await waitForText("#ticket-result", /Open|Not found/);
+    const { orders } = await waitUntil(async () => {
+      const answer = await venue.sendRequest(SELLER, "GET", "orders?pair=BTC-USD");
+      return answer.orders && answer;
+    });
+    const isOpen = orders.some(({ price }) => price === "800");
+    assert.match(await page.textContent(".notice"), isOpen ? /Open/ : /Not found/);
   });
 });

@@ -1,0 +1,149 @@
+/** Sends trading requests, shows their results, and tracks those with an unknown outcome. */
+
+import { fetchJson, getToken, toApiError } from "./api.js";
+import { createButton, createElement, createSpan, getElement, setContent } from "./dom.js";
+import { formatLabel } from "./format.js";
+import { showReceipt } from "./receipt.js";
+
+/** @type {Map<string, TradingRequest>} The requests that may have executed, by ID. */
+const unresolvedRequests = new Map();
+/** @type {Map<string, HTMLElement>} The notices of the requests that were unknown, by ID. */
+const notices = new Map();
+/** The ID of the request that `#ticket-result` shows. */
+let displayedId = "";
+
+/** The key includes the token, so that no request is repeated for another account. */
+function getStorageKey() {
+  return `qcx-requests-${getToken()}`;
+}
+
+function saveRequests() {
+  sessionStorage.setItem(getStorageKey(), JSON.stringify([...unresolvedRequests.values()]));
+}
+
+/** Shows the requests that were unresolved when the page was unloaded. */
+export function restoreRequests() {
+  for (const request of JSON.parse(sessionStorage.getItem(getStorageKey()) ?? "[]")) {
+    unresolvedRequests.set(request.id, request);
+    showNotice(request, createSpan("degraded", "Unknown: no outcome arrived before the reload."));
+  }
+}
+
+/** @type {(request: TradingRequest, status: HTMLElement) => void} */
+function showNotice(request, status) {
+  const dismissNotice = () => {
+    notices.get(request.id)?.remove();
+    notices.delete(request.id);
+    unresolvedRequests.delete(request.id);
+    saveRequests();
+  };
+  const notice = notices.get(request.id) ?? createElement("div", "notice");
+  if (!notices.has(request.id)) getElement("notices").append(notice);
+  notices.set(request.id, notice);
+  // The retry has the same client_order_id, so the request cannot execute twice.
+  const retryButton = createButton("Retry", () => executeRequest(request));
+  retryButton.hidden = !unresolvedRequests.has(request.id);
+  notice.replaceChildren(
+    createElement("p", "", createElement("strong", "", request.label), status.cloneNode(true)),
+    createButton("Dismiss", dismissNotice),
+    retryButton,
+  );
+}
+
+/** @type {(request: TradingRequest, status: HTMLElement) => void} */
+function showStatus(request, status) {
+  if (notices.has(request.id)) showNotice(request, status);
+  if (request.id === displayedId)
+    setContent("ticket-result", createElement("strong", "", request.label), status);
+}
+
+/** @type {(request: TradingRequest, status: HTMLElement) => void} */
+function resolveRequest(request, status) {
+  unresolvedRequests.delete(request.id);
+  saveRequests();
+  showStatus(request, status);
+}
+
+/** @param {Outcome} outcome */
+function describeOutcome({ order, cancelled_count, reject_reason }) {
+  if (reject_reason) return createSpan("error", `Rejected: ${reject_reason.replaceAll("_", " ")}.`);
+  if (!order) return createSpan("", `Orders cancelled: ${cancelled_count}.`);
+  const { status, filled_quantity, quantity } = order;
+  const text = `${formatLabel(status)}: ${filled_quantity} of ${quantity} traded.`;
+  return createSpan(status === "rejected" ? "error" : "", text);
+}
+
+/** @param {TradingRequest} request */
+async function executeRequest(request) {
+  const isRetry = unresolvedRequests.has(request.id);
+  unresolvedRequests.set(request.id, request);
+  saveRequests();
+  displayedId = request.id;
+  showStatus(request, createSpan("muted", "Waiting for the receipt…"));
+  const startTime = performance.now();
+  try {
+    /** @type {Outcome & {receipt_id: string}} */
+    const completion = await fetchJson(request.path, request.method, request.body);
+    const status = describeOutcome(completion);
+    const durationMs = Math.round(performance.now() - startTime);
+    status.append(createSpan("muted", ` Final after ${durationMs} ms.`));
+    displayedId = request.id;
+    resolveRequest(request, status);
+    showReceipt(completion.receipt_id);
+  } catch (error) {
+    const { code, message, receiptId } = toApiError(error);
+    // The account feed may have delivered the outcome already.
+    if (!receiptId && !unresolvedRequests.has(request.id)) return;
+    displayedId = request.id;
+    if (receiptId) showReceipt(receiptId);
+    // The refusal of a retry says nothing about the earlier attempt.
+    if (code === "unknown" || (isRetry && !receiptId && code !== "not_executed")) {
+      const cause = code === "unknown" ? "" : ` The retry failed: ${message}.`;
+      const status = createSpan("degraded", `Unknown: it may have executed.${cause}`);
+      showNotice(request, status);
+      showStatus(request, status);
+    } else resolveRequest(request, createSpan("error", `${formatLabel(code)}: ${message}.`));
+  }
+}
+
+function createRequestId() {
+  return `console-${crypto.randomUUID()}`;
+}
+
+/** @type {(label: string, order: object) => Promise<void>} */
+export function placeOrder(label, order) {
+  const id = createRequestId();
+  const body = { ...order, client_order_id: id };
+  return executeRequest({ id, label, method: "POST", path: "orders", body });
+}
+
+/** @type {(label: string, path: string, filter?: {pair: string}) => Promise<void>} */
+export function cancelOrders(label, path, filter) {
+  const id = createRequestId();
+  const query = new URLSearchParams({ ...filter, client_order_id: id });
+  return executeRequest({ id, label, method: "DELETE", path: `${path}?${query}` });
+}
+
+/** @param {OrderReport[]} reports The reports of one update of the account feed. */
+export function resolveFromReports(reports) {
+  for (const request of unresolvedRequests.values()) {
+    const own = reports.filter((report) => report.request?.client_order_id === request.id);
+    const outcome = own.find((report) => report.kind === "cancelled_all") ?? own.at(-1);
+    if (outcome) resolveRequest(request, describeOutcome(outcome));
+  }
+}
+
+/** Reads the state of each unknown order. It repeats none, because that could execute it late. */
+export async function refreshUnknownOrders() {
+  for (const request of unresolvedRequests.values()) {
+    const displayed = notices.get(request.id)?.firstChild;
+    if (!displayed || request.method !== "POST") continue;
+    const answer = await fetchJson(`orders/client:${request.id}`).catch(toApiError);
+    // A retry or the account feed may have changed the notice during the read.
+    if (!displayed.isConnected) continue;
+    const absence = "Not found: the venue has no such order.";
+    if (!answer.code) resolveRequest(request, describeOutcome({ order: answer }));
+    else if (answer.code === "unknown_order" && !displayed.textContent?.endsWith(absence))
+      showStatus(request, createSpan("error", absence));
+  }
+}
