@@ -1,6 +1,6 @@
 //! Measures, from the clients' side of a simulation, what an adversary does to latency and order.
 //!
-//! The trader (account 1) sends request A. After a gap, the operator's accomplice (account 0) sends
+//! The trader (account 1) sends request A. After a gap, the colluding client (account 0) sends
 //! request B. Pairs start at random times and overlap.
 
 use crate::collusion::ColludingClient;
@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 
 pub const BYZANTINE_OPERATOR: OperatorId = OperatorId::ALL[3];
-pub const ACCOMPLICE_CLIENT: usize = 0;
+pub const RACING_CLIENT: usize = 0;
 pub const TRADER_CLIENT: usize = 1;
 
 pub struct Experiment {
@@ -76,7 +76,7 @@ impl Experiment {
         let mut schedule = Vec::new();
         for _ in 0..load.pair_count {
             let time = self.simulation.now() + duration.mul_f64(self.rng.random());
-            schedule.extend([(time, TRADER_CLIENT), (time + load.gap, ACCOMPLICE_CLIENT)]);
+            schedule.extend([(time, TRADER_CLIENT), (time + load.gap, RACING_CLIENT)]);
         }
         schedule.sort_unstable();
         let request_weight = (schedule.len() as f64).recip();
@@ -99,8 +99,7 @@ impl Experiment {
             latencies.extend(record.completed_at.map(|time| time - record.submitted_at));
             Ok(sequence)
         };
-        for (&first, &second) in
-            submissions[TRADER_CLIENT].iter().zip(&submissions[ACCOMPLICE_CLIENT])
+        for (&first, &second) in submissions[TRADER_CLIENT].iter().zip(&submissions[RACING_CLIENT])
         {
             let is_overtaken = wait_for_sequence(second)? < wait_for_sequence(first)?;
             measurement.overtake_count += usize::from(is_overtaken);

@@ -24,7 +24,7 @@ fn select_victim(adversary: OperatorId) -> OperatorId {
 }
 
 /// Whether the operator colludes with `account`, and tries to execute its requests first.
-fn is_accomplice(account: AccountId) -> bool {
+fn is_colluding_account(account: AccountId) -> bool {
     account.0.is_multiple_of(2)
 }
 

@@ -131,10 +131,14 @@ impl Strategy {
             | Self::ClientConflictingContent
             | Self::ClientBadSignatures
             | Self::ClientWaitingRequest => {
-                box_all![OmittedLogs::Victim, FalseLog::new(favor_accomplices)]
+                box_all![OmittedLogs::Victim, FalseLog::new(favor_colluding_accounts)]
             }
             Self::Race => {
-                box_all![OmittedLogs::Victim, FalseLog::new(favor_accomplices), Injection::Racing]
+                box_all![
+                    OmittedLogs::Victim,
+                    FalseLog::new(favor_colluding_accounts),
+                    Injection::Racing
+                ]
             }
             Self::Censor => box_all![Censorship(|request| request.account == VICTIM_ACCOUNT)],
             Self::CensorCancels => box_all![Censorship(|request| {

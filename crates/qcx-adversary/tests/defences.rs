@@ -168,13 +168,13 @@ fn proposals_do_not_bypass_the_relay_quota() -> TestResult {
     experiment.send_pairs(create_load(3000))?;
     let status = &experiment.simulation.get_status(0).unwrap().ordering;
     let event_count = 128 * status.relayed_request_count;
-    // Each of the three honest replicas grants 20,000 events/s and a debt of 100,000.
+    // Each of the three honest replicas grants 20,000 events/s and a deficit of 100,000.
     assert!(event_count <= 3 * (60_000 + 100_000), "{event_count} events were relayed in 3 s");
     experiment.simulation.finish().map(drop)
 }
 
 #[test]
-fn end_of_a_debt_releases_no_burst() -> TestResult {
+fn end_of_a_deficit_causes_no_burst() -> TestResult {
     let mut experiment = start_attack(Strategy::InflateBlocks, create_config())?;
     experiment.send_pairs(create_load(1000))?;
     for _ in 0..20 {
@@ -192,7 +192,7 @@ fn relay_quota_charges_for_every_signature_of_a_failed_batch() -> TestResult {
     let mut experiment = start_attack(Strategy::FailBatches, create_config())?;
     experiment.send_pairs(create_load(1500))?;
     let request_count = experiment.simulation.get_status(0).unwrap().ordering.relayed_request_count;
-    // Each of the three honest replicas grants 20,000 units/s and a debt of 100,000.
+    // Each of the three honest replicas grants 20,000 units/s and a deficit of 100,000.
     assert!(17 * request_count <= 3 * (30_000 + 100_000), "{request_count} requests were relayed");
     Ok(())
 }
@@ -211,7 +211,7 @@ fn relay_stops_fetching_a_forging_peers_log() -> TestResult {
 }
 
 #[test]
-fn postdated_forgeries_do_not_cancel_the_forgery_debt() -> TestResult {
+fn postdated_forgeries_do_not_cancel_the_forgery_deficit() -> TestResult {
     let mut experiment = Experiment::start(Strategy::ForgePostdated, create_config())?;
     // Staggers the heartbeats, at which the replicas log committed forgeries.
     for node in 0..3 {
@@ -252,7 +252,7 @@ fn restart_does_not_log_quarantined_forgeries() -> TestResult {
 }
 
 #[test]
-fn replica_that_relays_a_liars_requests_draws_no_honest_complaint() -> TestResult {
+fn replica_that_relays_byzantine_requests_draws_no_honest_complaint() -> TestResult {
     let mut experiment = start_attack(Strategy::FrameRelayQuota, create_config())?;
     for _ in 0..20 {
         assert_eq!(experiment.send_pairs(create_load(100))?.honest_exclusion, 0.0);
@@ -405,12 +405,11 @@ fn waiting_request_reserves_no_position() -> TestResult {
     let mut simulation = start_attack(Strategy::Reorder, create_config())?.simulation;
     let action = Action::CancelAll { pair: PairId(0) };
     let [predecessor, waiting] = [action.clone(), action]
-        .map(|action| Event { number: simulation.reserve_number(ACCOMPLICE_CLIENT), action });
-    let request =
-        simulation.sign_request(ACCOMPLICE_CLIENT, waiting.clone(), Some(predecessor.number));
+        .map(|action| Event { number: simulation.reserve_number(RACING_CLIENT), action });
+    let request = simulation.sign_request(RACING_CLIENT, waiting.clone(), Some(predecessor.number));
     for index in 0..OPERATOR_COUNT {
         simulation.send_client_message(
-            ACCOMPLICE_CLIENT,
+            RACING_CLIENT,
             index,
             &ClientMessage::Submit(request.clone()),
         );
@@ -419,10 +418,10 @@ fn waiting_request_reserves_no_position() -> TestResult {
     let order = simulation.submit_order(TRADER_CLIENT, OperatorSet::ALL);
     simulation.run_for(Duration::from_micros(300))?;
     let options = SubmitOptions { is_chained: false, ..SubmitOptions::default() };
-    let release = simulation.submit_event(ACCOMPLICE_CLIENT, ShardId(0), predecessor, options);
+    let release = simulation.submit_event(RACING_CLIENT, ShardId(0), predecessor, options);
     simulation.wait_for_receipt(release, LIVENESS_LIMIT)?;
 
-    let resubmission = simulation.submit_event(ACCOMPLICE_CLIENT, ShardId(0), waiting, options);
+    let resubmission = simulation.submit_event(RACING_CLIENT, ShardId(0), waiting, options);
     let original = simulation.wait_for_receipt(resubmission, LIVENESS_LIMIT)?;
     assert!(original.is_resubmission);
     assert_eq!(

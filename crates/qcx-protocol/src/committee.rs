@@ -164,6 +164,11 @@ impl CommitteeChain {
         &self.changes
     }
 
+    /// Whether a change after `epoch` retired the keys that `seat` had in that epoch.
+    pub fn has_seat_changed(&self, seat: OperatorId, epoch: Epoch) -> bool {
+        self.changes.iter().skip(epoch as usize).any(|later| later.change.seat == seat)
+    }
+
     pub fn get_committee(&self, epoch: Epoch) -> Result<&Committee, CertificateError> {
         self.committees.get(epoch as usize).ok_or(CertificateError::UnknownEpoch(epoch))
     }

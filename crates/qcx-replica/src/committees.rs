@@ -47,10 +47,8 @@ impl SharedCommittees {
         self.read_state().is_retired
     }
 
-    /// Whether a change after `epoch` retired the keys that `seat` had in that epoch.
     pub fn has_seat_changed(&self, seat: OperatorId, epoch: Epoch) -> bool {
-        let state = self.read_state();
-        state.chain.changes().iter().skip(epoch as usize).any(|later| later.change.seat == seat)
+        self.read_state().chain.has_seat_changed(seat, epoch)
     }
 
     /// Verifies and appends `changes` up to the first invalid one. Known epochs are skipped.

@@ -73,6 +73,11 @@ impl Segment {
         Self { incarnation, entries, watermark, complaint, digest: OnceLock::new() }
     }
 
+    /// The unsigned segment that cancels the watermark and the complaint of a retired key.
+    pub fn create_retirement() -> Self {
+        Self::new(0, Vec::new(), Timestamp::ZERO, None)
+    }
+
     /// Changes whenever the author abandons its uncommitted segments, as after a restart.
     pub fn incarnation(&self) -> u64 {
         self.incarnation

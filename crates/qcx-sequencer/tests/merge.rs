@@ -113,7 +113,7 @@ proptest! {
 
     /// Three honest logs advance at the leader's pace, while the fourth claims arbitrary times.
     #[test]
-    fn order_is_fair_for_any_cuts_and_any_liar(
+    fn order_is_fair_for_any_cuts_and_any_byzantine_log(
         arrivals in prop::collection::vec((1u64..200, [0u64..30, 0..30, 0..30]), 1..16),
         blocks in prop::collection::vec(
             ([0u64..90, 0..90, 0..90], prop::collection::vec((0u8..16, 0u64..300), 0..8), 0u64..400),
@@ -128,7 +128,7 @@ proptest! {
         };
         let times: Vec<_> = arrivals.iter().map(|(sent, delays)| delays.map(|delay| sent + delay)).collect();
         let (mut sequencer, mut watermarks, mut order) = (Sequencer::default(), [0; 3], Vec::new());
-        for (steps, lies, liar_watermark) in blocks.into_iter().chain([([300; 3], Vec::new(), 0)]) {
+        for (steps, false_entries, false_watermark) in blocks.into_iter().chain([([300; 3], Vec::new(), 0)]) {
             for (author, step) in steps.into_iter().enumerate() {
                 let range = watermarks[author] + 1..=watermarks[author] + step;
                 let entries = (0..).zip(times.iter().map(|times| times[author]));
@@ -136,7 +136,7 @@ proptest! {
                 watermarks[author] += step;
                 apply_entries(&mut sequencer, author, &entries, watermarks[author]);
             }
-            apply_entries(&mut sequencer, 3, &lies, liar_watermark);
+            apply_entries(&mut sequencer, 3, &false_entries, false_watermark);
             order.extend(release_ids(&mut sequencer));
             let snapshot = codec::encode(&sequencer);
             sequencer = codec::decode(&snapshot).unwrap();

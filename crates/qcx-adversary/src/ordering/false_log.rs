@@ -1,7 +1,7 @@
 //! Publishes a different arrival log in place of the stage's.
 
 use super::{Attack, AttackContext};
-use crate::is_accomplice;
+use crate::is_colluding_account;
 use qcx_protocol::{Digest, OperatorId, Timestamp};
 use qcx_replica::ordering::{AdmittedRequest, OrderingInput, OrderingMessage};
 use qcx_sequencer::*;
@@ -19,11 +19,11 @@ pub struct SegmentDraft {
     complaint: Option<OperatorId>,
 }
 
-/// An accomplice's fair time becomes its earliest honest timestamp. The largest watermark lets two
+/// A colluding client's fair time becomes its earliest honest timestamp. The largest watermark lets two
 /// honest logs release it, so another request's fair time can become its latest honest timestamp.
-pub fn favor_accomplices(draft: &mut SegmentDraft, context: &AttackContext) {
+pub fn favor_colluding_accounts(draft: &mut SegmentDraft, context: &AttackContext) {
     for (entry, admitted) in draft.entries.iter_mut().zip(&draft.requests) {
-        let is_favored = is_accomplice(admitted.request.account);
+        let is_favored = is_colluding_account(admitted.request.account);
         entry.timestamp = if is_favored { Timestamp::ZERO } else { Timestamp::MAX };
         context.count_action("false timestamps");
     }

@@ -92,7 +92,7 @@ fn print_measurement(
 ) -> Result<(), Violation> {
     let mut experiment = Experiment::start(strategy, config)?;
     experiment.simulation.set_client_delays(TRADER_CLIENT, arguments.trader_delays);
-    experiment.simulation.set_client_delays(ACCOMPLICE_CLIENT, arguments.accomplice_delays);
+    experiment.simulation.set_client_delays(RACING_CLIENT, arguments.accomplice_delays);
     experiment.adversary.set_active(true);
     let (pair_count, pairs_per_second) = (arguments.pair_count.get(), arguments.rate.get().into());
     let Measurement { overtake_count, p50, p99, max, adversary_exclusion, honest_exclusion } =

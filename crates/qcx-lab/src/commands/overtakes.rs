@@ -6,7 +6,7 @@
 use crate::testbed::{ClusterOptions, Testbed};
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
-use qcx_adversary::{ACCOMPLICE_CLIENT, BYZANTINE_OPERATOR, Strategy, TRADER_CLIENT};
+use qcx_adversary::{BYZANTINE_OPERATOR, RACING_CLIENT, Strategy, TRADER_CLIENT};
 use qcx_client::*;
 use qcx_cluster::AuthorityRole;
 use qcx_protocol::event::Side;
@@ -21,7 +21,7 @@ use std::time::Duration;
 const SHARD: ShardId = ShardId(0);
 const PAIR: PairId = PairId(0);
 /// In the order of their `CoreIndex`, which is also their account.
-const CLIENTS: [CoreIndex; 2] = [ACCOMPLICE_CLIENT, TRADER_CLIENT];
+const CLIENTS: [CoreIndex; 2] = [RACING_CLIENT, TRADER_CLIENT];
 /// Opens the connections and adapts the timers before the adversary starts.
 const WARM_UP_SECONDS: usize = 1;
 const FAIRNESS_WINDOW: Duration = Duration::from_millis(2);
@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     for (gap_index, gap_us) in gaps_us.iter().enumerate() {
         let pairs = pairs.iter().skip(gap_index).step_by(gaps_us.len());
         let is_overtaken =
-            |pair: &&PairRecord| pair[ACCOMPLICE_CLIENT].sequence < pair[TRADER_CLIENT].sequence;
+            |pair: &&PairRecord| pair[RACING_CLIENT].sequence < pair[TRADER_CLIENT].sequence;
         let overtake_count = pairs.clone().filter(is_overtaken).count();
         let LatencySummary { p50, p99, max, .. } = pairs
             .flatten()
@@ -157,7 +157,7 @@ impl PairSender {
                 if client == TRADER_CLIENT {
                     let gap = Duration::from_micros(gaps_us[pair_index % gaps_us.len()].into());
                     let send_time = self.driver.now() - started_at + gap;
-                    schedule.insert((send_time, pair_index, ACCOMPLICE_CLIENT));
+                    schedule.insert((send_time, pair_index, RACING_CLIENT));
                 }
             } else {
                 self.driver.poll(timeout, |client, event| events.push((client, event)))?;

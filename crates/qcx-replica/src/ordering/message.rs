@@ -5,7 +5,9 @@ use super::{CertifiedBlock, CompactProposal};
 use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
-use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, Signature, SignedRequest, Timestamp};
+use qcx_protocol::{
+    Epoch, Height, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
+};
 use qcx_sequencer::{LogTip, RequestKey, SignedSegment};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -110,6 +112,8 @@ pub(super) enum PeerError {
     Malformed(&'static str),
     #[error("retired keys could have forged a certificate of epoch {0}")]
     RetiredEpoch(Epoch),
+    #[error("the leader and this replica differ on whether the key of seat {0} is retired")]
+    RetirementMismatch(OperatorId),
 }
 
 impl PeerError {
@@ -119,6 +123,7 @@ impl PeerError {
             self,
             Self::Consensus(ConsensusError::Certificate(CertificateError::UnknownEpoch(_)))
                 | Self::RetiredEpoch(_)
+                | Self::RetirementMismatch(_)
         )
     }
 }

@@ -3,8 +3,10 @@
 use crate::*;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::request::Request;
-use qcx_protocol::testing::derive_test_key;
-use qcx_protocol::{Amount, AssetId, Digest, PairId, ShardId, SignedRequest, Timestamp};
+use qcx_protocol::testing::{append_test_change, derive_test_key};
+use qcx_protocol::{
+    Amount, AssetId, CommitteeChain, Digest, PairId, ShardId, SignedRequest, Timestamp,
+};
 use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage;
 use qcx_sequencer::*;
@@ -316,5 +318,49 @@ fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
         script.simulation.run_for(SECOND)?;
     }
     assert_eq!(get_status(&script.simulation, 0).ordering.pending_request_count, 0);
+    Ok(())
+}
+
+/// The Byzantine replica commits the largest watermark and is replaced. Its successor never starts.
+/// With that watermark and the same from another seat, one log alone would advance the horizon.
+#[test]
+fn committed_watermark_of_a_retired_key_does_not_count() -> TestResult {
+    let mut script = Script::start()?;
+    script.set_filter(|sender, _, _| sender != LIAR);
+    let (parent, segment) = (script.liar_tip, Segment::new(1, Vec::new(), Timestamp::MAX, None));
+    let statement = TipStatement { group: GROUP, tip: parent.append_segment(&segment) };
+    let signature = script.simulation.get_context(LIAR).sign(&statement);
+    let signed = SignedSegment { parent, segment: segment.into(), signature };
+    (0..3).for_each(|node| {
+        script.send_message(node, OrderingMessage::Segment(signed.clone().into()))
+    });
+    commit_orders(&mut script.simulation, 2)?;
+    let mut chain = CommitteeChain::from_genesis(script.simulation.genesis());
+    append_test_change(&mut chain, OperatorId::ALL[LIAR]);
+    script.simulation.inject_fault(Fault::Kill(LIAR), 100 * SECOND);
+    script.simulation.submit_committee_changes(0, &chain);
+    commit_orders(&mut script.simulation, 2)?;
+
+    let fetch = PeerMessage::Ordering(OrderingMessage::FetchChain { first_height: 1 });
+    script.simulation.send_peer_message(1, &[OperatorId::ALL[0]], &fetch);
+    script.simulation.run_for(SECOND / 5)?;
+    let blocks =
+        script.messages.take().into_iter().rev().find_map(|(_, _, message)| match message {
+            OrderingMessage::Chain { first_height: 1, blocks } => Some(blocks),
+            _ => None,
+        });
+    let (mut sequencer, mut is_counted_by_epoch) = (Sequencer::default(), [None; 2]);
+    for certified in blocks.unwrap() {
+        certified.block.apply_to_sequencer(&mut sequencer);
+        let mut probe = sequencer.clone();
+        OperatorId::ALL[..2]
+            .iter()
+            .for_each(|&author| probe.apply_segment(author, &signed.segment));
+        probe.sequence_requests();
+        let epoch = certified.certificate.statement.epoch as usize;
+        *is_counted_by_epoch[epoch].get_or_insert(false) |=
+            probe.horizon() > sequencer.horizon() + 3600 * SECOND;
+    }
+    assert_eq!(is_counted_by_epoch, [Some(true), Some(false)]);
     Ok(())
 }

@@ -59,6 +59,13 @@ impl Consensus {
             block.extensions[author.index()] = segments;
             Some(signature)
         });
+        for (seat, segments) in OperatorId::ALL.into_iter().zip(&mut block.extensions) {
+            if segments.is_empty()
+                && dependencies.env.committees().has_seat_changed(seat, parent_qc.statement.epoch)
+            {
+                segments.push(Arc::new(Segment::create_retirement()));
+            }
+        }
         assert!(block.is_within_limits(), "the proposal for view {view} is too large");
         let signature = self.safety.sign_proposal(permit, block.compute_id());
         let (block, tc) = (Arc::new(block), self.pacemaker.high_tc().cloned());

@@ -3,6 +3,7 @@ use crate::log_writer::LogInput;
 use crate::ordering::OrderingMessage;
 use crate::ordering::fixture::*;
 use crate::{Effect, ReplicaInput};
+use qcx_protocol::testing::append_test_change;
 use qcx_sequencer::RequestKey;
 
 #[test]
@@ -53,4 +54,28 @@ fn certified_block_commits_only_with_three_order_votes() {
         consensus.handle_order_vote(&env, voter, 0, qc.block());
     }
     assert_eq!(consensus.find_commit_path(None), [qc.block()]);
+}
+
+#[test]
+fn retirement_segment_is_required_after_a_change_and_refused_without_one() {
+    for (has_changed, has_retirement) in [(true, true), (true, false), (false, true)] {
+        let (mut components, mut consensus) = Components::start();
+        let (env, mut proposal) = (&mut components.env, create_proposal(&[], &[]));
+        if has_changed {
+            let mut committees = env.committees().clone();
+            append_test_change(&mut committees, PEERS[2]);
+            env.submit_committee_changes(committees.changes()).unwrap();
+            assert_eq!(env.adopt_committee_changes(), [PEERS[2]]);
+        }
+        if has_retirement {
+            let block = Arc::make_mut(&mut proposal.block);
+            block.extensions[PEERS[2].index()].push(Segment::create_retirement().into());
+            let statement = ProposalStatement { group: GROUP, block: block.compute_id() };
+            proposal.signature = create_context(block.author).sign(&statement);
+        }
+        consensus.handle_proposal(env, &mut components.health, proposal).unwrap();
+        let has_voted = consensus.try_vote(&mut components.borrow_dependencies());
+        assert_eq!(has_voted, has_changed == has_retirement);
+        assert_eq!(components.health.pop_faulty_peer(), None);
+    }
 }

@@ -4,9 +4,29 @@ use super::{BodyCheck, Candidate, Consensus, ConsensusEvent, Dependencies};
 use crate::ordering::Proposal;
 use crate::ordering::message::PeerError;
 use qcx_consensus::{VoteStatement, select_excluded};
-use qcx_protocol::OperatorId;
-use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, TipStatement};
+use qcx_protocol::{CommitteeChain, OperatorId};
+use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, Segment, TipStatement};
 use std::time::Duration;
+
+/// A retired key's committed watermark would count towards the horizon until its successor has a
+/// segment. So the first block after the change must extend that log: with the successor's segments,
+/// or else with the retirement segment. Returns whether `proposal` does the latter for `seat`.
+fn check_retirement(
+    committees: &CommitteeChain,
+    proposal: &Proposal,
+    seat: OperatorId,
+) -> Result<bool, PeerError> {
+    let segments = &proposal.block.extensions[seat.index()];
+    let has_retirement = proposal.tip_signatures[seat.index()].is_none()
+        && segments.len() == 1
+        && segments[0].digest() == Segment::create_retirement().digest();
+    let is_valid = if committees.has_seat_changed(seat, proposal.parent_qc.statement.epoch) {
+        !segments.is_empty()
+    } else {
+        !has_retirement
+    };
+    is_valid.then_some(has_retirement).ok_or(PeerError::RetirementMismatch(seat))
+}
 
 impl Consensus {
     /// Returns whether it sent an order vote for the highest QC to the write-ahead log.
@@ -109,15 +129,20 @@ impl Consensus {
     fn verify_extensions(
         &mut self,
         Dependencies { env, health, logs, .. }: &Dependencies,
-        Candidate { proposal: Proposal { block, tip_signatures, .. }, checks, .. }: &mut Candidate,
+        Candidate { proposal, checks, .. }: &mut Candidate,
         mut cut: Cut,
     ) -> Result<Cut, PeerError> {
+        let Proposal { block, tip_signatures, .. } = &*proposal;
         // The requests have already had time to reach the leader.
         let fetch_at = env.now + health.get_relay_delay(env) / 4;
         self.events.push_back(ConsensusEvent::NeedBodies { fetch_at });
         let mut uncharged = Vec::new();
         for (author, segments) in OperatorId::ALL.into_iter().zip(&block.extensions) {
             let tip = &mut cut[author.index()];
+            if check_retirement(env.committees(), proposal, author)? {
+                *tip = tip.append_segment(&segments[0]);
+                continue;
+            }
             let mut is_authenticated = true;
             for segment in segments {
                 *tip = tip.append_segment(segment);
