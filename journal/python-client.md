@@ -1,3 +1,5 @@
+Superseded by [the binding to the Rust client](python-binding.md), except for the receipt verifier.
+
 # A Python client that shares no code with the SDK
 
 ## Problem

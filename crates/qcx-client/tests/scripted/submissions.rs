@@ -345,3 +345,19 @@ fn outcome_lookup_submits_nothing() {
     assert!(matches!(venue.get_failure(unused), SubmissionFailure::Expired { .. }));
     assert_eq!(venue.core.statistics().signed_request_count, 0);
 }
+
+#[test]
+fn equal_number_in_another_number_space_completes_nothing() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let order = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    let action = Action::Withdraw { asset: AssetId(0), amount: Amount::ONE, address: "a".into() };
+    let withdrawal = venue.submit_event(Event { number: OrderNumber(1), action });
+    venue.run_milliseconds(5);
+    assert_eq!(*venue.get_execution(withdrawal).outcome(), Outcome::Applied);
+    assert!(venue.find_result(order).is_none());
+    venue.run_milliseconds(4000);
+    assert_eq!(*venue.get_execution(order).event(), create_buy(1));
+}
