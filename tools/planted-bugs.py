@@ -112,14 +112,14 @@ BUGS = {
     ),
     "no-tombstones": ("qcx-sequencer/src/merge.rs", "|| tombstones.contains(key)", ""),
     "one-attestation-suffices": (
-        "qcx-replica/src/verification/attestations.rs",
+        "qcx-replica/src/verification/verdict_table.rs",
         ">= WEAK_QUORUM",
         ">= WEAK_QUORUM - 1",
     ),
     "execution-ignores-verdict": (
-        "qcx-replica/src/execution/partition.rs",
-        "if request.verdict() == Some(true)",
-        "if true",
+        "qcx-replica/src/execution/routing.rs",
+        "if is_valid {",
+        "if is_valid || true {",
     ),
     "order-vote-after-timeout": (SAFETY, "view <= self.last_timeout_view ||", ""),
     "order-vote-before-fsync": (

@@ -56,6 +56,8 @@ pub struct ThreadConfig {
     /// This node's share of the machine. The default is every core that the process may use.
     pub core_count: Option<NonZeroU16>,
     pub frontend_count: Option<NonZeroU16>,
+    /// Threads that verify signatures and execute blocks, for all groups.
+    pub worker_count: Option<NonZeroU16>,
     /// CPUs that no other node uses. The busiest threads are pinned to one each.
     pub cpus: Vec<usize>,
     /// How long `cpus` poll instead of halting after a request arrives, while the host is contended.
@@ -66,7 +68,13 @@ pub struct ThreadConfig {
 impl Default for ThreadConfig {
     fn default() -> Self {
         let idle_poll_ms = IdlePoller::DEFAULT_DURATION.as_millis() as u16;
-        Self { core_count: None, frontend_count: None, cpus: Vec::new(), idle_poll_ms }
+        Self {
+            core_count: None,
+            frontend_count: None,
+            worker_count: None,
+            cpus: Vec::new(),
+            idle_poll_ms,
+        }
     }
 }
 
@@ -92,9 +100,8 @@ impl ThreadConfig {
         self.frontend_count.map_or_else(derived_count, |count| count.get().into())
     }
 
-    /// Keeps the execution threads of all groups together within the core count.
-    pub(crate) fn get_max_execution_worker_count(&self, group_count: usize) -> usize {
-        (self.get_core_count() / group_count).saturating_sub(1)
+    pub(crate) fn get_worker_count(&self) -> usize {
+        self.worker_count.map_or_else(|| self.get_core_count().max(2), |count| count.get().into())
     }
 }
 

@@ -145,9 +145,6 @@ fn open_replica(
     let mut replica_config = config.replica.clone();
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
-    let worker_count = &mut replica_config.execution.worker_thread_count;
-    *worker_count =
-        config.threads.get_max_execution_worker_count(identity.groups.len()).min(*worker_count);
     let context = identity.create_replica_context(group);
     Replica::open(context, replica_config, disk, rand::random())
         .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })

@@ -27,6 +27,7 @@ mod node;
 mod ordering_thread;
 mod peers;
 mod placement;
+mod pool;
 mod process;
 mod read_progress;
 mod router;

@@ -5,6 +5,7 @@
 //! peers are bounded by `QueueQuota`.
 
 use crate::monitoring::metrics::ThreadMetrics;
+use crate::pool::{Pool, StageIndex};
 use mio::Waker;
 use qcx_protocol::Timestamp;
 use qcx_transport::{Clock, Poller};
@@ -28,6 +29,7 @@ struct MailboxState<T> {
 enum Sleeper {
     Polling(Arc<Waker>),
     Parked(Thread),
+    Suspended(Arc<Pool>, StageIndex),
 }
 
 /// Wake-ups that are deferred until a whole batch has been pushed. Dropping performs them.
@@ -42,12 +44,45 @@ impl Drop for WakeList {
                     waker.wake().expect("writing to an open eventfd succeeds")
                 }
                 Sleeper::Parked(thread) => thread.unpark(),
+                Sleeper::Suspended(pool, index) => pool.schedule_stage(*index),
             }
         }
     }
 }
 
 impl<T> Mailbox<T> {
+    pub fn new(metrics: ThreadMetrics) -> Arc<Self> {
+        let state = MailboxState { items: Vec::new(), notified_at: None, sleeper: None };
+        Arc::new(Self { state: state.into(), metrics })
+    }
+
+    /// Moves every queued item to the empty `items`, in order.
+    pub fn take_items(&self, items: &mut Vec<T>) {
+        let mut state = self.lock_state();
+        std::mem::swap(&mut state.items, items);
+        self.metrics.queue_depth.set(0);
+        let notified_at = state.notified_at.take();
+        drop(state);
+        if let Some(notified_at) = notified_at {
+            self.metrics.queue_delay_seconds.observe(notified_at.elapsed().as_secs_f64());
+        }
+    }
+
+    /// Makes the next notification schedule the stage on `pool`. Fails if one is pending.
+    pub fn try_suspend(&self, pool: &Arc<Pool>, index: StageIndex) -> bool {
+        self.set_sleeper(Some(Sleeper::Suspended(pool.clone(), index)))
+    }
+
+    fn set_sleeper(&self, sleeper: Option<Sleeper>) -> bool {
+        let mut state = self.lock_state();
+        state.sleeper = sleeper.filter(|_| state.notified_at.is_none());
+        state.sleeper.is_some()
+    }
+
+    pub fn record_iteration(&self, duration: Duration) {
+        self.metrics.iteration_seconds.observe(duration.as_secs_f64());
+    }
+
     pub fn push(&self, item: T, wake_list: &mut WakeList) {
         self.notify_locked(self.append_item(item), wake_list);
     }
@@ -89,9 +124,7 @@ pub(crate) struct Inbox<T> {
 
 impl<T> Inbox<T> {
     pub fn new(clock: Clock, metrics: ThreadMetrics) -> io::Result<Self> {
-        let poller = Poller::new(clock)?;
-        let state = MailboxState { items: Vec::new(), notified_at: None, sleeper: None };
-        let mailbox = Arc::new(Mailbox { state: state.into(), metrics });
+        let (poller, mailbox) = (Poller::new(clock)?, Mailbox::new(metrics));
         Ok(Self { poller, mailbox, drained_items: Vec::new(), woken_at: None })
     }
 
@@ -135,11 +168,9 @@ impl<T> Inbox<T> {
     /// Returns whether the thread may sleep.
     fn begin_wait(&mut self, sleeper: Option<Sleeper>) -> bool {
         if let Some(woken_at) = self.woken_at {
-            self.mailbox.metrics.iteration_seconds.observe(woken_at.elapsed().as_secs_f64());
+            self.mailbox.record_iteration(woken_at.elapsed());
         }
-        let mut state = self.mailbox.lock_state();
-        state.sleeper = sleeper.filter(|_| state.notified_at.is_none());
-        state.sleeper.is_some()
+        self.mailbox.set_sleeper(sleeper)
     }
 
     fn end_wait(&mut self) {
@@ -149,14 +180,7 @@ impl<T> Inbox<T> {
 
     /// Removes every queued item, in order.
     pub fn drain(&mut self) -> std::vec::Drain<'_, T> {
-        let mut state = self.mailbox.lock_state();
-        std::mem::swap(&mut state.items, &mut self.drained_items);
-        self.mailbox.metrics.queue_depth.set(0);
-        let notified_at = state.notified_at.take();
-        drop(state);
-        if let Some(notified_at) = notified_at {
-            self.mailbox.metrics.queue_delay_seconds.observe(notified_at.elapsed().as_secs_f64());
-        }
+        self.mailbox.take_items(&mut self.drained_items);
         self.drained_items.drain(..)
     }
 }

@@ -11,6 +11,7 @@ use crate::monitoring::server::run_status_server;
 use crate::monitoring::status::{NodeStatus, collect_status};
 use crate::ordering_thread::run_ordering_thread;
 use crate::peers::{Lane, LinkCommand, run_bulk_thread, run_peer_acceptor};
+use crate::pool::{PooledStage, StageRunner};
 use crate::shared::{GroupInboxes, Shared};
 use crate::stage_thread::spawn_stage_thread;
 use crate::{NodeConfig, NodeError};
@@ -89,9 +90,12 @@ impl Node {
 
         let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };
         node.apply_topology(topology);
+        let mut worker_stages = Vec::new();
         for (group_index, (replica, inboxes)) in replicas.into_iter().enumerate() {
-            node.spawn_replica(group_index, replica, inboxes)?;
+            node.spawn_replica(group_index, replica, inboxes, &mut worker_stages)?;
         }
+        let threads = ("worker", node.shared.config.threads.get_worker_count(), CommitPath);
+        node.shared.workers.start_threads(&node.shared, threads, worker_stages)?;
         let context = node.shared.identity.create_frontend_context();
         for (inbox, index) in frontend_inboxes.into_iter().zip(0..) {
             let config = node.shared.config.frontend.clone();
@@ -119,23 +123,15 @@ impl Node {
         group_index: usize,
         replica: Replica,
         inboxes: GroupInboxes,
+        worker_stages: &mut Vec<Box<dyn PooledStage>>,
     ) -> Result<(), NodeError> {
         let shared = &self.shared;
         spawn_stage_thread(shared, replica.log, inboxes.log, Lane::Consensus, CommitPath)?;
-        spawn_stage_thread(
-            shared,
-            replica.verification,
-            inboxes.verification,
-            Lane::Consensus,
-            CommitPath,
-        )?;
-        spawn_stage_thread(
-            shared,
-            replica.execution,
-            inboxes.execution,
-            Lane::Consensus,
-            CommitPath,
-        )?;
+        let handle = &shared.groups[group_index];
+        worker_stages.extend([
+            StageRunner::create_boxed(replica.verification, &handle.verification, Lane::Consensus),
+            StageRunner::create_boxed(replica.execution, &handle.execution, Lane::Consensus),
+        ]);
         // At a lower priority, history falls behind on a saturated machine.
         spawn_stage_thread(shared, replica.history, inboxes.history, Lane::Bulk, CommitPath)?;
         spawn_stage_thread(

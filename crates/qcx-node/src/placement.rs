@@ -30,7 +30,7 @@ impl ThreadPlacement {
     fn find_class(&self, thread_name: &str) -> Option<SchedulingClass> {
         match thread_name.split('-').next()? {
             "log" => Some(SchedulingClass::Device),
-            "ordering" | "frontend" | "execution" => Some(SchedulingClass::EventLoop),
+            "ordering" | "frontend" | "worker" => Some(SchedulingClass::EventLoop),
             // A pinned thread cannot move away from a background thread, so it must preempt it.
             "checkpoint" if !self.assignments.is_empty() => Some(SchedulingClass::Idle),
             // History must keep up with execution, so it cannot wait for idle time.

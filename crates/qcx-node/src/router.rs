@@ -34,6 +34,7 @@ impl<'a> Router<'a> {
     pub fn route_effect(&mut self, effect: Effect) -> Result<(), NodeError> {
         match effect {
             Effect::Deliver(group, input) => self.deliver_input(group, input, None),
+            Effect::Spawn(group, job) => self.shared.workers.spawn_job(group, job),
             Effect::NotifyFrontends(group, notice) => self.notify_frontends(group, &notice),
             Effect::SendToPeer(group, peer, message) => {
                 self.send_to_peers(group, Recipients::One(peer), codec::encode(&message));
@@ -71,7 +72,8 @@ impl<'a> Router<'a> {
             }
             // Only the next block needs them.
             ReplicaInput::Execution(
-                input @ ExecutionInput::Peer(_, ExecutionMessage::Attestations(_)),
+                input @ (ExecutionInput::Peer(_, ExecutionMessage::Attestations(_))
+                | ExecutionInput::Verdicts(_)),
             ) => handle.execution.push_deferred(Delivery { input, permit }),
             ReplicaInput::Execution(input) => {
                 if let ExecutionInput::Execute(block) = &input {
@@ -114,6 +116,9 @@ impl<'a> Router<'a> {
             match notice {
                 // Load only affects new requests, and a frontend drains its mailbox before it reads.
                 FrontendNotice::Load(_) => frontend.mailbox.push_deferred(command),
+                FrontendNotice::Verdicts(verdicts) if verdicts.invalid.is_empty() => {
+                    frontend.mailbox.push_deferred(command);
+                }
                 _ => frontend.mailbox.push(command, &mut self.wake_list),
             }
         }

@@ -11,6 +11,7 @@ use crate::monitoring::status::{GroupReports, Latest};
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand};
 use crate::placement::ThreadPlacement;
+use crate::pool::Pool;
 use crate::router::Delivery;
 use prometheus::Histogram;
 use qcx_protocol::GroupId;
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub clock: Clock,
     pub lifecycle: Arc<Lifecycle>,
     pub idle_poller: IdlePoller,
+    pub workers: Arc<Pool>,
     pub intake: Intake,
     pub metrics: Metrics,
     pub client_metrics: ClientMetrics,
@@ -61,8 +63,6 @@ pub(crate) struct GroupInboxes {
     pub ordering: Inbox<OrderingCommand>,
     pub bulk: Inbox<LinkCommand>,
     pub log: Inbox<Delivery<LogInput>>,
-    pub verification: Inbox<Delivery<VerificationInput>>,
-    pub execution: Inbox<Delivery<ExecutionInput>>,
     pub history: Inbox<Delivery<HistoryInput>>,
     pub checkpoints: Inbox<Delivery<CheckpointInput>>,
 }
@@ -88,6 +88,7 @@ impl Shared {
             ThreadPlacement::new(&config.threads.cpus, &identity.groups, frontend_count);
         Ok(Self {
             idle_poller: IdlePoller::start(&config.threads.cpus, poll_duration, clock)?,
+            workers: Pool::new(clock)?,
             intake: Intake::new(frontend_count, identity.groups.len()),
             client_metrics: metrics.register_clients(),
             config,
@@ -106,8 +107,6 @@ impl Shared {
             ordering: self.create_inbox("ordering", index)?,
             bulk: self.create_inbox("bulk", index)?,
             log: self.create_inbox("log", index)?,
-            verification: self.create_inbox("verification", index)?,
-            execution: self.create_inbox("execution", index)?,
             history: self.create_inbox("history", index)?,
             checkpoints: self.create_inbox("checkpoint", index)?,
         };
@@ -117,8 +116,8 @@ impl Shared {
             ordering: inboxes.ordering.mailbox.clone(),
             bulk: inboxes.bulk.mailbox.clone(),
             log: inboxes.log.mailbox.clone(),
-            verification: inboxes.verification.mailbox.clone(),
-            execution: inboxes.execution.mailbox.clone(),
+            verification: Mailbox::new(self.metrics.register_thread("verification", index)),
+            execution: Mailbox::new(self.metrics.register_thread("execution", index)),
             history: inboxes.history.mailbox.clone(),
             checkpoints: inboxes.checkpoints.mailbox.clone(),
             reports: GroupReports::default(),

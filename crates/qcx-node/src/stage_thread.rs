@@ -1,4 +1,4 @@
-//! The event loop of a stage that owns no socket: log, execution, history or checkpoints.
+//! The event loop of a stage that owns no socket: log, history or checkpoints.
 
 use crate::NodeError;
 use crate::lifecycle::Priority;

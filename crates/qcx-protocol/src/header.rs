@@ -10,16 +10,15 @@ const HEADER_DOMAIN: HashDomain = HashDomain::new("qcx/1/header");
 const REQUESTS_DOMAIN: HashDomain = HashDomain::new("qcx/1/batch-requests");
 
 /// Returns `Header::requests_digest` for the requests of a batch, in execution order.
-/// `is_valid` tells whether a request's signature is valid.
-pub fn compute_requests_digest(
-    requests: &[SignedRequest],
-    is_valid: impl Fn(&SignedRequest) -> bool,
+/// Each comes with whether its signature is valid.
+pub fn compute_requests_digest<'a>(
+    requests: impl Iterator<Item = (&'a SignedRequest, bool)>,
 ) -> Digest {
-    let encode_request = |request: &SignedRequest| match request.digest().0 {
-        digest if is_valid(request) => digest,
+    let encode_request = |(request, is_valid): (&SignedRequest, bool)| match request.digest().0 {
+        digest if is_valid => digest,
         digest => digest.map(|byte| !byte),
     };
-    let digests: Vec<[u8; 32]> = requests.iter().map(encode_request).collect();
+    let digests: Vec<[u8; 32]> = requests.map(encode_request).collect();
     REQUESTS_DOMAIN.hash_bytes(digests.as_flattened())
 }
 

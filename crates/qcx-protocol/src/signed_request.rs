@@ -9,8 +9,6 @@ use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::Relaxed;
 
 const REQUEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/request");
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
@@ -78,8 +76,6 @@ pub struct SignedRequest(Arc<ParsedRequest>);
 #[derive(Debug)]
 #[repr(C)]
 struct ParsedRequest {
-    /// 0 if unknown, 1 if the signature is invalid and 2 if it is valid.
-    verdict: AtomicU8,
     first_signature_byte: u8,
     event_count: u16,
     digest: Digest,
@@ -154,7 +150,6 @@ impl SignedRequest {
         let digest = REQUEST_DOMAIN.hash_bytes(&bytes);
         parts.iter_mut().for_each(|part| part.digest = digest);
         Ok(Self(Arc::new(ParsedRequest {
-            verdict: AtomicU8::new(0),
             first_signature_byte: bytes[0],
             event_count: event_count as u16,
             digest,
@@ -194,23 +189,6 @@ impl SignedRequest {
 
     pub fn first_signature_byte(&self) -> u8 {
         self.0.first_signature_byte
-    }
-
-    /// Whether the signature is valid, if that is known. Clones share it, and it is never encoded.
-    #[inline]
-    pub fn verdict(&self) -> Option<bool> {
-        self.0.verdict.load(Relaxed).checked_sub(1).map(|is_valid| is_valid == 1)
-    }
-
-    /// Whether the signature is valid or unverified.
-    #[inline]
-    pub fn may_be_valid(&self) -> bool {
-        self.verdict() != Some(false)
-    }
-
-    #[inline]
-    pub fn set_verdict(&self, is_valid: bool) {
-        self.0.verdict.store(1 + u8::from(is_valid), Relaxed);
     }
 
     pub fn as_bytes(&self) -> &[u8] {

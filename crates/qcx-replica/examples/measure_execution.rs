@@ -4,8 +4,9 @@
 //! DATA_DIRECTORY/group-0 [TIMED_EVENTS [WORKER_THREADS [MIN_EVENTS_PER_THREAD]]]`
 
 use qcx_protocol::{Committee, Genesis, GroupId};
-use qcx_replica::execution::{CertifiedBatch, ExecutionConfig, GroupState};
+use qcx_replica::execution::{CertifiedBatch, GroupState};
 use qcx_replica::history::decode_batch;
+use qcx_replica::verification::VerifiedBlock;
 use qcx_storage::{DirectoryDisk, HistoryStore};
 use std::error::Error;
 use std::sync::Arc;
@@ -33,9 +34,10 @@ fn measure_batch(
     committee: &Committee,
     batch: &CertifiedBatch,
 ) -> Duration {
+    let block = VerifiedBlock::from_verdicts(batch.block.clone(), batch.invalid_indexes.clone());
     let (expected, start) = (batch.certificate.header, Instant::now());
     assert_eq!(
-        state.execute_block(&batch.block, std::slice::from_ref(committee), expected.time).header,
+        state.execute_block(block, std::slice::from_ref(committee), expected.time).header,
         expected
     );
     start.elapsed()
@@ -63,8 +65,6 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let committee = Committee::from_genesis(&genesis);
     let mut state = GroupState::new(&genesis, GroupId(0));
-    let min_events_per_thread = parse_count(5, ExecutionConfig::default().min_events_per_thread)?;
-    state.start_workers(parse_count(4, 0)?, min_events_per_thread)?;
     let setup: Duration =
         untimed.iter().map(|batch| measure_batch(&mut state, &committee, batch)).sum();
     println!("earlier events: {setup:.1?}");

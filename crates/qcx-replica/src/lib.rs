@@ -8,7 +8,7 @@
 //!                   log_writer    history  checkpoints
 //! ```
 //!
-//! A stage has no socket, clock or thread of its own. The node runs each stage on a thread, and
+//! A stage has no socket, clock or thread of its own. The node runs the stages on its threads, and
 //! the simulator runs the same stages in one event loop. See `stage` for the contract.
 
 pub mod audit;
@@ -26,9 +26,8 @@ pub mod stage;
 mod status_reporter;
 mod transfer;
 pub mod verification;
-pub mod workers;
 
 pub use committees::SharedCommittees;
 pub use context::ReplicaContext;
 pub use replica::{Replica, ReplicaConfig, ReplicaError};
-pub use stage::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};
+pub use stage::{ConnectionId, Effect, Job, Outbox, PeerMessage, ReplicaInput, Stage};

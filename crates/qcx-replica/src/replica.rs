@@ -7,7 +7,6 @@ use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
 use crate::log_writer::{LogInput, LogRecord, LogWriter, VotingState};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
 use crate::verification::{Verification, VerificationInput};
-use crate::workers::Workers;
 use crate::{ReplicaContext, Stage};
 use qcx_consensus::Certificates;
 use qcx_protocol::codec::{self, DecodeError};
@@ -83,15 +82,9 @@ impl Replica {
         let stored_epoch = changes.last().map_or(0, |certified| certified.change.epoch);
         let log = LogWriter::new(&context, log, disk.clone(), stored_epoch);
 
-        let worker_count = config.execution.worker_thread_count;
-        let workers = Workers::start("restore", group, worker_count)?;
         let restore_state = || -> Result<_, ReplicaError> {
-            let (checkpoints, snapshot) = CheckpointStage::open(
-                context.clone(),
-                config.checkpoints,
-                disk.clone(),
-                workers.clone(),
-            )?;
+            let (checkpoints, snapshot) =
+                CheckpointStage::open(context.clone(), config.checkpoints, disk.clone())?;
             let (ordering_state, execution_state) =
                 snapshot.map(|snapshot| (snapshot.ordering, snapshot.execution)).unzip();
             let header = execution_state.as_ref().map(|state| state.header);
@@ -99,12 +92,12 @@ impl Replica {
             Ok((checkpoints, ordering_state.unwrap_or_default(), header, execution))
         };
         let open_history = || HistoryStage::open(context.clone(), config.history, disk.clone());
-        let (state, history) = workers.run_pair(restore_state, open_history);
+        let (state, history) = rayon::join(restore_state, open_history);
         let ((checkpoints, ordering_state, header, execution), mut history) = (state?, history?);
-        history.prepare_replay(header, workers);
+        history.prepare_replay(header);
         let height = header.map_or(0, |header| header.height);
         tracing::info!(%group, height, "loaded the newest checkpoint");
-        let verification = Verification::new(&context, worker_count)?;
+        let verification = Verification::new(&context);
         Ok(Self {
             ordering: Box::new(Ordering::new(
                 context,

@@ -63,10 +63,32 @@ pub trait Stage: Send {
 
 pub type Outbox = Vec<Effect>;
 
+/// A computation that owns its data, so that its stage stays responsive while it runs.
+pub struct Job(Box<dyn FnOnce() -> ReplicaInput + Send>);
+
+impl Job {
+    pub fn new(compute_input: impl FnOnce() -> ReplicaInput + Send + 'static) -> Self {
+        Self(Box::new(compute_input))
+    }
+
+    pub fn run(self) -> ReplicaInput {
+        self.0()
+    }
+}
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Job")
+    }
+}
+
 #[derive(Debug)]
 pub enum Effect {
     /// Delivers an input to a stage of this node's replica of the group.
     Deliver(GroupId, ReplicaInput),
+    /// Runs the job on any thread, and delivers its result to this node's replica of the group.
+    /// Jobs finish in any order.
+    Spawn(GroupId, Job),
     /// Delivers a notice to every frontend of this node.
     NotifyFrontends(GroupId, FrontendNotice),
     SendToPeer(GroupId, OperatorId, PeerMessage),

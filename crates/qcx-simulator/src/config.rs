@@ -27,7 +27,7 @@ impl SimulationConfig {
     /// A local network, with sizes small enough that a short run rotates every kind of file.
     pub fn new(seed: u64) -> Self {
         let mut replica = ReplicaConfig::default();
-        replica.execution.worker_thread_count = 0;
+        replica.execution.min_events_per_thread = 1;
         replica.history.segment_bytes = 128 << 10;
         replica.history.memtable_entry_count = 64;
         replica.history.min_free_bytes = 256 << 10;

@@ -159,7 +159,10 @@ impl Simulation {
             return self.schedule_stage(index, stage, now);
         }
         let (local_time, mut outbox) = (node.clock_origin + now, Outbox::new());
-        let deadline = process.run_stage(stage, local_time, &mut outbox);
+        let deadline = match stage {
+            StageKind::Jobs => process.run_jobs(local_time, &mut self.rng, &mut outbox),
+            _ => process.run_stage(stage, local_time, &mut outbox),
+        };
         self.statistics.add_count("stage runs", 1);
         if let Some(deadline) = deadline.filter(|&deadline| deadline != Timestamp::MAX) {
             self.schedule_stage(index, stage, now + (deadline - local_time));
@@ -177,6 +180,7 @@ impl Simulation {
     fn dispatch_effect(&mut self, index: NodeIndex, lane: Lane, effect: Effect) {
         match effect {
             Effect::Deliver(_, input) => self.enqueue_input(index, Input::Replica(input)),
+            Effect::Spawn(_, job) => self.enqueue_input(index, Input::Job(job)),
             Effect::NotifyFrontends(group, notice) => {
                 self.enqueue_frontend_input(index, FrontendInput::Notice(group, notice))
             }

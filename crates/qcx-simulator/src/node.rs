@@ -8,8 +8,10 @@ use qcx_replica::frontend::FrontendInput;
 use qcx_replica::history::HistoryStatus;
 use qcx_replica::ordering::{OrderingInput, OrderingStatus};
 use qcx_replica::stage::Lane;
-use qcx_replica::{Outbox, Replica, ReplicaContext, ReplicaInput, Stage};
+use qcx_replica::{Effect, Job, Outbox, Replica, ReplicaContext, ReplicaInput, Stage};
 use qcx_storage::MemoryDisk;
+use rand::seq::SliceRandom;
+use rand::{Rng, RngExt};
 use std::time::Duration;
 
 /// The wall time at which every run starts.
@@ -32,10 +34,12 @@ pub enum StageKind {
     History,
     Checkpoints,
     Verification,
+    /// Not a stage: the threads that run the stages' jobs.
+    Jobs,
 }
 
 impl StageKind {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Frontend,
         Self::Ordering,
         Self::Log,
@@ -43,6 +47,7 @@ impl StageKind {
         Self::History,
         Self::Checkpoints,
         Self::Verification,
+        Self::Jobs,
     ];
 
     pub(crate) fn get_lane(self) -> Lane {
@@ -64,12 +69,14 @@ pub(crate) enum Input {
     /// With the local time at which it was read, unless the process was paused.
     Frontend(FrontendInput, Option<Timestamp>),
     Replica(ReplicaInput),
+    Job(Job),
 }
 
 impl Input {
     pub fn get_stage(&self) -> StageKind {
         match self {
             Self::Frontend(..) => StageKind::Frontend,
+            Self::Job(_) => StageKind::Jobs,
             Self::Replica(ReplicaInput::Ordering(_)) => StageKind::Ordering,
             Self::Replica(ReplicaInput::Log(_)) => StageKind::Log,
             Self::Replica(ReplicaInput::Verification(_)) => StageKind::Verification,
@@ -126,7 +133,24 @@ impl Process {
             StageKind::Execution => replica.execution.poll(now, outbox),
             StageKind::History => replica.history.poll(now, outbox),
             StageKind::Checkpoints => replica.checkpoints.poll(now, outbox),
+            StageKind::Jobs => unreachable!("jobs run in run_jobs"),
         }
+    }
+
+    /// Finishes some of the queued jobs, in any order. Returns `now` if others remain.
+    pub fn run_jobs(
+        &mut self,
+        now: Timestamp,
+        rng: &mut impl Rng,
+        outbox: &mut Outbox,
+    ) -> Option<Timestamp> {
+        let jobs = &mut self.queues[StageKind::Jobs as usize].inputs;
+        jobs.shuffle(rng);
+        for input in jobs.split_off(rng.random_range(0..=jobs.len() / 2)) {
+            let Input::Job(job) = input else { unreachable!("the queue holds only jobs") };
+            outbox.push(Effect::Deliver(crate::GROUP, job.run()));
+        }
+        (!jobs.is_empty()).then_some(now)
     }
 
     fn handle_input(&mut self, input: Input, now: Timestamp, outbox: &mut Outbox) {
@@ -135,6 +159,7 @@ impl Process {
             Input::Frontend(input, read_at) => {
                 frontend.handle(input, read_at.unwrap_or(now), outbox)
             }
+            Input::Job(_) => unreachable!("jobs run in run_jobs"),
             Input::Replica(input) => match input {
                 ReplicaInput::Ordering(input) => replica.ordering.handle(input, now, outbox),
                 ReplicaInput::Verification(input) => {

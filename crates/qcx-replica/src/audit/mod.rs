@@ -6,9 +6,8 @@ mod conservation;
 mod replay;
 
 use crate::committees::read_stored_changes;
-use crate::execution::CertifiedBatch;
 use crate::history::{BatchError, decode_batch, verify_batch};
-use crate::verification::verify_requests;
+use crate::verification::VerifiedBlock;
 use bytes::Bytes;
 use qcx_protocol::header::Header;
 use qcx_protocol::{Amount, AssetId, CommitteeChain, Digest, Genesis, GroupId, Height, ShardId};
@@ -22,7 +21,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const WINDOW_BYTES: usize = 16 << 20;
-const SIGNATURE_BATCH_SIZE: usize = 1024;
 
 /// What a successful audit covered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -93,7 +91,7 @@ pub fn audit_group(
     let last_height = store.get_last_height().max(checkpoint_height);
     let mut committees = CommitteeChain::from_genesis(genesis);
     committees.apply_changes(&read_stored_changes(&*disk)?)?;
-    let mut replay = Replay::new(genesis, group)?;
+    let mut replay = Replay::new(genesis, group);
     let (mut unread_heights, mut batches) = (1..last_height + 1, Vec::new());
     while !unread_heights.is_empty() || !batches.is_empty() {
         let first_height = unread_heights.start;
@@ -130,21 +128,16 @@ fn verify_window(
     group: GroupId,
     first_height: Height,
     records: Vec<Bytes>,
-) -> Result<Vec<CertifiedBatch>, AuditError> {
+) -> Result<Vec<(Header, VerifiedBlock)>, AuditError> {
+    let cluster_id = &committees.latest().cluster_id;
     let verify_record = |(index, record): (usize, Bytes)| {
         let height = first_height + index as Height;
         decode_batch(&record)
             .and_then(|batch| verify_batch(&batch, committees, group, height).map(|()| batch))
+            .map(|batch| (batch.certificate.header, VerifiedBlock::verify(cluster_id, batch.block)))
             .map_err(|error| Violation::from(error).into_error(height))
     };
     // Collected in two steps, so that the reported error is the one at the lowest height.
     let results: Vec<_> = records.into_par_iter().enumerate().map(verify_record).collect();
-    let batches = results.into_iter().collect::<Result<Vec<_>, _>>()?;
-    // The replay would verify them too, but on fewer threads.
-    let requests: Vec<_> = batches.iter().flat_map(|batch| &batch.block.requests).collect();
-    let cluster_id = &committees.latest().cluster_id;
-    requests.par_chunks(SIGNATURE_BATCH_SIZE).for_each(|chunk| {
-        verify_requests(cluster_id, chunk);
-    });
-    Ok(batches)
+    results.into_iter().collect()
 }

@@ -2,15 +2,15 @@
 
 use super::conservation::Supplies;
 use super::{AuditError, AuditReport, Violation};
-use crate::execution::{CertifiedBatch, ExecutionConfig, GroupState};
+use crate::execution::GroupState;
 use crate::history::BatchError;
+use crate::verification::VerifiedBlock;
 use qcx_consensus::BlockId;
 use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
 use qcx_protocol::{CommitteeChain, Genesis, GroupId, codec};
 use qcx_sequencer::{RequestKey, Sequencer};
-use std::io;
 use std::sync::Arc;
 
 /// Summing all balances is too slow for every batch.
@@ -27,37 +27,36 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(genesis: &Genesis, group: GroupId) -> io::Result<Self> {
-        let (mut state, config) = (GroupState::new(genesis, group), ExecutionConfig::default());
-        state.start_workers(config.worker_thread_count, config.min_events_per_thread)?;
-        Ok(Self {
+    pub fn new(genesis: &Genesis, group: GroupId) -> Self {
+        Self {
             venue: Venue::new(genesis),
             last_block: BlockId::GENESIS,
             sequencer: Sequencer::default(),
-            state,
+            state: GroupState::new(genesis, group),
             supplies: Supplies::default(),
             unchecked_event_count: 0,
             report: AuditReport { group, ..AuditReport::default() },
-        })
+        }
     }
 
     pub fn replay_batches(
         &mut self,
-        batches: Vec<CertifiedBatch>,
+        batches: Vec<(Header, VerifiedBlock)>,
         committees: &CommitteeChain,
     ) -> Result<(), AuditError> {
-        batches.into_iter().try_for_each(|batch| {
-            let height = batch.certificate.header.height;
-            self.replay_batch(&batch, committees).map_err(|violation| violation.into_error(height))
+        batches.into_iter().try_for_each(|(header, block)| {
+            let result = self.replay_batch(header, block, committees);
+            result.map_err(|violation| violation.into_error(header.height))
         })
     }
 
     fn replay_batch(
         &mut self,
-        batch: &CertifiedBatch,
+        certified: Header,
+        verified: VerifiedBlock,
         committees: &CommitteeChain,
     ) -> Result<(), Violation> {
-        let (certified, block) = (batch.certificate.header, &batch.block);
+        let block = verified.certified().clone();
         if block.block.parent != std::mem::replace(&mut self.last_block, block.certificate.block())
         {
             return Err(Violation::BrokenChain);
@@ -68,7 +67,7 @@ impl Replay {
         }
         let committees =
             committees.list_committees(certified.epoch).map_err(BatchError::HeaderCertificate)?;
-        let executed = self.state.execute_block(block, committees, self.sequencer.horizon());
+        let executed = self.state.execute_block(verified, committees, self.sequencer.horizon());
         if executed.header != certified {
             let (certified, replayed) = (Box::new(certified), Box::new(executed.header));
             return Err(Violation::WrongHeader { certified, replayed });

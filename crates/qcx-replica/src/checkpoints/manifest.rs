@@ -4,7 +4,6 @@
 use super::Snapshot;
 use crate::ReplicaContext;
 use crate::execution::ExecutionSnapshot;
-use crate::workers::Workers;
 use bytes::Bytes;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
@@ -62,15 +61,14 @@ impl Manifest {
         &self,
         context: &ReplicaContext,
         chunks: Vec<Bytes>,
-        workers: &Workers,
     ) -> io::Result<Snapshot> {
         let mut chunks = chunks.into_iter();
         let mut parts = self.part_sizes.iter().map(|&size| {
             Vec::from_iter(chunks.by_ref().take((size as usize).div_ceil(CHUNK_SIZE)))
         });
         let ordering_chunks = parts.next().unwrap_or_default();
-        let (execution, ordering) = workers.run_pair(
-            || ExecutionSnapshot::decode(&context.genesis, context.group, parts, workers),
+        let (execution, ordering) = rayon::join(
+            || ExecutionSnapshot::decode(&context.genesis, context.group, parts),
             || codec::decode(&ordering_chunks.concat()).map_err(io::Error::other),
         );
         Ok(Snapshot { ordering: ordering?, execution: execution.map_err(io::Error::other)? })

@@ -2,11 +2,11 @@
 
 use super::{Manifest, SignedManifest, Snapshot};
 use crate::ReplicaContext;
-use crate::workers::Workers;
 use bytes::Bytes;
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp, codec};
 use qcx_storage::checkpoint::{CheckpointReader, CheckpointWriter, RETAINED_CHECKPOINT_COUNT};
 use qcx_storage::{CheckpointStore, Disk, is_data_loss};
+use rayon::prelude::*;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,26 +43,16 @@ fn read_manifest(context: &ReplicaContext, file: &CheckpointReader) -> io::Resul
     Ok(manifest)
 }
 
-fn read_chunks(
-    manifest: &Manifest,
-    file: CheckpointReader,
-    workers: &Workers,
-) -> io::Result<Vec<Bytes>> {
-    let source = Arc::new((manifest.clone(), file));
-    let jobs = (0..manifest.chunk_digests.len()).map(|index| {
-        let source = source.clone();
-        move || {
-            let (manifest, file) = &*source;
-            match file.read_record(index as u64)? {
-                chunk if manifest.verify_chunk(index, &chunk) => Ok(chunk),
-                _ => Err(io::Error::new(
-                    io::ErrorKind::InvalidData,
-                    format!("chunk {index} is corrupt"),
-                )),
+fn read_chunks(manifest: &Manifest, file: CheckpointReader) -> io::Result<Vec<Bytes>> {
+    let chunks = (0..manifest.chunk_digests.len()).into_par_iter().map(|index| {
+        match file.read_record(index as u64)? {
+            chunk if manifest.verify_chunk(index, &chunk) => Ok(chunk),
+            _ => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, format!("chunk {index} is corrupt")))
             }
         }
     });
-    workers.run_jobs(jobs.collect()).into_iter().collect()
+    chunks.collect()
 }
 
 impl PublishedCheckpoints {
@@ -70,7 +60,6 @@ impl PublishedCheckpoints {
     pub fn open(
         context: &ReplicaContext,
         disk: Arc<dyn Disk>,
-        workers: &Workers,
     ) -> io::Result<(Self, Option<Snapshot>)> {
         let mut store = CheckpointStore::open(disk)?;
         let (mut offers, mut snapshot) = (Vec::new(), None);
@@ -78,8 +67,8 @@ impl PublishedCheckpoints {
             let result = store.open_checkpoint(height).and_then(|file| {
                 let manifest = read_manifest(context, &file)?;
                 if snapshot.is_none() {
-                    let chunks = read_chunks(&manifest, file, workers)?;
-                    snapshot = Some(manifest.decode_snapshot(context, chunks, workers)?);
+                    let chunks = read_chunks(&manifest, file)?;
+                    snapshot = Some(manifest.decode_snapshot(context, chunks)?);
                 }
                 Ok(manifest)
             });

@@ -12,7 +12,6 @@ use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::transfer::{RateLimiter, RequestQueues};
-use crate::workers::Workers;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
@@ -32,7 +31,6 @@ enum PeerRequest {
 pub struct CheckpointStage {
     context: ReplicaContext,
     disk: Arc<dyn Disk>,
-    workers: Workers,
     min_free_bytes: u64,
     published: PublishedCheckpoints,
     snapshot_queue: SnapshotQueue,
@@ -58,13 +56,11 @@ impl CheckpointStage {
         context: ReplicaContext,
         config: CheckpointConfig,
         disk: Arc<dyn Disk>,
-        workers: Workers,
     ) -> io::Result<(Self, Option<Snapshot>)> {
-        let (published, snapshot) = PublishedCheckpoints::open(&context, disk.clone(), &workers)?;
+        let (published, snapshot) = PublishedCheckpoints::open(&context, disk.clone())?;
         let stage = Self {
             context,
             disk,
-            workers,
             min_free_bytes: config.min_free_bytes,
             snapshot_queue: SnapshotQueue::default(),
             writer: None,
@@ -180,9 +176,9 @@ impl CheckpointStage {
         }
         (self.writer, self.snapshot_queue) = Default::default();
         let mut file = self.published.store.create_checkpoint(size)?;
-        let (write_result, snapshot) = self.workers.run_pair(
+        let (write_result, snapshot) = rayon::join(
             || chunks.iter().try_for_each(|chunk| file.append_record(chunk)),
-            || manifest.decode_snapshot(&self.context, chunks.clone(), &self.workers),
+            || manifest.decode_snapshot(&self.context, chunks.clone()),
         );
         let Snapshot { ordering, execution } = write_result.and(snapshot)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;

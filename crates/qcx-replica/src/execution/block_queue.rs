@@ -1,81 +1,127 @@
-//! Holds committed blocks briefly while their requests' verdicts are on the way.
+//! Holds committed blocks until each of their requests has a verdict.
 //!
 //! Verifiers lag when CPU is short, which is the worst time to repeat their work. The wait is
 //! proportional to the cost of that work, so a peer that withholds attestations gains little.
 
 use crate::ordering::CommittedBlock;
-use crate::verification::Attestations;
-use qcx_protocol::Timestamp;
+use crate::verification::{VerdictTable, Verdicts, VerifiedBlock};
+use qcx_protocol::{Height, SignedRequest, Timestamp};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 const WAIT_PER_REQUEST: Duration = Duration::from_micros(10);
 const MAX_WAIT: Duration = Duration::from_millis(20);
-/// Neither a verdict nor an attestation wakes the stage. A shorter wait is skipped.
+/// An attestation does not wake the stage. A shorter wait is skipped.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// Fewer requests are faster to verify than the signatures of a header.
-const MIN_REQUESTS_PER_CONFIRMATION: u32 = 4;
+const MIN_REQUESTS_PER_CONFIRMATION: usize = 4;
+/// Later blocks keep waiting, because their verdicts may arrive before their turn.
+const MAX_VERIFYING_BLOCKS: usize = 4;
+
+struct WaitingBlock {
+    block: CommittedBlock,
+    queued_at: Timestamp,
+    unknown_indexes: Vec<u32>,
+    invalid_indexes: Vec<u32>,
+    /// Whether this replica is verifying the requests at `unknown_indexes`.
+    is_verifying: bool,
+}
 
 #[derive(Default)]
 pub struct BlockQueue {
-    pub attestations: Attestations,
+    pub verdicts: VerdictTable,
     pub attested_count: u64,
     pub late_count: u64,
-    /// With their times of arrival.
-    blocks: VecDeque<(CommittedBlock, Timestamp)>,
+    blocks: VecDeque<WaitingBlock>,
 }
 
 impl BlockQueue {
-    pub fn push_block(&mut self, block: CommittedBlock, now: Timestamp) {
-        self.blocks.push_back((block, now));
+    /// `stored_invalid_indexes` are the verdicts of a block that local history holds.
+    pub fn push_block(
+        &mut self,
+        block: CommittedBlock,
+        stored_invalid_indexes: Option<Vec<u32>>,
+        now: Timestamp,
+    ) {
+        let unknown_count =
+            if stored_invalid_indexes.is_some() { 0 } else { block.certified.requests.len() };
+        self.blocks.push_back(WaitingBlock {
+            block,
+            queued_at: now,
+            unknown_indexes: (0..unknown_count as u32).collect(),
+            invalid_indexes: stored_invalid_indexes.unwrap_or_default(),
+            is_verifying: false,
+        });
     }
 
-    pub fn has_overdue_block(&self, now: Timestamp) -> bool {
-        self.blocks.front().is_some_and(|&(_, queued_at)| queued_at + MAX_WAIT <= now)
+    pub fn clear(&mut self) {
+        self.blocks.clear();
     }
 
-    pub fn iter_blocks(&self) -> impl Iterator<Item = &CommittedBlock> {
-        self.blocks.iter().map(|(block, _)| block)
-    }
-
-    pub fn take_blocks(&mut self, block_count: usize) -> Vec<CommittedBlock> {
-        self.blocks.drain(..block_count).map(|(block, _)| block).collect()
-    }
-
-    /// Returns the next block unless it should wait longer than `now`. `confirm_signatures` tells
-    /// whether a signed header shows that all of a block's requests are valid.
-    pub fn pop_block(
+    /// Applies the known verdicts to the first blocks, and returns the requests that have waited
+    /// long enough at `now`, by height. The caller verifies those for `apply_late_verdicts`.
+    /// `confirm_signatures` tells whether a signed header shows that all of a block's requests are
+    /// valid.
+    pub fn resolve_verdicts(
         &mut self,
         now: Timestamp,
-        confirm_signatures: impl FnOnce(&CommittedBlock) -> bool,
-    ) -> Option<CommittedBlock> {
-        let (block, queued_at) = self.blocks.front()?;
-        let mut unverified_count = 0;
-        for request in block.certified.requests.iter().filter(|request| request.verdict().is_none())
-        {
-            if self.attestations.is_attested(&request.digest()) {
-                request.set_verdict(true);
-                self.attested_count += 1;
-            } else {
-                unverified_count += 1;
+        mut confirm_signatures: impl FnMut(&CommittedBlock) -> bool,
+    ) -> Vec<(Height, Vec<SignedRequest>)> {
+        let mut overdue = Vec::new();
+        let unresolved = self.blocks.iter_mut().filter(|block| !block.unknown_indexes.is_empty());
+        for waiting in unresolved.take(MAX_VERIFYING_BLOCKS).filter(|block| !block.is_verifying) {
+            let WaitingBlock { block, unknown_indexes, invalid_indexes, .. } = waiting;
+            let requests = &block.certified.requests;
+            unknown_indexes.retain(|&index| {
+                let verdict = self.verdicts.find_verdict(&requests[index as usize].digest());
+                self.attested_count += u64::from(verdict.is_some_and(|known| known.is_attested));
+                invalid_indexes.extend(verdict.filter(|known| !known.is_valid).map(|_| index));
+                verdict.is_none()
+            });
+            let unknown_count = unknown_indexes.len();
+            if unknown_count == 0 {
+                continue;
             }
+            if unknown_count >= MIN_REQUESTS_PER_CONFIRMATION && confirm_signatures(block) {
+                self.attested_count += unknown_count as u64;
+                unknown_indexes.clear();
+                continue;
+            }
+            let wait = MAX_WAIT.min(WAIT_PER_REQUEST * unknown_count as u32);
+            if waiting.queued_at + wait - now >= POLL_INTERVAL {
+                break;
+            }
+            waiting.is_verifying = true;
+            self.late_count += unknown_count as u64;
+            let unknown = unknown_indexes.iter().map(|&index| requests[index as usize].clone());
+            overdue.push((block.height, unknown.collect()));
         }
-        if unverified_count >= MIN_REQUESTS_PER_CONFIRMATION && confirm_signatures(block) {
-            block.certified.requests.iter().for_each(|request| request.set_verdict(true));
-            self.attested_count += u64::from(std::mem::take(&mut unverified_count));
-        }
-        let wait = MAX_WAIT.min(WAIT_PER_REQUEST * unverified_count);
-        if *queued_at + wait - now >= POLL_INTERVAL {
-            return None;
-        }
+        overdue
+    }
+
+    pub fn apply_late_verdicts(&mut self, height: Height, verdicts: &Verdicts) {
+        let mut blocks = self.blocks.iter_mut();
+        let Some(waiting) = blocks.find(|waiting| waiting.block.height == height) else { return };
+        let verdicts = foldhash::HashMap::from_iter(verdicts.iter());
+        waiting.unknown_indexes.retain(|&index| {
+            let verdict = verdicts.get(&waiting.block.certified.requests[index as usize].digest());
+            waiting.invalid_indexes.extend((verdict == Some(&false)).then_some(index));
+            verdict.is_none()
+        });
+    }
+
+    /// Returns the next block if all of its verdicts are known.
+    pub fn pop_block(&mut self) -> Option<(CommittedBlock, VerifiedBlock)> {
+        let WaitingBlock { block, invalid_indexes, .. } =
+            self.blocks.pop_front_if(|waiting| waiting.unknown_indexes.is_empty())?;
         for request in &block.certified.requests {
-            self.attestations.remove_digest(&request.digest());
+            self.verdicts.remove_digest(&request.digest());
         }
-        self.late_count += u64::from(unverified_count);
-        self.blocks.pop_front().map(|(block, _)| block)
+        let verified = VerifiedBlock::from_verdicts(block.certified.clone(), invalid_indexes);
+        Some((block, verified))
     }
 
     pub fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        (!self.blocks.is_empty()).then_some(now + POLL_INTERVAL)
+        self.blocks.front().filter(|waiting| !waiting.is_verifying).map(|_| now + POLL_INTERVAL)
     }
 }

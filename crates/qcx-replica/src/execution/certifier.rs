@@ -124,8 +124,10 @@ impl Certifier {
         if copies.clone().map(|(_, signed)| signed.signatures.len()).sum::<usize>() < WEAK_QUORUM {
             return false;
         }
-        let (committee, digest) =
-            (self.committees.latest(), compute_requests_digest(requests, |_| true));
+        let (committee, digest) = (
+            self.committees.latest(),
+            compute_requests_digest(requests.iter().map(|request| (request, true))),
+        );
         let mut first_signer = None;
         for (_, signed) in copies.filter(|(_, signed)| signed.header.requests_digest == digest) {
             for OperatorSignature { operator, signature } in &signed.signatures {

@@ -1,60 +1,60 @@
 //! The deterministic state machine of a group: blocks in, headers and leaves out.
+//!
+//! It is a pipeline. `push_block` queues a block, `take_jobs` hands out the shards that can advance,
+//! `finish_job` takes them back, and `take_batch` assembles the next header. No result depends on
+//! the order or the timing of these calls.
 
-use super::partition::{
-    BoxedEngine, PartitionOutput, Scratch, ShardRouter, ShardWork, split_shards,
-};
-use super::replay::replay_blocks;
+use super::lane::Lane;
+use super::routing::{LaneIndex, RoutedBlock, ShardRouter};
+use super::shard_job::{FinishedJob, ShardJob, ShardOutput};
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
-use crate::ordering::{CertifiedBlock, CommittedBlock};
-use crate::verification::complete_verdicts;
-use crate::workers::Workers;
-use qcx_engine::{ShardEngine, Venue};
+use crate::verification::VerifiedBlock;
+use qcx_engine::{Recipients, ShardEngine, Venue};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::merkle::MerkleTree;
-use qcx_protocol::message::{FeedRange, Lookup, MAX_FEED_RANGES, RefusalCause};
-use qcx_protocol::{
-    Committee, Digest, Epoch, Genesis, GroupId, Height, ShardId, SignedRequest, Timestamp,
-};
+use qcx_protocol::{Committee, Digest, Genesis, GroupId, Height, ShardId, Timestamp};
+use rayon::prelude::*;
+use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// More jobs than threads let the others make up for a thread that starts late.
-const JOBS_PER_THREAD: usize = 3;
+const MAX_JOBS_PER_BLOCK: usize = 12;
+/// The job size of `execute_block`.
+const OFFLINE_EVENTS_PER_JOB: usize = 256;
 
 /// The engines of a group's shards and the latest header. It has no key, clock or I/O.
 pub struct GroupState {
     venue: Arc<Venue>,
-    cluster_id: Digest,
     group: GroupId,
     /// `None` at genesis.
     header: Option<Header>,
-    /// The epoch of the committee that `engines` have.
-    engine_epoch: Epoch,
-    /// In shard order.
-    engines: Vec<BoxedEngine>,
+    committees: Arc<[Committee]>,
     router: ShardRouter,
-    /// One for each engine.
-    work: Vec<ShardWork>,
-    scratches: Vec<Scratch>,
-    workers: Workers,
-    min_events_per_thread: usize,
+    /// In shard order.
+    lanes: Vec<Lane>,
+    /// The consecutive blocks that lack a header, or that some lane has not executed.
+    blocks: VecDeque<Arc<RoutedBlock>>,
+    snapshots: VecDeque<ExecutionSnapshot>,
+    /// The number of installed snapshots.
+    generation: u64,
 }
 
 impl GroupState {
     /// Creates the genesis state. `genesis` must have passed `Genesis::validate`.
     pub fn new(genesis: &Genesis, group: GroupId) -> Self {
         let (venue, shards) = (Venue::new(genesis), genesis.list_shards(group));
+        let lanes = shards.iter().map(|&shard| Lane::new(ShardEngine::new(&venue, shard), 0));
         Self {
-            cluster_id: genesis.compute_cluster_id(),
             group,
             header: None,
-            engine_epoch: 0,
-            engines: shards.iter().map(|&shard| ShardEngine::new(&venue, shard).into()).collect(),
+            committees: Arc::default(),
             router: ShardRouter::new(genesis, &shards),
-            work: Vec::new(),
-            scratches: Vec::new(),
-            workers: Workers::default(),
-            min_events_per_thread: 1,
+            lanes: lanes.collect(),
+            blocks: VecDeque::new(),
+            snapshots: VecDeque::new(),
+            generation: 0,
             venue,
         }
     }
@@ -64,118 +64,200 @@ impl GroupState {
         state.install_snapshot(snapshot).map(|()| state)
     }
 
-    /// Lets up to `thread_count` more threads share the work of large blocks. No result changes.
-    pub fn start_workers(
+    /// Queues the block after `get_queued_height`. `committees` lead from genesis to the one that
+    /// formed its QC, and `time` is the sequencer's horizon after it. With `is_checkpoint`,
+    /// `take_snapshot` later returns the state after it.
+    pub fn push_block(
         &mut self,
-        thread_count: usize,
-        min_events_per_thread: usize,
-    ) -> std::io::Result<()> {
-        self.workers = Workers::start("execute", self.group, thread_count)?;
-        self.min_events_per_thread = min_events_per_thread.max(1);
-        Ok(())
-    }
-
-    /// Executes the block at the next height. `committees` lead from genesis to the one that formed
-    /// the block's QC, and `time` is the sequencer's horizon after the block.
-    pub fn execute_block(
-        &mut self,
-        block: &Arc<CertifiedBlock>,
+        block: VerifiedBlock,
         committees: &[Committee],
         time: Timestamp,
-    ) -> ExecutedBatch {
-        let epoch = self.set_committees(committees);
-        complete_verdicts(self.cluster_id, &block.requests, &self.workers);
-        let event_count = self.router.distribute_requests(&block.requests, &mut self.work);
-        let PartitionOutput { leaves, leaf_hashes, recipients, market_leaves, key_changes } =
-            self.execute_partitions(block, event_count, time);
-        let tree = MerkleTree::new(leaf_hashes);
-        let header = Header {
-            epoch,
-            group: self.group,
-            height: self.height() + 1,
-            parent: self.header.as_ref().map_or(Digest::ZERO, Header::compute_digest),
-            block: block.block.compute_id().digest,
-            requests_digest: compute_requests_digest(&block.requests, SignedRequest::may_be_valid),
+        is_checkpoint: bool,
+    ) {
+        if self.committees.len() != committees.len() {
+            self.committees = committees.into();
+        }
+        self.blocks.push_back(Arc::new(RoutedBlock {
+            height: self.get_queued_height() + 1,
             time,
+            routes: self.router.route_block(&block),
+            block,
+            committees: self.committees.clone(),
+            is_checkpoint,
+        }));
+        (0..self.lanes.len()).for_each(|index| self.skip_idle_blocks(index));
+    }
+
+    fn get_block_index(&self, height: Height) -> usize {
+        self.blocks.front().map_or(0, |first| (height - first.height) as usize)
+    }
+
+    fn skip_idle_blocks(&mut self, index: LaneIndex) {
+        let blocks =
+            self.blocks.range(self.get_block_index(self.lanes[index].executed_height + 1)..);
+        self.lanes[index].skip_idle_blocks(index, blocks.map(Arc::as_ref));
+    }
+
+    /// Returns jobs for all shards that can execute a block, lowest block first. A shard for which
+    /// `has_reader` holds stays within one block of the header, so that it can be read at each.
+    pub fn take_jobs(
+        &mut self,
+        min_events_per_job: usize,
+        has_reader: impl Fn(ShardId) -> bool,
+    ) -> Vec<ShardJob> {
+        let mut runnable = Vec::new();
+        for (index, lane) in self.lanes.iter().enumerate() {
+            let block_index = self.get_block_index(lane.executed_height + 1);
+            if let Some(block) = self.blocks.get(block_index)
+                && lane.get_engine().is_some()
+                && (lane.executed_height <= self.height() || !has_reader(lane.shard))
+            {
+                let event_count = block.routes.event_counts[index] as usize;
+                runnable.push((block_index, Reverse(event_count), index));
+            }
+        }
+        runnable.sort_unstable();
+        let mut jobs = Vec::new();
+        for shards in runnable.chunk_by(|left, right| left.0 == right.0) {
+            let block = &self.blocks[shards[0].0];
+            let event_count: usize = shards.iter().map(|&(_, Reverse(count), _)| count).sum();
+            let job_count = (event_count / min_events_per_job.max(1))
+                .clamp(1, MAX_JOBS_PER_BLOCK.min(shards.len()));
+            let (first_index, generation) = (jobs.len(), self.generation);
+            jobs.resize_with(first_index + job_count, || {
+                let (lanes, engines) = Default::default();
+                ShardJob { generation, block: block.clone(), lanes, engines }
+            });
+            let mut loads = [0; MAX_JOBS_PER_BLOCK];
+            for &(_, Reverse(event_count), index) in shards {
+                let smallest = (0..job_count).min_by_key(|&job| loads[job]).unwrap_or(0);
+                loads[smallest] += event_count + 1;
+                jobs[first_index + smallest].lanes.push(index);
+                jobs[first_index + smallest].engines.push(self.lanes[index].take_engine(block));
+            }
+        }
+        jobs
+    }
+
+    pub fn finish_job(&mut self, FinishedJob { job, outputs }: FinishedJob) {
+        if job.generation != self.generation {
+            return;
+        }
+        for ((index, engine), output) in job.lanes.into_iter().zip(job.engines).zip(outputs) {
+            self.lanes[index].return_engine(engine, output);
+            self.skip_idle_blocks(index);
+        }
+    }
+
+    /// Returns the batch at the next height, once every shard has executed its block.
+    pub fn take_batch(&mut self) -> Option<ExecutedBatch> {
+        let height = self.height() + 1;
+        let block = self.blocks.get(self.get_block_index(height))?;
+        if self.lanes.iter().any(|lane| lane.executed_height < height) {
+            return None;
+        }
+        let (block, mut outputs) = (block.clone(), Vec::with_capacity(self.lanes.len()));
+        for lane in &mut self.lanes {
+            if let Some(output) = lane.outputs.pop_front_if(|output| output.height == height) {
+                lane.published_root = output.state_root;
+                outputs.push((lane.shard, output));
+            }
+        }
+        let batch = self.assemble_batch(&block, &outputs);
+        self.header = Some(batch.header);
+        self.blocks.pop_front();
+        if block.is_checkpoint {
+            let shards = outputs.into_iter().filter_map(|(_, output)| Some(*output.snapshot?));
+            let (header, shards) = (batch.header, shards.collect());
+            self.snapshots.push_back(ExecutionSnapshot { height, header, shards });
+        }
+        Some(batch)
+    }
+
+    fn assemble_batch(
+        &self,
+        block: &RoutedBlock,
+        outputs: &[(ShardId, ShardOutput)],
+    ) -> ExecutedBatch {
+        let leaf_count = outputs.iter().map(|(_, output)| output.iter_leaves().len()).sum();
+        let (mut leaves, mut hashes) =
+            (Vec::with_capacity(leaf_count), Vec::with_capacity(leaf_count));
+        let (mut recipients, mut market_leaves) = (Vec::with_capacity(leaf_count), Vec::new());
+        let mut key_changes = Vec::new();
+        for (shard, output) in outputs {
+            key_changes.extend(&output.key_changes);
+            for leaf in output.iter_leaves() {
+                let index = leaves.len() as u32;
+                match leaf.recipients {
+                    Recipients::Keys(keys) => {
+                        recipients.extend(keys.iter().map(|&key| (key, index)))
+                    }
+                    Recipients::MarketSubscribers => market_leaves.push((*shard, index)),
+                }
+                leaves.push(leaf.bytes);
+                hashes.push(leaf.hash);
+            }
+        }
+        let tree = MerkleTree::new(hashes);
+        let header = Header {
+            epoch: block.committees.last().map_or(0, |latest| latest.epoch),
+            group: self.group,
+            height: block.height,
+            parent: self.header.as_ref().map_or(Digest::ZERO, Header::compute_digest),
+            block: block.block.certified().block.compute_id().digest,
+            requests_digest: compute_requests_digest(block.block.iter_requests()),
+            time: block.time,
             outcomes_root: tree.root(),
-            state_root: compute_state_root(&self.engines),
+            state_root: compute_state_root(&self.lanes),
         };
-        self.header = Some(header);
-        let event_count = event_count as u64;
+        let event_count = block.routes.event_counts.iter().map(|&count| u64::from(count)).sum();
         ExecutedBatch { header, tree, leaves, recipients, market_leaves, key_changes, event_count }
     }
 
-    /// Executes the next `blocks`, which are of one epoch, without results. The new header is
-    /// `stored_header`, that of the last block, with the computed state root. Returns the event count.
-    pub(super) fn replay_blocks(
+    /// Returns the state after the oldest checkpoint block that has a header.
+    pub fn take_snapshot(&mut self) -> Option<ExecutionSnapshot> {
+        self.snapshots.pop_front()
+    }
+
+    /// Executes the block at the next height at once. No block may be queued.
+    pub fn execute_block(
         &mut self,
-        blocks: &[CommittedBlock],
+        block: VerifiedBlock,
         committees: &[Committee],
-        stored_header: Header,
-    ) -> u64 {
-        self.set_committees(committees);
-        let event_count =
-            replay_blocks(self.cluster_id, &self.router, &mut self.engines, blocks, &self.workers);
-        self.header =
-            Some(Header { state_root: compute_state_root(&self.engines), ..stored_header });
-        event_count
-    }
-
-    /// Returns the epoch of the last of `committees`.
-    fn set_committees(&mut self, committees: &[Committee]) -> Epoch {
-        let epoch = committees.last().map_or(0, |latest| latest.epoch);
-        if std::mem::replace(&mut self.engine_epoch, epoch) != epoch {
-            let committees: Arc<[Committee]> = committees.into();
-            self.engines.iter_mut().for_each(|engine| engine.set_committees(committees.clone()));
-        }
-        epoch
-    }
-
-    fn execute_partitions(
-        &mut self,
-        block: &Arc<CertifiedBlock>,
-        event_count: usize,
         time: Timestamp,
-    ) -> PartitionOutput {
-        let Self { engines, work, scratches, workers, .. } = self;
-        let job_count = (event_count / self.min_events_per_thread)
-            .clamp(1, JOBS_PER_THREAD * workers.thread_count());
-        let jobs =
-            split_shards(engines, work, scratches, job_count).into_iter().map(|mut partition| {
-                let block = block.clone();
-                move || (partition.execute_requests(&block.requests, time), partition)
-            });
-        let outputs = workers.run_jobs(jobs.collect()).into_iter().map(|(output, partition)| {
-            engines.extend(partition.engines);
-            work.extend(partition.work);
-            scratches.push(partition.scratch);
-            output
-        });
-        outputs.reduce(PartitionOutput::append_output).unwrap_or_default()
+    ) -> ExecutedBatch {
+        self.push_block(block, committees, time, false);
+        let jobs = self.take_jobs(OFFLINE_EVENTS_PER_JOB, |_| false).into_par_iter();
+        jobs.map(ShardJob::run)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|job| self.finish_job(job));
+        self.take_batch().expect("every shard has executed the block")
     }
 
     /// # Panics
-    /// At genesis, which needs no snapshot.
+    /// At genesis, which needs no snapshot, and while a block is queued.
     pub fn create_snapshot(&self) -> ExecutionSnapshot {
         let header = self.header.expect("create_snapshot was called before the first block");
         let shards = self.iter_engines().map(ShardEngine::create_snapshot).collect();
         ExecutionSnapshot { height: header.height, header, shards }
     }
 
-    /// Replaces the state with that of `snapshot`. After an error, the state is unchanged.
+    /// Replaces the state and drops the queued blocks. After an error, nothing has changed.
     pub fn install_snapshot(&mut self, snapshot: ExecutionSnapshot) -> Result<(), SnapshotError> {
-        snapshot.check_shards(self.group, self.iter_engines().map(ShardEngine::shard))?;
-        let ExecutionSnapshot { header, shards, .. } = snapshot;
-        let jobs = shards.into_iter().map(|shard| {
-            let venue = self.venue.clone();
-            move || Box::new(ShardEngine::restore(&venue, shard))
-        });
-        let engines = self.workers.run_jobs(jobs.collect());
-        let (expected, actual) = (header.state_root, compute_state_root(&engines));
+        snapshot.check_shards(self.group, self.lanes.iter().map(|lane| lane.shard))?;
+        let (ExecutionSnapshot { header, shards, .. }, venue) = (snapshot, &self.venue);
+        let engines =
+            shards.into_par_iter().with_max_len(1).map(|shard| ShardEngine::restore(venue, shard));
+        let lanes: Vec<_> = engines.map(|engine| Lane::new(engine, header.height)).collect();
+        let (expected, actual) = (header.state_root, compute_state_root(&lanes));
         if actual != expected {
             return Err(SnapshotError::WrongStateRoot { expected, actual });
         }
-        (self.header, self.engines, self.engine_epoch) = (Some(header), engines, 0);
+        (self.header, self.lanes) = (Some(header), lanes);
+        self.generation += 1;
+        self.blocks.clear();
+        self.snapshots.clear();
         Ok(())
     }
 
@@ -192,68 +274,48 @@ impl GroupState {
         self.header().map_or(Timestamp::ZERO, |header| header.time)
     }
 
-    /// In shard order.
-    pub fn iter_engines(&self) -> impl ExactSizeIterator<Item = &ShardEngine> {
-        self.engines.iter().map(Box::as_ref)
+    pub fn get_queued_height(&self) -> Height {
+        self.blocks.back().map_or(self.height(), |block| block.height)
     }
 
+    /// In shard order.
+    ///
+    /// # Panics
+    /// While a job is running.
+    pub fn iter_engines(&self) -> impl ExactSizeIterator<Item = &ShardEngine> {
+        self.lanes.iter().map(|lane| lane.get_engine().expect("a job owns the engine"))
+    }
+
+    pub fn hosts_shard(&self, shard: ShardId) -> bool {
+        self.router.find_lane(shard).is_some()
+    }
+
+    /// Returns the shard's state at `height`, unless it has already advanced.
     pub fn find_engine(&self, shard: ShardId) -> Option<&ShardEngine> {
-        self.router.find_engine_index(shard).map(|index| &*self.engines[index])
+        self.lanes[self.router.find_lane(shard)?].get_published_engine(self.height())
+    }
+
+    /// Returns the shard's latest state, which no header may cover yet, unless a job owns it.
+    pub fn find_latest_engine(&self, shard: ShardId) -> Option<&ShardEngine> {
+        self.lanes[self.router.find_lane(shard)?].get_engine()
     }
 
     /// Returns the earliest consensus time at which a shard changes without a request.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.iter_engines().filter_map(ShardEngine::next_deadline).min()
+        self.lanes.iter().filter_map(|lane| lane.next_deadline).min()
     }
 
-    /// Returns one addition for each key that may send events, in each shard.
-    pub fn list_account_keys(&self) -> Vec<KeyChange> {
-        let keys = self.iter_engines().flat_map(ShardEngine::list_keys);
-        keys.map(|(account, key)| KeyChange { account, key, is_added: true }).collect()
-    }
-
-    /// Whether `lookup` starts after the last update of its feed, as a client's routine poll does.
-    pub fn is_past_feed_end(&self, lookup: &Lookup) -> bool {
-        let (shard, account, first_index) = match *lookup {
-            Lookup::AccountFeed { shard, account, first_index, .. } => {
-                (shard, Some(account), first_index)
-            }
-            Lookup::MarketFeed { shard, first_index } => (shard, None, first_index),
-            Lookup::Outcome { .. } => return false,
-            Lookup::Feeds(ref ranges) => return ranges.is_empty(),
-        };
-        self.find_engine(shard).is_some_and(|engine| first_index > engine.get_feed_index(account))
-    }
-
-    /// Checks that the key that `lookup` names may currently read what it asks for. Feed ranges
-    /// are reduced to the readable updates that exist.
-    pub fn authorize_lookup(&self, lookup: &mut Lookup) -> Result<(), RefusalCause> {
-        let find_engine = |shard| self.find_engine(shard).ok_or(RefusalCause::UnknownShard);
-        let is_authorized = match *lookup {
-            Lookup::Outcome { shard, account, key, authorizer, .. } => {
-                find_engine(shard)?.can_read_outcome(account, &key, authorizer)
-            }
-            Lookup::AccountFeed { shard, account, key, .. } => {
-                find_engine(shard)?.can_read(account, &key)
-            }
-            Lookup::MarketFeed { shard, .. } => find_engine(shard).map(|_| true)?,
-            Lookup::Feeds(ref mut ranges) => {
-                ranges.truncate(MAX_FEED_RANGES);
-                ranges.retain_mut(|FeedRange { shard, reader, first_index, last_index }| {
-                    let Ok(engine) = find_engine(*shard) else { return false };
-                    let account = reader.map(|reader| reader.account);
-                    *last_index = engine.get_feed_index(account).min(*last_index);
-                    (*first_index).max(1) <= *last_index
-                        && reader.is_none_or(|reader| engine.can_read(reader.account, &reader.key))
-                });
-                true
-            }
-        };
-        is_authorized.then_some(()).ok_or(RefusalCause::Unauthorized)
+    /// Returns one addition for each key that may send events, in each shard at `height`. Returns
+    /// `None` if a shard has already advanced.
+    pub fn list_account_keys(&self) -> Option<Vec<KeyChange>> {
+        let engines = self.lanes.iter().map(|lane| lane.get_published_engine(self.height()));
+        let keys =
+            engines.collect::<Option<Vec<_>>>()?.into_iter().flat_map(ShardEngine::list_keys);
+        Some(keys.map(|(account, key)| KeyChange { account, key, is_added: true }).collect())
     }
 }
 
 /// Shard roots are the tree's leaf hashes. Their hash domain differs from that of its nodes.
-fn compute_state_root(engines: &[BoxedEngine]) -> Digest {
-    MerkleTree::new(engines.iter().map(|engine| engine.state_root())).root()
+fn compute_state_root(lanes: &[Lane]) -> Digest {
+    MerkleTree::new(lanes.iter().map(|lane| lane.published_root)).root()
 }

@@ -1,9 +1,10 @@
 //! What the execution stage exchanges with the other stages.
 
-use super::ExecutionSnapshot;
+use super::{ExecutionSnapshot, FinishedJob};
 use crate::ConnectionId;
 use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
+use crate::verification::Verdicts;
 use bytes::Bytes;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleTree;
@@ -40,8 +41,14 @@ pub enum ExecutionInput {
     /// From history, at start: the newest header that it stores. Blocks up to that height are
     /// replayed without being certified or appended again.
     Archived(Header),
-    /// From history, before it hands blocks to ordering for replay: the headers of those blocks.
-    StoredHeaders(Vec<Header>),
+    /// From history, before it hands blocks to ordering for replay: their heights, each with the
+    /// indexes of the block's invalid requests.
+    StoredVerdicts(Vec<(Height, Vec<u32>)>),
+    /// From a frontend or the verification stage.
+    Verdicts(Verdicts),
+    /// From this stage's job, for requests of the block at this height.
+    LateVerdicts(Height, Verdicts),
+    JobFinished(FinishedJob),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,15 +85,13 @@ pub struct CertifiedBatch {
     pub block: Arc<CertifiedBlock>,
     /// The encoded leaves under `outcomes_root`, in tree order.
     pub leaves: Vec<Bytes>,
+    /// The indexes of the block's requests with invalid signatures, in ascending order.
+    pub invalid_indexes: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExecutionConfig {
-    /// Threads that execute the shards of a large block beside the stage's own thread. With 0, the
-    /// stage starts no thread. The verification stage has as many.
-    /// Results do not depend on this value.
-    pub worker_thread_count: usize,
     /// A block uses one thread for this many events, because a wake-up has a fixed cost.
     pub min_events_per_thread: usize,
     pub max_waiting_reads: usize,
@@ -96,8 +101,7 @@ pub struct ExecutionConfig {
 impl Default for ExecutionConfig {
     fn default() -> Self {
         Self {
-            worker_thread_count: 5,
-            min_events_per_thread: 48,
+            min_events_per_thread: 96,
             max_waiting_reads: 65_536,
             max_waiting_reads_per_connection: 4_096,
         }

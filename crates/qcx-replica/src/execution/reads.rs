@@ -10,7 +10,7 @@ use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
 use qcx_protocol::query::{Read, ReadAnswer};
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
 use qcx_protocol::signature::Statement;
-use qcx_protocol::{Epoch, Height, Timestamp, codec};
+use qcx_protocol::{Epoch, Height, ShardId, Timestamp, codec};
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -56,7 +56,9 @@ pub struct ReadQueue {
     waiting: BTreeMap<ReadSerial, WaitingRead>,
     awaiting_height: BTreeSet<(Height, ReadSerial)>,
     awaiting_time: BTreeSet<(Timestamp, ReadSerial)>,
-    satisfied: BTreeSet<ReadSerial>,
+    satisfied: BTreeSet<(ShardId, ReadSerial)>,
+    shard_counts: HashMap<ShardId, usize>,
+    has_answerable_reads: bool,
     next_serial: ReadSerial,
     waiting_counts: HashMap<ConnectionId, usize>,
     unsigned: VecDeque<UnsignedAnswer>,
@@ -66,6 +68,10 @@ pub struct ReadQueue {
 impl ReadQueue {
     pub fn waiting_count(&self) -> usize {
         self.waiting.len()
+    }
+
+    pub fn has_waiting_reads(&self, shard: ShardId) -> bool {
+        self.shard_counts.get(&shard).is_some_and(|&count| count > 0)
     }
 
     pub fn add_read(
@@ -82,6 +88,7 @@ impl ReadQueue {
             return Err(RefusalCause::Overloaded);
         }
         self.waiting_counts.insert(caller.connection, connection_count + 1);
+        *self.shard_counts.entry(read.shard).or_default() += 1;
         self.awaiting_height.insert((read.min_height, self.next_serial));
         let timeout_at = now + READ_TIMEOUT;
         self.waiting.insert(self.next_serial, WaitingRead { caller, read, timeout_at });
@@ -93,7 +100,8 @@ impl ReadQueue {
         let waiting = self.waiting.remove(&serial).expect("serial belongs to a waiting read");
         self.awaiting_height.remove(&(waiting.read.min_height, serial));
         self.awaiting_time.remove(&(waiting.read.min_time, serial));
-        self.satisfied.remove(&serial);
+        self.satisfied.remove(&(waiting.read.shard, serial));
+        *self.shard_counts.entry(waiting.read.shard).or_default() -= 1;
         if let Entry::Occupied(mut entry) = self.waiting_counts.entry(waiting.caller.connection) {
             *entry.get_mut() -= 1;
             if *entry.get() == 0 {
@@ -110,10 +118,19 @@ impl ReadQueue {
             self.awaiting_time.insert((self.waiting[&serial].read.min_time, serial));
         }
         let satisfied = self.awaiting_time.extract_if(..=(time, u64::MAX), |_| true);
-        self.satisfied.extend(satisfied.map(|(_, serial)| serial));
-        while self.unsigned_byte_count < MAX_UNSIGNED_BYTES
-            && let Some(&serial) = self.satisfied.first()
-        {
+        self.satisfied
+            .extend(satisfied.map(|(_, serial)| (self.waiting[&serial].read.shard, serial)));
+        let mut start = (ShardId(0), 0);
+        self.has_answerable_reads = false;
+        while let Some(&(shard, serial)) = self.satisfied.range(start..).next() {
+            if state.hosts_shard(shard) && state.find_engine(shard).is_none() {
+                start = (shard, ReadSerial::MAX);
+                continue;
+            }
+            if self.unsigned_byte_count >= MAX_UNSIGNED_BYTES {
+                self.has_answerable_reads = true;
+                break;
+            }
             let WaitingRead { caller, read, .. } = self.remove_read(serial);
             let Some(engine) = state.find_engine(read.shard) else {
                 caller.refuse_call(RefusalCause::UnknownShard, outbox);
@@ -157,7 +174,7 @@ impl ReadQueue {
 
     /// Returns the local time at which the queue next has work.
     pub fn get_poll_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        if self.unsigned.is_empty() && self.satisfied.is_empty() {
+        if self.unsigned.is_empty() && !self.has_answerable_reads {
             self.waiting.first_key_value().map(|(_, waiting)| waiting.timeout_at)
         } else {
             Some(now)

@@ -1,11 +1,11 @@
 //! The execution stage's part of a checkpoint.
 
-use crate::workers::Workers;
 use bytes::Bytes;
 use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::header::Header;
 use qcx_protocol::{Digest, Genesis, GroupId, Height, ShardId};
+use rayon::prelude::*;
 
 /// All replicated state of the execution stage, as a copy-on-write view that is cheap to clone.
 ///
@@ -56,16 +56,12 @@ impl ExecutionSnapshot {
         genesis: &Genesis,
         group: GroupId,
         mut parts: impl Iterator<Item = Vec<Bytes>>,
-        workers: &Workers,
     ) -> Result<Self, SnapshotError> {
         let header = parts.next().ok_or(SnapshotError::WrongShards(group))?;
         let header: Header = codec::decode(&header.concat())?;
         let venue = Venue::new(genesis);
-        let jobs = parts.map(|chunks| {
-            let venue = venue.clone();
-            (chunks.len(), move || ShardSnapshot::decode(&venue, &chunks.concat()))
-        });
-        let shards = workers.run_weighted_jobs(jobs.collect()).into_iter();
+        let shards = (Vec::from_iter(parts).into_par_iter().with_max_len(1))
+            .map(|chunks| ShardSnapshot::decode(&venue, &chunks.concat()));
         let snapshot =
             Self { height: header.height, header, shards: shards.collect::<Result<_, _>>()? };
         snapshot.check_shards(group, genesis.list_shards(group))?;

@@ -2,6 +2,7 @@
 
 use super::block_queue::BlockQueue;
 use super::certifier::{Certifier, Divergence};
+use super::lookups::LookupAuthorizer;
 use super::reads::{Caller, ReadQueue};
 use super::replay::Replay;
 use super::retransmission::Retransmission;
@@ -9,13 +10,14 @@ use super::*;
 use crate::checkpoints::{CheckpointInput, Snapshot};
 use crate::frontend::FrontendNotice;
 use crate::history::HistoryInput;
-use crate::ordering::{CertifiedBlock, CommittedBlock, OrderingInput, OrderingSnapshot};
+use crate::ordering::{CommittedBlock, OrderingInput, OrderingSnapshot};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
-use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
+use crate::verification::{Verdicts, VerifiedBlock, split_into_batches, verify_requests};
+use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
-use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
+use qcx_protocol::message::RefusalCause;
 use qcx_protocol::{Height, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -42,8 +44,6 @@ pub enum ExecutionError {
     Committee(#[from] CertificateError),
     #[error("cannot restore the checkpoint: {0}")]
     Snapshot(#[from] SnapshotError),
-    #[error("cannot start the worker threads: {0}")]
-    Workers(#[from] std::io::Error),
 }
 
 impl From<Box<Divergence>> for ExecutionError {
@@ -54,9 +54,8 @@ impl From<Box<Divergence>> for ExecutionError {
 
 /// What is stored once its header is certified, so that no divergent state reaches the disk.
 struct UncertifiedBatch {
-    block: Arc<CertifiedBlock>,
+    block: VerifiedBlock,
     batch: Arc<ExecutedBatch>,
-    snapshot: Option<Box<Snapshot>>,
 }
 
 pub struct Execution {
@@ -64,6 +63,14 @@ pub struct Execution {
     config: ExecutionConfig,
     state: GroupState,
     queue: BlockQueue,
+    /// The height of the last block that ordering has delivered.
+    committed_height: Height,
+    /// The blocks that `state` has received and that have no header yet.
+    executing_blocks: VecDeque<VerifiedBlock>,
+    /// Ordering's parts of the checkpoints for which `state` has not returned its own.
+    ordering_snapshots: VecDeque<OrderingSnapshot>,
+    /// Each is stored once its height is certified.
+    uncertified_snapshots: VecDeque<Box<Snapshot>>,
     replay: Option<Replay>,
     certifier: Certifier,
     /// One for each pending header of `certifier`.
@@ -73,8 +80,12 @@ pub struct Execution {
     next_verification_time: Timestamp,
     retransmission: Retransmission,
     reads: ReadQueue,
-    is_ready: bool,
+    lookups: LookupAuthorizer,
+    /// The replica answers clients from this height on.
+    ready_height: Option<Height>,
     is_halted: bool,
+    /// Whether the latest `poll` only advanced the pipeline.
+    is_postponed: bool,
     has_published_keys: bool,
     reported_progress: Option<(Height, Height, Option<Timestamp>)>,
     status: ExecutionStatus,
@@ -89,12 +100,15 @@ impl Execution {
         snapshot: Option<ExecutionSnapshot>,
     ) -> Result<Self, ExecutionError> {
         let mut state = GroupState::new(&context.genesis, context.group);
-        state.start_workers(config.worker_thread_count, config.min_events_per_thread)?;
         if let Some(snapshot) = snapshot {
             state.install_snapshot(snapshot)?;
         }
         Ok(Self {
             queue: BlockQueue::default(),
+            committed_height: state.height(),
+            executing_blocks: VecDeque::new(),
+            ordering_snapshots: VecDeque::new(),
+            uncertified_snapshots: VecDeque::new(),
             replay: None,
             certifier: Certifier::new(context.clone(), state.height()),
             uncertified: VecDeque::new(),
@@ -103,8 +117,10 @@ impl Execution {
             next_verification_time: Timestamp::ZERO,
             retransmission: Retransmission::new(&context),
             reads: ReadQueue::default(),
-            is_ready: false,
+            lookups: LookupAuthorizer::new(context.group),
+            ready_height: None,
             is_halted: false,
+            is_postponed: false,
             has_published_keys: false,
             reported_progress: None,
             status: ExecutionStatus::default(),
@@ -132,7 +148,9 @@ impl Execution {
     }
 
     fn is_serving(&self) -> bool {
-        self.is_ready && !self.is_halted && self.replay.is_none()
+        self.ready_height.is_some_and(|height| height <= self.state.height())
+            && !self.is_halted
+            && self.replay.is_none()
     }
 
     fn deliver_input(&self, input: ReplicaInput, outbox: &mut Outbox) {
@@ -143,12 +161,11 @@ impl Execution {
         outbox.push(Effect::NotifyFrontends(self.context.group, notice));
     }
 
-    fn create_snapshot(&self, ordering: OrderingSnapshot) -> Box<Snapshot> {
-        Box::new(Snapshot { ordering, execution: self.state.create_snapshot() })
-    }
-
-    fn store_snapshot(&self, snapshot: Option<Box<Snapshot>>, outbox: &mut Outbox) {
-        if let Some(snapshot) = snapshot {
+    fn store_certified_snapshots(&mut self, outbox: &mut Outbox) {
+        let height = if self.replay.is_some() { 0 } else { self.certifier.certified_height() };
+        while let Some(snapshot) =
+            self.uncertified_snapshots.pop_front_if(|snapshot| snapshot.execution.height <= height)
+        {
             self.deliver_input(ReplicaInput::Checkpoint(CheckpointInput::Store(snapshot)), outbox);
         }
     }
@@ -159,9 +176,6 @@ impl Execution {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<(), ExecutionError> {
-        if let ExecutionInput::SetReady(_) | ExecutionInput::Install(_) = input {
-            while !self.is_halted && self.execute_next_block(Timestamp::MAX, now, outbox)? {}
-        }
         match input {
             ExecutionInput::Read { connection, call, .. }
             | ExecutionInput::Lookup { connection, call, .. }
@@ -170,21 +184,23 @@ impl Execution {
                 Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox);
             }
             _ if self.is_halted => {}
-            ExecutionInput::Execute(block) => {
-                self.certifier.record_commit(block.height);
-                self.queue.push_block(block, now);
-                // A flood of other inputs can make polls less frequent than blocks.
-                if self.is_serving() && self.queue.has_overdue_block(now) {
-                    self.execute_next_block(now, now, outbox)?;
-                }
+            ExecutionInput::Execute(block) => self.queue_block(block, now)?,
+            ExecutionInput::Verdicts(verdicts) => {
+                self.queue.verdicts.insert_own_verdicts(&verdicts, now);
             }
-            ExecutionInput::SetReady(is_ready) => self.is_ready = is_ready,
+            ExecutionInput::LateVerdicts(height, verdicts) => {
+                self.queue.apply_late_verdicts(height, &verdicts);
+            }
+            ExecutionInput::JobFinished(job) => self.state.finish_job(job),
+            ExecutionInput::SetReady(is_ready) => {
+                self.ready_height = is_ready.then_some(self.committed_height);
+            }
             ExecutionInput::Peer(sender, message) => match message {
                 ExecutionMessage::Headers(headers) => {
                     self.certifier.add_peer_headers(sender, headers, now)?;
                 }
                 ExecutionMessage::Attestations(digests) => {
-                    self.queue.attestations.insert_digests(sender, &digests, now)
+                    self.queue.verdicts.insert_attestations(sender, &digests, now)
                 }
                 ExecutionMessage::RequestHeaders { first_height, last_height } => {
                     self.retransmission.queue_request(sender, first_height, last_height);
@@ -198,7 +214,7 @@ impl Execution {
                 }
             }
             ExecutionInput::Lookup { connection, call, lookup } => {
-                self.forward_lookup(Caller { connection, call }, lookup, outbox);
+                self.lookups.add_lookup(Caller { connection, call }, lookup, &self.state, outbox);
             }
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Archived(last_header) => {
@@ -206,41 +222,106 @@ impl Execution {
                     self.replay = Some(Replay::new(last_header));
                 }
             }
-            ExecutionInput::StoredHeaders(headers) => {
+            ExecutionInput::StoredVerdicts(verdicts) => {
                 if let Some(replay) = &mut self.replay {
-                    replay
-                        .stored_headers
-                        .extend(headers.iter().map(|&header| (header.height, header)));
+                    replay.invalid_indexes.extend(verdicts);
                 }
             }
         }
         Ok(())
     }
 
-    fn execute_block(
+    fn queue_block(&mut self, block: CommittedBlock, now: Timestamp) -> Result<(), ExecutionError> {
+        let (expected, actual) = (self.committed_height + 1, block.height);
+        if actual > expected {
+            return Err(ExecutionError::MissingBlock { expected, actual });
+        }
+        if actual == expected {
+            self.committed_height = actual;
+            self.certifier.record_commit(actual);
+            let stored =
+                self.replay.as_mut().and_then(|replay| replay.invalid_indexes.remove(&actual));
+            self.queue.push_block(block, stored, now);
+        }
+        Ok(())
+    }
+
+    /// Verifies the requests whose verdicts are overdue.
+    fn spawn_verification_jobs(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.queue.verdicts.set_epoch(self.context.committees.get_epoch());
+        // No attestation will come for the blocks of a catch-up.
+        let deadline = if self.is_serving() { now } else { Timestamp::MAX };
+        let overdue = self.queue.resolve_verdicts(deadline, |block| {
+            self.certifier.confirm_signatures(block.height, &block.certified.requests)
+        });
+        let ReplicaContext { cluster_id, group, .. } = self.context;
+        for (height, requests) in overdue {
+            for batch in split_into_batches(&requests).map(<[_]>::to_vec) {
+                let job = Job::new(move || {
+                    let verdicts = verify_requests(&cluster_id, &batch);
+                    ReplicaInput::Execution(ExecutionInput::LateVerdicts(height, verdicts))
+                });
+                outbox.push(Effect::Spawn(group, job));
+            }
+        }
+    }
+
+    /// Moves every block as far through the pipeline as it can go.
+    fn advance_pipeline(
         &mut self,
-        block: CommittedBlock,
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<(), ExecutionError> {
-        let expected = self.state.height() + 1;
-        if block.height < expected {
-            return Ok(());
+        self.spawn_verification_jobs(now, outbox);
+        while let Some((block, verified)) = self.queue.pop_block() {
+            let chain = self.context.committees.get_chain();
+            let committees = chain.list_committees(block.certified.certificate.statement.epoch)?;
+            self.executing_blocks.push_back(verified.clone());
+            self.state.push_block(verified, committees, block.time, block.snapshot.is_some());
+            self.ordering_snapshots.extend(block.snapshot.map(|snapshot| *snapshot));
         }
-        if block.height > expected {
-            return Err(ExecutionError::MissingBlock { expected, actual: block.height });
+        while let Some(batch) = self.state.take_batch() {
+            self.publish_batch(batch, now, outbox)?;
         }
-        let chain = self.context.committees.get_chain();
-        let committees = chain.list_committees(block.certified.certificate.statement.epoch)?;
-        let batch = self.state.execute_block(&block.certified, committees, block.time);
+        self.lookups.resume_lookups(&self.state, outbox);
+        if self.needs_key_publication()
+            && let Some(keys) = self.state.list_account_keys()
+        {
+            self.has_published_keys = true;
+            let notice = FrontendNotice::Keys { changes: keys.into(), is_complete: true };
+            self.notify_frontends(notice, outbox);
+        }
+        let needs_all_shards = self.needs_key_publication();
+        let has_reader = |shard| needs_all_shards || self.reads.has_waiting_reads(shard);
+        for job in self.state.take_jobs(self.config.min_events_per_thread, has_reader) {
+            let job = Job::new(|| ReplicaInput::Execution(ExecutionInput::JobFinished(job.run())));
+            outbox.push(Effect::Spawn(self.context.group, job));
+        }
+        Ok(())
+    }
+
+    fn needs_key_publication(&self) -> bool {
+        !self.has_published_keys && self.replay.is_none()
+    }
+
+    fn publish_batch(
+        &mut self,
+        batch: ExecutedBatch,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Result<(), ExecutionError> {
+        let block = self.executing_blocks.pop_front().expect("each batch has a queued block");
         self.status.executed_event_count += batch.event_count;
         if !batch.key_changes.is_empty() {
             let changes = batch.key_changes.as_slice().into();
             self.notify_frontends(FrontendNotice::Keys { changes, is_complete: false }, outbox);
         }
-        let snapshot = block.snapshot.map(|ordering| self.create_snapshot(*ordering));
+        while let Some(execution) = self.state.take_snapshot() {
+            let ordering = self.ordering_snapshots.pop_front().expect("ordering sent its part");
+            self.uncertified_snapshots.push_back(Box::new(Snapshot { ordering, execution }));
+        }
         if self.replay.is_some() {
-            return self.advance_replay(batch.header, snapshot, outbox);
+            return self.advance_replay(batch.header);
         }
 
         let (header, batch) = (batch.header, Arc::new(batch));
@@ -252,62 +333,24 @@ impl Execution {
             if !batch.leaves.is_empty() {
                 self.notify_frontends(FrontendNotice::Batch(batch.clone(), signature), outbox);
             }
+            let mut verdicts = Verdicts::default();
+            for (request, is_valid) in block.iter_requests() {
+                verdicts.push_verdict(request.digest(), is_valid);
+            }
+            if !verdicts.is_empty() {
+                self.notify_frontends(FrontendNotice::Verdicts(Arc::new(verdicts)), outbox);
+            }
             self.unsent_headers.push(signed);
         }
-        self.uncertified.push_back(UncertifiedBatch { block: block.certified, batch, snapshot });
+        self.uncertified.push_back(UncertifiedBatch { block, batch });
         self.compute_read_answers(outbox);
         Ok(())
     }
 
-    /// Returns whether a block was due at `deadline`.
-    fn execute_next_block(
-        &mut self,
-        deadline: Timestamp,
-        now: Timestamp,
-        outbox: &mut Outbox,
-    ) -> Result<bool, ExecutionError> {
-        if self.replay_stored_blocks(outbox)? {
-            return Ok(true);
-        }
-        self.queue.attestations.set_epoch(self.context.committees.get_epoch());
-        // No attestation will come for the blocks of a catch-up.
-        let deadline = if self.is_serving() { deadline } else { Timestamp::MAX };
-        let block = self.queue.pop_block(deadline, |block| {
-            self.certifier.confirm_signatures(block.height, &block.certified.requests)
-        });
-        block.map_or(Ok(false), |block| self.execute_block(block, now, outbox).map(|()| true))
-    }
-
-    /// Returns whether any queued block had a stored header.
-    fn replay_stored_blocks(&mut self, outbox: &mut Outbox) -> Result<bool, ExecutionError> {
-        let (height, blocks) = (self.state.height(), self.queue.iter_blocks());
-        let Some(expected) =
-            self.replay.as_mut().and_then(|replay| replay.take_run(height, blocks))
-        else {
-            return Ok(false);
-        };
-        let mut blocks = self.queue.take_blocks((expected.height - height) as usize);
-        let chain = self.context.committees.get_chain();
-        let committees = chain.list_committees(expected.epoch)?;
-        self.status.executed_event_count += self.state.replay_blocks(&blocks, committees, expected);
-        if let Some(&own) = self.state.header().filter(|&own| *own != expected) {
-            return Err(Box::new(Divergence { own, expected }).into());
-        }
-        let ordering = blocks.pop().and_then(|block| block.snapshot);
-        let snapshot = ordering.map(|ordering| self.create_snapshot(*ordering));
-        self.advance_replay(expected, snapshot, outbox).map(|()| true)
-    }
-
-    fn advance_replay(
-        &mut self,
-        header: Header,
-        snapshot: Option<Box<Snapshot>>,
-        outbox: &mut Outbox,
-    ) -> Result<(), ExecutionError> {
+    fn advance_replay(&mut self, header: Header) -> Result<(), ExecutionError> {
         self.skip_certification();
-        if let (Some(replay), Some(snapshot)) = (&mut self.replay, snapshot) {
-            replay.newest_snapshot = Some(snapshot);
-        }
+        // Only the newest checkpoint of the replay is worth writing.
+        self.uncertified_snapshots.drain(..self.uncertified_snapshots.len().saturating_sub(1));
         if let Some(replay) =
             self.replay.take_if(|replay| replay.last_header.height == header.height)
         {
@@ -318,7 +361,6 @@ impl Execution {
             }
             tracing::info!(group = %self.context.group, header.height, "replayed local history");
             self.has_published_keys = false;
-            self.store_snapshot(replay.newest_snapshot, outbox);
         }
         Ok(())
     }
@@ -330,7 +372,12 @@ impl Execution {
     }
 
     fn install_snapshot(&mut self, snapshot: ExecutionSnapshot) -> Result<(), ExecutionError> {
-        if snapshot.height > self.state.height() {
+        if snapshot.height > self.committed_height {
+            self.committed_height = snapshot.height;
+            self.queue.clear();
+            self.executing_blocks.clear();
+            self.ordering_snapshots.clear();
+            self.uncertified_snapshots.clear();
             self.replay.take_if(|replay| replay.last_header.height <= snapshot.height);
             self.state.install_snapshot(snapshot)?;
             self.skip_certification();
@@ -345,19 +392,6 @@ impl Execution {
         } else {
             self.reads.expire_reads(Timestamp::MAX, outbox);
         }
-    }
-
-    fn forward_lookup(&self, caller: Caller, mut lookup: Lookup, outbox: &mut Outbox) {
-        if let Err(cause) = self.state.authorize_lookup(&mut lookup) {
-            return caller.refuse_call(cause, outbox);
-        }
-        let (Caller { connection, call }, executed_height) = (caller, self.state.height());
-        if self.state.is_past_feed_end(&lookup) {
-            let reply = NodeMessage::LookupReply { call, batches: Vec::new() };
-            return outbox.push(Effect::SendToClient(connection, reply));
-        }
-        let input = HistoryInput::Lookup { connection, call, lookup, executed_height };
-        self.deliver_input(ReplicaInput::History(input), outbox);
     }
 
     /// Returns when to call again.
@@ -399,15 +433,15 @@ impl Execution {
     }
 
     fn store_batch(&mut self, certificate: SignedHeader, outbox: &mut Outbox) {
-        let UncertifiedBatch { block, batch, snapshot } =
+        let UncertifiedBatch { block, batch } =
             self.uncertified.pop_front().expect("each pending header has an uncertified batch");
         assert_eq!(batch.header, certificate.header);
         self.retransmission.cache_certificate(certificate.clone());
         let leaves = Arc::try_unwrap(batch)
             .map_or_else(|shared| shared.leaves.clone(), |batch| batch.leaves);
-        let certified = Box::new(CertifiedBatch { certificate, block, leaves });
+        let (block, invalid_indexes) = (block.certified().clone(), block.invalid_indexes().into());
+        let certified = Box::new(CertifiedBatch { certificate, block, leaves, invalid_indexes });
         self.deliver_input(ReplicaInput::History(HistoryInput::Append(certified)), outbox);
-        self.store_snapshot(snapshot, outbox);
     }
 
     fn report_progress(&mut self, outbox: &mut Outbox) {
@@ -444,6 +478,17 @@ impl Stage for Execution {
         if self.is_halted {
             return None;
         }
+        let (previous_height, effect_count) = (self.state.height(), outbox.len());
+        if let Err(error) = self.advance_pipeline(now, outbox) {
+            self.halt_replica(&error, outbox);
+            return None;
+        }
+        // Receipts and jobs leave first, unless the rest of the previous poll was postponed too.
+        let is_urgent = self.state.height() > previous_height || outbox.len() > effect_count;
+        self.is_postponed = is_urgent && !self.is_postponed;
+        if self.is_postponed {
+            return Some(now);
+        }
         self.reads.expire_reads(now, outbox);
         self.compute_read_answers(outbox);
         self.status.answered_read_count += self.reads.send_answers(&self.context, outbox) as u64;
@@ -457,21 +502,8 @@ impl Stage for Execution {
                 outbox.push(Effect::Report(group, StageReport::Execution(Box::new(status))));
             }),
         ];
-        // Last, so that its receipts leave at once; and one per poll, so that the attestations which
-        // arrive meanwhile are handled before the next block.
-        let queue_deadline = match self.execute_next_block(now, now, outbox) {
-            Ok(true) => Some(now),
-            Ok(false) => self.queue.get_deadline(now),
-            Err(error) => {
-                self.halt_replica(&error, outbox);
-                return None;
-            }
-        };
-        if self.replay.is_none() && !std::mem::replace(&mut self.has_published_keys, true) {
-            let changes = self.state.list_account_keys().into();
-            self.notify_frontends(FrontendNotice::Keys { changes, is_complete: true }, outbox);
-        }
+        self.store_certified_snapshots(outbox);
         self.report_progress(outbox);
-        deadlines.into_iter().flatten().chain(queue_deadline).min()
+        deadlines.into_iter().flatten().chain(self.queue.get_deadline(now)).min()
     }
 }

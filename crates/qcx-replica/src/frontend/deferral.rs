@@ -5,9 +5,10 @@
 //! invalid signature ends its deferral until the node restarts.
 
 use crate::ConnectionId;
+use crate::verification::Verdicts;
 use foldhash::HashMap;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
-use qcx_protocol::{AccountId, SignedRequest, Timestamp};
+use qcx_protocol::{AccountId, Digest, SignedRequest, Timestamp};
 use std::time::Duration;
 
 const INITIAL_LIMIT: u32 = 16;
@@ -17,7 +18,7 @@ const IDLE_LIMIT: u32 = 128;
 /// would verify most requests of the busiest accounts, which makes the next poll larger.
 const MAX_LIMIT: u32 = 1024;
 const VALID_REQUESTS_PER_INCREMENT: u32 = 4;
-const SCAN_INTERVAL: Duration = Duration::from_millis(4);
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct AccountRecord {
@@ -30,14 +31,14 @@ struct AccountRecord {
 pub struct Deferral {
     accounts: HashMap<AccountId, AccountRecord>,
     /// With the time at which each is forgotten.
-    unverified: Vec<(ConnectionId, SignedRequest, Timestamp)>,
+    unverified: HashMap<Digest, (ConnectionId, AccountId, Timestamp)>,
     scanned_at: Timestamp,
 }
 
 impl AccountRecord {
-    fn record_verdict(&mut self, verdict: Option<bool>) {
-        self.valid_count = self.valid_count.saturating_add((verdict == Some(true)).into());
-        self.has_failed |= verdict == Some(false);
+    fn record_verdict(&mut self, is_valid: bool) {
+        self.valid_count = self.valid_count.saturating_add(is_valid.into());
+        self.has_failed |= !is_valid;
     }
 }
 
@@ -57,34 +58,39 @@ impl Deferral {
         let is_deferred = !record.has_failed
             && record.unverified_count < limit
             && self.unverified.len() < max_request_count;
-        if is_deferred {
+        let entry = (connection, request.account, now + MAX_REQUEST_LIFETIME);
+        if is_deferred && self.unverified.insert(request.digest(), entry).is_none() {
             record.unverified_count += 1;
-            self.unverified.push((connection, request.clone(), now + MAX_REQUEST_LIFETIME));
         }
         is_deferred
     }
 
     /// Counts a request of `account` that was verified at intake.
     pub fn record_verdict(&mut self, account: AccountId, is_valid: bool) {
-        self.accounts.entry(account).or_default().record_verdict(Some(is_valid));
+        self.accounts.entry(account).or_default().record_verdict(is_valid);
     }
 
-    /// Returns the deferred requests that have since been found invalid.
-    pub fn collect_failures(&mut self, now: Timestamp) -> Vec<(ConnectionId, SignedRequest)> {
-        if now < self.scanned_at + SCAN_INTERVAL {
-            return Vec::new();
-        }
-        self.scanned_at = now;
-        // Ordering drops a repeated copy, which then never gets a verdict.
-        let finished = self.unverified.extract_if(.., |(_, request, deadline)| {
-            request.verdict().is_some() || *deadline < now
-        });
-        let failures = finished.filter_map(|(connection, request, _)| {
-            let record = self.accounts.entry(request.account).or_default();
+    /// Returns the deferred requests that `verdicts` declare invalid.
+    pub fn apply_verdicts(&mut self, verdicts: &Verdicts) -> Vec<(ConnectionId, Digest)> {
+        let failures = verdicts.iter().filter_map(|(digest, is_valid)| {
+            let (connection, account, _) = self.unverified.remove(&digest)?;
+            let record = self.accounts.entry(account).or_default();
             record.unverified_count -= 1;
-            record.record_verdict(request.verdict());
-            (request.verdict() == Some(false)).then_some((connection, request))
+            record.record_verdict(is_valid);
+            (!is_valid).then_some((connection, digest))
         });
         failures.collect()
+    }
+
+    /// Ordering drops a copy of an executed request, which then never gets a verdict.
+    pub fn remove_expired_requests(&mut self, now: Timestamp) {
+        if now < self.scanned_at + SCAN_INTERVAL {
+            return;
+        }
+        self.scanned_at = now;
+        for (_, (_, account, _)) in self.unverified.extract_if(|_, (.., deadline)| *deadline < now)
+        {
+            self.accounts.entry(account).or_default().unverified_count -= 1;
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What a frontend receives.
 
 use crate::execution::ExecutedBatch;
+use crate::verification::Verdicts;
 use crate::{ConnectionId, SharedCommittees};
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
@@ -39,6 +40,8 @@ pub enum FrontendNotice {
     DiskFull(bool),
     /// From execution: a batch to deliver, with this operator's signature on its header.
     Batch(Arc<ExecutedBatch>, OperatorSignature),
+    /// From execution for each block, and earlier from verification for invalid signatures.
+    Verdicts(Arc<Verdicts>),
     /// From execution: changes of the group's account keys. If `is_complete`, they replace all
     /// earlier changes.
     Keys { changes: Arc<[KeyChange]>, is_complete: bool },

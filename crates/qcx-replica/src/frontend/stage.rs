@@ -11,6 +11,7 @@ use crate::execution::ExecutionInput;
 use crate::ordering::{AdmittedRequest, OrderingInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
+use crate::verification::Verdicts;
 use crate::{ConnectionId, Effect, Outbox, ReplicaInput, Stage};
 use qcx_protocol::message::{
     ClientMessage, LoginStatement, Lookup, NodeMessage, PROTOCOL_VERSION, RefusalCause,
@@ -52,6 +53,8 @@ struct Submission {
     received_at: Timestamp,
     group: GroupId,
     sender: Sender,
+    /// Whether the signature is valid, unless its verification is deferred.
+    verdict: Option<bool>,
 }
 
 impl Frontend {
@@ -136,6 +139,7 @@ impl Frontend {
             FrontendNotice::Keys { changes, is_complete } => {
                 self.admission.apply_key_changes(group, &changes, is_complete);
             }
+            FrontendNotice::Verdicts(verdicts) => self.refuse_deferred_failures(&verdicts, outbox),
             FrontendNotice::Batch(batch, signature) => {
                 self.admission.record_batch(group, &batch, now);
                 // A login that arrived before the batch must receive the batch's leaves.
@@ -199,9 +203,10 @@ impl Frontend {
                         received_at,
                         group,
                         sender,
+                        verdict: None,
                     });
                 }
-                Err(cause) => self.refuse_request(connection, &request, cause, outbox),
+                Err(cause) => self.refuse_request(connection, request.digest(), cause, outbox),
             }
         }
         self.queued_messages = messages;
@@ -337,7 +342,7 @@ impl Frontend {
             let result = self.admission.admit_request(request, group, sender, now);
             match result {
                 Ok(rank) => ranks.push((rank, ranks.len())),
-                Err(cause) => self.refuse_request(connection, request, cause, outbox),
+                Err(cause) => self.refuse_request(connection, request.digest(), cause, outbox),
             }
             result.is_ok()
         });
@@ -352,10 +357,10 @@ impl Frontend {
     }
 
     /// Gives a verdict to each request that is not deferred.
-    fn verify_or_defer(&mut self, submissions: &[Submission], now: Timestamp) {
+    fn verify_or_defer(&mut self, submissions: &mut [Submission], now: Timestamp) {
         let max_count = self.config.max_deferred_requests;
         let immediate: Vec<_> = submissions
-            .iter()
+            .iter_mut()
             .filter(|Submission { connection, request, sender, .. }| {
                 !matches!(sender, Sender::Account(_))
                     || !self.deferral.defer_request(*connection, request, max_count, now)
@@ -367,37 +372,49 @@ impl Frontend {
         let verdicts =
             self.verifier.verify_signatures(SignatureDomain::Request, &items, &mut self.sessions);
         for (submission, is_valid) in immediate.into_iter().zip(verdicts) {
-            submission.request.set_verdict(is_valid);
+            submission.verdict = Some(is_valid);
             if let Sender::Account(account) = submission.sender {
                 self.deferral.record_verdict(account, is_valid);
             }
         }
     }
 
-    fn refuse_deferred_failures(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        for (connection, request) in self.deferral.collect_failures(now) {
+    fn refuse_deferred_failures(&mut self, verdicts: &Verdicts, outbox: &mut Outbox) {
+        for (connection, digest) in self.deferral.apply_verdicts(verdicts) {
             if let Some(session) = self.sessions.get_mut(connection) {
                 session.invalid_signature_count += 1;
             }
-            self.refuse_request(connection, &request, RefusalCause::InvalidSignature, outbox);
+            self.refuse_request(connection, digest, RefusalCause::InvalidSignature, outbox);
         }
     }
 
     fn forward_requests(&mut self, submissions: Vec<Submission>, outbox: &mut Outbox) {
         let mut admitted: BTreeMap<GroupId, Vec<AdmittedRequest>> = BTreeMap::new();
         for submission in submissions {
-            if submission.request.verdict() == Some(false) {
+            if submission.verdict == Some(false) {
                 self.revoke_admission(&submission, RefusalCause::InvalidSignature, outbox);
                 continue;
             }
-            let Submission { request, received_at, group, .. } = submission;
+            let Submission { request, received_at, group, verdict, .. } = submission;
+            let is_verified = verdict.is_some();
             self.status.admitted_request_count += 1;
             self.status.admitted_event_count += request.event_count() as u64;
-            admitted.entry(group).or_default().push(AdmittedRequest { request, received_at });
+            admitted.entry(group).or_default().push(AdmittedRequest {
+                request,
+                received_at,
+                is_verified,
+            });
         }
-        outbox.extend(admitted.into_iter().map(|(group, requests)| {
-            Effect::Deliver(group, ReplicaInput::Ordering(OrderingInput::Admit(requests)))
-        }));
+        for (group, requests) in admitted {
+            let verified = requests.iter().filter(|admitted| admitted.is_verified);
+            let valid = Vec::from_iter(verified.map(|admitted| admitted.request.digest()));
+            if !valid.is_empty() {
+                let input = ExecutionInput::Verdicts(Verdicts { valid, invalid: Vec::new() });
+                outbox.push(Effect::Deliver(group, ReplicaInput::Execution(input)));
+            }
+            let input = OrderingInput::Admit(requests);
+            outbox.push(Effect::Deliver(group, ReplicaInput::Ordering(input)));
+        }
     }
 
     fn revoke_admission(
@@ -407,19 +424,19 @@ impl Frontend {
         outbox: &mut Outbox,
     ) {
         self.admission.revoke_admission(&submission.request, submission.group, submission.sender);
-        self.refuse_request(submission.connection, &submission.request, cause, outbox);
+        self.refuse_request(submission.connection, submission.request.digest(), cause, outbox);
     }
 
     fn refuse_request(
         &mut self,
         connection: ConnectionId,
-        request: &SignedRequest,
+        request: Digest,
         cause: RefusalCause,
         outbox: &mut Outbox,
     ) {
         self.status.count_refusal(cause);
         let Some(session) = self.sessions.get(connection) else { return };
-        let refusal = NodeMessage::Refused { request: request.digest(), cause };
+        let refusal = NodeMessage::Refused { request, cause };
         outbox.push(Effect::SendToClient(connection, refusal));
         let invalid_count = session.invalid_signature_count;
         if self.verifier.is_over_limit(invalid_count) {
@@ -454,11 +471,11 @@ impl Stage for Frontend {
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.admission.remove_idle_senders(now);
         self.process_logins(outbox);
-        self.refuse_deferred_failures(now, outbox);
+        self.deferral.remove_expired_requests(now);
         let mut submissions = self.process_messages(now, outbox);
         self.shed_load(&mut submissions, now, outbox);
         self.verify_approvals(&mut submissions, outbox);
-        self.verify_or_defer(&submissions, now);
+        self.verify_or_defer(&mut submissions, now);
         self.forward_requests(submissions, outbox);
         for connection in self.closed_connections.drain(..) {
             self.sessions.close(connection);

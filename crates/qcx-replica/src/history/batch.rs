@@ -5,13 +5,14 @@
 //! Compression removes the request digests that the four arrival logs repeat.
 
 use crate::execution::CertifiedBatch;
+use crate::verification::pair_with_verdicts;
 use bytes::Bytes;
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::committee::CertificateError;
 use qcx_protocol::decode_limit::decode_with_limit;
 use qcx_protocol::header::{SignedHeader, compute_requests_digest};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
-use qcx_protocol::{CommitteeChain, GroupId, Height, SignedRequest};
+use qcx_protocol::{CommitteeChain, GroupId, Height};
 
 const MAX_BATCH_BYTES: usize = 1 << 30;
 /// The LZ4 format cannot exceed this ratio.
@@ -41,31 +42,15 @@ pub(super) struct BatchResults {
 
 pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
     let mut encoding = Vec::with_capacity(1024 + 512 * batch.block.requests.len());
-    let requests = batch.block.requests.iter().zip(0u32..);
-    let invalid_indexes: Vec<_> = requests
-        .filter_map(|(request, index)| (!request.may_be_valid()).then_some(index))
-        .collect();
-    let fields = (&batch.certificate, &batch.leaves, &batch.block, invalid_indexes);
+    let fields = (&batch.certificate, &batch.leaves, &batch.block, &batch.invalid_indexes);
     codec::encode_into(&fields, &mut encoding);
     lz4_flex::block::compress_prepend_size(&encoding)
 }
 
-/// The requests that the record lists as invalid get that verdict. The others get none.
 pub fn decode_batch(record: &[u8]) -> Result<CertifiedBatch, BatchError> {
     let (BatchResults { certificate, leaves }, block_bytes) = decode_results(record)?;
     let (block, invalid_indexes) = codec::decode(&block_bytes)?;
-    mark_invalid_requests(CertifiedBatch { certificate, leaves, block }, invalid_indexes)
-}
-
-fn mark_invalid_requests(
-    batch: CertifiedBatch,
-    indexes: Vec<u32>,
-) -> Result<CertifiedBatch, BatchError> {
-    for index in indexes {
-        let request = batch.block.requests.get(index as usize);
-        request.ok_or(BatchError::Mismatch("list of invalid requests"))?.set_verdict(false);
-    }
-    Ok(batch)
+    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes })
 }
 
 /// Returns the decompressed size that `record` declares, or 0 if it declares none.
@@ -80,7 +65,7 @@ pub(super) fn decode_batch_with_limit(
 ) -> Result<CertifiedBatch, BatchError> {
     let ((certificate, leaves, block, invalid_indexes), _) =
         decode_with_limit(&decompress_record(record)?, max_bytes)?;
-    mark_invalid_requests(CertifiedBatch { certificate, leaves, block }, invalid_indexes)
+    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes })
 }
 
 fn decompress_record(record: &[u8]) -> Result<Vec<u8>, BatchError> {
@@ -123,7 +108,10 @@ pub fn verify_batch(
     require_match("block digest", block_id.digest == header.block)?;
     require_match("quorum certificate", vote.block == block_id && vote.group == group)?;
     require_match("parent block", vote.parent == block.block.parent)?;
-    let requests_digest = compute_requests_digest(&block.requests, SignedRequest::may_be_valid);
+    let requests_digest =
+        compute_requests_digest(pair_with_verdicts(&block.requests, &batch.invalid_indexes));
+    let indexes = batch.invalid_indexes.iter().copied().chain([block.requests.len() as u32]);
+    require_match("list of invalid requests", indexes.is_sorted_by(|left, right| left < right))?;
     require_match("requests_digest", requests_digest == header.requests_digest)?;
     let outcomes_root = build_outcome_tree(&batch.leaves).root();
     require_match("outcomes_root", outcomes_root == header.outcomes_root)?;

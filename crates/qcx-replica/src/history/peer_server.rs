@@ -6,7 +6,6 @@ use super::{HistoryConfig, HistoryMessage};
 use crate::execution::ExecutionMessage;
 use crate::ordering::OrderingMessage;
 use crate::transfer::RequestQueues;
-use crate::workers::Workers;
 use crate::{Effect, Outbox, PeerMessage};
 use bytes::Bytes;
 use qcx_protocol::{GroupId, Height, OPERATOR_COUNT, OperatorId, Timestamp};
@@ -56,8 +55,8 @@ impl PeerServer {
         self.chain_requests.serve_requests(now, |peer, ()| {
             let read_ahead = &mut self.read_aheads[peer.index()];
             let Some(first_height) = read_ahead.get_due_height() else { return 0 };
-            let chain = store.read_chain(first_height, MAX_READ_BYTES, &Workers::default());
-            let StoredChain { certificates, blocks, byte_count } = ignore_read_error(chain);
+            let chain = store.read_chain(first_height, MAX_READ_BYTES);
+            let StoredChain { certificates, blocks, byte_count, .. } = ignore_read_error(chain);
             // With the headers, the peer need not verify the signatures of the requests.
             if !certificates.is_empty() {
                 let message = PeerMessage::Execution(ExecutionMessage::Headers(certificates));

@@ -14,7 +14,6 @@ use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
-use crate::workers::Workers;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
@@ -86,10 +85,10 @@ impl HistoryStage {
     }
 
     /// `checkpoint_header` is that of the checkpoint from which the replica starts.
-    pub(crate) fn prepare_replay(&mut self, checkpoint_header: Option<Header>, workers: Workers) {
+    pub(crate) fn prepare_replay(&mut self, checkpoint_header: Option<Header>) {
         self.checkpoint_height = checkpoint_header.map_or(0, |header| header.height);
         self.certified_height = self.certified_height.max(self.checkpoint_height);
-        (self.latest_header, self.replay_reader.workers) = (checkpoint_header, workers);
+        self.latest_header = checkpoint_header;
     }
 
     /// Halts the node if a write fails. The stage then does nothing, so it confirms no lost write.
@@ -316,11 +315,10 @@ impl HistoryStage {
     fn serve_local_chain(&mut self, outbox: &mut Outbox) {
         ignore_read_error(self.replay_reader.read_ahead(&mut self.store));
         for first_height in self.local_chain_requests.drain(..) {
-            let StoredChain { certificates, blocks, .. } =
+            let StoredChain { invalid_indexes, blocks, .. } =
                 ignore_read_error(self.replay_reader.take_reply(&mut self.store, first_height));
-            let headers = certificates.iter().map(|signed| signed.header).collect();
             let inputs = [
-                ReplicaInput::Execution(ExecutionInput::StoredHeaders(headers)),
+                ReplicaInput::Execution(ExecutionInput::StoredVerdicts(invalid_indexes)),
                 ReplicaInput::Ordering(OrderingInput::LocalChain(blocks)),
             ];
             outbox.extend(inputs.map(|input| Effect::Deliver(self.context.group, input)));

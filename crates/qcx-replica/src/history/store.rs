@@ -6,11 +6,11 @@ use super::keys::visit_leaf_keys;
 use super::results_cache::{CachedResults, ResultsCache};
 use crate::execution::{CertifiedBatch, MAX_HEADERS_PER_MESSAGE};
 use crate::ordering::CertifiedBlock;
-use crate::workers::Workers;
 use bytes::Bytes;
 use qcx_protocol::Height;
 use qcx_protocol::header::SignedHeader;
 use qcx_storage::{Disk, HistoryIndex, HistoryStore};
+use rayon::prelude::*;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,11 +19,13 @@ use std::sync::Arc;
 pub const MAX_READ_BYTES: usize = 1 << 20;
 const MAX_READ_RECORD_COUNT: usize = MAX_HEADERS_PER_MESSAGE;
 
-/// Consecutive blocks, whose requests all have verdicts.
+/// Consecutive blocks.
 #[derive(Default)]
 pub struct StoredChain {
     pub certificates: Vec<SignedHeader>,
     pub blocks: Vec<Arc<CertifiedBlock>>,
+    /// By height. They were checked against the certificate before the record was stored.
+    pub invalid_indexes: Vec<(Height, Vec<u32>)>,
     /// The size of their records.
     pub byte_count: usize,
 }
@@ -111,28 +113,20 @@ impl BatchStore {
         &mut self,
         first_height: Height,
         max_bytes: usize,
-        workers: &Workers,
     ) -> io::Result<StoredChain> {
         let records = self.read_records_with_limit(first_height..Height::MAX, max_bytes)?;
         let byte_count = records.iter().map(Bytes::len).sum();
-        let caches_digests = workers.thread_count() > 1;
-        let jobs = records.into_iter().map(|record| {
-            move || {
-                let CertifiedBatch { certificate, block, .. } = batch::decode_batch(&record)?;
-                // The verdicts were checked against the certificate before the record was stored.
-                block
-                    .requests
-                    .iter()
-                    .for_each(|request| request.set_verdict(request.may_be_valid()));
-                if caches_digests {
-                    block.block.segments().for_each(|segment| _ = segment.digest());
-                }
-                Ok((certificate, block))
-            }
+        let batches = records.par_iter().with_min_len(16).map(|record| {
+            let CertifiedBatch { certificate, block, invalid_indexes, .. } =
+                batch::decode_batch(record)?;
+            // Segments cache their digests, which ordering would otherwise compute on one thread.
+            block.block.segments().for_each(|segment| _ = segment.digest());
+            let verdicts = (certificate.header.height, invalid_indexes);
+            Ok((certificate, (block, verdicts)))
         });
-        let batches: Result<_, _> = workers.run_jobs(jobs.collect()).into_iter().collect();
-        let (certificates, blocks) = batches.map_err(convert_decode_error)?;
-        Ok(StoredChain { certificates, blocks, byte_count })
+        let (certificates, (blocks, invalid_indexes)) =
+            batches.collect::<Result<_, _>>().map_err(convert_decode_error)?;
+        Ok(StoredChain { certificates, blocks, invalid_indexes, byte_count })
     }
 
     /// Returns the certificates of a prefix of `heights`, and the size of their records.

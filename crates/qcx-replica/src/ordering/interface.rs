@@ -16,8 +16,8 @@ pub enum OrderingInput {
     /// From the driver, before each `poll`: every admitted request with a `received_at` up to this
     /// time has been delivered. With idle frontends, it is the current time.
     IntakeWatermark(Timestamp),
-    /// From verification: fetched requests, each with its verdict.
-    Verified(Vec<RelayedRequest>),
+    /// From verification: fetched requests, each with whether its signature is valid.
+    Verified(Vec<(RelayedRequest, bool)>),
     Peer(OperatorId, OrderingMessage),
     /// From the driver: the connection to a peer opened or closed. Only a hint.
     PeerLink {
@@ -53,6 +53,8 @@ pub struct AdmittedRequest {
     pub request: SignedRequest,
     /// When the request's last byte was read, by the local clock.
     pub received_at: Timestamp,
+    /// Whether the frontend has verified the signature.
+    pub is_verified: bool,
 }
 
 /// A block with its QC, as history stores it and catch-up transfers it.

@@ -129,25 +129,25 @@ impl Ordering {
         self.route_events();
         let Self { env, health, chain, store, logs, .. } = self;
         // Requests of one socket read share a time. Distinct timestamps keep their order.
-        for (index, AdmittedRequest { request, received_at }) in (0..).zip(requests) {
-            if let Some(key) = store.insert_admitted(env, health, chain, request) {
+        for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
+            if let Some(key) = store.insert_admitted(env, health, chain, request, is_verified) {
                 logs.append_entry(key, received_at + Duration::from_nanos(index));
             }
         }
     }
 
-    fn log_request(&mut self, request: SignedRequest, received_at: Timestamp) {
+    fn log_request(&mut self, request: SignedRequest, received_at: Timestamp, is_verified: bool) {
         let Self { env, health, chain, store, logs, .. } = self;
-        if let Some(key) = store.insert_loggable(env, health, chain, request) {
+        if let Some(key) = store.insert_loggable(env, health, chain, request, is_verified) {
             logs.append_entry(key, received_at);
         }
     }
 
-    fn apply_verdicts(&mut self, requests: Vec<RelayedRequest>) {
+    fn apply_verdicts(&mut self, requests: Vec<(RelayedRequest, bool)>) {
         for (index, relayed) in (0..).zip(requests) {
             let received_at = self.env.intake_watermark + Duration::from_nanos(index);
             match self.store.apply_verdict(relayed, self.env.now) {
-                Ok(request) => self.log_request(request, received_at),
+                Ok(request) => self.log_request(request, received_at, true),
                 Err(author) => {
                     self.fetcher.charge_invalid_signature(author, self.env.now);
                     self.route_events();
@@ -282,7 +282,7 @@ impl Ordering {
         let requests = self.store.take_held_requests(now);
         if self.is_accepting() {
             for (index, request) in (0..).zip(requests) {
-                self.log_request(request, now + Duration::from_nanos(index));
+                self.log_request(request, now + Duration::from_nanos(index), false);
             }
         }
     }
@@ -444,7 +444,7 @@ impl Ordering {
         self.store.remove_expired_requests(horizon);
         if self.is_accepting() {
             for request in self.store.take_invalid_requests(self.chain.sequencer(), now) {
-                self.log_request(request, now);
+                self.log_request(request, now, false);
             }
         }
         let Self { env, health, chain, store, logs, consensus, fetcher, .. } = self;

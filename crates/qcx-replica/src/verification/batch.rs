@@ -1,6 +1,5 @@
-//! Gives requests their verdicts, in batches and on several threads.
+//! Verifies the signatures of requests in batches.
 
-use crate::workers::Workers;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, verify_batch};
 use qcx_protocol::{Digest, SignedRequest};
@@ -8,47 +7,61 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
-const MIN_REQUESTS_PER_THREAD: usize = 64;
-const MAX_BATCH_SIZE: usize = 512;
+/// A larger batch is hardly cheaper per signature, and would delay its verdicts by over 1 ms.
+const MAX_REQUESTS_PER_JOB: usize = 192;
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
 
-/// Returns whether all signatures are valid. Sets the verdicts if so, or if `batch` has one request.
-pub fn verify_together(cluster_id: &Digest, batch: &[&SignedRequest]) -> bool {
-    // Fiat-Shamir: a digest covers key, message and signature, so no signer can predict `rng`.
-    let digests: Vec<_> = batch.iter().map(|request| request.digest().0).collect();
-    let mut rng = ChaCha20Rng::from_seed(COEFFICIENT_DOMAIN.hash_bytes(digests.as_flattened()).0);
-    let items: Vec<_> = batch.iter().map(|request| request.as_signed_bytes()).collect();
-    let is_valid = verify_batch(SignatureDomain::Request, cluster_id, &items, &mut rng);
-    if is_valid || batch.len() == 1 {
-        batch.iter().for_each(|request| request.set_verdict(is_valid));
-    }
-    is_valid
+/// The digests of requests whose signatures this replica has verified, or knows from its peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verdicts {
+    pub valid: Vec<Digest>,
+    pub invalid: Vec<Digest>,
 }
 
-/// Sets the verdict of every request.
-pub fn verify_requests(cluster_id: &Digest, requests: &[&SignedRequest]) {
-    for batch in requests.chunks(MAX_BATCH_SIZE) {
-        if !verify_together(cluster_id, batch) && batch.len() > 1 {
-            let parts = batch.chunks(batch.len().div_ceil(SPLIT_FACTOR));
-            parts.for_each(|part| verify_requests(cluster_id, part));
+impl Verdicts {
+    pub fn push_verdict(&mut self, digest: Digest, is_valid: bool) {
+        if is_valid { &mut self.valid } else { &mut self.invalid }.push(digest);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.valid.is_empty() && self.invalid.is_empty()
+    }
+
+    /// Yields each digest, and whether its signature is valid.
+    pub fn iter(&self) -> impl Iterator<Item = (Digest, bool)> {
+        let valid = self.valid.iter().map(|&digest| (digest, true));
+        valid.chain(self.invalid.iter().map(|&digest| (digest, false)))
+    }
+}
+
+/// Returns whether all signatures are valid.
+pub fn verify_together<'a>(
+    cluster_id: &Digest,
+    batch: impl Iterator<Item = &'a SignedRequest> + Clone,
+) -> bool {
+    // Fiat-Shamir: a digest covers key, message and signature, so no signer can predict `rng`.
+    let digests: Vec<_> = batch.clone().map(|request| request.digest().0).collect();
+    let mut rng = ChaCha20Rng::from_seed(COEFFICIENT_DOMAIN.hash_bytes(digests.as_flattened()).0);
+    let items: Vec<_> = batch.map(SignedRequest::as_signed_bytes).collect();
+    verify_batch(SignatureDomain::Request, cluster_id, &items, &mut rng)
+}
+
+pub fn verify_requests(cluster_id: &Digest, requests: &[SignedRequest]) -> Verdicts {
+    let (mut verdicts, mut batches) = (Verdicts::default(), vec![requests]);
+    while let Some(batch) = batches.pop().filter(|batch| !batch.is_empty()) {
+        let is_valid = verify_together(cluster_id, batch.iter());
+        if is_valid || batch.len() == 1 {
+            batch.iter().for_each(|request| verdicts.push_verdict(request.digest(), is_valid));
+        } else {
+            batches.extend(batch.chunks(batch.len().div_ceil(SPLIT_FACTOR)).rev());
         }
     }
+    verdicts
 }
 
-/// Verifies the requests that have no verdict.
-pub fn complete_verdicts(cluster_id: Digest, requests: &[SignedRequest], workers: &Workers) {
-    let unverified: Vec<_> =
-        requests.iter().filter(|request| request.verdict().is_none()).collect();
-    let thread_count =
-        (unverified.len() / MIN_REQUESTS_PER_THREAD).clamp(1, workers.thread_count());
-    if thread_count == 1 {
-        verify_requests(&cluster_id, &unverified);
-        return;
-    }
-    let jobs = unverified.chunks(unverified.len().div_ceil(thread_count)).map(|part| {
-        let part: Vec<_> = part.iter().copied().cloned().collect();
-        move || verify_requests(&cluster_id, &Vec::from_iter(&part))
-    });
-    workers.run_jobs(jobs.collect());
+/// Divides `requests` into the fewest batches of equal size that each suit one job.
+pub fn split_into_batches(requests: &[SignedRequest]) -> std::slice::Chunks<'_, SignedRequest> {
+    let batch_count = requests.len().div_ceil(MAX_REQUESTS_PER_JOB).max(1);
+    requests.chunks(requests.len().div_ceil(batch_count).max(1))
 }

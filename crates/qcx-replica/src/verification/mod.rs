@@ -4,15 +4,19 @@
 //! verification, or from the attestations of two peers, of which one is honest. Execution verifies
 //! whatever is still unknown, so a late, dead or lying verifier costs only time.
 
-mod attestations;
 mod batch;
 mod relayed;
 mod stage;
+mod verdict_table;
+mod verified_block;
 
-pub(crate) use attestations::Attestations;
-pub(crate) use batch::{complete_verdicts, verify_requests};
+pub use batch::Verdicts;
+pub(crate) use batch::{split_into_batches, verify_requests};
 pub use relayed::RelayedRequest;
 pub use stage::{Verification, VerificationInput};
+pub(crate) use verdict_table::VerdictTable;
+pub use verified_block::VerifiedBlock;
+pub(crate) use verified_block::pair_with_verdicts;
 
 use qcx_protocol::{OperatorId, SignedRequest, WEAK_QUORUM};
 

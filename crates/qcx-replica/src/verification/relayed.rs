@@ -28,17 +28,21 @@ impl Default for RelayedQueue {
 
 impl RelayedQueue {
     /// Removes and returns the requests that got a verdict, which is none if the batch failed.
-    pub fn verify_step(&mut self, cluster_id: &Digest) -> Vec<RelayedRequest> {
-        let step = self.requests.iter().take(self.step_size);
-        let step: Vec<_> = step.map(|relayed| &relayed.request).collect();
-        let batch_size = if self.step_size == MIN_STEP_SIZE { 1 } else { self.step_size };
-        let failure_count =
-            step.chunks(batch_size).filter(|batch| !verify_together(cluster_id, batch)).count();
-        let verdict_count = step.iter().take_while(|request| request.verdict().is_some()).count();
-        self.step_size = match failure_count {
-            0 => MAX_STEP_SIZE.min(self.step_size + verdict_count),
-            _ => MIN_STEP_SIZE,
+    pub fn verify_step(&mut self, cluster_id: &Digest) -> Vec<(RelayedRequest, bool)> {
+        let step = self.requests.iter().take(self.step_size).map(|relayed| &relayed.request);
+        let verdicts: Vec<_> = if step.len() == 0 {
+            return Vec::new();
+        } else if self.step_size == MIN_STEP_SIZE || step.len() == 1 {
+            step.map(|request| verify_together(cluster_id, std::iter::once(request))).collect()
+        } else {
+            vec![true; if verify_together(cluster_id, step.clone()) { step.len() } else { 0 }]
         };
-        self.requests.drain(..verdict_count).collect()
+        let has_failed = verdicts.is_empty() || verdicts.contains(&false);
+        self.step_size = if has_failed {
+            MIN_STEP_SIZE
+        } else {
+            MAX_STEP_SIZE.min(self.step_size + verdicts.len())
+        };
+        self.requests.drain(..verdicts.len()).zip(verdicts).collect()
     }
 }

@@ -1,21 +1,21 @@
 //! The verification stage. Ordering sends it the requests that this replica attests or relays.
 
-use super::complete_verdicts;
 use super::relayed::{RelayedQueue, RelayedRequest};
-use crate::execution::ExecutionMessage;
+use super::{Verdicts, split_into_batches, verify_requests};
+use crate::execution::{ExecutionInput, ExecutionMessage};
+use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
-use crate::workers::Workers;
-use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
+use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, SignedRequest, Timestamp};
-use std::collections::VecDeque;
-
-/// A backlog is attested in steps, so that the peers' oldest blocks need not wait for all of it.
-const MAX_REQUESTS_PER_POLL: usize = 1024;
+use std::sync::Arc;
 
 #[derive(Debug)]
 pub enum VerificationInput {
     /// The valid ones are attested to the peers.
     Attest(Vec<SignedRequest>),
+    /// From this stage's jobs, and from ordering for requests that were verified at intake. The
+    /// valid ones are attested to the peers.
+    AttestVerified(Verdicts),
     /// Each returns in an `OrderingInput::Verified`.
     Relayed(Vec<RelayedRequest>),
 }
@@ -23,35 +23,61 @@ pub enum VerificationInput {
 pub struct Verification {
     cluster_id: Digest,
     group: GroupId,
-    workers: Workers,
-    queue: VecDeque<SignedRequest>,
+    unverified: Vec<SignedRequest>,
+    unattested: Vec<Digest>,
+    /// Those that execution has not been sent.
+    verdicts: Verdicts,
     /// Indexed by author.
     relayed_queues: [RelayedQueue; OPERATOR_COUNT],
 }
 
 impl Verification {
-    pub fn new(context: &ReplicaContext, worker_count: usize) -> std::io::Result<Self> {
+    pub fn new(context: &ReplicaContext) -> Self {
         let ReplicaContext { cluster_id, group, .. } = *context;
-        let workers = Workers::start("verify", group, worker_count)?;
-        Ok(Self {
-            cluster_id,
-            group,
-            workers,
-            queue: VecDeque::new(),
-            relayed_queues: Default::default(),
-        })
+        let (unverified, unattested, verdicts, relayed_queues) = Default::default();
+        Self { cluster_id, group, unverified, unattested, verdicts, relayed_queues }
     }
 
-    /// Returns whether any relayed request is left.
-    fn verify_relayed_requests(&mut self, outbox: &mut Outbox) -> bool {
+    fn spawn_jobs(&mut self, outbox: &mut Outbox) {
+        let cluster_id = self.cluster_id;
+        for batch in split_into_batches(&self.unverified).map(<[_]>::to_vec) {
+            let job = Job::new(move || {
+                let verdicts = verify_requests(&cluster_id, &batch);
+                ReplicaInput::Verification(VerificationInput::AttestVerified(verdicts))
+            });
+            outbox.push(Effect::Spawn(self.group, job));
+        }
+        self.unverified.clear();
+    }
+
+    fn verify_relayed_requests(&mut self, outbox: &mut Outbox) {
         let queues = self.relayed_queues.iter_mut();
         let verified: Vec<_> =
             queues.flat_map(|queue| queue.verify_step(&self.cluster_id)).collect();
+        for (relayed, is_valid) in &verified {
+            self.verdicts.push_verdict(relayed.request.digest(), *is_valid);
+        }
         if !verified.is_empty() {
             let input = ReplicaInput::Ordering(OrderingInput::Verified(verified));
             outbox.push(Effect::Deliver(self.group, input));
         }
-        self.relayed_queues.iter().any(|queue| !queue.requests.is_empty())
+    }
+
+    fn publish_verdicts(&mut self, outbox: &mut Outbox) {
+        if !self.unattested.is_empty() {
+            let message = ExecutionMessage::Attestations(std::mem::take(&mut self.unattested));
+            outbox.push(Effect::Broadcast(self.group, PeerMessage::Execution(message)));
+        }
+        // The frontends learn of valid signatures from execution.
+        if !self.verdicts.invalid.is_empty() {
+            let verdicts = Verdicts { valid: Vec::new(), invalid: self.verdicts.invalid.clone() };
+            let notice = FrontendNotice::Verdicts(Arc::new(verdicts));
+            outbox.push(Effect::NotifyFrontends(self.group, notice));
+        }
+        if !self.verdicts.is_empty() {
+            let input = ExecutionInput::Verdicts(std::mem::take(&mut self.verdicts));
+            outbox.push(Effect::Deliver(self.group, ReplicaInput::Execution(input)));
+        }
     }
 }
 
@@ -60,7 +86,12 @@ impl Stage for Verification {
 
     fn handle(&mut self, input: VerificationInput, _: Timestamp, _: &mut Outbox) {
         match input {
-            VerificationInput::Attest(requests) => self.queue.extend(requests),
+            VerificationInput::Attest(requests) => self.unverified.extend(requests),
+            VerificationInput::AttestVerified(Verdicts { valid, invalid }) => {
+                self.unattested.extend(&valid);
+                self.verdicts.valid.extend(valid);
+                self.verdicts.invalid.extend(invalid);
+            }
             VerificationInput::Relayed(requests) => {
                 for relayed in requests {
                     self.relayed_queues[relayed.author.index()].requests.push_back(relayed);
@@ -70,15 +101,9 @@ impl Stage for Verification {
     }
 
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
-        let requests: Vec<_> =
-            self.queue.drain(..self.queue.len().min(MAX_REQUESTS_PER_POLL)).collect();
-        complete_verdicts(self.cluster_id, &requests, &self.workers);
-        let valid = requests.iter().filter(|request| request.verdict() == Some(true));
-        let digests: Vec<_> = valid.map(SignedRequest::digest).collect();
-        if !digests.is_empty() {
-            let message = PeerMessage::Execution(ExecutionMessage::Attestations(digests));
-            outbox.push(Effect::Broadcast(self.group, message));
-        }
-        (self.verify_relayed_requests(outbox) || !self.queue.is_empty()).then_some(now)
+        self.spawn_jobs(outbox);
+        self.verify_relayed_requests(outbox);
+        self.publish_verdicts(outbox);
+        self.relayed_queues.iter().any(|queue| !queue.requests.is_empty()).then_some(now)
     }
 }

@@ -10,8 +10,7 @@ use qcx_replica::frontend::FrontendNotice;
 
 fn compute_first_header(harness: &ExecutionHarness) -> Header {
     let block = create_block(1, Vec::new());
-    GroupState::new(&harness.venue.genesis, GROUP)
-        .execute_block(&block.certified, std::slice::from_ref(&harness.venue.committee), block.time)
+    execute_block(&harness.venue, &mut GroupState::new(&harness.venue.genesis, GROUP), &block)
         .header
 }
 

@@ -10,6 +10,7 @@ use qcx_replica::execution::*;
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::history::HistoryInput;
 use qcx_replica::ordering::{CommittedBlock, OrderingInput};
+use qcx_replica::verification::VerifiedBlock;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput, Stage};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -43,14 +44,6 @@ fn generate_blocks(venue: &TestVenue) -> Vec<CommittedBlock> {
     blocks
 }
 
-fn execute_block(
-    venue: &TestVenue,
-    state: &mut GroupState,
-    block: &CommittedBlock,
-) -> ExecutedBatch {
-    state.execute_block(&block.certified, std::slice::from_ref(&venue.committee), block.time)
-}
-
 fn encode_state(state: &GroupState) -> Vec<Vec<u8>> {
     encode_parts(&state.create_snapshot())
 }
@@ -60,25 +53,44 @@ fn decode_snapshot(
     parts: &[impl AsRef<[u8]>],
 ) -> Result<ExecutionSnapshot, SnapshotError> {
     let parts = parts.iter().map(|part| vec![part.as_ref().to_vec().into()]);
-    ExecutionSnapshot::decode(&venue.genesis, GROUP, parts, &Default::default())
+    ExecutionSnapshot::decode(&venue.genesis, GROUP, parts)
 }
 
 fn encode_parts(snapshot: &ExecutionSnapshot) -> Vec<Vec<u8>> {
     (0..snapshot.part_count()).map(|index| snapshot.encode_part(index)).collect()
 }
 
+/// Queues the blocks, finishes the jobs and takes the batches at random times.
+pub fn execute_in_random_order(
+    venue: &TestVenue,
+    state: &mut GroupState,
+    blocks: &[CommittedBlock],
+    min_events_per_job: usize,
+) -> Vec<ExecutedBatch> {
+    let mut rng = ChaCha8Rng::seed_from_u64(min_events_per_job as u64);
+    let (mut unqueued, mut jobs, mut batches) = (blocks.iter(), Vec::new(), Vec::new());
+    while batches.len() < blocks.len() {
+        for block in unqueued.by_ref().take(rng.random_range(0..2)) {
+            let verified = VerifiedBlock::from_verdicts(block.certified.clone(), Vec::new());
+            let committees = std::slice::from_ref(&venue.committee);
+            state.push_block(verified, committees, block.time, block.snapshot.is_some());
+        }
+        jobs.extend(state.take_jobs(min_events_per_job, |_| false));
+        jobs.extract_if(.., |_| rng.random_bool(0.3)).for_each(|job| state.finish_job(job.run()));
+        batches.extend(state.take_batch());
+    }
+    batches
+}
+
 #[test]
 fn parallel_execution_equals_serial_execution() {
     let venue = TestVenue::new(SHARD_COUNT, 1);
     let blocks = generate_blocks(&venue);
-    for (thread_count, min_events_per_thread) in [(1, 1), (3, 8), (20, 0)] {
+    for min_events_per_job in [0, 8, 1000] {
         let [mut serial, mut parallel] = [0, 1].map(|_| GroupState::new(&venue.genesis, GROUP));
-        parallel.start_workers(thread_count, min_events_per_thread).unwrap();
-        for block in &blocks {
-            let (expected, actual) = (
-                execute_block(&venue, &mut serial, block),
-                execute_block(&venue, &mut parallel, block),
-            );
+        let batches = execute_in_random_order(&venue, &mut parallel, &blocks, min_events_per_job);
+        for (block, actual) in blocks.iter().zip(batches) {
+            let expected = execute_block(&venue, &mut serial, block);
             assert_eq!((actual.header, actual.leaves), (expected.header, expected.leaves));
             assert_eq!(actual.recipients, expected.recipients);
             assert_eq!(actual.market_leaves, expected.market_leaves);

@@ -37,7 +37,6 @@ pub const MAX_READS_PER_CONNECTION: usize = 100;
 
 pub fn create_stage(venue: &TestVenue, index: usize) -> Execution {
     let config = ExecutionConfig {
-        worker_thread_count: 0,
         max_waiting_reads_per_connection: MAX_READS_PER_CONNECTION,
         ..ExecutionConfig::default()
     };
@@ -80,9 +79,10 @@ impl ExecutionHarness {
 
     /// Reports that the restarted replica's history could read its first `block_count` blocks.
     pub fn send_stored_headers(&mut self, index: usize, block_count: usize) {
-        let headers =
-            self.replicas[index].history[..block_count].iter().map(|signed| signed.header);
-        self.handle_input(index, ExecutionInput::StoredHeaders(headers.collect()));
+        let headers = self.replicas[index].history[..block_count]
+            .iter()
+            .map(|signed| (signed.header.height, Vec::new()));
+        self.handle_input(index, ExecutionInput::StoredVerdicts(headers.collect()));
     }
 
     pub fn handle_input(&mut self, index: usize, input: ExecutionInput) {
@@ -138,7 +138,11 @@ impl ExecutionHarness {
     }
 
     fn poll_replica(&mut self, index: usize, mut outbox: Outbox) {
-        self.replicas[index].deadline = self.replicas[index].stage.poll(self.now, &mut outbox);
+        self.replicas[index].deadline =
+            poll_until_idle(&mut self.replicas[index].stage, self.now, &mut outbox, |input| {
+                let ReplicaInput::Execution(input) = input else { panic!("{input:?}") };
+                input
+            });
         for effect in outbox {
             match effect {
                 Effect::Broadcast(_, PeerMessage::Execution(message)) => {

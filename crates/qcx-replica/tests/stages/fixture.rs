@@ -6,9 +6,11 @@ use qcx_protocol::message::{ClientMessage, LoginStatement};
 use qcx_protocol::request::{ApprovalStatement, Request};
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
 use qcx_protocol::*;
-use qcx_replica::ReplicaContext;
+use qcx_replica::execution::{ExecutedBatch, GroupState};
 use qcx_replica::frontend::FrontendContext;
 use qcx_replica::ordering::{CertifiedBlock, CommittedBlock};
+use qcx_replica::verification::VerifiedBlock;
+use qcx_replica::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -127,4 +129,34 @@ pub fn create_block(height: Height, requests: Vec<SignedRequest>) -> CommittedBl
     let certificate = QuorumCertificate::genesis(GROUP);
     let certified = Arc::new(CertifiedBlock { block, certificate, requests });
     CommittedBlock { height, time: compute_block_time(height), certified, snapshot: None }
+}
+
+pub fn execute_block(
+    venue: &TestVenue,
+    state: &mut GroupState,
+    block: &CommittedBlock,
+) -> ExecutedBatch {
+    let verified = VerifiedBlock::verify(&venue.committee.cluster_id, block.certified.clone());
+    state.execute_block(verified, std::slice::from_ref(&venue.committee), block.time)
+}
+
+/// Polls `stage` and runs its jobs until it has nothing more to do at `now`.
+pub fn poll_until_idle<S: Stage>(
+    stage: &mut S,
+    now: Timestamp,
+    outbox: &mut Outbox,
+    unwrap_input: impl Fn(ReplicaInput) -> S::Input,
+) -> Option<Timestamp> {
+    loop {
+        let deadline = stage.poll(now, outbox);
+        let jobs =
+            Vec::from_iter(outbox.extract_if(.., |effect| matches!(effect, Effect::Spawn(..))));
+        if jobs.is_empty() && deadline != Some(now) {
+            return deadline;
+        }
+        for effect in jobs {
+            let Effect::Spawn(_, job) = effect else { unreachable!() };
+            stage.handle(unwrap_input(job.run()), now, outbox);
+        }
+    }
 }

@@ -111,8 +111,10 @@ fn request_keeps_its_arrival_time_and_survives_a_disconnection() {
     harness.now = START_TIME + Duration::from_millis(3);
     harness.handle_input(FrontendInput::Disconnected(connection));
     let effects = harness.poll_effects();
-    let [Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::Admit(admitted)))] =
-        &effects[..]
+    let [
+        Effect::Deliver(GroupId(1), ReplicaInput::Execution(_)),
+        Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::Admit(admitted))),
+    ] = &effects[..]
     else {
         panic!("unexpected effects {effects:?}");
     };
@@ -161,17 +163,9 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
     let mut state = GroupState::new(&venue.genesis, GROUP);
     let mut setup = [maker, taker].map(|account| venue.sign_registration(0, account)).to_vec();
     setup.push(sign_order(maker, Side::Sell));
-    state.execute_block(
-        &create_block(1, setup).certified,
-        std::slice::from_ref(&harness.venue.committee),
-        START_TIME,
-    );
+    execute_block(venue, &mut state, &create_block(1, setup));
     let trade = create_block(2, vec![sign_order(taker, Side::Buy)]);
-    let batch = Arc::new(state.execute_block(
-        &trade.certified,
-        std::slice::from_ref(&harness.venue.committee),
-        START_TIME,
-    ));
+    let batch = Arc::new(execute_block(venue, &mut state, &trade));
     let context = venue.create_replica_context(0);
     let signature =
         OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };

@@ -6,30 +6,59 @@ use crate::frontend_harness::*;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
 use qcx_replica::execution::{Execution, ExecutionInput, ExecutionMessage, GroupState};
-use qcx_replica::frontend::FrontendConfig;
+use qcx_replica::frontend::{FrontendConfig, FrontendInput, FrontendNotice};
 use qcx_replica::ordering::OrderingInput;
-use qcx_replica::verification::{RelayedRequest, Verification, VerificationInput};
-use qcx_replica::{Effect, Outbox, PeerMessage, ReplicaInput, Stage};
-use std::time::Duration;
+use qcx_replica::verification::{
+    RelayedRequest, Verdicts, Verification, VerificationInput, VerifiedBlock,
+};
+use qcx_replica::{ConnectionId, Effect, Outbox, PeerMessage, ReplicaInput, Stage};
+
+/// Returns the digests of those `requests` whose verification is deferred. All must be admitted.
+fn list_deferred(
+    harness: &mut FrontendHarness,
+    connection: ConnectionId,
+    requests: &[SignedRequest],
+) -> Vec<Digest> {
+    harness.queue_requests(connection, requests);
+    let admitted =
+        Vec::from_iter(harness.poll_effects().into_iter().flat_map(|effect| match effect {
+            Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Admit(requests))) => requests,
+            _ => Vec::new(),
+        }));
+    assert_eq!(admitted.len(), requests.len());
+    let deferred = admitted.iter().filter(|admitted| !admitted.is_verified);
+    deferred.map(|admitted| admitted.request.digest()).collect()
+}
+
+fn run_verification(harness: &FrontendHarness, input: VerificationInput) -> Outbox {
+    let mut stage = Verification::new(&harness.venue.create_replica_context(0));
+    let mut outbox = Outbox::new();
+    stage.handle(input, START_TIME, &mut outbox);
+    let deadline = poll_until_idle(&mut stage, START_TIME, &mut outbox, |input| {
+        let ReplicaInput::Verification(input) = input else { panic!("{input:?}") };
+        input
+    });
+    assert_eq!(deadline, None);
+    outbox
+}
 
 #[test]
 fn deferral_is_earned_limited_and_ended_by_an_invalid_signature() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let connection = harness.connect_registered_account(1);
     let submit_orders = |harness: &mut FrontendHarness, request_count| {
-        let mut requests = harness.sign_orders(1, request_count);
-        assert!(harness.submit_requests(connection, &requests).iter().all(Result::is_ok));
-        requests.retain(|request| request.verdict().is_none());
-        requests
+        let requests = harness.sign_orders(1, request_count);
+        list_deferred(harness, connection, &requests)
     };
     assert_eq!(submit_orders(&mut harness, 1), []);
     let deferred = submit_orders(&mut harness, 100);
     assert_eq!(deferred.len(), 16);
 
-    deferred[3].set_verdict(false);
-    harness.now = harness.now + Duration::from_millis(10);
-    let refusals = collect_verdicts(&harness.poll_effects());
-    assert_eq!(refusals, [(deferred[3].digest(), Err(RefusalCause::InvalidSignature))].into());
+    let verdicts = Verdicts { valid: deferred[..3].to_vec(), invalid: vec![deferred[3]] };
+    let (notice, mut outbox) = (FrontendNotice::Verdicts(verdicts.into()), Outbox::new());
+    harness.frontend.handle(FrontendInput::Notice(GROUP, notice), harness.now, &mut outbox);
+    let refusals = collect_verdicts(&outbox);
+    assert_eq!(refusals, [(deferred[3], Err(RefusalCause::InvalidSignature))].into());
     assert_eq!(submit_orders(&mut harness, 1), []);
 }
 
@@ -41,29 +70,23 @@ fn forgery_from_another_connection_does_not_end_an_accounts_deferral() {
     harness.submit_requests(owner, &requests[..1]);
     let verdicts = harness.submit_requests(forger, &[corrupt_signature(&requests[1])]);
     assert_eq!(verdicts, [Err(RefusalCause::InvalidSignature)]);
-    harness.submit_requests(owner, &requests[1..]);
-    assert_eq!(requests[1].verdict(), None);
+    assert_eq!(list_deferred(&mut harness, owner, &requests[1..]), [requests[1].digest()]);
 }
 
 #[test]
 fn only_valid_signatures_are_attested() {
-    for worker_count in [0, 3] {
-        let mut harness = FrontendHarness::new(FrontendConfig::default());
-        let mut requests = harness.sign_orders(1, 600);
-        let expected: Vec<_> = requests.iter().map(SignedRequest::digest).collect();
-        for index in [0, 299, 601] {
-            requests.insert(index, corrupt_signature(&requests[index]));
-        }
-        let context = harness.venue.create_replica_context(0);
-        let (mut stage, mut outbox) =
-            (Verification::new(&context, worker_count).unwrap(), Outbox::new());
-        stage.handle(VerificationInput::Attest(requests), START_TIME, &mut outbox);
-        assert_eq!(stage.poll(START_TIME, &mut outbox), None);
-        let [Effect::Broadcast(_, PeerMessage::Execution(message))] = &outbox[..] else {
-            panic!("{outbox:?}")
-        };
-        assert!(matches!(message, ExecutionMessage::Attestations(digests) if *digests == expected));
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut requests = harness.sign_orders(1, 600);
+    let expected: Vec<_> = requests.iter().map(SignedRequest::digest).collect();
+    for index in [0, 299, 601] {
+        requests.insert(index, corrupt_signature(&requests[index]));
     }
+    let mut outbox = run_verification(&harness, VerificationInput::Attest(requests));
+    outbox.retain(|effect| matches!(effect, Effect::Broadcast(..)));
+    let [Effect::Broadcast(_, PeerMessage::Execution(message))] = &outbox[..] else {
+        panic!("{outbox:?}")
+    };
+    assert!(matches!(message, ExecutionMessage::Attestations(digests) if *digests == expected));
 }
 
 #[test]
@@ -74,15 +97,12 @@ fn relayed_forgeries_are_verified_in_small_steps_and_delay_no_other_author() {
     let forged = valid.iter().map(|request| (forger, corrupt_signature(request)));
     let requests = forged.chain(valid.iter().map(|request| (honest_author, request.clone())));
     let requests = requests.map(|(author, request)| RelayedRequest { author, request }).collect();
-    let mut stage = Verification::new(&harness.venue.create_replica_context(0), 0).unwrap();
-    let mut outbox = Outbox::new();
-    stage.handle(VerificationInput::Relayed(requests), START_TIME, &mut outbox);
-    while stage.poll(START_TIME, &mut outbox).is_some() {}
-    let steps = outbox.iter().map(|effect| match effect {
+    let outbox = run_verification(&harness, VerificationInput::Relayed(requests));
+    let steps = outbox.iter().filter_map(|effect| match effect {
         Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Verified(step))) => {
-            Vec::from_iter(step.iter().map(|relayed| relayed.request.verdict().unwrap()))
+            Some(Vec::from_iter(step.iter().map(|&(_, is_valid)| is_valid)))
         }
-        _ => panic!("{effect:?}"),
+        _ => None,
     });
     let expected = [&[true; 100][..]].into_iter().chain([false; 100].chunks(8));
     assert_eq!(Vec::from_iter(steps), Vec::from_iter(expected));
@@ -143,11 +163,12 @@ fn a_header_replaces_verification_only_if_two_operators_declare_all_requests_val
     ] {
         let mut harness = ExecutionHarness::new();
         let requests = create_registrations(&mut harness, forged_count);
-        let copies: Vec<SignedRequest> = codec::decode(&codec::encode(&requests)).unwrap();
-        copies.iter().filter(|_| !declares_forgeries).for_each(|request| request.set_verdict(true));
-        let (block, committees) = (create_block(1, copies), [harness.venue.committee.clone()]);
+        let block = create_block(1, requests.clone());
+        let invalid_indexes = (0..forged_count as u32).filter(|_| declares_forgeries).collect();
+        let verified = VerifiedBlock::from_verdicts(block.certified, invalid_indexes);
+        let committees = [harness.venue.committee.clone()];
         let mut state = GroupState::new(&harness.venue.genesis, GROUP);
-        let header = state.execute_block(&block.certified, &committees, block.time).header;
+        let header = state.execute_block(verified, &committees, block.time).header;
         let mut signed = harness.sign_header(header, &signers);
         signed.signatures[valid_count..].iter_mut().for_each(|share| share.signature.0[0] ^= 1);
         harness.send_headers(3, 0, vec![signed]);

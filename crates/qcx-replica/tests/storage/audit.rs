@@ -51,7 +51,6 @@ fn a_forged_request_is_detected_even_if_a_quorum_certified_it() {
         let mut bytes = requests[0].as_bytes().to_vec();
         bytes[0] ^= 1;
         let forged = SignedRequest::from_bytes(&bytes).unwrap();
-        forged.set_verdict(true);
         chain.append_block(vec![forged]);
     });
     assert!(matches!(violation, Violation::WrongHeader { .. }));
@@ -76,7 +75,7 @@ fn a_wrong_state_root_is_detected_with_and_without_a_quorum() {
 #[test]
 fn a_valid_request_that_a_quorum_declared_invalid_is_detected() {
     let violation = find_violation(|chain, requests| {
-        requests[0].set_verdict(false);
+        chain.invalid_indexes = vec![0];
         chain.append_block(requests);
     });
     assert!(matches!(violation, Violation::WrongHeader { .. }));

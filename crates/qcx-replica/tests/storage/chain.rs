@@ -12,6 +12,7 @@ use qcx_replica::ReplicaContext;
 use qcx_replica::checkpoints::Snapshot;
 use qcx_replica::execution::{CertifiedBatch, GroupState};
 use qcx_replica::ordering::{CertifiedBlock, OrderingSnapshot};
+use qcx_replica::verification::VerifiedBlock;
 use qcx_sequencer::{Entry, Segment};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -50,6 +51,8 @@ pub fn create_order(number: u64, side: Side) -> Event {
 
 pub struct Chain {
     pub batches: Vec<CertifiedBatch>,
+    /// The requests of the next block that its header declares invalid.
+    pub invalid_indexes: Vec<u32>,
     state: GroupState,
     last_block: BlockId,
 }
@@ -58,7 +61,12 @@ impl Chain {
     /// Height 1 funds accounts 1 and 2. At each later height they trade, with it as order number.
     pub fn new(height: Height) -> Self {
         let state = GroupState::new(&CONTEXTS[0].genesis, GROUP);
-        let mut chain = Self { batches: Vec::new(), state, last_block: BlockId::GENESIS };
+        let mut chain = Self {
+            batches: Vec::new(),
+            invalid_indexes: Vec::new(),
+            state,
+            last_block: BlockId::GENESIS,
+        };
         chain.append_block(vec![chain.create_funding(1), chain.create_funding(2)]);
         (2..=height).for_each(|_| chain.append_block(chain.create_trade()));
         chain
@@ -143,13 +151,18 @@ impl Chain {
         let certificate = QuorumCertificate { statement, signatures: sign_by_quorum(&statement) };
         let block = Arc::new(CertifiedBlock { block, certificate, requests });
         let executed = self.state.execute_block(
-            &block,
+            VerifiedBlock::from_verdicts(block.clone(), self.invalid_indexes.clone()),
             CONTEXTS[0].committees.get_chain().list_committees(0).unwrap(),
             time,
         );
         let certificate =
             SignedHeader { header: executed.header, signatures: sign_by_quorum(&executed.header) };
-        self.batches.push(CertifiedBatch { certificate, block, leaves: executed.leaves });
+        self.batches.push(CertifiedBatch {
+            certificate,
+            block,
+            leaves: executed.leaves,
+            invalid_indexes: std::mem::take(&mut self.invalid_indexes),
+        });
     }
 
     pub fn create_snapshot(&self) -> Box<Snapshot> {

@@ -35,8 +35,7 @@ static SNAPSHOTS: LazyLock<[Box<Snapshot>; 4]> = LazyLock::new(|| {
 fn open_checkpoints(index: usize, disk: &MemoryDisk) -> (Checkpoints, Option<Height>) {
     let (context, disk) = (CONTEXTS[index].clone(), Arc::new(disk.clone()));
     let (stage, snapshot) =
-        CheckpointStage::open(context, CheckpointConfig::default(), disk, Default::default())
-            .unwrap();
+        CheckpointStage::open(context, CheckpointConfig::default(), disk).unwrap();
     let height = snapshot.map(|Snapshot { ordering, execution }| {
         let expected = &SNAPSHOTS[ordering.height as usize - 1].execution;
         assert!(execution.encode_part(1) == expected.encode_part(1));

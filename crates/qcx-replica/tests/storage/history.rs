@@ -4,7 +4,7 @@ use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::{FeedRange, FeedReader, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::outcome::{AccountUpdate, Leaf};
 use qcx_protocol::*;
-use qcx_replica::execution::{CertifiedBatch, ExecutionMessage};
+use qcx_replica::execution::{CertifiedBatch, ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::history::*;
 use qcx_replica::ordering::OrderingInput;
@@ -181,7 +181,7 @@ fn a_lookup_waits_for_the_executed_batches() {
 #[test]
 fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_lying_peer() {
     let alterations: [fn(&mut Vec<CertifiedBatch>); 9] = [
-        |batches| batches[0].block.requests[0].set_verdict(false),
+        |batches| batches[0].invalid_indexes.push(0),
         |batches| batches.clear(),
         |batches| batches.reverse(),
         |batches| batches[0].leaves.clear(),
@@ -351,6 +351,7 @@ fn replayed_blocks_have_their_verdicts_and_a_peer_receives_their_certificates() 
     let mut bytes = requests[1].as_bytes().to_vec();
     bytes[0] ^= 1;
     requests[1] = SignedRequest::from_bytes(&bytes).unwrap();
+    chain.invalid_indexes = vec![1];
     chain.append_block(requests);
     let disk = MemoryDisk::new();
     append_batches(&mut open_history(&disk), &chain.batches);
@@ -361,8 +362,8 @@ fn replayed_blocks_have_their_verdicts_and_a_peer_receives_their_certificates() 
     let (mut verdicts, mut certificates) = (Vec::new(), Vec::new());
     for effect in history.advance_time(SECOND) {
         match effect {
-            Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::LocalChain(blocks))) => {
-                verdicts.extend(blocks[0].requests.iter().map(SignedRequest::verdict));
+            Effect::Deliver(_, ReplicaInput::Execution(ExecutionInput::StoredVerdicts(stored))) => {
+                verdicts.extend(stored);
             }
             Effect::SendToPeer(
                 _,
@@ -374,7 +375,7 @@ fn replayed_blocks_have_their_verdicts_and_a_peer_receives_their_certificates() 
             _ => {}
         }
     }
-    assert_eq!(verdicts, [Some(true), Some(false)]);
+    assert_eq!(verdicts, [(2, vec![1])]);
     assert_eq!(certificates, [chain.batches[1].certificate.clone()]);
 }
 

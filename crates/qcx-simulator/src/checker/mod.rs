@@ -279,9 +279,12 @@ impl Checker {
             }
             self.fair_order.record_commit(certified, *time);
         }
-        let requests_digest = compute_requests_digest(&certified.requests, |request| {
-            !self.invalid_requests.contains(&request.digest())
-        });
+        let requests_digest = compute_requests_digest(
+            certified
+                .requests
+                .iter()
+                .map(|request| (request, !self.invalid_requests.contains(&request.digest()))),
+        );
         let summary = (certified.block.compute_id(), *time, requests_digest);
         require_agreement(&mut self.blocks, *height, summary)
     }

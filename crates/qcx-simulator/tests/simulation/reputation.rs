@@ -71,10 +71,18 @@ fn slow_operator_is_excluded_and_returns_after_it_recovers() -> TestResult {
 
 #[test]
 fn complaint_is_withdrawn_without_a_new_request() -> TestResult {
-    let mut simulation = start_simulation(7)?;
+    (0..12).try_for_each(check_complaint_withdrawal)
+}
+
+fn check_complaint_withdrawal(seed: u64) -> TestResult {
+    let mut simulation = start_simulation(seed)?;
     simulation.inject_fault(Fault::DamageDisk(3, DiskDamage::Wipe), SECOND);
-    commit_orders(&mut simulation, 5)?;
-    assert!(simulation.run_until(SECOND / 2, |simulation| get_excluded(simulation).is_some())?);
+    // A complaint is published only with traffic, and the seed decides when the peers notice the stop.
+    let deadline = simulation.now() + SECOND / 2;
+    while get_excluded(&simulation).is_none() {
+        assert!(simulation.now() < deadline, "seed {seed}: no operator is excluded");
+        commit_orders(&mut simulation, 1)?;
+    }
     // The empty disk of node 2 then makes the others run views in which they have nothing to log.
     simulation.run_for(2 * SECOND)?;
     simulation.inject_fault(Fault::DamageDisk(2, DiskDamage::Wipe), Duration::ZERO);

@@ -139,9 +139,7 @@ impl CommittedChain {
                 incomplete.min_wal_sequence = incomplete.min_wal_sequence.min(wal_sequence);
                 request
             });
-            // A copy from local history has its verdict, unlike one from the write-ahead log.
-            let has_verdict = attached.as_ref().is_some_and(|request| request.verdict().is_some());
-            let request = pooled.filter(|_| !has_verdict).or(attached);
+            let request = pooled.or(attached);
             if request.is_none() {
                 incomplete.missing_indexes.insert(key, index);
             }

@@ -83,12 +83,13 @@ impl RequestStore {
         health: &PeerHealth,
         chain: &mut CommittedChain,
         request: SignedRequest,
+        is_verified: bool,
     ) -> Option<RequestKey> {
         if request.expires_at > self.expiry_limit.get_limit(env.now) {
             self.expiry_limit.hold_request(request, env.now);
             return None;
         }
-        self.insert_loggable(env, health, chain, request)
+        self.insert_loggable(env, health, chain, request, is_verified)
     }
 
     /// Takes a request that this store has returned as loggable. Returns the key to append to the
@@ -99,6 +100,7 @@ impl RequestStore {
         health: &PeerHealth,
         chain: &mut CommittedChain,
         request: SignedRequest,
+        is_verified: bool,
     ) -> Option<RequestKey> {
         let key = RequestKey::from(&request);
         if chain.sequencer().is_settled(&key) {
@@ -110,7 +112,7 @@ impl RequestStore {
             return None;
         }
         self.expiry_limit.record_expiry(key.expires_at);
-        self.verification_queue.push_request(env, health, &request);
+        self.verification_queue.push_request(env, health, &request, is_verified);
         if previous_state.is_none() {
             self.unwritten_requests.push(request);
         }
@@ -146,11 +148,11 @@ impl RequestStore {
     /// Returns the request as loggable if its signature is valid, and otherwise its log's author.
     pub fn apply_verdict(
         &mut self,
-        RelayedRequest { author, request }: RelayedRequest,
+        (RelayedRequest { author, request }, is_valid): (RelayedRequest, bool),
         now: Timestamp,
     ) -> Result<SignedRequest, OperatorId> {
         self.quarantine.finish_verification(author);
-        if request.verdict() == Some(true) {
+        if is_valid {
             return Ok(request);
         }
         let key = RequestKey::from(&request);
@@ -236,7 +238,7 @@ impl RequestStore {
     pub fn quarantine_restored_requests(&mut self, env: &Environment, sequencer: &Sequencer) {
         self.remove_settled_requests(sequencer);
         let max_expiry = self.expiry_limit.get_limit(env.now);
-        for request in self.pool.quarantine_unverified_requests(max_expiry) {
+        for request in self.pool.quarantine_logged_requests(max_expiry) {
             self.quarantine.push_arrival(env.operator, request, env.now);
         }
     }

@@ -115,8 +115,7 @@ impl RequestPool {
         if state == PoolState::Logged && previous_state != state {
             self.load.subtract_request(pooled);
             self.load.add_request(request, state);
-            // A frontend that deferred `request` waits for the verdict of that copy.
-            (pooled.request, pooled.state) = (request.clone(), state);
+            pooled.state = state;
         }
         Some(previous_state)
     }
@@ -132,13 +131,12 @@ impl RequestPool {
         }
     }
 
-    /// Moves the logged requests that have no verdict and expire by `max_expiry` back to
+    /// Moves the logged requests that expire by `max_expiry` back to
     /// `Quarantined`. Returns them in order of arrival.
-    pub fn quarantine_unverified_requests(&mut self, max_expiry: Timestamp) -> Vec<SignedRequest> {
+    pub fn quarantine_logged_requests(&mut self, max_expiry: Timestamp) -> Vec<SignedRequest> {
         let keys = self.list_logged_keys().into_iter().filter(|key| key.expires_at <= max_expiry);
         let requests = keys.filter_map(|key| {
-            let pooled =
-                self.requests.get_mut(&key).filter(|pooled| pooled.request.verdict().is_none())?;
+            let pooled = self.requests.get_mut(&key)?;
             pooled.state = PoolState::Quarantined;
             Some(pooled.request.clone())
         });

@@ -7,7 +7,8 @@ use crate::{Effect, ReplicaInput};
 fn repeated_request_is_logged_and_written_once() {
     let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
     let request = create_request(1, SECOND);
-    let keys = [(); 2].map(|()| store.insert_admitted(&env, &health, &mut chain, request.clone()));
+    let keys =
+        [(); 2].map(|()| store.insert_admitted(&env, &health, &mut chain, request.clone(), false));
     assert_eq!(keys, [Some(RequestKey::from(&request)), None]);
     assert_eq!(store.take_unwritten_requests(1).len(), 1);
     assert_eq!((store.request_count(), store.find_min_wal_sequence()), (1, 1));
@@ -19,7 +20,7 @@ fn repeated_request_is_logged_and_written_once() {
 fn distant_expiry_waits_for_the_clocks_of_two_current_keys() {
     let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
     assert_eq!(
-        store.insert_admitted(&env, &health, &mut chain, create_request(1, 200 * SECOND)),
+        store.insert_admitted(&env, &health, &mut chain, create_request(1, 200 * SECOND), false),
         None
     );
     for (peer, expected_count) in PEERS.into_iter().zip([0, 0, 1]) {
@@ -44,8 +45,7 @@ fn fetched_request_is_available_at_once_and_loggable_only_if_valid() {
         else {
             panic!()
         };
-        relayed[0].request.set_verdict(is_valid);
-        let result = store.apply_verdict(relayed.remove(0), env.now);
+        let result = store.apply_verdict((relayed.remove(0), is_valid), env.now);
         assert_eq!(result.err(), (!is_valid).then_some(PEERS[0]));
         assert_eq!(store.request_count(), usize::from(is_valid));
     }

@@ -3,13 +3,14 @@
 use crate::ReplicaInput;
 use crate::ordering::environment::Environment;
 use crate::ordering::peer_health::PeerHealth;
-use crate::verification::{VerificationInput, select_verifiers};
-use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
+use crate::verification::{Verdicts, VerificationInput, select_verifiers};
+use qcx_protocol::{Digest, OperatorId, SignedRequest, Timestamp};
 use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct VerificationQueue {
     requests: Vec<SignedRequest>,
+    verified_digests: Vec<Digest>,
     sent_at: Timestamp,
 }
 
@@ -19,22 +20,34 @@ impl VerificationQueue {
         env: &Environment,
         health: &PeerHealth,
         request: &SignedRequest,
+        is_verified: bool,
     ) {
         let is_available = |&operator: &OperatorId| {
             operator == env.operator
                 || (health[operator].is_responsive(env.now) && !health[operator].is_over_quota())
         };
-        if select_verifiers(request, is_available).any(|verifier| verifier == env.operator) {
+        if select_verifiers(request, is_available).all(|verifier| verifier != env.operator) {
+            return;
+        }
+        if is_verified {
+            self.verified_digests.push(request.digest());
+        } else {
             self.requests.push(request.clone());
         }
     }
 
     pub fn poll(&mut self, env: &mut Environment) {
         let interval = Duration::from_micros(env.config.verification_interval_us);
-        if !self.requests.is_empty() && env.poll_deadline(self.sent_at + interval) {
+        let is_empty = self.requests.is_empty() && self.verified_digests.is_empty();
+        if !is_empty && env.poll_deadline(self.sent_at + interval) {
             self.sent_at = env.now;
-            let requests = std::mem::take(&mut self.requests);
-            env.deliver_input(ReplicaInput::Verification(VerificationInput::Attest(requests)));
+            let valid = std::mem::take(&mut self.verified_digests);
+            for input in [
+                VerificationInput::Attest(std::mem::take(&mut self.requests)),
+                VerificationInput::AttestVerified(Verdicts { valid, invalid: Vec::new() }),
+            ] {
+                env.deliver_input(ReplicaInput::Verification(input));
+            }
         }
     }
 }

@@ -1,0 +1,144 @@
+//! Checks that a lookup's key may read what it asks for, and forwards the lookup to history.
+
+use super::GroupState;
+use super::reads::Caller;
+use crate::history::HistoryInput;
+use crate::{Effect, Outbox, ReplicaInput};
+use qcx_engine::ShardEngine;
+use qcx_protocol::message::{FeedRange, Lookup, MAX_FEED_RANGES, NodeMessage, RefusalCause};
+use qcx_protocol::{GroupId, ShardId};
+use std::collections::BTreeMap;
+
+/// A lookup waits for one job only, so the limit is reached only behind a very long one.
+const MAX_WAITING_PER_SHARD: usize = 4096;
+
+struct WaitingLookup {
+    caller: Caller,
+    lookup: Lookup,
+    /// The ranges of a `Lookup::Feeds` move here until they are checked.
+    unchecked_ranges: Vec<FeedRange>,
+}
+
+enum Decision {
+    Forward,
+    /// The lookup starts after the last update of its feed, as a client's routine poll does.
+    AnswerEmpty,
+    Refuse(RefusalCause),
+    /// A job owns the engine of this shard.
+    WaitFor(ShardId),
+}
+
+pub struct LookupAuthorizer {
+    group: GroupId,
+    waiting: BTreeMap<ShardId, Vec<WaitingLookup>>,
+}
+
+impl LookupAuthorizer {
+    pub fn new(group: GroupId) -> Self {
+        Self { group, waiting: BTreeMap::new() }
+    }
+
+    pub fn add_lookup(
+        &mut self,
+        caller: Caller,
+        mut lookup: Lookup,
+        state: &GroupState,
+        outbox: &mut Outbox,
+    ) {
+        let mut unchecked_ranges = match &mut lookup {
+            Lookup::Feeds(ranges) => std::mem::take(ranges),
+            _ => Vec::new(),
+        };
+        unchecked_ranges.truncate(MAX_FEED_RANGES);
+        self.process_lookup(WaitingLookup { caller, lookup, unchecked_ranges }, state, outbox);
+    }
+
+    /// Continues the lookups whose engines have returned from their jobs.
+    pub fn resume_lookups(&mut self, state: &GroupState, outbox: &mut Outbox) {
+        let ready =
+            self.waiting.extract_if(.., |&shard, _| state.find_latest_engine(shard).is_some());
+        for waiting in Vec::from_iter(ready.flat_map(|(_, lookups)| lookups)) {
+            self.process_lookup(waiting, state, outbox);
+        }
+    }
+
+    fn process_lookup(
+        &mut self,
+        mut waiting: WaitingLookup,
+        state: &GroupState,
+        outbox: &mut Outbox,
+    ) {
+        let caller @ Caller { connection, call } = waiting.caller;
+        match waiting.authorize_lookup(state) {
+            Decision::Forward => {
+                let (lookup, executed_height) = (waiting.lookup, state.height());
+                let input = HistoryInput::Lookup { connection, call, lookup, executed_height };
+                outbox.push(Effect::Deliver(self.group, ReplicaInput::History(input)));
+            }
+            Decision::AnswerEmpty => {
+                let reply = NodeMessage::LookupReply { call, batches: Vec::new() };
+                outbox.push(Effect::SendToClient(connection, reply));
+            }
+            Decision::Refuse(cause) => caller.refuse_call(cause, outbox),
+            Decision::WaitFor(shard) => match self.waiting.entry(shard).or_default() {
+                lookups if lookups.len() < MAX_WAITING_PER_SHARD => lookups.push(waiting),
+                _ => caller.refuse_call(RefusalCause::Overloaded, outbox),
+            },
+        }
+    }
+}
+
+impl WaitingLookup {
+    fn authorize_lookup(&mut self, state: &GroupState) -> Decision {
+        let shard = match &mut self.lookup {
+            Lookup::Outcome { shard, .. }
+            | Lookup::AccountFeed { shard, .. }
+            | Lookup::MarketFeed { shard, .. } => *shard,
+            Lookup::Feeds(ranges) => {
+                self.unchecked_ranges.retain(|&range| {
+                    let engine = state.find_latest_engine(range.shard);
+                    ranges.extend(engine.and_then(|engine| restrict_range(range, engine)));
+                    engine.is_none() && state.hosts_shard(range.shard)
+                });
+                return match self.unchecked_ranges.first() {
+                    Some(range) => Decision::WaitFor(range.shard),
+                    None if ranges.is_empty() => Decision::AnswerEmpty,
+                    None => Decision::Forward,
+                };
+            }
+        };
+        match state.find_latest_engine(shard) {
+            Some(engine) => authorize_in_shard(&self.lookup, engine),
+            None if state.hosts_shard(shard) => Decision::WaitFor(shard),
+            None => Decision::Refuse(RefusalCause::UnknownShard),
+        }
+    }
+}
+
+fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine) -> Decision {
+    let (is_authorized, is_past_end) = match *lookup {
+        Lookup::Outcome { account, key, authorizer, .. } => {
+            (engine.can_read_outcome(account, &key, authorizer), false)
+        }
+        Lookup::AccountFeed { account, key, first_index, .. } => {
+            (engine.can_read(account, &key), first_index > engine.get_feed_index(Some(account)))
+        }
+        Lookup::MarketFeed { first_index, .. } => (true, first_index > engine.get_feed_index(None)),
+        Lookup::Feeds(_) => (false, false),
+    };
+    match (is_authorized, is_past_end) {
+        (false, _) => Decision::Refuse(RefusalCause::Unauthorized),
+        (true, true) => Decision::AnswerEmpty,
+        (true, false) => Decision::Forward,
+    }
+}
+
+/// Reduces `range` to the readable updates that exist.
+fn restrict_range(range: FeedRange, engine: &ShardEngine) -> Option<FeedRange> {
+    let account = range.reader.map(|reader| reader.account);
+    let last_index = engine.get_feed_index(account).min(range.last_index);
+    let is_readable =
+        range.reader.is_none_or(|reader| engine.can_read(reader.account, &reader.key));
+    (is_readable && range.first_index.max(1) <= last_index)
+        .then_some(FeedRange { last_index, ..range })
+}

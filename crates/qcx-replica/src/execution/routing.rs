@@ -1,0 +1,81 @@
+//! Divides a block among the shards of a group.
+
+use crate::verification::VerifiedBlock;
+use qcx_protocol::{Committee, Genesis, Height, RequestPart, ShardId, Timestamp};
+use std::sync::Arc;
+
+/// A shard's position among the shards of its group.
+pub type LaneIndex = usize;
+
+pub struct ShardRouter {
+    /// For each shard of the venue.
+    lane_indexes: Vec<Option<LaneIndex>>,
+    lane_count: usize,
+}
+
+/// The parts of a block's validly signed requests, grouped by lane and in execution order.
+pub struct Routes {
+    /// Indexes into the block's requests, and into their parts.
+    parts: Vec<(u32, u32)>,
+    /// For each lane, the end of its range in `parts`.
+    ends: Vec<u32>,
+    pub event_counts: Vec<u32>,
+}
+
+/// A block with everything that a shard needs in order to execute it.
+pub struct RoutedBlock {
+    pub height: Height,
+    pub time: Timestamp,
+    pub block: VerifiedBlock,
+    /// From genesis to the one that formed the block's QC.
+    pub committees: Arc<[Committee]>,
+    /// Whether every shard takes a snapshot after this block.
+    pub is_checkpoint: bool,
+    pub routes: Routes,
+}
+
+impl ShardRouter {
+    /// `shards` are those of the group, in order.
+    pub fn new(genesis: &Genesis, shards: &[ShardId]) -> Self {
+        let venue_shards = (0..genesis.shard_groups.len() as u16).map(ShardId);
+        let lane_indexes = venue_shards.map(|shard| shards.binary_search(&shard).ok()).collect();
+        Self { lane_indexes, lane_count: shards.len() }
+    }
+
+    pub fn find_lane(&self, shard: ShardId) -> Option<LaneIndex> {
+        *self.lane_indexes.get(usize::from(shard.0))?
+    }
+
+    /// A request with an invalid signature, or for a shard of another group, has no effect.
+    pub fn route_block(&self, block: &VerifiedBlock) -> Routes {
+        let (mut ends, mut event_counts) = (vec![0; self.lane_count], vec![0; self.lane_count]);
+        let mut unsorted = Vec::with_capacity(2 * block.certified().requests.len());
+        for ((request, is_valid), request_index) in block.iter_requests().zip(0..) {
+            let parts = if is_valid { request.parts() } else { &[] };
+            for (part, part_index) in parts.iter().zip(0..) {
+                let Some(lane) = self.find_lane(part.shard) else { continue };
+                unsorted.push((lane, (request_index, part_index)));
+                ends[lane] += 1;
+                event_counts[lane] += part.events.len() as u32;
+            }
+        }
+        // A counting sort: each count becomes the start of its range, and then advances to the end.
+        ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut parts = vec![(0, 0); unsorted.len()];
+        for (lane, indexes) in unsorted {
+            parts[ends[lane] as usize] = indexes;
+            ends[lane] += 1;
+        }
+        Routes { parts, ends, event_counts }
+    }
+}
+
+impl RoutedBlock {
+    pub fn iter_parts(&self, lane: LaneIndex) -> impl Iterator<Item = &RequestPart> {
+        let (Routes { parts, ends, .. }, requests) =
+            (&self.routes, &self.block.certified().requests);
+        let start = lane.checked_sub(1).map_or(0, |previous| ends[previous]);
+        let indexes = parts[start as usize..ends[lane] as usize].iter();
+        indexes.map(|&(request, part)| &requests[request as usize].parts()[part as usize])
+    }
+}

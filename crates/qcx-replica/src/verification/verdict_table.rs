@@ -1,0 +1,116 @@
+//! What this replica and its peers have found about the signatures of unexecuted requests.
+
+use super::Verdicts;
+use foldhash::HashMap;
+use qcx_protocol::{Digest, Epoch, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use std::time::Duration;
+
+/// How far a peer's attestations may be ahead of the executed requests. An honest peer attests each
+/// request at most once, so a Byzantine peer can neither displace its attestations nor cost more time.
+const MAX_UNMATCHED_COUNT: usize = 1 << 17;
+/// Covers attestations of requests that expire.
+const CREDIT_PER_SWEEP: usize = 4096;
+/// An attestation that arrives after its block is removed by the second sweep.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Entry {
+    has_attested: [bool; OPERATOR_COUNT],
+    own_verdict: Option<bool>,
+    is_marked: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KnownVerdict {
+    pub is_valid: bool,
+    /// Whether it comes from the peers.
+    pub is_attested: bool,
+}
+
+#[derive(Default)]
+pub struct VerdictTable {
+    epoch: Epoch,
+    entries: HashMap<Digest, Entry>,
+    unmatched_counts: [usize; OPERATOR_COUNT],
+    next_sweep_at: Timestamp,
+}
+
+impl VerdictTable {
+    /// Discards an earlier committee's attestations, so that a retired operator's do not count.
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        if epoch != self.epoch {
+            (self.epoch, self.unmatched_counts) = (epoch, Default::default());
+            self.entries.values_mut().for_each(|entry| entry.has_attested = Default::default());
+        }
+    }
+
+    pub fn insert_own_verdicts(&mut self, verdicts: &Verdicts, now: Timestamp) {
+        self.remove_stale_entries(now);
+        for (digest, is_valid) in verdicts.iter() {
+            self.entries.insert(digest, Entry { own_verdict: Some(is_valid), ..Entry::default() });
+        }
+    }
+
+    pub fn insert_attestations(&mut self, peer: OperatorId, digests: &[Digest], now: Timestamp) {
+        self.remove_stale_entries(now);
+        let count = &mut self.unmatched_counts[peer.index()];
+        for &digest in digests.iter().take(MAX_UNMATCHED_COUNT - *count) {
+            self.entries.entry(digest).or_default().has_attested[peer.index()] = true;
+            *count += 1;
+        }
+    }
+
+    fn credit_peers(&mut self, attestation_count: usize) {
+        self.unmatched_counts =
+            self.unmatched_counts.map(|count| count.saturating_sub(attestation_count));
+    }
+
+    fn remove_stale_entries(&mut self, now: Timestamp) {
+        if now < self.next_sweep_at {
+            return;
+        }
+        self.next_sweep_at = now + SWEEP_INTERVAL;
+        self.credit_peers(CREDIT_PER_SWEEP);
+        self.entries.retain(|_, entry| !std::mem::replace(&mut entry.is_marked, true));
+        self.entries.shrink_to(4 * self.entries.len().max(1024));
+    }
+
+    /// Two attestations suffice, because one of them is honest.
+    pub fn find_verdict(&self, digest: &Digest) -> Option<KnownVerdict> {
+        let entry = self.entries.get(digest)?;
+        let attester_count =
+            entry.has_attested.iter().filter(|&&has_attested| has_attested).count();
+        let is_valid = entry.own_verdict.or((attester_count >= WEAK_QUORUM).then_some(true))?;
+        Some(KnownVerdict { is_valid, is_attested: entry.own_verdict.is_none() })
+    }
+
+    /// Called for each executed request.
+    pub fn remove_digest(&mut self, digest: &Digest) {
+        self.entries.remove(digest);
+        self.credit_peers(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_that_repeats_attestations_is_limited_to_one_per_executed_request() {
+        let (mut attestations, now) = (VerdictTable::default(), Timestamp(1));
+        let [honest_peer, flooding_peer, ..] = OperatorId::ALL;
+        let digests = [Digest([1; 32]), Digest([2; 32])];
+        attestations.insert_attestations(
+            flooding_peer,
+            &vec![Digest::ZERO; MAX_UNMATCHED_COUNT],
+            now,
+        );
+        attestations.remove_digest(&Digest::ZERO);
+        attestations.insert_attestations(honest_peer, &digests, now);
+        attestations.insert_attestations(flooding_peer, &digests, now);
+        assert_eq!(
+            digests.map(|digest| attestations.find_verdict(&digest).is_some()),
+            [true, false]
+        );
+    }
+}
