@@ -42,6 +42,10 @@ The simulator hashes every frame with its send time. 615 runs (300 random scenar
 and 6 for each of 40 adversaries) give the same hashes before and after the split. At first 13 differed, because
 a detected rollback had its two local effects in the other order. CPU time and latency were not measured.
 
+The planted bug `vote-before-fsync` now needs a `transmute`. A first replacement treated the record after the
+synced one as synced too. No simulator or adversary test catches that, so it stays as a further planted bug,
+which a test of `SafetyRules` catches.
+
 ## Found by the move
 
 A proposed segment may hold 16,384 entries, but a fetch only 8,192 keys. A Byzantine leader could so make an

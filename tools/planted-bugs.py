@@ -21,7 +21,15 @@ VOTING = "qcx-replica/src/ordering/consensus/voting.rs"
 
 # name: (file under crates/, original code with any whitespace, replacement)
 BUGS = {
+    # Safe code cannot express this bug.
     "vote-before-fsync": (
+        VOTING,
+        "self.write_record(dependencies, header, candidate.id);",
+        "#[allow(unsafe_code)] let synced = unsafe { std::mem::transmute(header.sequence()) };"
+        "self.write_record(dependencies, header, candidate.id);"
+        "self.send_durable_statements(dependencies, synced);",
+    ),
+    "next-record-counts-as-synced": (
         SAFETY_RULES,
         "record.sequence <= synced.get()",
         "record.sequence <= synced.get() + 1",
@@ -140,7 +148,7 @@ BUGS = {
 
 TEST_COMMAND = (
     "cargo test --release --no-fail-fast -p qcx-simulator --test simulation --test model_check"
-    " -p qcx-adversary --test defences"
+    " -p qcx-adversary --test defences -p qcx-replica --lib"
 )
 
 

@@ -1,7 +1,8 @@
 //! Sends proposals with segment digests instead of segments, which their authors have broadcast.
 //!
 //! A replica fetches the segments that it lacks from the leader. After repeated fetches for one
-//! log, the leader attaches that log for a while, so a Byzantine replica that feeds only leaders delays few views.
+//! log, the leader attaches that log for a while, so a Byzantine replica that feeds only leaders
+//! delays few views.
 
 use super::{OrderingInput, OrderingMessage, Proposal};
 use crate::execution::ExecutionInput;

@@ -1,7 +1,8 @@
 //! Limits each peer's arrival log to a multiple of the real requests.
 //!
 //! An entry for an expired or already known request needs no body, so the relay's quota does not
-//! limit it. Without this quota, a Byzantine replica could fill every block and every history file with them.
+//! limit it. Without this quota, a Byzantine replica could fill every block and every history file
+//! with them.
 
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_sequencer::Segment;

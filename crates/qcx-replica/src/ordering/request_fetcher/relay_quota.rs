@@ -89,8 +89,8 @@ impl RelayQuota {
         }
     }
 
-    /// Under load, the replicas admit different requests. Relays earn no credit, because a Byzantine replica's
-    /// requests are relayed between the honest replicas too.
+    /// Under load, the replicas admit different requests. Relays earn no credit, because a
+    /// Byzantine replica's requests are relayed between the honest replicas too.
     pub fn credit_admission(&mut self, event_count: usize) {
         let unit_count = event_count as f64 * UNITS_PER_ADMITTED_EVENT;
         self.peers.iter_mut().for_each(|quota| quota.credit_units(unit_count));

@@ -15,8 +15,8 @@ pub(super) enum PoolState {
     Quarantined,
     /// Fetched, with an invalid signature. It does not count as load.
     Invalid,
-    /// Fetched, and waiting for its author's log to commit. A Byzantine replica's log may never commit, so it
-    /// does not count as load.
+    /// Fetched, and waiting for its author's log to commit. A Byzantine replica's log may never
+    /// commit, so it does not count as load.
     Uncommitted,
 }
 
