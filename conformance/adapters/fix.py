@@ -1,0 +1,183 @@
+"""A FIX 4.4 initiator that resets its sequence numbers at each Logon."""
+
+import asyncio
+import itertools
+from contextlib import AsyncExitStack
+from enum import IntEnum
+from typing import TypeAlias
+
+import simplefix
+
+from record import Answer, Json, Request, Status, StreamedFill, format_decimal
+
+from .base import GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
+
+Fields: TypeAlias = dict[int, str]
+
+
+class Tag(IntEnum):
+    BEGIN_STRING = 8
+    CL_ORD_ID = 11
+    EXEC_ID = 17
+    LAST_PX = 31
+    LAST_QTY = 32
+    MSG_SEQ_NUM = 34
+    MSG_TYPE = 35
+    ORDER_QTY = 38
+    ORD_STATUS = 39
+    ORD_TYPE = 40
+    ORIG_CL_ORD_ID = 41
+    PRICE = 44
+    SENDER_COMP_ID = 49
+    SENDING_TIME = 52
+    SIDE = 54
+    SYMBOL = 55
+    TARGET_COMP_ID = 56
+    TIME_IN_FORCE = 59
+    POSS_RESEND = 97
+    ENCRYPT_METHOD = 98
+    CXL_REJ_REASON = 102
+    ORD_REJ_REASON = 103
+    HEART_BT_INT = 108
+    TEST_REQ_ID = 112
+    RESET_SEQ_NUM_FLAG = 141
+    EXEC_TYPE = 150
+    LEAVES_QTY = 151
+    REF_MSG_TYPE = 372
+    BUSINESS_REJECT_REF_ID = 379
+    BUSINESS_REJECT_REASON = 380
+    SECONDARY_EXEC_ID = 527
+    PASSWORD = 554
+    ORD_STATUS_REQ_ID = 790
+
+
+DUPLICATE_ID_REASON = "6"
+PENDING_STATES = ("A", "6", "E")
+
+
+def create_message(request: Request) -> tuple[str, Fields]:
+    fields: Fields = {
+        Tag.CL_ORD_ID: str(request.number),
+        Tag.SYMBOL: request.pair,
+        Tag.SIDE: "1" if request.side == "buy" else "2",
+    }
+    terms: Fields = {
+        Tag.ORD_TYPE: "2",
+        Tag.PRICE: request.price,
+        Tag.ORDER_QTY: request.quantity,
+        Tag.TIME_IN_FORCE: "3" if request.time_in_force == "ioc" else "1",
+    }
+    target: Fields = {Tag.ORIG_CL_ORD_ID: str(request.target)}
+    query: Fields = {Tag.CL_ORD_ID: str(request.target), Tag.ORD_STATUS_REQ_ID: str(request.number)}
+    return {
+        "place": ("D", fields | terms),
+        "replace": ("G", fields | terms | target),
+        "cancel": ("F", fields | target),
+        "read": ("H", fields | query),
+    }[request.kind]
+
+
+def classify_message(fields: Fields) -> tuple[Status, Json]:
+    exec_type = fields.get(Tag.EXEC_TYPE)
+    if fields.get(Tag.BUSINESS_REJECT_REASON) == "4":
+        return Status.UNKNOWN, {}
+    if DUPLICATE_ID_REASON in (fields.get(Tag.ORD_REJ_REASON), fields.get(Tag.CXL_REJ_REASON)):
+        return Status.CONFLICT, {}
+    if exec_type in PENDING_STATES or fields.get(Tag.ORD_STATUS) in PENDING_STATES:
+        return Status.UNKNOWN, {}
+    if fields[Tag.MSG_TYPE] == "9":
+        # Reason 0 is "too late to cancel", and 99 is "other".
+        statuses = {"0": Status.FINAL, "99": Status.NOT_EXECUTED}
+        return statuses.get(fields[Tag.CXL_REJ_REASON], Status.ERROR), {"is_rejected": True}
+    if exec_type == "C":
+        return Status.NOT_EXECUTED, {}
+    if Tag.SECONDARY_EXEC_ID not in fields:
+        return Status.ERROR, {}
+    if Tag.ORD_STATUS_REQ_ID in fields:
+        return Status.FINAL, {"open_quantity": format_decimal(fields[Tag.LEAVES_QTY])}
+    values: Json = {"is_rejected": fields[Tag.ORD_STATUS] == "8"}
+    # A repeated request gets ExecType I, which has the order's latest receipt.
+    if exec_type != "I":
+        values["receipt_id"] = fields[Tag.SECONDARY_EXEC_ID]
+    return Status.FINAL, values
+
+
+class FixAdapter(Adapter):
+    unsupported_kinds = ("withdraw", "transfer")
+    uses_gateway = True
+    streams_fills = True
+
+    async def open_resources(self, stack: AsyncExitStack) -> None:
+        self._calls, self._is_logged_on = PendingCalls(), False
+        self._exec_ids: set[str] = set()
+        task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
+        stack.push_async_callback(stop_task, task)
+
+    async def _run_connection(self) -> None:
+        host, port = self.venue.addresses["fix_address"].split(":")
+        reader, self._writer = await asyncio.open_connection(host, port)
+        self._sequence_numbers = itertools.count(1)
+        logon: Fields = {
+            Tag.ENCRYPT_METHOD: "0",
+            Tag.HEART_BT_INT: "3",
+            Tag.RESET_SEQ_NUM_FLAG: "Y",
+            Tag.PASSWORD: self.venue.get_token(self.account),
+        }
+        parser = simplefix.FixParser()
+        try:
+            await self._send_message("A", logon)
+            while data := await asyncio.wait_for(reader.read(1 << 16), GATEWAY_TIMEOUT_S):
+                parser.append_buffer(data)
+                while (message := parser.get_message()) is not None:
+                    await self._handle_message(
+                        {int(tag): text.decode() for tag, text in message.pairs}
+                    )
+        finally:
+            self._is_logged_on = False
+            self._writer.close()
+
+    async def _send_message(self, message_type: str, fields: Fields) -> None:
+        message = simplefix.FixMessage()
+        message.append_utc_timestamp(Tag.SENDING_TIME.value)
+        header: Fields = {
+            Tag.BEGIN_STRING: "FIX.4.4",
+            Tag.MSG_TYPE: message_type,
+            Tag.SENDER_COMP_ID: f"account-{self.account}",
+            Tag.TARGET_COMP_ID: "QCX",
+            Tag.MSG_SEQ_NUM: str(next(self._sequence_numbers)),
+        }
+        for tag, value in (header | fields).items():
+            message.append_pair(int(tag), value)
+        self._writer.write(message.encode())
+        await self._writer.drain()
+
+    async def _handle_message(self, fields: Fields) -> None:
+        match fields[Tag.MSG_TYPE]:
+            case "A":
+                self._is_logged_on = True
+            case "1":
+                await self._send_message("0", {Tag.TEST_REQ_ID: fields[Tag.TEST_REQ_ID]})
+            case "2" | "3":
+                self.protocol_errors.append(f"unexpected ResendRequest or Reject: {fields}")
+            case "8" if fields[Tag.EXEC_TYPE] == "F":
+                self._record_fill(fields)
+            case "8" | "9" | "j":
+                order_id = fields.get(Tag.CL_ORD_ID) or fields[Tag.BUSINESS_REJECT_REF_ID]
+                is_read = Tag.ORD_STATUS_REQ_ID in fields or fields.get(Tag.REF_MSG_TYPE) == "H"
+                answer = Answer(*classify_message(fields), message=str(fields))
+                self._calls.set_answer((order_id, is_read), answer)
+
+    def _record_fill(self, fields: Fields) -> None:
+        if fields.get(Tag.POSS_RESEND) == "Y" and fields[Tag.EXEC_ID] in self._exec_ids:
+            return
+        self._exec_ids.add(fields[Tag.EXEC_ID])
+        price, quantity = (format_decimal(fields[tag]) for tag in (Tag.LAST_PX, Tag.LAST_QTY))
+        self.streamed_fills.append(StreamedFill(fields[Tag.SECONDARY_EXEC_ID], price, quantity))
+
+    async def send_request(self, request: Request) -> Answer:
+        if not self._is_logged_on:
+            return Answer(Status.UNAVAILABLE, message="the session is not logged on")
+        message_type, fields = create_message(request)
+        key = (fields[Tag.CL_ORD_ID], request.kind == "read")
+        send = self._send_message(message_type, fields)
+        return await self._calls.wait_for_answer(key, send, GATEWAY_TIMEOUT_S)

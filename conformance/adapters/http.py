@@ -1,0 +1,135 @@
+"""The gateway's REST and WebSocket interfaces."""
+
+import asyncio
+import itertools
+from contextlib import AsyncExitStack
+
+import aiohttp
+
+from record import PAIRS, Answer, Json, Request, Status, StreamedFill, list_fills
+
+from .base import CONNECTION_ERRORS, GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
+
+STATUS_BY_ERROR_CODE = {
+    "client_order_id_conflict": Status.CONFLICT,
+    "not_executed": Status.NOT_EXECUTED,
+    "overloaded": Status.NOT_EXECUTED,
+    "unavailable": Status.UNAVAILABLE,
+    "unknown": Status.UNKNOWN,
+}
+
+
+def create_parameters(request: Request) -> Json:
+    size = {"price": request.price, "quantity": request.quantity}
+    funds = {"asset": "USD", "amount": request.quantity}
+    terms = {"pair": request.pair, "side": request.side, "time_in_force": request.time_in_force}
+    shards = {"source_shard": request.shard, "destination_shard": request.destination_shard}
+    parameters: dict[str, Json] = {
+        "place": {**size, **terms},
+        "replace": size,
+        "withdraw": {**funds, "shard": request.shard, "address": "address"},
+        "transfer": {**funds, **shards},
+    }
+    return {"client_order_id": str(request.number), **parameters.get(request.kind, {})}
+
+
+def parse_answer(body: Json) -> Answer:
+    if error := body.get("error"):
+        if error["code"] == "rejected":
+            return Answer(Status.FINAL, {key: error[key] for key in ("reason", "receipt_id")})
+        return Answer(STATUS_BY_ERROR_CODE.get(error["code"], Status.ERROR), message=str(error))
+    if "open_quantity" in body:
+        return Answer(Status.FINAL, {"open_quantity": body["open_quantity"]})
+    values = {"reason": None, "receipt_id": body["receipt_id"]}
+    if order := body.get("order"):
+        values |= {"open_quantity": order["open_quantity"], "fills": list_fills(body["fills"])}
+    return Answer(Status.FINAL, values)
+
+
+class RestAdapter(Adapter):
+    uses_gateway = True
+
+    async def open_resources(self, stack: AsyncExitStack) -> None:
+        session = aiohttp.ClientSession(
+            headers={"Authorization": f"Bearer {self.venue.get_token(self.account)}"},
+            timeout=aiohttp.ClientTimeout(total=GATEWAY_TIMEOUT_S),
+        )
+        self._session = await stack.enter_async_context(session)
+
+    def _get_url(self, path: str) -> str:
+        return f"http://{self.venue.addresses['http_address']}/v1/{path}"
+
+    async def send_request(self, request: Request) -> Answer:
+        target = f"orders/client:{request.target}"
+        method, path = {
+            "place": ("POST", "orders"),
+            "replace": ("POST", f"{target}/replace"),
+            "cancel": ("DELETE", f"{target}?client_order_id={request.number}"),
+            "withdraw": ("POST", "withdrawals"),
+            "transfer": ("POST", "transfers"),
+            "read": ("GET", target),
+        }[request.kind]
+        body = create_parameters(request) if method == "POST" else None
+        try:
+            async with self._session.request(method, self._get_url(path), json=body) as response:
+                return parse_answer(await response.json())
+        except CONNECTION_ERRORS as error:
+            return Answer(Status.DISCONNECTED, message=repr(error))
+
+
+class WebSocketAdapter(RestAdapter):
+    """Follows the account channel across reconnections. Reads use REST."""
+
+    unsupported_kinds = ("withdraw", "transfer")
+    streams_fills = True
+
+    async def open_resources(self, stack: AsyncExitStack) -> None:
+        await super().open_resources(stack)
+        self._socket: aiohttp.ClientWebSocketResponse | None = None
+        self._calls, self._call_ids = PendingCalls(), itertools.count(1)
+        self._feed_indexes = dict.fromkeys(range(len(PAIRS)), 0)
+        task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
+        stack.push_async_callback(stop_task, task)
+
+    async def _run_connection(self) -> None:
+        async with self._session.ws_connect(self._get_url("ws"), heartbeat=3) as socket:
+            parameters = {"channel": "account", "after": self._feed_indexes}
+            await socket.send_json({"id": 0, "method": "subscribe", "params": parameters})
+            self._socket = socket
+            async for frame in socket:
+                if frame.type != aiohttp.WSMsgType.TEXT:
+                    return
+                message = frame.json()
+                if message["type"] == "update":
+                    self._record_update(message)
+                elif message["id"]:
+                    answer = parse_answer(message.get("result", message))
+                    self._calls.set_answer(message["id"], answer)
+                elif message["type"] == "error":
+                    return
+
+    def _record_update(self, update: Json) -> None:
+        expected_index = self._feed_indexes[update["shard"]] + 1
+        if update["feed_index"] != expected_index:
+            self.protocol_errors.append(f"expected feed_index {expected_index}: {update}")
+        self._feed_indexes[update["shard"]] = update["feed_index"]
+        self.streamed_fills += [
+            StreamedFill(update["receipt_id"], fill["price"], fill["quantity"])
+            for report in update["reports"]
+            if (fill := report["fill"])
+        ]
+
+    async def send_request(self, request: Request) -> Answer:
+        if request.kind == "read":
+            return await super().send_request(request)
+        if self._socket is None or self._socket.closed:
+            return Answer(Status.UNAVAILABLE, message="the WebSocket is not connected")
+        call: Json = {
+            "id": next(self._call_ids),
+            "method": f"{request.kind}_order",
+            "params": create_parameters(request),
+        }
+        if request.target:
+            call["order"] = f"client:{request.target}"
+        send = self._socket.send_json(call)
+        return await self._calls.wait_for_answer(call["id"], send, GATEWAY_TIMEOUT_S)

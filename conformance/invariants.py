@@ -1,0 +1,140 @@
+"""The promises that hold at every interface. Each check yields one message per violation."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from decimal import Decimal
+
+from record import Attempt, Status
+from run import InterfaceRecord
+
+# The tolerated difference between consensus time and this machine's clock.
+CLOCK_TOLERANCE_S = 1
+
+
+def group_attempts(record: InterfaceRecord) -> dict[int, list[Attempt]]:
+    """Returns the attempts of each event in the order of sending."""
+    groups = defaultdict(list)
+    for attempt in record.attempts:
+        if attempt.request.kind != "read":
+            groups[attempt.request.number].append(attempt)
+    return groups
+
+
+def check_documented_answers(record: InterfaceRecord) -> Iterator[str]:
+    yield from record.protocol_errors
+    for attempt in record.attempts:
+        if attempt.answer.status == Status.ERROR:
+            yield f"a valid request got an error: {attempt}"
+
+
+def check_finality(record: InterfaceRecord) -> Iterator[str]:
+    """Every outcome, also that of a repetition, equals the first execution in the history."""
+    for number, attempts in group_attempts(record).items():
+        executions = record.history.executions[number]
+        expected = executions[0].values if executions else {}
+        for attempt in attempts:
+            answer = attempt.answer
+            if answer.status == Status.FINAL and not answer.values.items() <= expected.items():
+                yield f"the history has {expected}: {attempt}"
+
+
+def check_at_most_once(record: InterfaceRecord) -> Iterator[str]:
+    """An ID executes at most once, and belongs to its first request."""
+    for unrequested in record.history.unrequested_records:
+        yield f"no request explains {unrequested}"
+    for number, attempts in group_attempts(record).items():
+        if (execution_count := len(record.history.executions[number])) > 1:
+            yield f"executed {execution_count} times: {attempts[0]}"
+        for attempt in attempts:
+            is_original = attempt.request == attempts[0].request
+            if attempt.answer.status == (Status.CONFLICT if is_original else Status.FINAL):
+                yield f"the ID belongs to {attempts[0].request}: {attempt}"
+
+
+def check_no_false_denial(record: InterfaceRecord) -> Iterator[str]:
+    """After a denial, only a later attempt can execute the request."""
+    for number, attempts in group_attempts(record).items():
+        if not (executions := record.history.executions[number]):
+            continue
+        candidates: list[Attempt] = []
+        has_outcome = False
+        for attempt in attempts:
+            if attempt.request != attempts[0].request:
+                continue
+            has_outcome |= attempt.answer.status == Status.FINAL
+            if attempt.answer.status == Status.NOT_EXECUTED:
+                candidates.clear()
+                if has_outcome:
+                    yield f"denied after its outcome was reported: {attempt}"
+            elif attempt.answer.status != Status.UNAVAILABLE:
+                candidates.append(attempt)
+        if not candidates or executions[0].time < candidates[0].sent_at - CLOCK_TOLERANCE_S:
+            yield f"denied, but the history has {executions[0]}: {attempts}"
+
+
+def check_expiry(record: InterfaceRecord) -> Iterator[str]:
+    """A request does not execute after the interface has reported its last attempt's timeout."""
+    for number, attempts in group_attempts(record).items():
+        # A request in the socket of a paused gateway has no timeout yet.
+        if any(attempt.answer.status == Status.DISCONNECTED for attempt in attempts):
+            continue
+        for execution in record.history.executions[number]:
+            if (delay_s := execution.time - attempts[-1].answered_at) > CLOCK_TOLERANCE_S:
+                yield f"executed {delay_s:.1f} s after {attempts[-1]}"
+
+
+def check_reads(record: InterfaceRecord) -> Iterator[str]:
+    """A read returns a committed version that is no older than the client's earlier results."""
+    observations: dict[int, list[tuple[float, int]]] = defaultdict(list)
+    for attempt in record.attempts:
+        request, observed = attempt.request, observations[attempt.request.shard]
+        if attempt.answer.status != Status.FINAL:
+            continue
+        if request.kind != "read":
+            for execution in record.history.executions[request.number][:1]:
+                observed.append((attempt.answered_at, execution.values["sequence"]))
+            continue
+        min_sequence = max(
+            (sequence for time, sequence in observed if time <= attempt.sent_at), default=0
+        )
+        versions = record.history.order_versions[request.target]
+        old_count = sum(version.sequence <= min_sequence for version in versions)
+        allowed = {
+            version.open_quantity: version.sequence
+            for version in versions[max(old_count - 1, 0) :]
+            if version.time <= attempt.answered_at + CLOCK_TOLERANCE_S
+        }
+        if (sequence := allowed.get(attempt.answer.values["open_quantity"])) is None:
+            yield f"expected an open quantity in {list(allowed)}: {attempt}"
+        else:
+            observed.append((attempt.answered_at, sequence))
+
+
+def check_streamed_fills(record: InterfaceRecord) -> Iterator[str]:
+    """A WebSocket subscriber or FIX session receives each of its fills once."""
+    if record.streamed_fills is not None:
+        actual, expected = Counter(record.streamed_fills), Counter(record.history.fills)
+        yield from (f"not delivered: {fill}" for fill in expected - actual)
+        yield from (f"repeated or not in the history: {fill}" for fill in actual - expected)
+
+
+def check_balances(record: InterfaceRecord) -> Iterator[str]:
+    """The final escrow equals the sum of the account's certified changes."""
+    actual = {
+        (row["shard"], row["asset"]): Decimal(row["available"]) + Decimal(row["reserved"])
+        for row in record.final_balances
+    }
+    if actual != record.history.balances:
+        yield f"the balances are {actual}, expected {record.history.balances}"
+
+
+CHECKS = [
+    check_documented_answers,
+    check_finality,
+    check_at_most_once,
+    check_no_false_denial,
+    check_expiry,
+    check_reads,
+    check_streamed_fills,
+    check_balances,
+]
