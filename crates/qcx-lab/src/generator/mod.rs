@@ -1,5 +1,6 @@
 //! Seeded synthetic workloads. `docs/benchmark.md` describes their traffic.
 
+mod market;
 mod profile;
 mod schedule;
 mod shard;
@@ -8,18 +9,44 @@ pub use profile::{Profile, ProfileName};
 
 use qcx_protocol::genesis::Market;
 use qcx_protocol::*;
-use qcx_workload::{Listing, Workload};
+use qcx_workload::{Deposit, Listing, Row, Workload};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use schedule::{SLOTS_PER_SECOND, create_slot_rates};
 use shard::ShardGenerator;
 
 const QUOTE_ASSET: AssetId = AssetId(0);
+/// Each account's deposit of each asset that it trades.
+const DEPOSIT_UNITS: u64 = 1_000_000_000;
+/// Accounts 1 to `MARKET_MAKER_COUNT` trade in every shard.
+const MARKET_MAKER_COUNT: u64 = 16;
+const MID_PRICE: u64 = 100_000;
+const MAX_QUOTE_DISTANCE: u64 = 20;
+const MAX_DEEP_DISTANCE: u64 = 5_000;
+/// The fraction of resting orders that are quotes.
+const QUOTE_FRACTION: f64 = 0.05;
+const SWEEP_FILL_COUNT: u64 = 20_000;
 
 /// The result depends only on `profile` and `seed`.
 pub fn generate_workload(profile: &Profile, seed: u64) -> Workload {
     let listing = create_listing(profile);
+    let (deposits, rows) = match profile.scenario {
+        Some(scenario) => market::generate_traffic(profile, scenario, &listing, seed),
+        None => generate_fixed_price_traffic(profile, &listing, seed),
+    };
+    let mut workload = Workload { listing, deposits, rows };
+    workload.update_expected_loads();
+    workload
+}
+
+fn generate_fixed_price_traffic(
+    profile: &Profile,
+    listing: &Listing,
+    seed: u64,
+) -> (Vec<Deposit>, Vec<Row>) {
     let mut generators: Vec<_> = (0..profile.shard_count)
-        .map(|shard| ShardGenerator::new(profile, &listing, ShardId(shard), seed))
+        .map(|shard| ShardGenerator::new(profile, listing, ShardId(shard), seed))
         .collect();
     let deposits = generators.iter().flat_map(ShardGenerator::list_deposits).collect();
     let slot_rates = create_slot_rates(profile, seed);
@@ -35,9 +62,28 @@ pub fn generate_workload(profile: &Profile, seed: u64) -> Workload {
         );
         rows[first_row..].par_sort_by_key(|row| row.time_us);
     }
-    let mut workload = Workload { listing, deposits, rows };
-    workload.update_expected_loads();
-    workload
+    (deposits, rows)
+}
+
+/// Returns `count` weights proportional to `1 / rank` that sum to `total`.
+fn compute_zipf_weights(count: usize, total: f64) -> impl Iterator<Item = f64> {
+    let sum: f64 = (1..=count).map(|rank| 1.0 / rank as f64).sum();
+    (1..=count).map(move |rank| total / sum / rank as f64)
+}
+
+/// Returns the number of events that an account schedules at one instant.
+fn sample_batch_size(random: &mut ChaCha8Rng, batch_probability: f64) -> i32 {
+    if random.random_bool(batch_probability) { random.random_range(2..=8) } else { 1 }
+}
+
+/// Returns a resting order's distance from the mid price, in ticks.
+fn sample_distance(random: &mut ChaCha8Rng, is_deep: bool) -> u64 {
+    // The square concentrates orders near the mid price.
+    let position = random.random::<f64>().powi(2);
+    match is_deep {
+        false => 1 + (position * MAX_QUOTE_DISTANCE as f64) as u64,
+        true => MAX_QUOTE_DISTANCE + (position * MAX_DEEP_DISTANCE as f64) as u64,
+    }
 }
 
 /// Lists the pairs from the busiest to the quietest, round-robin over the shards.
@@ -63,12 +109,12 @@ fn create_listing(profile: &Profile) -> Listing {
 mod tests {
     use super::*;
     use qcx_protocol::event::{Action, Event};
-    use qcx_protocol::outcome::Outcome;
+    use qcx_protocol::outcome::{Outcome, RejectReason};
     use qcx_protocol::testing::create_test_genesis;
     use qcx_reference::ReferenceShard;
-    use qcx_workload::Deposit;
 
-    /// Returns the outcomes of the timed rows in file order, and the final number of resting orders.
+    /// Returns the outcomes of the timed rows in file order, without the resubmissions, and the
+    /// final number of resting orders.
     fn execute_workload(workload: &Workload) -> (Vec<Outcome>, usize) {
         let Listing { assets, markets, .. } = workload.listing.clone();
         let shard_count = workload.listing.count_shards() as u16;
@@ -86,8 +132,8 @@ mod tests {
         let mut outcomes = Vec::new();
         for row in &workload.rows {
             let shard = &mut shards[usize::from(genesis.markets[row.pair.0 as usize].shard.0)];
-            let execution = shard.execute_event(row.account, &row.to_event()).unwrap();
-            outcomes.extend((!row.is_preload()).then_some(execution.outcome));
+            let execution = shard.execute_event(row.account, &row.to_event());
+            outcomes.extend(execution.filter(|_| !row.is_preload()).map(|result| result.outcome));
         }
         (outcomes, shards.iter().map(ReferenceShard::count_resting_orders).sum())
     }
@@ -117,6 +163,47 @@ mod tests {
         let rejection_count = outcomes.iter().filter(is_rejected).count();
         assert!(rejection_count < outcomes.len() / 15, "{rejection_count} rejections");
         assert!(outcomes.iter().any(|outcome| count_fills(outcome) >= 15));
+    }
+
+    #[test]
+    fn market_profiles_have_their_fills_and_resubmissions_and_target_only_open_orders() {
+        use ProfileName::*;
+        let cases = [
+            (Peak, 3.0, 0.0),
+            (Crash, 13.0, 1.5),
+            (Listing, 18.0, 1.0),
+            (Retail, 8.0, 9.0),
+            (Timers, 3.0, 0.1),
+        ];
+        for (name, fill_percent, resubmitted_percent) in cases {
+            let profile = Profile {
+                rate: 10_000,
+                seconds: 10,
+                shard_count: 4,
+                pair_count: 16,
+                account_count: 1_200,
+                resting_order_count: 80_000,
+                ..name.into()
+            };
+            let workload = generate_workload(&profile, 1);
+            assert!(workload.rows.is_sorted_by_key(|row| row.time_us));
+            let row_count = workload.rows.len() - workload.count_preload_rows();
+            assert!(row_count.abs_diff(100_000) < 500, "{name:?}: {row_count} events");
+            let (outcomes, _) = execute_workload(&workload);
+            let fill_count = outcomes.iter().map(count_fills).sum();
+            for (count, expected) in
+                [(fill_count, fill_percent), (row_count - outcomes.len(), resubmitted_percent)]
+            {
+                let percent = 100.0 * count as f64 / row_count as f64;
+                assert!((percent - expected).abs() <= 0.25 * expected, "{name:?}: {percent}%");
+            }
+            for reason in [RejectReason::UnknownTarget, RejectReason::WouldCross] {
+                assert!(!outcomes.contains(&Outcome::Rejected(reason)), "{name:?}: {reason}");
+            }
+            let lacks_escrow =
+                outcomes.contains(&Outcome::Rejected(RejectReason::InsufficientEscrow));
+            assert_eq!(lacks_escrow, name == Retail);
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The parameters of the named workloads.
 
+use super::market::Scenario;
 use qcx_protocol::request::MAX_EVENTS_PER_REQUEST;
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +9,14 @@ use serde::{Deserialize, Serialize};
 pub enum ProfileName {
     /// 250,000 events/s, 400 pairs, 64 shards, 30,000 accounts, 2,000,000 resting orders
     Peak,
+    /// The peak's size, with market-wide price shocks, sweeps and mass cancels
+    Crash,
+    /// The peak's size, with a new pair that draws all accounts and 70% of the events
+    Listing,
+    /// The peak's size, with equally busy accounts, unfunded orders and 9% resubmissions
+    Retail,
+    /// The peak's size, with bots on shared 100 ms and 1 s timers and one long queue
+    Timers,
     /// The peak, with one signature per event
     SingleSignature,
     /// 500,000 events/s on one shard
@@ -36,6 +45,8 @@ pub struct Profile {
     /// The probability that an account schedules 2 to 8 events at one instant instead of 1.
     pub batch_probability: f64,
     pub max_events_per_request: usize,
+    /// `None` selects the traffic around a fixed price.
+    pub scenario: Option<Scenario>,
     pub has_extreme_bursts: bool,
     /// Whether a period of light load follows `seconds`.
     pub has_recovery_period: bool,
@@ -52,13 +63,23 @@ impl From<ProfileName> for Profile {
             resting_order_count: 2_000_000,
             batch_probability: 0.15,
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
+            scenario: None,
             has_extreme_bursts: false,
             has_recovery_period: false,
         };
         let capacity =
             Self { rate: 1_000_000, batch_probability: 0.72, max_events_per_request: 7, ..peak };
+        let create_market = |scenario, batch_probability| Self {
+            scenario: Some(scenario),
+            batch_probability,
+            ..peak
+        };
         match name {
-            ProfileName::Peak => peak,
+            ProfileName::Peak => create_market(Scenario::Requoting, 0.75),
+            ProfileName::Crash => create_market(Scenario::Crash, 0.25),
+            ProfileName::Listing => create_market(Scenario::Listing, 0.125),
+            ProfileName::Retail => create_market(Scenario::Retail, 0.0),
+            ProfileName::Timers => create_market(Scenario::Timers, 0.25),
             ProfileName::SingleSignature => Self { max_events_per_request: 1, ..peak },
             ProfileName::HotShard => Self {
                 rate: 500_000,

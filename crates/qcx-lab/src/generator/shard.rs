@@ -1,4 +1,4 @@
-//! The order flow of one shard.
+//! The order flow of one shard around a fixed price.
 //!
 //! Each account has two pools of orders: short-lived quotes near the mid price, and long-lived
 //! orders deeper in the book. It places when a pool is below its target size and cancels when it is
@@ -6,24 +6,15 @@
 //! an order that has traded, as a real trader does.
 
 use super::schedule::SLOT_MICROSECONDS;
-use super::{Profile, QUOTE_ASSET};
+use super::*;
 use qcx_protocol::event::Side;
-use qcx_protocol::*;
-use qcx_workload::{Deposit, Listing, PRELOAD_TIME_US, Row, RowAction, RowTimeInForce};
+use qcx_workload::{PRELOAD_TIME_US, RowAction, RowTimeInForce};
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// Accounts 1 to `MARKET_MAKER_COUNT` trade in every shard. Each other account trades in two.
-const MARKET_MAKER_COUNT: u64 = 16;
 /// Gives account 1 a fifth of all events.
 const MARKET_MAKER_SHARE: f64 = 0.67;
-const MID_PRICE: u64 = 100_000;
-const MAX_QUOTE_DISTANCE: u64 = 20;
-const MAX_DEEP_DISTANCE: u64 = 5_000;
-/// The fraction of resting orders that are quotes.
-const QUOTE_FRACTION: f64 = 0.05;
-const SWEEP_FILL_COUNT: u64 = 20_000;
 const MASS_CANCEL_ORDER_COUNT: u64 = 100_000;
 
 #[derive(Clone, Copy)]
@@ -74,12 +65,6 @@ pub struct ShardGenerator {
     event_budget: f64,
     time_us: i64,
     rows: Vec<Row>,
-}
-
-/// Returns `count` weights proportional to `1 / rank` that sum to `total`.
-fn compute_zipf_weights(count: usize, total: f64) -> impl Iterator<Item = f64> {
-    let sum: f64 = (1..=count).map(|rank| 1.0 / rank as f64).sum();
-    (1..=count).map(move |rank| total / sum / rank as f64)
 }
 
 /// Returns the shard's traders and their shares of its events.
@@ -152,7 +137,7 @@ impl ShardGenerator {
     }
 
     pub fn list_deposits(&self) -> impl Iterator<Item = Deposit> {
-        let (shard, amount) = (self.shard, Amount::from_integer(1_000_000_000));
+        let (shard, amount) = (self.shard, Amount::from_integer(DEPOSIT_UNITS));
         self.traders.iter().flat_map(move |&Trader { account, .. }| {
             self.assets.iter().map(move |&asset| Deposit { account, shard, asset, amount })
         })
@@ -189,8 +174,7 @@ impl ShardGenerator {
             self.generate_due_large_events();
             self.event_budget += rate * self.share;
             while self.event_budget > 0.0 {
-                let is_batch = self.random.random_bool(self.batch_probability);
-                let event_count = if is_batch { self.random.random_range(2..=8) } else { 1 };
+                let event_count = sample_batch_size(&mut self.random, self.batch_probability);
                 self.event_budget -= f64::from(event_count);
                 batches.push((self.random.random_range(0..SLOT_MICROSECONDS), event_count));
             }
@@ -269,12 +253,7 @@ impl ShardGenerator {
             Some(target) => (target.pair, target.side),
             None => self.sample_pair_and_side(),
         };
-        // The square concentrates orders near the mid price.
-        let position = self.random.random::<f64>().powi(2);
-        let distance = match kind {
-            PoolKind::Quotes => 1 + (position * MAX_QUOTE_DISTANCE as f64) as u64,
-            PoolKind::Deep => MAX_QUOTE_DISTANCE + (position * MAX_DEEP_DISTANCE as f64) as u64,
-        };
+        let distance = sample_distance(&mut self.random, matches!(kind, PoolKind::Deep));
         let quantity = Quantity(self.random.random_range(100..=1000));
         let is_post_only = self.random.random_bool(0.3);
         let row = self.push_row(trader, pair, RowAction::Place);
