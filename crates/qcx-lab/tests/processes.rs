@@ -37,7 +37,7 @@ impl Lab {
     /// Runs a command, asserts that every event was certified correctly, and returns the report.
     fn run_checked(&self, arguments: &str) -> Value {
         let summary = self.run_command(&format!("{arguments} --report report.json"));
-        assert!(summary.len() < 1200, "{summary}");
+        assert!(summary.len() < 1800, "{summary}");
         let report: Value = serde_json::from_str(&self.read_file("report.json")).unwrap();
         assert_eq!(report["violations"], 0);
         assert_eq!(report["events_certified"], report["events_offered"]);

@@ -17,9 +17,12 @@ pub struct Arguments {
     /// Ignore the send times and make each shard execute its rows in file order
     #[arg(long)]
     ordered: bool,
-    /// Do not pin the nodes' and the load generator's threads to CPUs
+    /// Pin the nodes' and the load generator's threads to CPUs, if there is one group
     #[arg(long)]
-    no_pinning: bool,
+    pinning: bool,
+    /// Count the nodes' system calls with `perf`, which makes each call slightly slower
+    #[arg(long)]
+    count_system_calls: bool,
     #[command(flatten)]
     common: LocalRunOptions,
     #[command(flatten)]
@@ -54,13 +57,14 @@ fn divide_cpus(load_thread_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     qcx_node::start_heap_reserve()?;
-    let Arguments { ordered: is_ordered, no_pinning, mut common, fault } = arguments;
+    let Arguments { ordered: is_ordered, pinning, count_system_calls, mut common, fault } =
+        arguments;
     let (workload, mut options) = common.prepare_run()?;
     options.is_ordered = is_ordered;
     if common.driver.threads.is_none() {
         options.thread_count = choose_thread_count(&workload, &options);
     }
-    if !no_pinning && common.cluster.has_one_group() {
+    if pinning && common.cluster.has_one_group() {
         (common.cluster.cpus, options.cpus) = divide_cpus(options.thread_count.get())?;
     }
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |route| {
@@ -76,13 +80,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         if progress.phase != Phase::Timed {
             return Ok(());
         }
-        let cluster = &mut testbed.cluster;
-        let mut monitor = (running_monitor.take())
-            .unwrap_or_else(|| ResourceMonitor::start(cluster, fault.get_healthy_operator()));
+        let mut monitor = match running_monitor.take() {
+            Some(monitor) => monitor,
+            None => {
+                ResourceMonitor::start(testbed, fault.get_healthy_operator(), count_system_calls)?
+            }
+        };
         if progress.is_phase_finished {
-            resources = Some(monitor.finish(cluster, progress.completed_count));
+            resources = Some(monitor.finish(testbed, progress.completed_count)?);
         } else {
-            monitor.take_sample_if_due(cluster);
+            monitor.take_sample_if_due(&mut testbed.cluster);
             running_monitor = Some(monitor);
         }
         injector.on_progress(testbed, progress)

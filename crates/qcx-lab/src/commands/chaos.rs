@@ -1,13 +1,13 @@
 //! `qcx-lab chaos`
 
 use super::local_run::LocalRunOptions;
-use crate::report::{ChaosReport, Observations};
+use crate::report::{ChaosReport, Observations, SlowEvent};
 use crate::testbed::Testbed;
 use crate::testbed::nemesis::{ChaosFault, Episode, Nemesis};
 use anyhow::Result;
 use clap::ValueEnum;
 use qcx_workload::Workload;
-use qcx_workload::driver::{LoadOptions, LoadResult, Phase};
+use qcx_workload::driver::{EventSample, LoadOptions, LoadResult, Phase};
 use std::time::{Duration, Instant};
 
 /// The bound of the liveness promise.
@@ -58,25 +58,42 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
 
     let mut failures = Vec::new();
-    let max_wait_with_quorum_ms = 1000.0 * compute_max_wait(&workload, &result, &nemesis.episodes);
-    if max_wait_with_quorum_ms > MAX_WAIT_WITH_QUORUM_MS && !no_liveness_check {
+    let longest_wait = find_longest_wait(&workload, &result, &nemesis.episodes);
+    let max_wait_with_quorum_ms = longest_wait.map_or(0.0, |(seconds, _)| 1000.0 * seconds);
+    let longest_waiting_event = longest_wait.and_then(|(_, sample)| {
+        let row = &workload.rows[sample.row_index as usize];
+        let market = workload.listing.markets.iter().find(|market| market.pair == row.pair)?;
+        Some(SlowEvent::new(sample, row, market.shard))
+    });
+    if max_wait_with_quorum_ms > MAX_WAIT_WITH_QUORUM_MS
+        && !no_liveness_check
+        && let Some(event) = &longest_waiting_event
+    {
         failures.push(format!(
             "an event waited {max_wait_with_quorum_ms:.0} ms while a quorum was possible; the \
-             limit is {MAX_WAIT_WITH_QUORUM_MS} ms"
+             limit is {MAX_WAIT_WITH_QUORUM_MS} ms ({event})"
         ));
     }
-    let chaos = Some(ChaosReport { episodes: nemesis.episodes, max_wait_with_quorum_ms });
+    let chaos = Some(ChaosReport {
+        episodes: nemesis.episodes,
+        max_wait_with_quorum_ms,
+        longest_waiting_event,
+    });
     let observations = Observations { chaos, failures, ..Observations::default() };
     common.finish_run(testbed, &workload, &result, observations)
 }
 
 /// Returns the longest time, in seconds, for which an event waited while a quorum was possible
-/// without interruption.
-fn compute_max_wait(workload: &Workload, result: &LoadResult, episodes: &[Episode]) -> f64 {
+/// without interruption, and that event.
+fn find_longest_wait<'a>(
+    workload: &Workload,
+    result: &'a LoadResult,
+    episodes: &[Episode],
+) -> Option<(f64, &'a EventSample)> {
     let outages: Vec<_> =
         episodes.iter().filter(|episode| episode.fault.prevents_quorum()).collect();
-    let mut max_wait = 0.0;
-    for sample in result.samples.iter().filter(|sample| sample.is_certified()) {
+    let waits = result.samples.iter().filter(|sample| sample.is_certified()).map(|sample| {
+        let mut max_wait = 0.0;
         let mut waiting_since = workload.rows[sample.row_index as usize].time_us as f64 / 1e6;
         let received_at = waiting_since + f64::from(sample.receipt_latency_us) / 1e6;
         let first = outages.partition_point(|outage| outage.healed_at <= waiting_since);
@@ -84,7 +101,7 @@ fn compute_max_wait(workload: &Workload, result: &LoadResult, episodes: &[Episod
             max_wait = f64::max(max_wait, outage.started_at - waiting_since);
             waiting_since = outage.healed_at;
         }
-        max_wait = f64::max(max_wait, received_at - waiting_since);
-    }
-    max_wait
+        (f64::max(max_wait, received_at - waiting_since), sample)
+    });
+    waits.max_by(|left, right| left.0.total_cmp(&right.0))
 }

@@ -3,9 +3,12 @@
 mod overload;
 mod performance;
 mod row_index;
+mod slow_event;
 mod summary;
+mod traffic;
 
 pub use row_index::RowIndex;
+pub use slow_event::SlowEvent;
 
 use crate::export::{write_fills, write_outcomes};
 use crate::options::WorkloadOptions;
@@ -86,6 +89,7 @@ pub struct ChaosReport {
     pub episodes: Vec<Episode>,
     /// The longest wait for a receipt, counted from the end of any fault that prevented a quorum.
     pub max_wait_with_quorum_ms: f64,
+    pub longest_waiting_event: Option<SlowEvent>,
 }
 
 /// What the checker covered. It includes the set-up and the preload.
@@ -129,8 +133,8 @@ impl Run<'_> {
         options: &OutputOptions,
         mut observations: Observations,
     ) -> Result<()> {
-        let (check, fair_order) = self.check_record(options);
-        let index = RowIndex::new(self.workload);
+        let ((check, fair_order), index) =
+            rayon::join(|| self.check_record(options), || RowIndex::new(self.workload));
         write_file(&options.fills, |path| {
             write_fills(path, &self.workload.listing, &check.trades)
         })?;
@@ -143,7 +147,7 @@ impl Run<'_> {
         );
         let report = Report {
             workload: self.source.clone(),
-            performance: Performance::compute(self.result, &index, &check.trades),
+            performance: Performance::compute(self.workload, self.result, &index, &check.trades),
             overload: self.report_overload(&index),
             violations: check.count_violations(),
             checked: Coverage {

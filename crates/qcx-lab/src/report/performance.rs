@@ -1,9 +1,10 @@
 //! Throughput and latency of the timed phase, as the clients measured them.
 
-use super::RowIndex;
+use super::traffic::Traffic;
+use super::{RowIndex, SlowEvent};
 use qcx_reference::checker::Trade;
-use qcx_workload::Row;
 use qcx_workload::driver::{EventSample, LatencySummary, LoadResult, to_latency_us};
+use qcx_workload::{Row, Workload};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -22,42 +23,64 @@ pub struct Performance {
     pub latency_with_retries_ms: LatencySummary,
     pub worst_shard_p99_ms: f64,
     pub maker_latency_ms: LatencySummary,
+    /// Of the rows that repeat an earlier order ID.
+    pub resubmission_latency_ms: LatencySummary,
+    pub slowest_events: Vec<SlowEvent>,
+    pub traffic: Traffic,
     pub send_lag_ms: LatencySummary,
     /// By the second of the scheduled send time.
-    pub latency_ms_by_second: BTreeMap<i64, LatencySummary>,
+    pub latency_ms_by_second: BTreeMap<i64, GroupLatency>,
     pub events_per_signature: f64,
     pub refusals: BTreeMap<String, u64>,
     pub client_count: u64,
     pub shared_verification_cache: &'static str,
     pub generator_cpu_cores: f64,
+    pub generator_cpu_us_per_event: f64,
     pub busiest_generator_thread_cores: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct GroupLatency {
+    pub events_offered: usize,
+    #[serde(flatten)]
+    pub latency: LatencySummary,
 }
 
 fn summarize_by_key(
     samples: &[EventSample],
     rows: &[Row],
     get_key: impl Fn(&Row) -> i64,
-) -> BTreeMap<i64, LatencySummary> {
+) -> BTreeMap<i64, GroupLatency> {
     let mut groups = foldhash::HashMap::<i64, Vec<u32>>::default();
     for sample in samples {
         let key = get_key(&rows[sample.row_index as usize]);
         groups.entry(key).or_default().push(sample.get_latency_us());
     }
-    groups.into_par_iter().map(|(key, latencies)| (key, latencies.into_iter().collect())).collect()
+    groups
+        .into_par_iter()
+        .map(|(key, latencies)| {
+            (
+                key,
+                GroupLatency {
+                    events_offered: latencies.len(),
+                    latency: latencies.into_iter().collect(),
+                },
+            )
+        })
+        .collect()
 }
 
 /// Measures from the taker's scheduled send time to the maker's verified receipt.
 fn summarize_maker_latency(
     result: &LoadResult,
     index: &RowIndex,
-    trades: &[Trade],
+    trades: &[(u32, &Trade)],
 ) -> LatencySummary {
     let mut taker_latencies = vec![None; index.rows.len()];
     for sample in result.samples.iter().filter(|sample| sample.is_certified()) {
         taker_latencies[sample.row_index as usize] = Some(sample.receipt_latency_us);
     }
-    let latencies = trades.par_iter().filter_map(|trade| {
-        let (row_index, _) = index.find_rows(trade.shard, trade.taker.0, trade.taker.1).next()?;
+    let latencies = trades.par_iter().filter_map(|&(row_index, trade)| {
         let taker_latency = Duration::from_micros(taker_latencies[row_index as usize]?.into());
         Some(to_latency_us(trade.maker_received_at + taker_latency - trade.taker_received_at))
     });
@@ -65,9 +88,22 @@ fn summarize_maker_latency(
 }
 
 impl Performance {
-    pub fn compute(result: &LoadResult, index: &RowIndex, trades: &[Trade]) -> Self {
+    pub fn compute(
+        workload: &Workload,
+        result: &LoadResult,
+        index: &RowIndex,
+        trades: &[Trade],
+    ) -> Self {
         let (samples, rows) = (&result.samples, index.rows);
         let by_shard = summarize_by_key(samples, rows, |row| index.shards[&row.pair].0.into());
+        let timed_trades = trades.par_iter().filter_map(|trade| {
+            let (row_index, row) =
+                index.find_rows(trade.shard, trade.taker.0, trade.taker.1).next()?;
+            (!row.is_preload()).then_some((row_index, trade))
+        });
+        let trades: Vec<_> = timed_trades.collect();
+        let taker_rows = Vec::from_iter(trades.iter().map(|(row_index, _)| *row_index));
+        let generator_cpu_time: Duration = result.thread_cpu_times.iter().sum();
         let seconds = result.duration.as_secs_f64();
         let thread_cores = result.thread_cpu_times.iter().map(|time| time.as_secs_f64() / seconds);
         Self {
@@ -82,8 +118,17 @@ impl Performance {
                 .iter()
                 .map(|sample| sample.receipt_latency_us)
                 .collect(),
-            worst_shard_p99_ms: by_shard.values().map(|latency| latency.p99).fold(0.0, f64::max),
-            maker_latency_ms: summarize_maker_latency(result, index, trades),
+            worst_shard_p99_ms: by_shard
+                .values()
+                .map(|shard| shard.latency.p99)
+                .fold(0.0, f64::max),
+            maker_latency_ms: summarize_maker_latency(result, index, &trades),
+            resubmission_latency_ms: (samples.iter())
+                .filter(|sample| index.is_repeat[sample.row_index as usize])
+                .map(EventSample::get_latency_us)
+                .collect(),
+            slowest_events: SlowEvent::list_slowest(samples, index),
+            traffic: Traffic::compute(workload, index, &taker_rows),
             send_lag_ms: samples.iter().map(|sample| sample.send_lag_us).collect(),
             latency_ms_by_second: summarize_by_key(samples, rows, |row| row.time_us / 1_000_000),
             events_per_signature: result.signed_event_count as f64
@@ -92,6 +137,8 @@ impl Performance {
             client_count: result.client_count,
             shared_verification_cache: "header signatures, once per load generator process",
             generator_cpu_cores: thread_cores.clone().sum(),
+            generator_cpu_us_per_event: generator_cpu_time.as_micros() as f64
+                / samples.len().max(1) as f64,
             busiest_generator_thread_cores: thread_cores.fold(0.0, f64::max),
         }
     }

@@ -8,6 +8,8 @@ use rayon::slice::ParallelSliceMut;
 pub struct RowIndex<'a> {
     pub rows: &'a [Row],
     pub shards: HashMap<PairId, ShardId>,
+    /// By row index: whether an earlier row has the same order ID.
+    pub is_repeat: Vec<bool>,
     sorted_rows: Vec<(AccountId, OrderNumber, ShardId, u32)>,
 }
 
@@ -19,7 +21,13 @@ impl<'a> RowIndex<'a> {
             .map(|(index, row)| (row.account, row.number, shards[&row.pair], index as u32))
             .collect();
         sorted_rows.par_sort_unstable();
-        Self { rows: &workload.rows, shards, sorted_rows }
+        let mut is_repeat = vec![false; sorted_rows.len()];
+        for &[previous, (account, number, shard, index)] in sorted_rows.array_windows() {
+            if (previous.0, previous.1, previous.2) == (account, number, shard) {
+                is_repeat[index as usize] = true;
+            }
+        }
+        Self { rows: &workload.rows, shards, is_repeat, sorted_rows }
     }
 
     /// Iterates, in file order, over the rows of one order ID and their indexes.

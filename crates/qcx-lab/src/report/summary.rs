@@ -1,4 +1,4 @@
-//! The text summary of a report. It has fewer than 1,500 characters.
+//! The text summary of a report. Its last line has the key figures.
 
 use super::{Coverage, FairOrder, Report};
 use crate::testbed::resources::ResourceReport;
@@ -26,6 +26,13 @@ impl Display for Report {
             run.latency_ms, run.worst_shard_p99_ms
         )?;
         writeln!(output, "makers {}\nsend lag {}", run.maker_latency_ms, run.send_lag_ms)?;
+        if run.traffic.resubmitted_percent > 0.0 {
+            writeln!(output, "resubmissions {}", run.resubmission_latency_ms)?;
+        }
+        if let Some(event) = run.slowest_events.first() {
+            writeln!(output, "slowest: {event}")?;
+        }
+        writeln!(output, "traffic {}", run.traffic)?;
         if let Some(overload) = &self.overload {
             writeln!(output, "with retries {}", run.latency_with_retries_ms)?;
             write!(output, "refusals {:?}\n{overload}", run.refusals)?;
@@ -69,8 +76,33 @@ impl Display for Report {
             "checked {events} events, {fills} fills, {reads} reads, {final_resting_orders} resting: \
              {} violations",
             self.violations
-        )
+        )?;
+        write_key_figures(output, self)
     }
+}
+
+fn write_key_figures(output: &mut Formatter<'_>, report: &Report) -> Result {
+    let (run, resources) = (&report.performance, report.observations.resources.as_ref());
+    let figures = [
+        ("p50", Some(run.latency_ms.p50)),
+        ("p99", Some(run.latency_ms.p99)),
+        ("max_wait", Some(run.latency_with_retries_ms.max)),
+        ("refused%", Some(100.0 * run.events_refused as f64 / run.events_offered.max(1) as f64)),
+        ("node_us", resources.map(|usage| usage.node_cpu_us_per_event)),
+        ("generator_us", Some(run.generator_cpu_us_per_event)),
+        ("switches", resources.map(|usage| usage.node_context_switches_per_event)),
+        ("syscalls", resources.and_then(|usage| usage.node_system_calls_per_event)),
+        ("sent", resources.and_then(|usage| usage.client_sent_bytes_per_event)),
+        ("received", resources.and_then(|usage| usage.client_received_bytes_per_event)),
+        ("steal%", resources.and_then(|usage| usage.steal_percent)),
+    ];
+    write!(output, "summary:")?;
+    for (name, value) in figures {
+        if let Some(value) = value {
+            write!(output, " {name}={value:.*}", if value < 100.0 { 2 } else { 0 })?;
+        }
+    }
+    writeln!(output, " violations={}", report.violations)
 }
 
 fn write_resources(output: &mut Formatter<'_>, resources: &ResourceReport) -> Result {

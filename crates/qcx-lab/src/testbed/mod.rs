@@ -1,6 +1,7 @@
 //! A temporary local cluster whose network can be delayed and partitioned.
 
 pub mod fault;
+mod host_counters;
 pub mod nemesis;
 pub mod procedures;
 mod raw_client;
@@ -45,6 +46,9 @@ pub struct ClusterOptions {
     /// Parent of the cluster's temporary directory. It determines the disk under test
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
+    /// The nodes' `qcx` executable [default: $QCX_EXECUTABLE, beside qcx-lab, or on PATH]
+    #[arg(long, value_name = "FILE")]
+    node_executable: Option<PathBuf>,
     /// Keep the cluster's directory, with its logs and data
     #[arg(long)]
     keep: bool,
@@ -124,7 +128,12 @@ impl Testbed {
             .disable_cleanup(options.keep)
             .tempdir_in(&options.directory)?;
         let path = directory.path().to_owned();
-        let cluster = Cluster::create(&path, &spec, &find_executable()?, ProcessMode::Attached)?;
+        let executable = match &options.node_executable {
+            Some(path) => (path.canonicalize())
+                .with_context(|| format!("--node-executable {}", path.display()))?,
+            None => find_executable()?,
+        };
+        let cluster = Cluster::create(&path, &spec, &executable, ProcessMode::Attached)?;
         if options.keep {
             eprintln!("cluster directory: {}", path.display());
         } else {

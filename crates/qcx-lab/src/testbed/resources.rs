@@ -1,6 +1,9 @@
 //! The nodes' use of CPU, memory and disk during the timed phase, as the kernel reports it.
 
+use super::Testbed;
+use super::host_counters::{ClientSockets, SystemCallCounter, read_steal_ticks};
 use super::stages::{StageHistograms, StageLatency};
+use anyhow::Result;
 use procfs::process::Process;
 use qcx_cluster::Cluster;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId};
@@ -21,6 +24,14 @@ pub struct ResourceReport {
     pub node_cpu_cores: f64,
     /// The sum over all nodes by thread name, without the name's numeric suffix.
     pub node_cpu_cores_by_thread: BTreeMap<String, f64>,
+    pub node_cpu_us_per_event: f64,
+    pub node_cpu_us_per_event_by_thread: BTreeMap<String, f64>,
+    pub node_context_switches_per_event: f64,
+    pub node_system_calls_per_event: Option<f64>,
+    pub client_sent_bytes_per_event: Option<f64>,
+    pub client_received_bytes_per_event: Option<f64>,
+    /// The part of the machine's CPU time that the hypervisor withheld.
+    pub steal_percent: Option<f64>,
     pub busiest_node_thread: (String, f64),
     pub proxy_cpu_cores: f64,
     /// The peak resident memory of one operator.
@@ -37,6 +48,8 @@ struct ThreadUsage {
     name: String,
     initial_ticks: u64,
     ticks: u64,
+    initial_switch_count: u64,
+    switch_count: u64,
 }
 
 /// The cumulative counters of the observed operator.
@@ -50,6 +63,9 @@ pub struct ResourceMonitor {
     started_at: Instant,
     observed_operator: OperatorId,
     initial_counters: OperatorCounters,
+    initial_steal_ticks: Option<f64>,
+    initial_sockets: Option<ClientSockets>,
+    system_call_counter: Option<SystemCallCounter>,
     /// By thread ID. A thread that has exited keeps its last sample.
     node_threads: BTreeMap<i32, ThreadUsage>,
     own_threads: BTreeMap<i32, ThreadUsage>,
@@ -75,17 +91,39 @@ fn read_counters(cluster: &mut Cluster, operator: OperatorId) -> OperatorCounter
 }
 
 fn sample_threads(process: &Process, threads: &mut BTreeMap<i32, ThreadUsage>, is_initial: bool) {
-    for stat in process.tasks().into_iter().flatten().flat_map(|task| task?.stat()) {
+    for task in process.tasks().into_iter().flatten().flatten() {
+        let (Ok(stat), Ok(status)) = (task.stat(), task.status()) else { continue };
         let ticks = stat.utime + stat.stime;
-        let initial_ticks = if is_initial { ticks } else { 0 };
-        let usage = ThreadUsage { name: stat.comm, initial_ticks, ticks };
-        threads.entry(stat.pid).or_insert(usage).ticks = ticks;
+        let switch_count = status.voluntary_ctxt_switches.unwrap_or(0)
+            + status.nonvoluntary_ctxt_switches.unwrap_or(0);
+        let (initial_ticks, initial_switch_count) =
+            if is_initial { (ticks, switch_count) } else { (0, 0) };
+        let usage = ThreadUsage {
+            name: stat.comm,
+            initial_ticks,
+            ticks,
+            initial_switch_count,
+            switch_count,
+        };
+        let usage = threads.entry(stat.pid).or_insert(usage);
+        (usage.ticks, usage.switch_count) = (ticks, switch_count);
     }
 }
 
 impl ResourceMonitor {
-    pub fn start(cluster: &mut Cluster, observed_operator: OperatorId) -> Self {
+    pub fn start(
+        testbed: &mut Testbed,
+        observed_operator: OperatorId,
+        counts_system_calls: bool,
+    ) -> Result<Self> {
+        let cluster = &mut testbed.cluster;
+        let process_ids = cluster.nodes.iter_mut().filter_map(open_process).map(|node| node.pid);
+        let system_call_counter =
+            counts_system_calls.then(|| SystemCallCounter::start(process_ids)).transpose()?;
         let mut monitor = Self {
+            system_call_counter,
+            initial_sockets: ClientSockets::read_counters(&testbed.client_topology),
+            initial_steal_ticks: read_steal_ticks(),
             observed_operator,
             initial_counters: read_counters(cluster, observed_operator),
             started_at: Instant::now(),
@@ -94,7 +132,7 @@ impl ResourceMonitor {
             memory_samples: Vec::new(),
         };
         monitor.take_sample(cluster);
-        monitor
+        Ok(monitor)
     }
 
     pub fn take_sample_if_due(&mut self, cluster: &mut Cluster) {
@@ -120,9 +158,10 @@ impl ResourceMonitor {
             .extend(resident_pages.iter().max().map(|pages| pages * procfs::page_size()));
     }
 
-    pub fn finish(mut self, cluster: &mut Cluster, event_count: u64) -> ResourceReport {
-        let ticks_per_core =
-            self.started_at.elapsed().as_secs_f64() * procfs::ticks_per_second() as f64;
+    pub fn finish(mut self, testbed: &mut Testbed, event_count: u64) -> Result<ResourceReport> {
+        let (cluster, seconds) = (&mut testbed.cluster, self.started_at.elapsed().as_secs_f64());
+        let steal_ticks = read_steal_ticks().zip(self.initial_steal_ticks);
+        let ticks_per_core = seconds * procfs::ticks_per_second() as f64;
         self.take_sample(cluster);
         let compute_cores = |usage: &ThreadUsage| {
             usage.ticks.saturating_sub(usage.initial_ticks) as f64 / ticks_per_core
@@ -143,7 +182,26 @@ impl ResourceMonitor {
         let compute_per_event = |current: u64, initial: u64| {
             (current as f64 - initial as f64) / event_count.max(1) as f64
         };
-        ResourceReport {
+        let to_per_event = |count: u64| compute_per_event(count, 0);
+        let us_by_thread: BTreeMap<_, _> = (cores_by_thread.iter())
+            .map(|(name, cores)| (name.clone(), to_per_event((cores * seconds * 1e6) as u64)))
+            .collect();
+        let switch_counts = (self.node_threads.values())
+            .map(|usage| usage.switch_count.saturating_sub(usage.initial_switch_count));
+        let system_call_count =
+            self.system_call_counter.map(SystemCallCounter::finish).transpose()?;
+        let client_bytes = (ClientSockets::read_counters(&testbed.client_topology))
+            .zip(self.initial_sockets)
+            .map(|(current, initial)| current.count_bytes_since(&initial).map(to_per_event));
+        Ok(ResourceReport {
+            node_cpu_us_per_event: us_by_thread.values().sum(),
+            node_cpu_us_per_event_by_thread: us_by_thread,
+            node_context_switches_per_event: to_per_event(switch_counts.sum()),
+            node_system_calls_per_event: system_call_count.map(to_per_event),
+            client_sent_bytes_per_event: client_bytes.map(|[sent, _]| sent),
+            client_received_bytes_per_event: client_bytes.map(|[_, received]| received),
+            steal_percent: steal_ticks
+                .map(|(current, initial)| 100.0 * (current - initial) / ticks_per_core),
             node_process_count: cluster.nodes.len(),
             group_count: cluster.genesis.list_groups().len(),
             node_cpu_cores: cores_by_thread.values().sum(),
@@ -158,6 +216,6 @@ impl ResourceMonitor {
                 initial.written_bytes,
             ),
             stage_latencies: current.histograms.summarize_since(&initial.histograms),
-        }
+        })
     }
 }

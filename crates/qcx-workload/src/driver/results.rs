@@ -134,6 +134,7 @@ impl Worker<'_> {
     fn on_refused(&mut self, id: (CoreIndex, SubmissionId), operator: OperatorId) {
         let Some(PendingSubmission::Row(pending)) = self.submissions.get_mut(&id) else { return };
         pending.refusers.insert(operator);
+        pending.sample.refusal_count = pending.sample.refusal_count.saturating_add(1);
         // A single refusal may come from a faulty operator and delays nothing.
         if pending.refusers.len() == WEAK_QUORUM {
             pending.sample.is_refused = true;

@@ -121,6 +121,8 @@ pub struct EventSample {
     pub admitted_latency_us: u32,
     /// At least two operators refused the row. The SDK retries it, so it may have a receipt too.
     pub is_refused: bool,
+    /// Refusals by single operators, over all attempts. It saturates.
+    pub refusal_count: u8,
     pub is_rejected: bool,
     /// The receipt is that of an earlier submission of the order ID.
     pub is_resubmission: bool,
@@ -137,6 +139,7 @@ impl EventSample {
             receipt_latency_us: INFINITE_LATENCY_US,
             admitted_latency_us: INFINITE_LATENCY_US,
             is_refused: false,
+            refusal_count: 0,
             is_rejected: false,
             is_resubmission: false,
         }
