@@ -15,6 +15,7 @@ mod collections;
 mod engine;
 mod ledger;
 mod market;
+mod metering;
 mod output;
 mod parallel;
 mod snapshot;
@@ -23,6 +24,7 @@ mod venue;
 mod waiting;
 
 pub use engine::{ShardEngine, execute_requests};
+pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
 pub use output::{EncodedLeaf, KeyChange, LeafBuffer, Recipients};
 pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};

@@ -1,6 +1,7 @@
 //! Groups a batch's records into encoded leaves, without allocating per record or per leaf.
 
 use crate::account::{AccountIndex, Accounts};
+use crate::metering::AccountWork;
 use qcx_protocol::event::Event;
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
@@ -48,6 +49,7 @@ pub struct LeafBuffer {
     keys: Vec<PublicKey>,
     leaves: Vec<LeafRanges>,
     key_changes: Vec<KeyChange>,
+    pub(crate) account_work: Vec<(AccountId, AccountWork)>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -64,6 +66,7 @@ impl LeafBuffer {
         self.keys.clear();
         self.leaves.clear();
         self.key_changes.clear();
+        self.account_work.clear();
     }
 
     pub fn len(&self) -> usize {
@@ -82,6 +85,11 @@ impl LeafBuffer {
     /// In execution order within each shard.
     pub fn key_changes(&self) -> &[KeyChange] {
         &self.key_changes
+    }
+
+    /// The accounts that sent expensive events, once for each shard.
+    pub fn account_work(&self) -> &[(AccountId, AccountWork)] {
+        &self.account_work
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = EncodedLeaf<'_>> {

@@ -6,7 +6,7 @@ use crate::market::MarketIndex;
 use qcx_protocol::event::Side;
 use std::collections::BTreeMap;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LevelKey {
     pub(super) priority: u64,
     pub(super) side_index: u32,
@@ -45,6 +45,8 @@ struct PrioritySet {
     /// Bit `priority % 64` of the word at `priority / 64`. No word is 0.
     words: BTreeMap<u64, u64>,
     best: Option<u64>,
+    /// The sum over the levels.
+    lot_count: u128,
 }
 
 impl PrioritySet {
@@ -101,6 +103,10 @@ impl Levels {
         self.get_side(market, side).best.map(|priority| to_priority(side, priority))
     }
 
+    pub fn count_side_lots(&self, market: MarketIndex, side: Side) -> u128 {
+        self.get_side(market, side).lot_count
+    }
+
     #[inline]
     fn find_slot(&self, key: LevelKey) -> Option<u32> {
         self.index.find(key, |slot| self.slots[slot].key == key)
@@ -112,7 +118,8 @@ impl Levels {
         self.find_slot(key).expect("the price of a resting order has a level")
     }
 
-    pub fn get_or_insert(&mut self, key: LevelKey) -> &mut Level {
+    /// Creates the level if it does not exist.
+    pub fn add_lots(&mut self, key: LevelKey, lot_count: u128) -> &mut Level {
         let slot = self.find_slot(key).unwrap_or_else(|| {
             let slot = self.vacant_slots.pop().unwrap_or_else(|| self.slots.push(Level::default()));
             self.slots[slot] = Level { key, first: NO_SLOT, last: NO_SLOT, lot_count: 0 };
@@ -120,7 +127,18 @@ impl Levels {
             self.sides[key.side_index as usize].insert(key.priority);
             slot
         });
-        &mut self.slots[slot]
+        self.sides[key.side_index as usize].lot_count += lot_count;
+        let level = &mut self.slots[slot];
+        level.lot_count += lot_count;
+        level
+    }
+
+    #[inline]
+    pub fn remove_lots(&mut self, slot: u32, lot_count: u128) -> &mut Level {
+        let level = &mut self.slots[slot];
+        level.lot_count -= lot_count;
+        self.sides[level.key.side_index as usize].lot_count -= lot_count;
+        level
     }
 
     pub fn remove(&mut self, slot: u32) {

@@ -3,6 +3,7 @@
 mod levels;
 mod order;
 mod restore;
+mod seek_index;
 
 pub(crate) use levels::LevelKey;
 pub(crate) use order::{NO_SLOT, OrderSlot, RestingOrder, Slot};
@@ -15,6 +16,7 @@ use levels::Levels;
 use order::QueueLinks;
 use qcx_protocol::event::Side;
 use qcx_protocol::{OrderNumber, Sequence, Timestamp};
+use seek_index::SeekIndex;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
@@ -60,6 +62,7 @@ pub(crate) struct Books {
     pub levels: Levels,
     by_account: AccountOrders,
     by_expiry: BTreeMap<(Timestamp, Sequence), OrderSlot>,
+    seek_index: SeekIndex,
 }
 
 impl Books {
@@ -97,8 +100,8 @@ impl Books {
         if order.expires_at != Timestamp::ZERO {
             self.by_expiry.insert((order.expires_at, order.sequence), slot);
         }
-        let level = self.levels.get_or_insert(order.level_key());
-        level.lot_count += u128::from(order.quantity);
+        self.seek_index.insert_order(order, slot);
+        let level = self.levels.add_lots(order.level_key(), order.quantity.into());
         let previous = std::mem::replace(&mut level.last, slot);
         order.links = QueueLinks { previous, next: NO_SLOT };
         match previous {
@@ -113,8 +116,7 @@ impl Books {
         let order = contents.as_order_mut();
         order.quantity = order.quantity.checked_sub(quantity).expect("quantity exceeds the order");
         let level_slot = self.levels.get_slot(order.level_key());
-        let level = &mut self.levels.slots[level_slot];
-        level.lot_count -= u128::from(quantity);
+        let level = self.levels.remove_lots(level_slot, quantity.into());
         if order.quantity > 0 {
             return;
         }
@@ -124,6 +126,7 @@ impl Books {
         if order.expires_at != Timestamp::ZERO {
             self.by_expiry.remove(&(order.expires_at, order.sequence));
         }
+        self.seek_index.remove_order(order);
         let QueueLinks { previous, next } = order.links;
         *contents = Slot::Vacant { next_vacant: std::mem::replace(&mut self.first_vacant, slot) };
         match previous {
@@ -153,15 +156,21 @@ impl Books {
         self.levels.iter_side(market, side, None).map(|(price, level)| (price, level.lot_count))
     }
 
-    /// Lists orders in priority order, from `first_price` or else from the best price.
+    /// Lists orders in priority order, from the best price or from shortly before `cursor`, which
+    /// is a price and a sequence number.
     pub fn list_orders(
         &self,
         market: MarketIndex,
         side: Side,
-        first_price: Option<u64>,
+        cursor: Option<(u64, Sequence)>,
     ) -> impl Iterator<Item = &RestingOrder> {
-        self.levels.iter_side(market, side, first_price).flat_map(|(_, level)| {
-            std::iter::successors(Some(self.get_order(level.first)), |order| {
+        let first_price = cursor.map(|(price, _)| price);
+        let mut sampled_slot = cursor.and_then(|(price, sequence)| {
+            self.seek_index.find_predecessor(LevelKey::new(market, side, price), sequence)
+        });
+        self.levels.iter_side(market, side, first_price).flat_map(move |(_, level)| {
+            let first_slot = sampled_slot.take().unwrap_or(level.first);
+            std::iter::successors(Some(self.get_order(first_slot)), |order| {
                 (order.links.next != NO_SLOT).then(|| self.get_order(order.links.next))
             })
         })

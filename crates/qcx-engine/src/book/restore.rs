@@ -70,15 +70,15 @@ fn build_levels(slots: &RecordVec<Slot>, market_count: usize) -> (Levels, Vec<So
         }
         let queue = &mut queues[std::mem::replace(&mut start, index + 1)..=index];
         queue.sort_by_cached_key(|entry| entry.get_order(slots).sequence);
-        let level = levels.get_or_insert(key);
+        let quantities = queue.iter().map(|entry| u128::from(entry.get_order(slots).quantity));
+        let level = levels.add_lots(key, quantities.sum());
         (level.first, level.last) = (queue[0].slot(), queue[queue.len() - 1].slot());
-        level.lot_count =
-            queue.iter().map(|entry| u128::from(entry.get_order(slots).quantity)).sum();
     }
     (levels, queues)
 }
 
-fn link_queues(slots: &mut RecordVec<Slot>, queues: &[SortEntry]) {
+fn link_queues(slots: &mut RecordVec<Slot>, queues: &[SortEntry]) -> SeekIndex {
+    let mut seek_index = SeekIndex::default();
     for (index, entry) in queues.iter().enumerate() {
         prefetch_ahead(slots, queues, index);
         let [previous, next] = [index.wrapping_sub(1), index + 1].map(|index| {
@@ -87,7 +87,9 @@ fn link_queues(slots: &mut RecordVec<Slot>, queues: &[SortEntry]) {
             neighbour.map_or(NO_SLOT, |neighbour| neighbour.slot())
         });
         slots[entry.slot()].as_order_mut().links = QueueLinks { previous, next };
+        seek_index.insert_order(entry.get_order(slots), entry.slot());
     }
+    seek_index
 }
 
 fn build_account_index(slots: &RecordVec<Slot>, account_count: u32) -> AccountOrders {
@@ -120,7 +122,14 @@ impl Books {
             || build_levels(&slots, market_count),
             || (build_account_index(&slots, account_count), build_expiry_index()),
         );
-        link_queues(&mut slots, &queues);
-        Self { slots: MerkleVec::new(slots), first_vacant, levels, by_account, by_expiry }
+        let seek_index = link_queues(&mut slots, &queues);
+        Self {
+            slots: MerkleVec::new(slots),
+            first_vacant,
+            levels,
+            by_account,
+            by_expiry,
+            seek_index,
+        }
     }
 }

@@ -3,6 +3,7 @@
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::AccountIndex;
 use crate::market::is_valid_text;
+use crate::metering::SIGNATURE_WORK;
 use crate::snapshot::TransferChannel;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::transfer::TransferProof;
@@ -113,6 +114,7 @@ impl ShardEngine {
         reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
         let signers = self.committees.get(proof.signer_epoch as usize);
         let signers = signers.ok_or(RejectReason::FutureTransferEpoch)?;
+        self.meter.add_work(proof.certificate.signatures.len() as u64 * SIGNATURE_WORK);
         reject_if(!proof.verify(account, self.shard, signers), RejectReason::InvalidTransferProof)?;
         let channel = self.transfers.get(&proof.source);
         let is_credited =

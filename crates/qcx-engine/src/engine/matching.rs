@@ -11,6 +11,7 @@ use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::rules::MarketRules;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
+use std::cell::Cell;
 
 /// An outcome cannot be split across leaves. At 39 bytes per fill or fewer, this keeps it below
 /// 10 MiB, far from `MAX_NODE_FRAME_BYTES`. An order that needs more is rejected, never truncated.
@@ -66,6 +67,22 @@ impl<'a> Taker<'a> {
     }
 }
 
+/// Counts the price levels and resting orders that the checks of one order read.
+#[derive(Default)]
+pub(super) struct Scan {
+    visit_count: Cell<u64>,
+}
+
+impl Scan {
+    pub fn visit_count(&self) -> u64 {
+        self.visit_count.get()
+    }
+
+    fn visit_items<T>(&self, items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+        items.inspect(|_| self.visit_count.set(self.visit_count() + 1))
+    }
+}
+
 /// One side of a fill.
 struct Party {
     account: AccountId,
@@ -80,6 +97,7 @@ impl ShardEngine {
         taker: &Taker,
         target: Option<&RestingOrder>,
         available: u128,
+        scan: &Scan,
     ) -> Result<(), RejectReason> {
         let list_crossed_orders = || {
             (self.books.list_orders(taker.market, taker.order.side.opposite(), None))
@@ -91,7 +109,8 @@ impl ShardEngine {
             let best = self.books.levels.get_best_price(taker.market, taker.order.side.opposite());
             best.is_some_and(|price| taker.accepts_price(price))
         };
-        let plan_fills = || self.plan_fills(taker, list_crossed_orders(), available);
+        let plan_fills =
+            || self.plan_fills(taker, scan.visit_items(list_crossed_orders()), available);
         let quantity = taker.order.quantity.0;
         match taker.order.time_in_force {
             TimeInForce::PostOnly => {
@@ -99,7 +118,9 @@ impl ShardEngine {
                 reject_if(would_cross, RejectReason::WouldCross)?;
             }
             TimeInForce::Fok => {
-                let can_fill = self.has_depth(taker) && plan_fills().sum::<u64>() == quantity;
+                let can_fill = self.may_fill(taker, available)
+                    && self.has_depth(taker, scan)
+                    && plan_fills().sum::<u64>() == quantity;
                 reject_if(!can_fill, RejectReason::InsufficientLiquidity)?;
             }
             _ => {}
@@ -111,11 +132,23 @@ impl ShardEngine {
         reject_if(has_too_many_fills, RejectReason::TooManyFills)
     }
 
+    /// A necessary condition for a complete fill that takes constant time: the opposite side has
+    /// enough lots, and `available` pays for them at its best price.
+    fn may_fill(&self, taker: &Taker, available: u128) -> bool {
+        let (side, quantity) = (taker.order.side.opposite(), taker.order.quantity.0);
+        let (levels, units) = (&self.books.levels, self.markets.get_units(taker.market));
+        let is_affordable =
+            |price| taker.limit_quantity(units, price, quantity, available) == quantity;
+        levels.count_side_lots(taker.market, side) >= quantity.into()
+            && levels.get_best_price(taker.market, side).is_some_and(is_affordable)
+    }
+
     /// A necessary condition for a complete fill that reads price levels instead of orders.
-    fn has_depth(&self, taker: &Taker) -> bool {
+    fn has_depth(&self, taker: &Taker, scan: &Scan) -> bool {
         let mut depth = 0;
         let levels = self.books.list_levels(taker.market, taker.order.side.opposite());
-        levels.take_while(|&(price, _)| taker.accepts_price(price)).any(|(_, lot_count)| {
+        let crossed_levels = levels.take_while(|&(price, _)| taker.accepts_price(price));
+        scan.visit_items(crossed_levels).any(|(_, lot_count)| {
             depth += lot_count;
             depth >= u128::from(taker.order.quantity.0)
         })

@@ -16,6 +16,7 @@ use crate::book::Books;
 use crate::collections::SlotIndex;
 use crate::ledger::Ledger;
 use crate::market::Markets;
+use crate::metering::{WorkMeter, WorkUnits};
 use crate::output::BatchOutput;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::snapshot::{ShardState, TransferChannel};
@@ -25,6 +26,7 @@ use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::{AccountId, Committee, Digest, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 /// An action that returns an error has changed nothing.
 type ActionResult = Result<Outcome, RejectReason>;
@@ -52,6 +54,7 @@ pub struct ShardEngine {
     waiting: WaitingRequests,
     dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex)>,
     output: BatchOutput,
+    meter: WorkMeter,
     /// `None` from a change until the next `StateHasher::update_roots`.
     pub(crate) root: Option<Digest>,
 }
@@ -93,6 +96,7 @@ impl ShardEngine {
             waiting: WaitingRequests::new(&state.waiting),
             dead_man_deadlines,
             output: BatchOutput::default(),
+            meter: WorkMeter::default(),
             root: None,
         };
         StateHasher::default().update_roots([&mut engine]);
@@ -130,6 +134,7 @@ impl ShardEngine {
     pub fn finish_batch(&mut self, time: Timestamp, leaves: &mut LeafBuffer) {
         self.advance_time(time);
         self.skip_expired_requests();
+        self.meter.finish_batch(&mut leaves.account_work);
         if !self.output.is_empty() {
             self.output.flush_leaves(
                 self.shard,
@@ -138,6 +143,17 @@ impl ShardEngine {
                 leaves,
             );
         }
+    }
+
+    /// The work of the batch that the latest `finish_batch` ended.
+    pub fn last_batch_work(&self) -> WorkUnits {
+        self.meter.last_batch_total()
+    }
+
+    /// A lower bound of the running batch's work, which other threads can read. It lags by less
+    /// than 1,024 units or one scan, and `finish_batch` resets it to 0.
+    pub fn work_progress(&self) -> &Arc<AtomicU64> {
+        self.meter.progress()
     }
 
     fn find_account(&self, id: AccountId) -> Option<AccountIndex> {

@@ -1,10 +1,11 @@
 //! Validation of order events, and cancellation. Every check precedes the first change.
 
-use super::matching::Taker;
+use super::matching::{Scan, Taker};
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::AccountIndex;
 use crate::book::{OrderSlot, RestingOrder};
 use crate::market::MarketIndex;
+use crate::metering::BOOK_CHANGE_WORK;
 use crate::output::Routing;
 use qcx_protocol::event::{Order, TimeInForce};
 use qcx_protocol::market_data::{BookChange, BookChangeKind};
@@ -50,7 +51,12 @@ impl ShardEngine {
         let available =
             released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
         reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
-        self.check_against_book(&taker, target, available)?;
+        let scan = Scan::default();
+        let result = self.check_against_book(&taker, target, available, &scan);
+        self.meter.add_work(scan.visit_count());
+        result.inspect_err(|_| {
+            self.meter.record_rejected_scan(taker.account_id, scan.visit_count())
+        })?;
 
         if let Some(slot) = target_slot {
             self.cancel_order(slot);
@@ -186,6 +192,7 @@ impl ShardEngine {
         order: &RestingOrder,
         quantity: u64,
     ) {
+        self.meter.add_work(BOOK_CHANGE_WORK);
         self.output.book_changes.push(BookChange {
             kind,
             pair: self.markets.get_pair(order.market),

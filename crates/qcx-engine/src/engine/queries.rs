@@ -82,7 +82,7 @@ impl ShardEngine {
         after: Option<(Price, Sequence)>,
         max_count: u32,
     ) -> Vec<BookOrder> {
-        (self.books.list_orders(market, side, after.map(|(price, _)| price.0)))
+        (self.books.list_orders(market, side, after.map(|(price, sequence)| (price.0, sequence))))
             .skip_while(|order| {
                 after.is_some_and(|(price, sequence)| {
                     order.price == price.0 && order.sequence <= sequence

@@ -3,6 +3,7 @@
 use super::{ActionResult, ShardEngine};
 use crate::account::{Account, AccountIndex};
 use crate::approvals::is_approved;
+use crate::metering::{EVENT_WORK, SIGNATURE_WORK};
 use crate::output::Routing;
 use crate::waiting::{NumberSpace, get_predecessor};
 use qcx_protocol::event::{Action, Authorizer, Event};
@@ -52,11 +53,17 @@ impl ShardEngine {
         let mut ready = VecDeque::new();
         self.execute_events(context, &mut ready);
         while let Some(successor) = ready.pop_front() {
-            self.execute_events(self.create_context(&successor), &mut ready);
+            let context = self.create_context(&successor);
+            self.execute_events(context, &mut ready);
         }
     }
 
-    fn create_context<'a>(&self, request: &'a RequestPart) -> RequestContext<'a> {
+    /// Meters every approval, so that the count does not depend on how they are verified.
+    fn create_context<'a>(&mut self, request: &'a RequestPart) -> RequestContext<'a> {
+        self.meter.add_work(
+            request.events.len() as u64 * EVENT_WORK
+                + request.approvals.len() as u64 * SIGNATURE_WORK,
+        );
         let account = self.find_account(request.account);
         RequestContext {
             request,
@@ -125,7 +132,8 @@ impl ShardEngine {
     }
 
     pub(super) fn skip_expired_request(&mut self, request: &RequestPart) {
-        self.skip_events(self.create_context(request), SkipCause::PredecessorMissing);
+        let context = self.create_context(request);
+        self.skip_events(context, SkipCause::PredecessorMissing);
     }
 
     /// An event that has executed is reported as a duplicate, never with `default_cause`.
@@ -167,7 +175,9 @@ impl ShardEngine {
     fn execute_event(&mut self, request: &Request, account: AccountIndex, event: &Event) {
         self.sequence += 1;
         self.root = None;
+        let start_total = self.meter.total();
         let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
+        self.meter.attribute_work(request.account, start_total);
         let routing = Routing {
             account,
             signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),

@@ -1,0 +1,83 @@
+//! Counts the work of a batch. The count depends only on the replicated state and the batch, so it
+//! is equal on all replicas, whatever their restart history.
+
+use qcx_protocol::AccountId;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// One unit is the cost of reading one resting order or price level, roughly 50 ns.
+pub type WorkUnits = u64;
+
+/// The cost of an event, without its book changes and scans.
+pub const EVENT_WORK: WorkUnits = 16;
+/// The cost of adding, filling, reducing or removing one resting order.
+pub(crate) const BOOK_CHANGE_WORK: WorkUnits = 8;
+pub(crate) const SIGNATURE_WORK: WorkUnits = 512;
+/// An event with less work than this costs its sender no more than any other event.
+const MIN_ATTRIBUTED_WORK: WorkUnits = 128;
+const PROGRESS_INTERVAL: WorkUnits = 1024;
+
+/// The work of one account's expensive events in one batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountWork {
+    pub total: WorkUnits,
+    /// The work of the scans that ended in a rejection. Unlike a fill or a removal, such a scan
+    /// consumes no order, so it can be repeated without bound.
+    pub rejected_scans: WorkUnits,
+}
+
+#[derive(Default)]
+pub(crate) struct WorkMeter {
+    total: WorkUnits,
+    by_account: BTreeMap<AccountId, AccountWork>,
+    progress: Arc<AtomicU64>,
+    published_total: WorkUnits,
+    last_batch_total: WorkUnits,
+}
+
+impl WorkMeter {
+    pub fn total(&self) -> WorkUnits {
+        self.total
+    }
+
+    pub fn last_batch_total(&self) -> WorkUnits {
+        self.last_batch_total
+    }
+
+    pub fn progress(&self) -> &Arc<AtomicU64> {
+        &self.progress
+    }
+
+    #[inline]
+    pub fn add_work(&mut self, work: WorkUnits) {
+        self.total += work;
+        if self.total - self.published_total >= PROGRESS_INTERVAL {
+            self.published_total = self.total;
+            self.progress.store(self.total, Relaxed);
+        }
+    }
+
+    /// Attributes to `account` the work that was added since `total()` returned `start_total`.
+    #[inline]
+    pub fn attribute_work(&mut self, account: AccountId, start_total: WorkUnits) {
+        let work = self.total - start_total;
+        if work >= MIN_ATTRIBUTED_WORK {
+            self.by_account.entry(account).or_default().total += work;
+        }
+    }
+
+    pub fn record_rejected_scan(&mut self, account: AccountId, work: WorkUnits) {
+        if work > 0 {
+            self.by_account.entry(account).or_default().rejected_scans += work;
+        }
+    }
+
+    pub fn finish_batch(&mut self, account_work: &mut Vec<(AccountId, AccountWork)>) {
+        account_work.extend(std::mem::take(&mut self.by_account));
+        self.last_batch_total = std::mem::take(&mut self.total);
+        if std::mem::take(&mut self.published_total) > 0 {
+            self.progress.store(0, Relaxed);
+        }
+    }
+}
