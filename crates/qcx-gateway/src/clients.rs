@@ -56,6 +56,7 @@ pub enum Protocol {
     Fix,
 }
 
+#[derive(Clone)]
 pub struct Clients {
     /// Keyed by the hash of the token, so that the lookup time reveals nothing about tokens.
     principals: HashMap<blake3::Hash, Arc<Principal>>,

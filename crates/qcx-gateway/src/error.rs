@@ -20,8 +20,6 @@ pub enum GatewayError {
     OpenStore { path: PathBuf, cause: StoreError },
     #[error("the order store failed: {0}")]
     Store(#[from] StoreError),
-    #[error("the FIX engine failed: {0}")]
-    Fix(String),
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),
     #[error(transparent)]

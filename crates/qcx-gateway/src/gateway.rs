@@ -90,8 +90,8 @@ impl Gateway {
         if let Some(section) = &config.fix {
             let listener = Listener::bind(section.listen_address, tls)?;
             fix_address = Some(listener.address);
-            let start = fix::start_acceptor(&services, section, listener, &mut tasks);
-            runtime.block_on(start)?;
+            let Services { orders, clients, .. } = &*services;
+            fix::start_acceptor(&sdk, orders, clients, section, listener, &mut tasks)?;
         }
         let http_address = http_listener.address;
         tasks.spawn(http::serve_requests(services, http_listener));

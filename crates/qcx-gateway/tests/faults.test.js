@@ -7,7 +7,8 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { BUYER, EXECUTABLE, SELLER, Venue, createOrder, waitUntil } from "./harness.js";
-import { Initiator, parseFields } from "./initiator.js";
+import { parseFields } from "./fix_client.js";
+import { Initiator } from "./initiator.js";
 
 const CLIENTS_PER_PROTOCOL = 8;
 const ORDERS_PER_PHASE = 300;

@@ -3,16 +3,9 @@ import { execFileSync } from "node:child_process";
 import net from "node:net";
 import { text as readText } from "node:stream/consumers";
 import { test } from "node:test";
-import {
-  BUYER,
-  SELLER,
-  TIMEOUT_MS,
-  Venue,
-  assertIncludes,
-  encodeFixMessage,
-  waitUntil,
-} from "./harness.js";
-import { Initiator, parseFields } from "./initiator.js";
+import { BUYER, SELLER, TIMEOUT_MS, Venue, encodeFixMessage, waitUntil } from "./harness.js";
+import { FixClient, parseFields } from "./fix_client.js";
+import { Initiator } from "./initiator.js";
 
 const ASK = "55=BTC-USD|54=2|40=2";
 const BID = "55=BTC-USD|54=1|40=2";
@@ -149,25 +142,13 @@ test("the status of a pruned order is not a rejection", async (context) => {
 
 test("sequence numbers and sent messages survive a kill, but not a reset", async (context) => {
   const venue = await Venue.start(context);
-  let socket, received;
-  async function assertExchange(type, fields, ...expectedAnswers) {
-    received = "";
-    socket.write(encodeFixMessage(type, fields));
-    const listAnswers = () => received.replaceAll("\x01", "|").match(/.*?\|10=\d+\|/g) ?? [];
-    await waitUntil(
-      () => listAnswers().length >= expectedAnswers.length,
-      () => received,
-    );
-    const answers = listAnswers().map(parseFields);
-    assertIncludes(answers, expectedAnswers.map(parseFields));
-    return answers;
-  }
+  let client;
+  const assertExchange = (...exchange) => client.assertExchange(...exchange);
   async function restartAndLogOn(fields, expected) {
     await venue.gateway.sendSignal("SIGKILL");
     await venue.startGateway();
-    socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");
-    socket.on("data", (data) => (received += data));
-    return assertExchange("A", `${fields}|98=0|108=30|554=${venue.getToken(SELLER)}`, expected);
+    client = new FixClient(venue);
+    return client.assertLogon(fields, expected);
   }
   const order = "11=a|55=X|54=2|40=1|38=1";
   await restartAndLogOn("34=1", "35=A|34=1");
@@ -250,12 +231,13 @@ test("a bad Logon or malformed message leaves the session usable", async (contex
 test("a corrupt order or an impossible time neither executes nor ends the session", async (context) => {
   const venue = await Venue.start(context);
   const logon = encodeFixMessage("A", `34=1|98=0|108=30|141=Y|554=${venue.getToken(SELLER)}`);
-  const encodeOrder = (fields) => encodeFixMessage("D", `34=2|11=a|${ASK}|44=100|${fields}`);
+  const encodeOrder = (fields, header = "") =>
+    encodeFixMessage("D", `34=2|${header}11=a|${ASK}|44=100|${fields}`);
   for (const [order, expected] of [
-    [encodeOrder("38=1").replace("38=1", "38=9"), /35=5.*CheckSum\(10\)/],
+    [encodeOrder("38=1").replace("38=1", "38=9"), /35=5.34=2./],
     [encodeOrder("38=1|38=9"), /35=3.*371=38/],
-    [encodeOrder("38=1|59=6|126=22000230-00:00:00"), /35=5.*tag 126/],
-    [encodeOrder("38=1|43=Y|122=20260101-24:00:00"), /35=5.*tag 122/],
+    [encodeOrder("38=1|59=6|126=22000230-00:00:00"), /35=3.*371=126/],
+    [encodeOrder("38=1", "43=Y|122=20260101-24:00:00|"), /35=3.*371=122/],
   ]) {
     await context.test(`${expected}`, async () => {
       const socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");

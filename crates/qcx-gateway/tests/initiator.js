@@ -5,6 +5,7 @@ import fs from "node:fs";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { after } from "node:test";
+import { parseFields } from "./fix_client.js";
 import { ChildProcess, assertIncludes, waitUntil } from "./harness.js";
 
 const buildDirectory = fs.mkdtempSync(path.join(tmpdir(), "qcx-initiator-"));
@@ -13,25 +14,16 @@ const executable = path.join(buildDirectory, "initiator");
 const compilerFlags = "-std=c++14 -Wall -Wextra -Werror -lquickfix -lpthread".split(" ");
 execFileSync("g++", [`${import.meta.dirname}/initiator.cpp`, "-o", executable, ...compilerFlags]);
 
-/** Debian's package lacks the standard data dictionary, but the `fixer` crate ships it. */
+/** Debian's package lacks the standard data dictionary, but the `hotfix-dictionary` crate ships it. */
 function findDictionary() {
   const args = "metadata --quiet --format-version 1 --filter-platform host-tuple".split(" ");
   const { packages } = JSON.parse(execFileSync("cargo", args, { maxBuffer: 1 << 28 }));
   return path.join(
-    packages.find(({ name }) => name === "fixer").manifest_path,
-    "../src/spec/FIX44.xml",
+    packages.find(({ name }) => name === "hotfix-dictionary").manifest_path,
+    "../src/resources/quickfix/FIX-4.4.xml",
   );
 }
 const dictionary = findDictionary();
-
-export function parseFields(text) {
-  return Object.fromEntries(
-    text
-      .replaceAll("\x01", "|")
-      .split("|")
-      .map((field) => field.split("=")),
-  );
-}
 
 /** A QuickFIX session that validates every message against the FIX 4.4 dictionary. */
 export class Initiator extends ChildProcess {

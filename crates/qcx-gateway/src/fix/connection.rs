@@ -1,159 +1,204 @@
-//! Authenticates a TCP connection and then attaches it to its session. A connection without the
-//! token therefore changes no sequence number and does not block the client.
+//! One client's task, which moves messages between its socket, its `Session` and its `Application`.
 
-use super::framing::{check_fields, find_message_size};
+use super::application::Application;
+use super::builder::SessionId;
+use super::framing::Decoder;
+use super::message::Message;
 use super::message_store::MessageStore;
-use super::reports::{Builder, set_sending_time};
-use super::resend::Resend;
-use super::session::{QUEUE_CAPACITY, Session};
-use super::{Sessions, tags};
-use crate::gateway::Services;
-use crate::listener::{Listener, Socket};
-use bytes::{Bytes, BytesMut};
-use fixer::message::Message;
-use fixer::session::FixIn;
+use super::requests::{Instruction, decode_request};
+use super::session::{ClockReading, Phase, Session};
+use crate::error::{GatewayError, StoreError};
+use crate::listener::Socket;
+use crate::orders::OrderEntry;
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
-use tokio::sync::mpsc;
-use tokio::time::timeout;
+use std::time::{Duration, Instant};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{MissedTickBehavior, timeout};
 
-const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-const LOGOUT_TIMEOUT: Duration = Duration::from_secs(1);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 16 * 1024;
+const OUTPUT_QUEUE_CAPACITY: usize = 64;
 
-type ConnectionResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
-
-struct MessageReader {
-    socket: ReadHalf<Socket>,
-    buffer: BytesMut,
+/// An authenticated connection.
+pub struct Connection {
+    pub socket: Socket,
+    /// Holds the input that follows `logon`.
+    pub decoder: Decoder,
+    pub logon: Message,
+    /// Excludes other connections of the client.
+    pub permit: OwnedSemaphorePermit,
 }
 
-impl MessageReader {
-    /// Returns `None` once the connection is closed.
-    async fn read_message(&mut self) -> Result<Option<Bytes>, String> {
+/// Encoded messages, and the log record that must be durable before they are sent.
+type Output = (Vec<u8>, u64);
+
+enum Event {
+    Input,
+    Reports,
+    ResendStep,
+    Tick,
+}
+
+fn read_clock() -> ClockReading {
+    ClockReading { monotonic: Instant::now(), utc: jiff::Timestamp::now() }
+}
+
+/// Returns false once the connection is closed.
+pub async fn read_input(socket: &mut (impl AsyncRead + Unpin), decoder: &mut Decoder) -> bool {
+    decoder.buffer.reserve(READ_BUFFER_BYTES);
+    socket.read_buf(&mut decoder.buffer).await.is_ok_and(|size| size > 0)
+}
+
+pub async fn serve_client(
+    id: SessionId,
+    mut store: MessageStore,
+    mut application: Application,
+    mut connections: mpsc::Receiver<Connection>,
+) -> Result<(), GatewayError> {
+    loop {
+        // The feed position advances without a connection too, so that updates can be pruned.
+        let connection = tokio::select! {
+            connection = connections.recv() => connection,
+            Err(error) = application.wait_for_messages() => return Err(error.into()),
+        };
+        let Some(Connection { socket, decoder, logon, permit }) = connection else { return Ok(()) };
+        let (mut reader, writer) = tokio::io::split(socket);
+        let (output, receiver) = mpsc::channel(OUTPUT_QUEUE_CAPACITY);
+        let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
+        let session = Session::new(&id, &mut store, read_clock());
+        let driver = Driver { session, application: &mut application, decoder, output };
+        tracing::info!(client = id.client, "a FIX client connected");
+        let cause = driver.run_session(logon, &mut reader).await?;
+        tracing::info!(client = id.client, cause, "a FIX client disconnected");
+        drop(permit);
+        tokio::spawn(async move {
+            // Closing a socket with unread input would reset it and could discard the Logout.
+            if let Ok(Ok(())) = writer.await {
+                let mut sink = tokio::io::sink();
+                let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut reader, &mut sink)).await;
+            }
+        });
+    }
+}
+
+struct Driver<'a> {
+    session: Session<'a, MessageStore>,
+    application: &'a mut Application,
+    decoder: Decoder,
+    output: mpsc::Sender<Output>,
+}
+
+impl Driver<'_> {
+    /// Returns why the connection ended.
+    async fn run_session(
+        mut self,
+        logon: Message,
+        reader: &mut ReadHalf<Socket>,
+    ) -> Result<String, StoreError> {
+        let mut ticks = tokio::time::interval(TIMEOUT_CHECK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        self.process_message(logon).await?;
+        self.process_input().await?;
         loop {
-            if let Some(size) = find_message_size(&self.buffer)? {
-                check_fields(&self.buffer[..size])?;
-                return Ok(Some(self.buffer.split_to(size).freeze()));
+            self.flush_output().await;
+            if let Phase::Closed { cause } = self.session.get_phase() {
+                return Ok(cause.clone());
             }
-            self.buffer.reserve(READ_BUFFER_BYTES);
-            if self.socket.read_buf(&mut self.buffer).await.unwrap_or(0) == 0 {
-                return Ok(None);
-            }
-        }
-    }
-}
-
-pub(super) async fn accept_connections(
-    listener: Listener,
-    services: Arc<Services>,
-    sessions: Arc<Sessions>,
-) -> ! {
-    let serve = |socket, address| async move {
-        if let Err(error) = serve_connection(socket, &services, &sessions).await {
-            tracing::warn!(%address, %error, "closed a FIX connection");
-        }
-    };
-    listener.serve_connections(serve).await
-}
-
-async fn serve_connection(
-    socket: Socket,
-    services: &Services,
-    sessions: &Sessions,
-) -> ConnectionResult<()> {
-    let (socket, mut writer) = tokio::io::split(socket);
-    let mut reader = MessageReader { socket, buffer: BytesMut::new() };
-    let logon = timeout(LOGON_TIMEOUT, reader.read_message()).await;
-    let Some(logon_bytes) = logon.map_err(|_| "no Logon arrived")?? else { return Ok(()) };
-    let mut logon = Message::new();
-    logon.parse_message(&logon_bytes).map_err(|_| "the first message is malformed")?;
-    let session = match authenticate_logon(&logon, services, sessions) {
-        Ok(session) => session,
-        Err(cause) => {
-            writer.write_all(&encode_refusal(&logon, cause)).await?;
-            writer.shutdown().await?;
-            return Err(cause.into());
-        }
-    };
-
-    let (inbound, outbound) = session.connect_engine().await?;
-    let forward_input = async move {
-        let mut next = Ok(Some(logon_bytes));
-        while let Ok(Some(bytes)) = next {
-            let message = FixIn { bytes, receive_time: jiff::Timestamp::now() };
-            if inbound.send(message).await.is_err() {
-                return Ok(());
-            }
-            next = reader.read_message().await;
-        }
-        if let Err(cause) = &next {
-            // The Logout must follow the answers to the messages that are still queued.
-            drop(inbound.reserve_many(QUEUE_CAPACITY).await);
-            session.send_messages([Builder::new("5").add_field(tags::TEXT, cause)]).await?;
-            tokio::time::sleep(LOGOUT_TIMEOUT).await;
-        }
-        ConnectionResult::Ok(next.map(drop)?)
-    };
-    // The session closes `outbound` once it has ended or has processed all of `inbound`.
-    let mut forward_output = std::pin::pin!(write_messages(writer, outbound, &session.store));
-    tokio::select! {
-        result = forward_input => result.and(forward_output.await),
-        result = &mut forward_output => result,
-    }
-}
-
-async fn write_messages(
-    socket: WriteHalf<Socket>,
-    mut outbound: mpsc::Receiver<Vec<u8>>,
-    store: &MessageStore,
-) -> ConnectionResult<()> {
-    let (mut socket, mut messages) = (BufWriter::new(socket), Vec::new());
-    while outbound.recv_many(&mut messages, QUEUE_CAPACITY).await > 0 {
-        store.wait_until_durable().await;
-        for message in messages.drain(..) {
-            let Some(mut resend) = Resend::from_message(store, &message)? else {
-                timeout(WRITE_TIMEOUT, socket.write_all(&message)).await??;
-                continue;
+            let (is_resending, is_reading) =
+                (self.session.is_resending(), self.application.has_capacity());
+            let event = tokio::select! {
+                is_open = read_input(reader, &mut self.decoder), if is_reading => match is_open {
+                    true => Event::Input,
+                    false => return Ok("the client closed the connection".into()),
+                },
+                result = self.application.wait_for_messages(), if !is_resending => {
+                    result.map(|()| Event::Reports)?
+                }
+                () = tokio::task::yield_now(), if is_resending => Event::ResendStep,
+                _ = ticks.tick() => Event::Tick,
+                () = self.output.closed() => return Ok("a write failed or timed out".into()),
             };
-            while let Some(message) = resend.next_message().await? {
-                timeout(WRITE_TIMEOUT, socket.write_all(&message)).await??;
+            self.session.now = read_clock();
+            if !is_reading {
+                self.session.reset_receive_timeout();
             }
+            match event {
+                Event::Input => self.process_input().await?,
+                Event::Reports => {
+                    let send = |message, origin| self.session.send_message(message, origin);
+                    self.application.deliver_messages(send);
+                }
+                Event::ResendStep => self.session.continue_resend()?,
+                Event::Tick => self.session.check_timeouts(),
+            }
+        }
+    }
+
+    async fn process_input(&mut self) -> Result<(), StoreError> {
+        loop {
+            match self.decoder.decode_message() {
+                Ok(Some(message)) => self.process_message(message).await?,
+                Ok(None) => return Ok(()),
+                Err(error) => {
+                    let client = &*self.application.principal.name;
+                    tracing::warn!(client, %error, "skipped FIX input");
+                }
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    async fn process_message(&mut self, message: Message) -> Result<(), StoreError> {
+        let was_resending = self.session.is_resending();
+        self.session.receive_message(message);
+        while let Some(request) = self.session.poll_request() {
+            match decode_request(&request, self.application.principal.account, self.session.now.utc)
+            {
+                Ok((echo, instruction)) => {
+                    // This request is not idempotent: a resent copy would cancel later orders.
+                    if matches!(instruction, Instruction::CancelAllPairs) {
+                        self.session.store.sync_numbers().await;
+                    }
+                    self.application.execute_instruction(echo, instruction);
+                }
+                Err(rejection) => self.session.reject_message(&request, &rejection),
+            }
+        }
+        // A short resend thereby precedes the answers to later messages.
+        if self.session.is_resending() && !was_resending {
+            self.session.continue_resend()?;
+            self.flush_output().await;
+        }
+        Ok(())
+    }
+
+    /// Waits while the queue is full, which also stops the input.
+    async fn flush_output(&mut self) {
+        let (bytes, log_sequence) =
+            (self.session.take_output(), self.session.store.flush_changes());
+        if !bytes.is_empty() {
+            // `run_session` notices a closed queue.
+            let _ = self.output.send((bytes, log_sequence)).await;
+        }
+    }
+}
+
+async fn write_output(
+    socket: WriteHalf<Socket>,
+    mut queue: mpsc::Receiver<Output>,
+    orders: Arc<OrderEntry>,
+) -> io::Result<()> {
+    let (mut socket, mut outputs) = (BufWriter::new(socket), Vec::new());
+    while queue.recv_many(&mut outputs, OUTPUT_QUEUE_CAPACITY).await > 0 {
+        for (bytes, log_sequence) in outputs.drain(..) {
+            orders.wait_until_logged(log_sequence).await;
+            timeout(WRITE_TIMEOUT, socket.write_all(&bytes)).await??;
         }
         timeout(WRITE_TIMEOUT, socket.flush()).await??;
     }
-    // This fails if the client has already closed the connection.
-    let _ = timeout(LOGOUT_TIMEOUT, socket.shutdown()).await;
-    Ok(())
-}
-
-fn authenticate_logon<'a>(
-    logon: &Message,
-    services: &Services,
-    sessions: &'a Sessions,
-) -> Result<&'a Session, &'static str> {
-    if !logon.is_msg_type_of("A") {
-        return Err("the first message must be a Logon");
-    }
-    let has_header = |tag, value: &str| logon.header.get_bytes(tag).ok() == Some(value.as_bytes());
-    let token = logon.body.get_bytes(tags::PASSWORD).unwrap_or_default();
-    let principal = (services.clients.authenticate_token(token).ok())
-        .filter(|principal| has_header(tags::SENDER_COMP_ID, &principal.name))
-        .ok_or("Password(554) is not the token of the client named by SenderCompID(49)")?;
-    let session = &*sessions.by_name[&*principal.name];
-    let is_addressed = has_header(tags::TARGET_COMP_ID, &session.id.sender_comp_id);
-    is_addressed.then_some(session).ok_or("TargetCompID(56) is not the gateway's fix.comp_id")
-}
-
-/// Returns a Logout that belongs to no session.
-fn encode_refusal(logon: &Message, cause: &str) -> Vec<u8> {
-    let mut logout = logon.reverse_route();
-    logout.header.set_string(tags::BEGIN_STRING, fixer::BEGIN_STRING_FIX44);
-    logout.header.set_string(tags::MSG_TYPE, "5");
-    logout.header.set_int(tags::MSG_SEQ_NUM, 1);
-    set_sending_time(&mut logout);
-    logout.body.set_string(tags::TEXT, cause);
-    logout.build()
+    timeout(CLOSE_TIMEOUT, socket.shutdown()).await?
 }

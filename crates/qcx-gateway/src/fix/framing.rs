@@ -1,119 +1,104 @@
-//! Splits a byte stream into FIX 4.4 messages, and refuses those that the engine cannot parse.
+//! Splits a byte stream into messages, and skips garbled input.
 
+use super::message::{Message, SEPARATOR, parse_number};
+use super::rejection::Reason;
 use super::tags::*;
+use bytes::{Buf, BytesMut};
 
-const PREFIX: &[u8] = b"8=FIX.4.4\x019=";
+pub const FIX_VERSION: &str = "FIX.4.4";
+pub const MAX_BODY_LENGTH: usize = 4096;
+pub const REQUIRED_HEADER_TAGS: [Tag; 4] =
+    [MSG_SEQ_NUM, SENDER_COMP_ID, TARGET_COMP_ID, SENDING_TIME];
+const MESSAGE_START: &[u8] = b"8=FIX";
+/// Bounds BeginString and BodyLength together.
+const MAX_PREFIX_SIZE: usize = 32;
 const TRAILER_SIZE: usize = b"10=000\x01".len();
-const MAX_BODY_LENGTH: usize = 4096;
-const MAX_DIGIT_COUNT: usize = 9;
-pub const SEPARATOR: u8 = 1;
 
-fn parse_digits(bytes: &[u8]) -> Option<usize> {
-    let is_valid = bytes.len() <= MAX_DIGIT_COUNT && bytes.iter().all(u8::is_ascii_digit);
-    str::from_utf8(bytes).ok().filter(|_| is_valid)?.parse().ok()
+/// The cause for which input was skipped. Garbled input has no sequence number.
+#[derive(Debug, thiserror::Error)]
+#[error("garbled input: {0}")]
+pub struct Garbled(&'static str);
+
+#[derive(Default)]
+pub struct Decoder {
+    /// The caller appends the received bytes.
+    pub buffer: BytesMut,
+    /// How many bytes of the stream belong to input that has already been decoded.
+    skip_count: usize,
 }
 
-/// Returns the size of the message at the start of `buffer`, or `None` if it is incomplete.
-pub fn find_message_size(buffer: &[u8]) -> Result<Option<usize>, String> {
-    let Some(remainder) = buffer.strip_prefix(PREFIX) else {
-        let describe = || "a message must start with 8=FIX.4.4 and BodyLength(9)".to_owned();
-        return PREFIX.starts_with(buffer).then_some(None).ok_or_else(describe);
-    };
-    let digits = remainder.split(|&byte| byte == SEPARATOR).next().unwrap_or_default();
-    if digits.len() == remainder.len() && digits.len() <= MAX_DIGIT_COUNT {
-        return Ok(None);
-    }
-    let body_length = (parse_digits(digits).filter(|&length| length <= MAX_BODY_LENGTH))
-        .ok_or_else(|| format!("BodyLength(9) is not a number up to {MAX_BODY_LENGTH}"))?;
-    let body_end = PREFIX.len() + digits.len() + 1 + body_length;
-    match buffer.get(body_end - 1..body_end + TRAILER_SIZE) {
-        None => Ok(None),
-        Some([SEPARATOR, b'1', b'0', b'=', checksum @ .., SEPARATOR]) => {
-            // The engine does not verify the checksum.
-            let expected = buffer[..body_end].iter().copied().fold(0, u8::wrapping_add);
-            if parse_digits(checksum) != Some(expected.into()) {
-                return Err(format!("CheckSum(10) is wrong; expected {expected:03}"));
-            }
-            Ok(Some(body_end + TRAILER_SIZE))
-        }
-        Some(_) => Err(format!("CheckSum(10) does not follow BodyLength(9) {body_length}")),
-    }
+pub fn compute_checksum(bytes: &[u8]) -> u8 {
+    bytes.iter().copied().fold(0, u8::wrapping_add)
 }
 
-/// The engine checks the fraction of a second itself, and cannot represent a leap second.
-fn is_valid_time(value: &[u8]) -> bool {
-    let seconds = value.split(|&byte| byte == b'.').next().unwrap_or_default();
-    !seconds.ends_with(b"60") && jiff::civil::DateTime::strptime("%Y%m%d-%H:%M:%S", seconds).is_ok()
-}
-
-/// The engine panics on an empty integer, a wrong XmlDataLen and a time that does not exist, and
-/// does not range-check its session integers.
-pub fn check_fields(message: &[u8]) -> Result<(), String> {
-    for field in message[..message.len() - 1].split(|&byte| byte == SEPARATOR) {
-        let mut parts = field.splitn(2, |&byte| byte == b'=');
-        let tag = parts.next().and_then(parse_digits).ok_or("a field has no numeric tag")? as Tag;
-        let value = parts.next().unwrap_or_default();
-        let cause = match tag {
-            _ if value.is_empty() => "has no value",
-            XML_DATA_LEN => "is not supported",
-            HEART_BT_INT if !matches!(parse_digits(value), Some(1..=3600)) => {
-                "is not from 1 to 3600"
-            }
-            BEGIN_SEQ_NO | END_SEQ_NO | MSG_SEQ_NUM | NEW_SEQ_NO
-                if parse_digits(value).is_none() =>
-            {
-                "is not a number of 1 to 9 digits"
-            }
-            SENDING_TIME | ORIG_SENDING_TIME | EXPIRE_TIME if !is_valid_time(value) => {
-                "is not a valid time of the form YYYYMMDD-HH:MM:SS"
-            }
-            _ => continue,
+impl Decoder {
+    /// Returns `None` if `buffer` needs more bytes. Decoding can continue after an error.
+    pub fn decode_message(&mut self) -> Result<Option<Message>, Garbled> {
+        let skipped_count = self.skip_count.min(self.buffer.len());
+        self.buffer.advance(skipped_count);
+        self.skip_count -= skipped_count;
+        let prefix = self.parse_prefix().inspect_err(|_| self.skip_to_next_message())?;
+        let Some((body_start, body_length)) = prefix else { return Ok(None) };
+        let body_end = body_start + body_length.min(MAX_BODY_LENGTH);
+        let Some(trailer) = self.buffer.get(body_end - 1..body_end + TRAILER_SIZE) else {
+            return Ok(None);
         };
-        return Err(format!("tag {tag} {cause}"));
+        let bytes = &self.buffer[..body_end];
+        self.skip_count = body_length.saturating_add(body_start + TRAILER_SIZE);
+        let mut message = Message::parse(bytes);
+        if body_length > MAX_BODY_LENGTH {
+            // The message needs a Reject, or the client would resend it forever.
+            let cause = format!("exceeds {MAX_BODY_LENGTH}");
+            message.parse_error = Some(Reason::IncorrectValue.with_tag(BODY_LENGTH, cause));
+        } else if let [SEPARATOR, b'1', b'0', b'=', checksum @ .., SEPARATOR] = trailer {
+            if parse_number(checksum) != Some(compute_checksum(bytes).into()) {
+                return Err(Garbled("CheckSum(10) is incorrect"));
+            }
+        } else {
+            self.skip_count = body_end;
+            return Err(Garbled("CheckSum(10) is not at the offset given by BodyLength(9)"));
+        }
+        check_header(&message)?;
+        Ok(Some(message))
+    }
+
+    /// Whether the incomplete message in `buffer` exceeds `MAX_BODY_LENGTH`.
+    pub fn has_oversized_message(&self) -> bool {
+        matches!(self.parse_prefix(), Ok(Some((_, length))) if length > MAX_BODY_LENGTH)
+    }
+
+    /// Returns the offset and the length of the first message's body.
+    fn parse_prefix(&self) -> Result<Option<(usize, usize)>, Garbled> {
+        const ERROR: Garbled = Garbled("expected BeginString(8) and BodyLength(9)");
+        let prefix = &self.buffer[..self.buffer.len().min(MAX_PREFIX_SIZE)];
+        if !can_start_message(prefix) {
+            return Err(ERROR);
+        }
+        let mut fields = prefix.splitn(3, |&byte| byte == SEPARATOR);
+        let (Some(length_field), Some(remainder)) = (fields.nth(1), fields.next()) else {
+            return if prefix.len() < MAX_PREFIX_SIZE { Ok(None) } else { Err(ERROR) };
+        };
+        let length = length_field.strip_prefix(b"9=").and_then(parse_number).ok_or(ERROR)?;
+        Ok(Some((prefix.len() - remainder.len(), length.try_into().map_err(|_| ERROR)?)))
+    }
+
+    fn skip_to_next_message(&mut self) {
+        let start = (1..self.buffer.len()).find(|&index| can_start_message(&self.buffer[index..]));
+        self.skip_count = start.unwrap_or(self.buffer.len());
+    }
+}
+
+fn can_start_message(bytes: &[u8]) -> bool {
+    bytes.starts_with(MESSAGE_START) || MESSAGE_START.starts_with(bytes)
+}
+
+fn check_header(message: &Message) -> Result<(), Garbled> {
+    if message.iter_fields().nth(2).is_none_or(|(tag, _)| tag != MSG_TYPE) {
+        return Err(Garbled("MsgType(35) is not the third field"));
+    }
+    let is_missing = |&tag: &Tag| message.find_bytes(tag).is_none();
+    if message.parse_error.is_some() && REQUIRED_HEADER_TAGS.iter().any(is_missing) {
+        return Err(Garbled("the header has a malformed field"));
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn encode_text(text: &str) -> Vec<u8> {
-        text.replace('|', "\x01").into_bytes()
-    }
-
-    #[test]
-    fn message_is_found_only_when_complete() {
-        let bytes = encode_text("8=FIX.4.4|9=0005|35=0|10=051|8=FIX");
-        let size = bytes.len() - "8=FIX".len();
-        for length in 0..=bytes.len() {
-            assert_eq!(find_message_size(&bytes[..length]), Ok((length >= size).then_some(size)));
-        }
-        assert_eq!(check_fields(&bytes[..size]), Ok(()));
-    }
-
-    #[test]
-    fn malformed_input_is_refused_with_its_cause() {
-        for (text, expected) in [
-            ("8=FIX.4.2|9=5|", "FIX.4.4"),
-            ("8=FIX.4.4|9=4097|", "up to 4096"),
-            ("8=FIX.4.4|9=1111111111", "up to 4096"),
-            ("8=FIX.4.4|9=|", "up to 4096"),
-            ("8=FIX.4.4|9=4|35=0|10=163|", "CheckSum"),
-        ] {
-            assert!(
-                find_message_size(&encode_text(text)).unwrap_err().contains(expected),
-                "{text}"
-            );
-        }
-        for (text, expected) in [
-            ("34=|", "no value"),
-            ("=1|", "numeric"),
-            ("0212=9|", "212"),
-            ("108=-1|", "3600"),
-            ("52=20261231-23:59:60.000|", "valid time"),
-        ] {
-            assert!(check_fields(&encode_text(text)).unwrap_err().contains(expected), "{text}");
-        }
-    }
 }

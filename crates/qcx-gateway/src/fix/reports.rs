@@ -1,20 +1,14 @@
-//! Builds the messages that the gateway sends.
+//! Builds the application messages that the gateway sends.
 
-use super::framing::SEPARATOR;
-use super::requests::{Echo, RequestType};
+use super::builder::{Builder, format_time};
+use super::requests::{Echo, NO_ORDER_ID, RequestType};
 use super::tags::*;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::orders::*;
-use crate::values::{Time, add_amounts};
-use fixer::encoding::tagvalue::tag_value::TagValue;
-use fixer::field_map::{FieldMap, LocalField};
-use fixer::fix_utc_timestamp::FIXUTCTimestamp;
-use fixer::message::Message;
+use crate::values::add_amounts;
 use qcx_protocol::Amount;
 use qcx_protocol::event::Side;
 use qcx_protocol::outcome::RejectReason;
-use std::fmt::Display;
-use std::io::Write;
 
 // Values of ExecType. Those up to `EXPIRED` are also values of OrdStatus.
 const NEW: char = '0';
@@ -32,54 +26,11 @@ const ORDER_STATUS: char = 'I';
 const PARTIALLY_FILLED: char = '1';
 const FILLED: char = '2';
 
-const TYPICAL_FIELD_COUNT: usize = 24;
-const TYPICAL_FIELD_BYTES: usize = 64;
-const NO_ORDER_ID: &str = "NONE";
 const OTHER_REASON: u8 = 99;
 const ABSOLUTE_COMMISSION: u8 = 3;
 const PARTIAL_DECLINE: u8 = 5;
 const OTHER_BUSINESS_REASON: u8 = 0;
 const APPLICATION_NOT_AVAILABLE: u8 = 4;
-
-pub struct Builder(pub Message);
-
-impl Builder {
-    pub fn new(message_type: &str) -> Self {
-        let mut message = Message::new();
-        message.body.field_map = FieldMap::with_capacity(TYPICAL_FIELD_COUNT);
-        message.header.set_string(MSG_TYPE, message_type);
-        Self(message)
-    }
-
-    /// Replaces any earlier value. A separator in `value` cannot start another field.
-    pub fn add_field(mut self, tag: Tag, value: impl Display) -> Self {
-        // The engine's `set_bytes` would grow a buffer from zero capacity.
-        let mut bytes = Vec::with_capacity(TYPICAL_FIELD_BYTES);
-        write!(bytes, "{tag}={value}").expect("writing to a Vec cannot fail");
-        bytes.iter_mut().filter(|byte| byte.is_ascii_control()).for_each(|byte| *byte = b' ');
-        bytes.push(SEPARATOR);
-        let mut field = TagValue::default();
-        field.parse(&bytes).expect("the field starts with a numeric tag");
-        self.0.body.field_map.add(LocalField::new([field].into()));
-        self
-    }
-
-    fn add_optional(self, tag: Tag, value: Option<impl Display>) -> Self {
-        value.into_iter().fold(self, |builder, value| builder.add_field(tag, value))
-    }
-
-    /// `MessageStore` recognizes a report from the feed by this field.
-    fn add_time(mut self, time: Time) -> Self {
-        let time = FIXUTCTimestamp { time: time.to_utc(), precision: Default::default() };
-        self.0.body.set_field(TRANSACT_TIME, time);
-        self
-    }
-}
-
-pub fn set_sending_time(message: &mut Message) {
-    let time = FIXUTCTimestamp { time: jiff::Timestamp::now(), precision: Default::default() };
-    message.header.set_field(SENDING_TIME, time);
-}
 
 fn encode_side(side: Side) -> char {
     if side == Side::Buy { '1' } else { '2' }
@@ -180,9 +131,10 @@ fn create_mass_cancel_report(has_symbol: bool, cancelled_count: Option<u64>) -> 
 
 /// Returns the messages about the requests and orders of `source`.
 pub fn translate_update(update: &FeedUpdate, source: &Source) -> Vec<Builder> {
+    let time = format_time(update.time.to_utc());
     let messages = update.reports.iter().enumerate().filter_map(|(index, report)| {
-        let builder = translate_report(report, source)?.add_time(update.time);
-        if !builder.0.is_msg_type_of("8") {
+        let builder = translate_report(report, source)?.add_field(TRANSACT_TIME, &time);
+        if builder.message_type != "8" {
             return Some(builder);
         }
         let builder = builder.add_field(SECONDARY_EXEC_ID, update.receipt_id);
@@ -236,8 +188,16 @@ fn describe_fill(order: &OrderState, fill: &Fill) -> Builder {
 }
 
 /// Answers a status request, a repeated request, or a request without a certified outcome.
-pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderState>) -> Builder {
+pub fn create_reply(
+    echo: &Echo,
+    result: &ApiResult<u64>,
+    order: &ApiResult<OrderState>,
+) -> Builder {
     use {ErrorCode::*, RequestType::*};
+    // OrdStatus Rejected would deny an order that may still execute.
+    let in_flight_status =
+        order.as_ref().is_err_and(|error| error.code == Unknown).then_some(PENDING_NEW);
+    let order = order.as_ref().ok();
     let describe = |exec_type, default_status| {
         // The specification reserves ExecID 0 for status reports.
         let exec_id = if exec_type == ORDER_STATUS { 0 } else { rand::random::<u64>() };
@@ -245,7 +205,7 @@ pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderSt
             Some(order) => {
                 describe_order(exec_type, order).add_field(SECONDARY_EXEC_ID, order.receipt_id)
             }
-            None => describe_request(exec_type, default_status, echo),
+            None => describe_request(exec_type, in_flight_status.unwrap_or(default_status), echo),
         };
         builder
             .add_field(EXEC_ID, exec_id)
@@ -268,8 +228,8 @@ pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderSt
         (Status, Err((Unavailable | Forbidden | Overloaded, error))) => {
             return create_business_reject("H", echo, error);
         }
-        // OrdStatus Rejected would deny the fills of the pruned order.
-        (Status, Err((Expired, error))) => {
+        // OrdStatus Rejected would deny the fills of a pruned or incorrectly described order.
+        (Status, Err((Expired | InvalidRequest, error))) => {
             return create_business_reject("H", echo, error)
                 .add_field(BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON);
         }
@@ -283,6 +243,7 @@ pub fn create_reply(echo: &Echo, result: &ApiResult<u64>, order: Option<&OrderSt
         }
         (request_type, Err((_, error))) => {
             create_cancel_reject(request_type == Replace, error, order)
+                .add_optional(ORD_STATUS, in_flight_status)
         }
     };
     builder
@@ -311,11 +272,5 @@ mod tests {
             let price = compute_average_price(value.parse().unwrap(), quantity.parse().unwrap());
             assert_eq!(price.to_string(), expected);
         }
-    }
-
-    #[test]
-    fn separator_in_a_value_stays_in_its_field() {
-        let Builder(message) = Builder::new("8").add_field(TEXT, "a\x0139=2");
-        assert_eq!(message.body.get_bytes(TEXT).unwrap(), b"a 39=2");
     }
 }

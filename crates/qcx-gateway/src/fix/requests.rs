@@ -1,18 +1,20 @@
 //! Decodes application messages. An error here becomes a Reject that names the tag.
 
+use super::dictionary::ROUTING_TAGS;
+use super::message::{Message, parse_time};
+use super::rejection::{Reason, Rejection, require_value};
 use super::tags::*;
+use super::validation::{reject_code, reject_tag};
 use crate::orders::{Command, OrderReference, OrderTerms, OrderType, TimeInForce};
-use crate::values::Time;
-use fixer::errors::*;
-use fixer::message::Message;
-use qcx_protocol::Amount;
+use crate::values::{OrderId, Time};
 use qcx_protocol::event::{SelfTradePrevention, Side};
+use qcx_protocol::{AccountId, Amount};
 use std::sync::Arc;
 
-type DecodeResult<T> = Result<T, Box<MessageRejectErrorEnum>>;
+type DecodeResult<T> = Result<T, Rejection>;
 
-/// Ignoring one of these would execute the order under other terms than the client's.
-const UNSUPPORTED_TAGS: [Tag; 3] = [STOP_PX, MIN_QTY, MAX_FLOOR];
+/// The OrderID of an order that has no certified state.
+pub const NO_ORDER_ID: &str = "NONE";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RequestType {
@@ -28,6 +30,8 @@ pub struct Echo {
     pub request_type: RequestType,
     pub client_order_id: Arc<str>,
     pub target_client_order_id: Option<Arc<str>>,
+    /// The OrderID that the client gave for the target.
+    pub order_id: Option<OrderId>,
     pub status_request_id: Option<String>,
     /// `None` for a mass cancel of all pairs.
     pub symbol: Option<String>,
@@ -43,24 +47,16 @@ pub enum Instruction {
 
 struct Fields<'a>(&'a Message);
 
-fn require_value<T>(tag: Tag, value: Option<T>) -> DecodeResult<T> {
-    Ok(value.ok_or_else(|| required_tag_missing(tag))?)
-}
-
 impl Fields<'_> {
     fn find_value<T>(
         &self,
         tag: Tag,
         parse: impl FnOnce(&str) -> Option<T>,
     ) -> DecodeResult<Option<T>> {
-        // Without a data dictionary, the engine accepts a repeated tag and returns one of its values.
-        match self.0.fields.iter().filter(|field| field.tag == tag).count() {
-            0 => return Ok(None),
-            1 => {}
-            _ => return Err(tag_appears_more_than_once(tag).into()),
-        }
-        let value = str::from_utf8(self.0.body.get_bytes(tag)?).ok().and_then(parse);
-        Ok(Some(value.ok_or_else(|| value_is_incorrect(tag))?))
+        let Some(bytes) = self.0.find_bytes(tag) else { return Ok(None) };
+        let value = str::from_utf8(bytes).ok().and_then(parse);
+        let cause = "is out of range or malformed";
+        Ok(Some(value.ok_or_else(|| Reason::IncorrectValue.with_tag(tag, cause))?))
     }
 
     fn get_text<T: for<'a> From<&'a str>>(&self, tag: Tag) -> DecodeResult<T> {
@@ -73,6 +69,7 @@ impl Fields<'_> {
 
     fn find_choice<T: Copy>(&self, tag: Tag, choices: &[(&str, T)]) -> DecodeResult<Option<T>> {
         self.find_value(tag, |text| Some(choices.iter().find(|(code, _)| *code == text)?.1))
+            .map_err(|_| reject_code(tag, &Vec::from_iter(choices.iter().map(|choice| choice.0))))
     }
 
     fn get_side(&self) -> DecodeResult<Side> {
@@ -80,22 +77,47 @@ impl Fields<'_> {
     }
 
     fn refuse_tags(&self, tags: &[Tag]) -> DecodeResult<()> {
-        let found = tags.iter().find(|&&tag| self.0.body.has(tag));
-        found.map_or(Ok(()), |&tag| Err(tag_not_defined_for_this_message_type(tag).into()))
+        let found = tags.iter().find(|&&tag| self.0.find_bytes(tag).is_some());
+        found.map_or(Ok(()), |&tag| Err(reject_tag(tag)))
+    }
+
+    /// A request executes at once, and for the session's own account.
+    fn check_context(&self, account: AccountId, now: jiff::Timestamp) -> DecodeResult<()> {
+        if self.0.find_bytes(ACCOUNT).is_some_and(|value| value != account.to_string().as_bytes()) {
+            let cause = format!("must be {account}, the account of this session");
+            return Err(Reason::IncorrectValue.with_tag(ACCOUNT, cause));
+        }
+        // The client's clock may be slightly ahead, and its own time means "at once" too.
+        if let Some(time) = self.0.find_time(EFFECTIVE_TIME)
+            && time > now
+            && Some(time) > self.0.find_time(SENDING_TIME)
+        {
+            let cause = "is in the future; delayed activation is not supported";
+            return Err(Reason::IncorrectValue.with_tag(EFFECTIVE_TIME, cause));
+        }
+        self.refuse_tags(ROUTING_TAGS.as_flattened())
+    }
+
+    fn find_order_id(&self) -> DecodeResult<Option<OrderId>> {
+        match self.0.find_text(ORDER_ID) {
+            Some(NO_ORDER_ID) => Ok(None),
+            _ => self.find_value(ORDER_ID, OrderId::parse),
+        }
     }
 
     fn decode_terms(&self) -> DecodeResult<OrderTerms> {
         use {SelfTradePrevention::*, TimeInForce::*};
-        self.refuse_tags(&UNSUPPORTED_TAGS)?;
         let order_types = [("1", OrderType::Market), ("2", OrderType::Limit)];
         let durations = [("1", Gtc), ("3", Ioc), ("4", Fok), ("6", Gtt)];
         let self_trade_modes = [("O", CancelMaker), ("N", CancelTaker), ("B", CancelBoth)];
         let duration = self.find_choice(TIME_IN_FORCE, &durations)?;
         let post_only = self.find_choice(EXEC_INST, &[("6", PostOnly)])?;
         if post_only.is_some() && duration.is_some_and(|duration| duration != Gtc) {
-            return Err(value_is_incorrect(TIME_IN_FORCE).into());
+            return Err(
+                Reason::IncorrectValue.with_tag(TIME_IN_FORCE, "must be 1 with ExecInst(18) 6")
+            );
         }
-        let parse_expiry = |_: &str| Time::from_utc(self.0.body.get_time(EXPIRE_TIME).ok()?);
+        let parse_expiry = |text: &str| Time::from_utc(parse_time(text.as_bytes())?);
         let self_trade_mode = self.find_choice(SELF_TRADE_PREVENTION, &self_trade_modes)?;
         Ok(OrderTerms {
             pair: self.get_text(SYMBOL)?,
@@ -110,19 +132,29 @@ impl Fields<'_> {
     }
 }
 
-pub fn decode_request(message: &Message) -> DecodeResult<(Echo, Instruction)> {
-    use RequestType::*;
-    let request_type = match message.header.get_bytes(MSG_TYPE)? {
-        b"D" => NewOrder,
-        b"F" => Cancel,
-        b"G" => Replace,
-        b"H" => Status,
-        b"q" => MassCancel,
-        _ => return Err(unsupported_message_type().into()),
-    };
+/// `message` has passed `validate_message`.
+pub fn decode_request(
+    message: &Message,
+    account: AccountId,
+    now: jiff::Timestamp,
+) -> DecodeResult<(Echo, Instruction)> {
     let fields = Fields(message);
+    let request = decode_fields(&fields)?;
+    fields.check_context(account, now)?;
+    Ok(request)
+}
+
+fn decode_fields(fields: &Fields) -> DecodeResult<(Echo, Instruction)> {
+    use RequestType::*;
+    let request_type = match fields.0.get_type() {
+        NEW_ORDER_SINGLE => NewOrder,
+        ORDER_CANCEL_REQUEST => Cancel,
+        ORDER_CANCEL_REPLACE_REQUEST => Replace,
+        ORDER_STATUS_REQUEST => Status,
+        ORDER_MASS_CANCEL_REQUEST => MassCancel,
+        _ => return Err(Reason::InvalidMessageType.with_tag(MSG_TYPE, "is not a request")),
+    };
     let (side, has_symbol) = if request_type == MassCancel {
-        fields.refuse_tags(&[SIDE])?;
         let has_symbol = fields.find_choice(MASS_CANCEL_REQUEST_TYPE, &[("1", true), ("7", false)]);
         (None, require_value(MASS_CANCEL_REQUEST_TYPE, has_symbol?)?)
     } else {
@@ -133,6 +165,7 @@ pub fn decode_request(message: &Message) -> DecodeResult<(Echo, Instruction)> {
         request_type,
         client_order_id: fields.get_text(CL_ORD_ID)?,
         target_client_order_id: has_target.then(|| fields.get_text(ORIG_CL_ORD_ID)).transpose()?,
+        order_id: fields.find_order_id()?,
         status_request_id: fields.find_value(ORD_STATUS_REQ_ID, |text| Some(text.to_owned()))?,
         symbol: has_symbol.then(|| fields.get_text(SYMBOL)).transpose()?,
         side,
@@ -144,7 +177,10 @@ pub fn decode_request(message: &Message) -> DecodeResult<(Echo, Instruction)> {
             Command::Amend { target: echo.to_reference(), terms: fields.decode_terms()? }
         }
         (MassCancel, Some(pair)) => Command::CancelAll { pair: pair.clone() },
-        (MassCancel, None) => return Ok((echo, Instruction::CancelAllPairs)),
+        (MassCancel, None) => {
+            fields.refuse_tags(&[SYMBOL, SECURITY_TYPE])?;
+            return Ok((echo, Instruction::CancelAllPairs));
+        }
         (Status, _) => return Ok((echo, Instruction::ReportStatus)),
     };
     Ok((echo, Instruction::Submit(command)))

@@ -1,71 +1,80 @@
-//! Replaces the engine's answer to a ResendRequest, a gap fill over the whole range, with the
-//! stored messages and the gap fills between them.
+//! Answers a ResendRequest in bounded steps, with the stored messages and gap fills between them.
 
-use super::message_store::{MessageStore, StoredMessage, get_number};
-use super::reports::set_sending_time;
+use super::builder::{Builder, Header, SessionId};
+use super::session_store::SessionStore;
 use super::tags::*;
-use super::to_engine_error;
-use crate::GatewayError;
-use fixer::message::Message;
+use crate::error::StoreError;
 use std::ops::Range;
 
-pub struct Resend<'a> {
-    store: &'a MessageStore,
-    gap_fill: Message,
+pub const MAX_LOOKUPS_PER_STEP: u64 = 256;
+
+#[derive(Default)]
+pub struct Resend {
+    /// The sequence numbers that the client has not been sent yet.
     remaining: Range<u64>,
+    /// The numbers of `remaining` below this one have no stored message.
+    next_lookup: u64,
 }
 
-impl<'a> Resend<'a> {
-    /// Returns `None` unless the outbound message `bytes` is a SequenceReset.
-    pub fn from_message(
-        store: &'a MessageStore,
-        bytes: &[u8],
-    ) -> Result<Option<Self>, GatewayError> {
-        if bytes.split(|&byte| byte == super::framing::SEPARATOR).nth(2) != Some(b"35=4") {
-            return Ok(None);
-        }
-        let mut gap_fill = Message::new();
-        gap_fill.parse_message(bytes).map_err(to_engine_error)?;
-        let remaining =
-            get_number(&gap_fill, MSG_SEQ_NUM).max(1)..get_number(&gap_fill, NEW_SEQ_NO);
-        Ok(Some(Self { store, gap_fill, remaining }))
+impl Resend {
+    pub fn is_active(&self) -> bool {
+        !self.remaining.is_empty()
     }
 
-    pub async fn next_message(&mut self) -> Result<Option<Vec<u8>>, GatewayError> {
-        let Range { start, end } = self.remaining;
-        if start >= end {
-            return Ok(None);
+    /// Concurrent requests merge into one range. The client ignores the surplus duplicates.
+    pub fn add_range(&mut self, mut range: Range<u64>) {
+        if range.is_empty() {
+            return;
         }
-        self.remaining.start = end;
-        for sequence in start.max(self.store.get_pruned_sequence()? + 1)..end {
-            tokio::task::coop::consume_budget().await;
-            match self.store.load_message(sequence)? {
-                Some(stored) if sequence == start => {
-                    self.remaining.start = start + 1;
-                    return Ok(Some(self.encode_duplicate(start, &stored)));
-                }
-                Some(_) => {
-                    self.remaining.start = sequence;
-                    break;
-                }
-                None => {}
-            }
+        if self.is_active() {
+            range = range.start.min(self.remaining.start)..range.end.max(self.remaining.end);
         }
-        self.gap_fill.header.set_int(MSG_SEQ_NUM, start as isize);
-        self.gap_fill.body.set_int(NEW_SEQ_NO, self.remaining.start as isize);
-        set_sending_time(&mut self.gap_fill);
-        Ok(Some(self.gap_fill.build()))
+        *self = Self { next_lookup: range.start, remaining: range };
     }
 
-    fn encode_duplicate(&self, sequence: u64, stored: &StoredMessage) -> Vec<u8> {
-        let mut message = self.gap_fill.clone();
-        message.header.set_string(MSG_TYPE, &stored.message_type);
-        message.header.set_int(MSG_SEQ_NUM, sequence as isize);
-        message.header.set_string(ORIG_SENDING_TIME, &stored.sending_time);
-        if stored.is_possible_resend {
-            message.header.set_bool(POSS_RESEND, true);
+    pub fn encode_step(
+        &mut self,
+        store: &impl SessionStore,
+        id: &SessionId,
+        sending_time: &str,
+        output: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
+        let end = self.remaining.end;
+        let first_lookup = self.next_lookup.max(store.get_pruned_sequence()? + 1);
+        self.next_lookup = end.min(first_lookup + MAX_LOOKUPS_PER_STEP);
+        for sequence in first_lookup..self.next_lookup {
+            let Some(message) = store.load_message(sequence)? else { continue };
+            encode_gap_fill(self.remaining.start..sequence, id, sending_time, output);
+            let header = Header {
+                id,
+                message_type: &message.message_type,
+                sequence,
+                sending_time,
+                original_sending_time: Some(&message.sending_time),
+                is_possible_resend: message.is_possible_resend,
+            };
+            header.encode_message(&message.body, output);
+            self.remaining.start = sequence + 1;
         }
-        set_sending_time(&mut message);
-        message.build_with_body_bytes(&stored.body)
+        if self.next_lookup == end {
+            encode_gap_fill(std::mem::take(&mut self.remaining), id, sending_time, output);
+        }
+        Ok(())
     }
+}
+
+fn encode_gap_fill(gap: Range<u64>, id: &SessionId, sending_time: &str, output: &mut Vec<u8>) {
+    if gap.is_empty() {
+        return;
+    }
+    let header = Header {
+        id,
+        message_type: SEQUENCE_RESET,
+        sequence: gap.start,
+        sending_time,
+        original_sending_time: Some(sending_time),
+        is_possible_resend: false,
+    };
+    let body = Builder::new(SEQUENCE_RESET).add_field(NEW_SEQ_NO, gap.end);
+    header.encode_message(&body.add_field(GAP_FILL_FLAG, 'Y').into_bytes(), output);
 }

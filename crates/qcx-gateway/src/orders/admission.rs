@@ -216,7 +216,7 @@ impl State {
     }
 
     /// Returns the order that `reference` names, which may still be in flight.
-    fn find_target(
+    pub fn find_target(
         &mut self,
         directory: &qcx_client::MarketDirectory,
         reference: &OrderReference,

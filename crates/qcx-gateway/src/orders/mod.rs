@@ -31,13 +31,14 @@ use crate::GatewayConfig;
 use crate::clients::{Clients, Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError, StoreError};
 use crate::gateway::{Tasks, iter_shards};
-use crate::values::ReceiptId;
+use crate::values::{OrderId, ReceiptId};
 use admission::Admission;
 use database::{BatchMarker, Database};
 use feed::ShardFeed;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use pruning::Retention;
 use qcx_client::{Account, CertifiedUpdate, Client, ClientError};
+use qcx_protocol::event::Order;
 use qcx_protocol::query::{AccountSummary, QueryError};
 use qcx_protocol::{AccountId, ShardId};
 use qcx_storage::{DirectoryDisk, WriteAheadLog};
@@ -259,6 +260,15 @@ impl OrderEntry {
         }
         state.check_not_pruned(reference, id)?;
         Err(describe_unknown_order(id))
+    }
+
+    /// Returns the ID and the terms of an order, which may still be in flight.
+    pub fn find_target(
+        &self,
+        account: AccountId,
+        reference: &OrderReference,
+    ) -> ApiResult<(OrderId, Order)> {
+        self.lock_state(account).find_target(&self.sdk.get_directory(), reference)
     }
 
     /// Call `synchronize_shard` first.

@@ -35,6 +35,7 @@ pub struct OrderState {
     #[serde(rename = "type")]
     pub order_type: OrderType,
     pub price: Option<Amount>,
+    /// The placed quantity less its reductions.
     pub quantity: Amount,
     pub time_in_force: TimeInForce,
     pub expire_time: Option<Time>,
@@ -103,7 +104,14 @@ impl OrderState {
         };
     }
 
+    pub fn set_open_quantity(&mut self, open_quantity: Amount) {
+        self.quantity = add_amounts(self.filled_quantity, open_quantity);
+        self.open_quantity = open_quantity;
+    }
+
     pub fn close(&mut self, status: OrderStatus) {
+        // In an order stored by 0.1.0, `quantity` includes the reductions.
+        self.set_open_quantity(self.open_quantity);
         (self.status, self.open_quantity) = (status, Amount::ZERO);
     }
 

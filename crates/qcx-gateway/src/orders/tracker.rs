@@ -133,7 +133,8 @@ impl<'a> Tracker<'a> {
             {
                 let pair = self.find_pair(*pair).ok_or(StoreError::MissingRecord)?;
                 let quantity = scale_step(pair.lot_size, open_quantity.0);
-                let order = self.change_order(*target, |order| order.open_quantity = quantity)?;
+                let order =
+                    self.change_order(*target, |order| order.set_open_quantity(quantity))?;
                 self.add_report(ReportKind::Reduced, Some(order));
             }
             (Action::Cancel { target, .. } | Action::Reduce { target, .. }, _) => {

@@ -86,7 +86,7 @@ fn create_action(pair: &Pair, operation: Operation) -> Result<Action> {
             time_in_force: Default::default(),
             self_trade: Default::default(),
         }),
-        Operation::Cancel { target } => {
+        Operation::Cancel { target, .. } => {
             Action::Cancel { pair: pair.pair, target: OrderNumber(target) }
         }
     })
@@ -110,7 +110,7 @@ async fn send_by_python(mut child: Child, mut queue: EventQueue) -> Result<()> {
         while let Some((id, operation)) = queue.events.recv().await {
             let line = match operation {
                 Operation::Place { side, price } => format!("{id} {side:?} {price}\n"),
-                Operation::Cancel { target } => format!("{id} Cancel {target}\n"),
+                Operation::Cancel { target, .. } => format!("{id} Cancel {target}\n"),
             };
             input.write_all(line.as_bytes()).await?;
         }
@@ -143,7 +143,7 @@ async fn send_by_rest(address: SocketAddr, token: String, mut queue: EventQueue)
                 let body = describe_order(id, side, price).to_string();
                 format!("POST /v1/orders {headers}Content-Length: {}\r\n\r\n{body}", body.len())
             }
-            Operation::Cancel { target } => {
+            Operation::Cancel { target, .. } => {
                 format!("DELETE /v1/orders/client:{target} {headers}\r\n")
             }
         };
@@ -191,7 +191,7 @@ async fn send_by_websocket(socket: TcpStream, token: String, mut queue: EventQue
                     let params = describe_order(id, side, price);
                     json!({"id": id, "method": "place_order", "params": params})
                 }
-                Some((id, Operation::Cancel { target })) => {
+                Some((id, Operation::Cancel { target, .. })) => {
                     json!({"id": id, "method": "cancel_order", "order": format!("client:{target}")})
                 }
                 None => return Ok(()),
@@ -219,6 +219,7 @@ async fn send_by_fix(
     mut queue: EventQueue,
 ) -> Result<()> {
     let (reader, mut writer) = socket.into_split();
+    let encode_side = |side| if side == Side::Buy { 1 } else { 2 };
     let write_requests = async {
         let (mut message_type, mut fields) = ('A', format!("98=0|108=3600|141=Y|554={token}"));
         for sequence in 1u64.. {
@@ -229,11 +230,11 @@ async fn send_by_fix(
                 .await?;
             (message_type, fields) = match queue.events.recv().await {
                 Some((id, Operation::Place { side, price })) => {
-                    let side = if side == Side::Buy { 1 } else { 2 };
+                    let side = encode_side(side);
                     ('D', format!("11={id}|55={PAIR_NAME}|54={side}|40=2|44={price}|38=1"))
                 }
-                Some((id, Operation::Cancel { target })) => {
-                    ('F', format!("11={id}|41={target}|55={PAIR_NAME}|54=1"))
+                Some((id, Operation::Cancel { target, side })) => {
+                    ('F', format!("11={id}|41={target}|55={PAIR_NAME}|54={}", encode_side(side)))
                 }
                 None => break,
             };

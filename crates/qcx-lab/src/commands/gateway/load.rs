@@ -26,6 +26,7 @@ pub enum Operation {
     },
     Cancel {
         target: u64,
+        side: Side,
     },
 }
 
@@ -53,8 +54,8 @@ pub struct LoadSummary {
 
 struct SentEvent {
     scheduled_at: Instant,
-    /// The index of the account's queue, if the event is an order.
-    order_queue: Option<usize>,
+    /// The index of the account's queue and the side, if the event is an order.
+    order: Option<(usize, Side)>,
 }
 
 pub struct Load {
@@ -105,7 +106,7 @@ impl Load {
             };
             if let Some((id, answered_at)) = answer {
                 let event = &sent[(id - first_id) as usize];
-                placed_orders.extend(event.order_queue.map(|queue_index| (queue_index, id)));
+                placed_orders.extend(event.order.map(|order| (order, id)));
                 answer_count += 1;
                 window_answer_count += u32::from(window.contains(&answered_at));
                 if window.contains(&event.scheduled_at) {
@@ -116,13 +117,18 @@ impl Load {
             std::thread::sleep(scheduled_at - Instant::now());
             let cancelled = placed_orders.pop_front_if(|_| random_bool(CANCEL_PROBABILITY));
             let (queue_index, operation) = match cancelled {
-                Some((queue_index, target)) => (queue_index, Operation::Cancel { target }),
+                Some(((queue_index, side), target)) => {
+                    (queue_index, Operation::Cancel { target, side })
+                }
                 None => (random_range(0..queues.len()), generate_order()),
             };
             queues[queue_index].send((first_id + sent.len() as u64, operation))?;
             sent.push(SentEvent {
                 scheduled_at,
-                order_queue: cancelled.is_none().then_some(queue_index),
+                order: match operation {
+                    Operation::Place { side, .. } => Some((queue_index, side)),
+                    Operation::Cancel { .. } => None,
+                },
             });
         }
         Ok(LoadSummary {

@@ -1,0 +1,205 @@
+//! Connects one client's FIX session to order entry.
+//!
+//! Outcomes are reported from the account's feed. Reports wait there until the client is logged
+//! on, because a Logon may reset the message store. The feed position is saved after the messages.
+
+use super::builder::Builder;
+use super::reports;
+use super::requests::{Echo, Instruction, RequestType};
+use super::session_store::Origin;
+use crate::clients::{Principal, Protocol};
+use crate::error::{ApiResult, ErrorCode, StoreError};
+use crate::orders::{
+    Command, FeedUpdate, OrderEntry, OrderReference, ReportStream, Request, Source,
+};
+use crate::values::ReceiptId;
+use futures_util::FutureExt;
+use qcx_client::Client;
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// The connection is not read while this many of its requests are unanswered.
+const MAX_UNANSWERED_COUNT: usize = 32_768;
+
+/// A request whose answer does not come from the feed. The value is a count of cancelled orders.
+type Reply = (Echo, ApiResult<u64>);
+
+pub struct Application {
+    pub orders: Arc<OrderEntry>,
+    pub principal: Arc<Principal>,
+    sdk: Client,
+    stream: ReportStream,
+    /// Each unanswered request holds a clone.
+    reply_sender: mpsc::UnboundedSender<Reply>,
+    replies: mpsc::UnboundedReceiver<Reply>,
+    /// The next reply, and by shard the index of the last update that must precede it.
+    next_reply: Option<(Builder, Vec<u64>)>,
+    /// The next update that has messages for this client.
+    next_reports: Option<(ReceiptId, Vec<Builder>)>,
+}
+
+impl Application {
+    pub fn new(
+        sdk: Client,
+        orders: Arc<OrderEntry>,
+        principal: Arc<Principal>,
+    ) -> Result<Self, StoreError> {
+        let stream = orders.resume_fix_reports(&principal)?;
+        let (reply_sender, replies) = mpsc::unbounded_channel();
+        let (next_reply, next_reports) = (None, None);
+        Ok(Self { orders, principal, sdk, stream, reply_sender, replies, next_reply, next_reports })
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.replies.sender_strong_count() + self.replies.len() <= MAX_UNANSWERED_COUNT
+    }
+
+    pub fn execute_instruction(&self, echo: Echo, instruction: Instruction) {
+        let sender = self.reply_sender.clone();
+        // Sending fails only while the gateway stops.
+        let queue_reply = move |echo, result| drop(sender.send((echo, result)));
+        if let Err(error) = self.check_target(&echo) {
+            return queue_reply(echo, Err(error));
+        }
+        match instruction {
+            Instruction::Submit(command) => {
+                let request =
+                    Request { client_order_id: Some(echo.client_order_id.clone()), command };
+                self.orders.submit_request(
+                    &self.principal,
+                    Protocol::Fix,
+                    request,
+                    move |result| match result {
+                        Ok(completion) if !completion.duplicate => {}
+                        Err(error) if error.code == ErrorCode::Rejected && !error.duplicate => {}
+                        _ => queue_reply(
+                            echo,
+                            result.map(|result| result.cancelled_count.unwrap_or(0)),
+                        ),
+                    },
+                );
+            }
+            Instruction::CancelAllPairs => {
+                tokio::spawn(self.cancel_all_pairs().map(move |count| queue_reply(echo, count)));
+            }
+            Instruction::ReportStatus if let Err(error) = self.principal.admit_read() => {
+                queue_reply(echo, Err(error));
+            }
+            Instruction::ReportStatus => {
+                let (orders, account) = (self.orders.clone(), self.principal.account);
+                tokio::spawn(async move {
+                    let result = orders.get_order(account, &echo.to_reference()).await;
+                    queue_reply(echo, result.map(|_| 0));
+                });
+            }
+        }
+    }
+
+    /// Fails if the request describes its target incorrectly. Order entry reports a missing target.
+    fn check_target(&self, echo: &Echo) -> ApiResult<()> {
+        if matches!(echo.request_type, RequestType::NewOrder | RequestType::MassCancel) {
+            return Ok(());
+        }
+        let Ok((id, order)) = self.orders.find_target(self.principal.account, &echo.to_reference())
+        else {
+            return Ok(());
+        };
+        let directory = self.sdk.get_directory();
+        let pair = echo.symbol.as_ref().and_then(|symbol| directory.find_pair(symbol).ok());
+        let field = if pair.is_none_or(|pair| (pair.shard, pair.pair) != (id.shard, order.pair)) {
+            "Symbol(55)"
+        } else if echo.side != Some(order.side) {
+            "Side(54)"
+        } else if echo.order_id.is_some_and(|order_id| order_id != id) {
+            "OrderID(37)"
+        } else {
+            return Ok(());
+        };
+        Err(ErrorCode::InvalidRequest.with_message(format!("{field} does not match order {id}")))
+    }
+
+    /// Submits one event for each pair before it returns, so they keep their order in the session.
+    fn cancel_all_pairs(&self) -> impl Future<Output = ApiResult<u64>> + use<> {
+        let (sender, mut results) = mpsc::unbounded_channel();
+        let (orders, directory) = (&self.orders, self.sdk.get_directory());
+        for pair in directory.iter_pairs() {
+            let (sender, command) =
+                (sender.clone(), Command::CancelAll { pair: pair.name.clone() });
+            let request = Request { client_order_id: None, command };
+            let is_registered = orders.is_registered(self.principal.account, pair.shard);
+            let reply = move |result| drop(sender.send((is_registered, result)));
+            orders.submit_request(&self.principal, Protocol::Fix, request, reply);
+        }
+        async move {
+            let mut cancelled_count = 0;
+            while let Some((is_registered, result)) = results.recv().await {
+                match result {
+                    Err(error) if error.code == ErrorCode::Forbidden && !is_registered => {}
+                    _ => cancelled_count += result?.cancelled_count.unwrap_or(0),
+                }
+            }
+            Ok(cancelled_count)
+        }
+    }
+
+    /// Returns once `deliver_messages` has something to send. Dropping the future loses nothing.
+    pub async fn wait_for_messages(&mut self) -> Result<(), StoreError> {
+        while self.next_reports.is_none() && !self.is_reply_due() {
+            tokio::select! {
+                update = self.stream.next_update() => self.prepare_reports(&*update?),
+                Some(reply) = self.replies.recv(), if self.next_reply.is_none() => {
+                    self.prepare_reply(reply);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn deliver_messages(&mut self, mut send: impl FnMut(Builder, Origin)) {
+        if let Some((id, messages)) = self.next_reports.take() {
+            let is_possible_resend = self.orders.is_from_earlier_run(self.principal.account, id);
+            for message in messages {
+                send(message, Origin::Feed { is_possible_resend });
+            }
+            self.orders.save_fix_position(&self.principal, id);
+        }
+        if self.is_reply_due()
+            && let Some((message, _)) = self.next_reply.take()
+        {
+            send(message, Origin::Reply);
+        }
+    }
+
+    fn is_reply_due(&self) -> bool {
+        self.next_reply.as_ref().is_some_and(|(_, indexes)| {
+            self.stream.last_indexes.iter().zip(indexes).all(|(last, required)| last >= required)
+        })
+    }
+
+    fn prepare_reports(&mut self, update: &FeedUpdate) {
+        let source = Source { client: self.principal.name.clone(), protocol: Protocol::Fix };
+        let messages = reports::translate_update(update, &source);
+        if messages.is_empty() {
+            self.orders.save_fix_position(&self.principal, update.receipt_id);
+        } else {
+            self.next_reports = Some((update.receipt_id, messages));
+        }
+    }
+
+    fn prepare_reply(&mut self, (echo, result): Reply) {
+        let reference = match (echo.request_type, &result) {
+            (RequestType::Replace, Ok(_)) => {
+                OrderReference::ClientOrderId(echo.client_order_id.clone())
+            }
+            _ => echo.to_reference(),
+        };
+        let order = self.orders.get_known_order(self.principal.account, &reference);
+        let result = match &order {
+            // An order can be pruned before the outcome of its request.
+            Err(error) if error.code == ErrorCode::Expired => result.and(Err(error.clone())),
+            _ => result,
+        };
+        let message = reports::create_reply(&echo, &result, &order);
+        self.next_reply = Some((message, self.stream.list_latest_indexes()));
+    }
+}

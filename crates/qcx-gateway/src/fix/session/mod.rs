@@ -1,0 +1,443 @@
+//! The acceptor's side of the FIX 4.4 session protocol, for one connection. It has no socket and
+//! no clock.
+//!
+//! The inbound sequence number passes a message only if that message was processed or rejected,
+//! or if the client skipped it with a SequenceReset. A message above a gap waits in a queue.
+
+use super::builder::{Builder, Header, SessionId, format_time};
+use super::dictionary::{ROUTING_TAGS, find_body_fields};
+use super::framing::FIX_VERSION;
+use super::message::Message;
+use super::rejection::{Reason, Rejection, require_value};
+use super::resend::Resend;
+use super::session_store::{Origin, SessionStore, StoredMessage};
+use super::tags::*;
+use super::validation::validate_message;
+use crate::error::StoreError;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// Further messages above a gap are dropped. The ResendRequest has no upper end, so it covers them.
+pub const MAX_QUEUED_COUNT: usize = 1024;
+const MAX_CLOCK_SKEW_S: u64 = 120;
+const MAX_HEARTBEAT_INTERVAL_S: u64 = 3600;
+const UNSUPPORTED_MESSAGE_TYPE: u8 = 3;
+
+#[derive(Clone, Copy)]
+pub struct ClockReading {
+    pub monotonic: Instant,
+    pub utc: jiff::Timestamp,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Phase {
+    AwaitingLogon,
+    LoggedOn,
+    /// The caller sends the remaining output and disconnects.
+    Closed {
+        cause: String,
+    },
+}
+
+/// A ResendRequest that the client has not answered completely.
+struct RequestedGap {
+    /// The sequence number that follows the gap.
+    end: u64,
+    last_progress: Instant,
+}
+
+pub struct Session<'a, S> {
+    pub store: &'a mut S,
+    /// The caller updates this before each call.
+    pub now: ClockReading,
+    id: &'a SessionId,
+    phase: Phase,
+    /// By sequence number. `None` stands for a message that was processed on arrival.
+    inbound_queue: BTreeMap<u64, Option<Message>>,
+    requested_gap: Option<RequestedGap>,
+    resend: Resend,
+    heartbeat_interval: Duration,
+    last_receive_time: Instant,
+    last_send_time: Instant,
+    test_request_time: Option<Instant>,
+    output: Vec<u8>,
+}
+
+impl<'a, S: SessionStore> Session<'a, S> {
+    /// The first message passed to `receive_message` must be an authenticated Logon.
+    pub fn new(id: &'a SessionId, store: &'a mut S, now: ClockReading) -> Self {
+        Self {
+            store,
+            now,
+            id,
+            phase: Phase::AwaitingLogon,
+            inbound_queue: BTreeMap::new(),
+            requested_gap: None,
+            resend: Resend::default(),
+            heartbeat_interval: Duration::ZERO,
+            last_receive_time: now.monotonic,
+            last_send_time: now.monotonic,
+            test_request_time: None,
+            output: Vec::new(),
+        }
+    }
+
+    pub fn get_phase(&self) -> &Phase {
+        &self.phase
+    }
+
+    pub fn take_output(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.output)
+    }
+
+    /// Afterwards, call `poll_request` until it returns `None`.
+    pub fn receive_message(&mut self, message: Message) {
+        if matches!(self.phase, Phase::Closed { .. }) {
+            return;
+        }
+        self.reset_receive_timeout();
+        if message.find_text(BEGIN_STRING) != Some(FIX_VERSION) {
+            return self.send_logout(format!("BeginString(8) must be {FIX_VERSION}"));
+        }
+        let Some(sequence) = message.find_number(MSG_SEQ_NUM) else {
+            let text = validate_message(&message).err().map(|rejection| rejection.text);
+            return self.send_logout(text.unwrap_or("MsgSeqNum(34) is not a number".into()));
+        };
+        let expected = self.store.get_next_inbound();
+        if let Err(rejection) = self.check_sender(&message) {
+            // A message above a gap will be resent, so a Reject would not be final.
+            if self.phase == Phase::LoggedOn && sequence <= expected {
+                self.advance_inbound(expected.max(sequence + 1));
+                self.reject_message(&message, &rejection);
+            }
+            return self.send_logout(rejection.text);
+        }
+        if let Err(rejection) = self.dispatch_message(message, sequence) {
+            self.send_logout(rejection.text);
+        }
+    }
+
+    /// A missing or malformed field is left to `validate_message`.
+    fn check_sender(&self, message: &Message) -> Result<(), Rejection> {
+        for (tag, id) in [(SENDER_COMP_ID, &self.id.client), (TARGET_COMP_ID, &self.id.gateway)] {
+            if message.find_bytes(tag).is_some_and(|value| value != id.as_bytes()) {
+                return Err(Reason::IncorrectCompId.with_text(format!("tag {tag} must be {id}")));
+            }
+        }
+        let Some(time) = message.find_time(SENDING_TIME) else { return Ok(()) };
+        let skew = time.duration_since(self.now.utc).unsigned_abs();
+        let text = if skew > Duration::from_secs(MAX_CLOCK_SKEW_S) {
+            let now = format_time(self.now.utc);
+            format!("SendingTime(52) is not within {MAX_CLOCK_SKEW_S} s of {now} UTC")
+        } else if message.has_flag(POSS_DUP_FLAG)
+            && message.find_time(ORIG_SENDING_TIME) > Some(time)
+        {
+            "OrigSendingTime(122) is later than SendingTime(52)".into()
+        } else {
+            return Ok(());
+        };
+        Err(Reason::InaccurateSendingTime.with_text(text))
+    }
+
+    /// Processes the messages that do not wait for a gap, and queues the others. An error ends
+    /// the connection.
+    fn dispatch_message(&mut self, message: Message, sequence: u64) -> Result<(), Rejection> {
+        let expected = self.store.get_next_inbound();
+        let result = match message.get_type() {
+            _ if self.phase == Phase::AwaitingLogon => {
+                return self.accept_logon(&message, sequence);
+            }
+            SEQUENCE_RESET
+                if matches!(message.iter_values(GAP_FILL_FLAG).next(), None | Some(b"N")) =>
+            {
+                validate_message(&message).and_then(|()| self.apply_sequence_reset(&message))
+            }
+            _ if sequence < expected && message.has_flag(POSS_DUP_FLAG) => {
+                check_duplicate(&message)
+            }
+            LOGON if message.has_flag(RESET_SEQ_NUM_FLAG) => {
+                return self.accept_logon(&message, sequence);
+            }
+            // If both sides have a gap, each must answer before its own gap is filled.
+            RESEND_REQUEST if sequence != expected => {
+                self.queue_message(sequence, None);
+                validate_message(&message).and_then(|()| self.start_resend(&message))
+            }
+            _ if sequence < expected => return Err(reject_low_sequence(expected, sequence)),
+            LOGOUT => {
+                // A gap stays open, so that the next Logon requests the missing messages.
+                self.advance_inbound(expected + u64::from(sequence == expected));
+                self.send_message(Builder::new(LOGOUT), Origin::Session);
+                self.phase = Phase::Closed { cause: "the client logged out".into() };
+                Ok(())
+            }
+            _ => {
+                self.queue_message(sequence, Some(message));
+                return Ok(());
+            }
+        };
+        if let Err(rejection) = result {
+            self.reject_message(&message, &rejection);
+        }
+        Ok(())
+    }
+
+    fn queue_message(&mut self, sequence: u64, message: Option<Message>) {
+        self.inbound_queue.entry(sequence).or_insert(message);
+        if self.inbound_queue.len() > MAX_QUEUED_COUNT {
+            self.inbound_queue.pop_last();
+        }
+    }
+
+    /// A refused Logon resets nothing and leaves its sequence number unused.
+    fn accept_logon(&mut self, logon: &Message, sequence: u64) -> Result<(), Rejection> {
+        validate_message(logon)?;
+        let interval_s = require_value(HEART_BT_INT, logon.find_number(HEART_BT_INT))?;
+        if !(1..=MAX_HEARTBEAT_INTERVAL_S).contains(&interval_s) {
+            let cause = format!("is not from 1 to {MAX_HEARTBEAT_INTERVAL_S}");
+            return Err(Reason::IncorrectValue.with_tag(HEART_BT_INT, cause));
+        }
+        let is_reset = logon.has_flag(RESET_SEQ_NUM_FLAG);
+        let (next_inbound, next_outbound) = match is_reset {
+            true => (1, 1),
+            false => (self.store.get_next_inbound(), self.store.get_next_outbound()),
+        };
+        if sequence < next_inbound {
+            return Err(reject_low_sequence(next_inbound, sequence));
+        }
+        // Otherwise the gateway would request the messages from before the reset.
+        if is_reset && sequence != 1 {
+            let cause = "must be 1 with ResetSeqNumFlag(141)";
+            return Err(Reason::IncorrectValue.with_tag(MSG_SEQ_NUM, cause));
+        }
+        let first_missing = logon.find_number(NEXT_EXPECTED_MSG_SEQ_NUM).unwrap_or(next_outbound);
+        if !(1..=next_outbound).contains(&first_missing) {
+            let cause = format!("is not from 1 to {next_outbound}");
+            return Err(Reason::IncorrectValue.with_tag(NEXT_EXPECTED_MSG_SEQ_NUM, cause));
+        }
+        if is_reset {
+            self.store.reset_numbers();
+            (self.inbound_queue, self.requested_gap, self.resend) = Default::default();
+        }
+        (self.phase, self.heartbeat_interval) = (Phase::LoggedOn, Duration::from_secs(interval_s));
+        self.advance_inbound(next_inbound + u64::from(sequence == next_inbound));
+        self.queue_message(sequence, None);
+        let answer = Builder::new(LOGON)
+            .add_field(ENCRYPT_METHOD, 0)
+            .add_field(HEART_BT_INT, interval_s)
+            .add_optional(RESET_SEQ_NUM_FLAG, is_reset.then_some('Y'));
+        self.send_message(answer, Origin::Session);
+        if first_missing < next_outbound {
+            self.resend.add_range(first_missing..next_outbound + 1);
+        }
+        Ok(())
+    }
+
+    /// Processes queued messages up to the next valid application message, and returns it.
+    pub fn poll_request(&mut self) -> Option<Message> {
+        while self.phase == Phase::LoggedOn {
+            let (entry, expected) =
+                (self.inbound_queue.first_entry()?, self.store.get_next_inbound());
+            let sequence = *entry.key();
+            if sequence > expected {
+                if self.requested_gap.is_none() {
+                    self.request_resend(sequence);
+                }
+                break;
+            }
+            let message = entry.remove();
+            if sequence < expected {
+                continue;
+            }
+            self.advance_inbound(sequence + 1);
+            let Some(message) = message else { continue };
+            match self.process_message(&message) {
+                Ok(true) => return Some(message),
+                Ok(false) => {}
+                Err(rejection) => self.reject_message(&message, &rejection),
+            }
+        }
+        None
+    }
+
+    /// Returns whether `message` is a request for the application.
+    fn process_message(&mut self, message: &Message) -> Result<bool, Rejection> {
+        let message_type = message.get_type();
+        // Rejecting a rejection could start an endless exchange.
+        if matches!(message_type, REJECT | BUSINESS_MESSAGE_REJECT) {
+            let (sequence, text) = (message.find_number(REF_SEQ_NUM), message.find_text(TEXT));
+            tracing::warn!(
+                client = self.id.client,
+                sequence,
+                text,
+                "a FIX client rejected a message"
+            );
+            return Ok(false);
+        }
+        validate_message(message)?;
+        check_duplicate(message)?;
+        match message_type {
+            HEARTBEAT => {}
+            TEST_REQUEST => {
+                let id = require_value(TEST_REQ_ID, message.find_text(TEST_REQ_ID))?;
+                self.send_message(
+                    Builder::new(HEARTBEAT).add_field(TEST_REQ_ID, id),
+                    Origin::Session,
+                );
+            }
+            RESEND_REQUEST => self.start_resend(message)?,
+            SEQUENCE_RESET => self.apply_sequence_reset(message)?,
+            LOGON => return Err(Reason::Other.with_text("the session is already logged on")),
+            _ if find_body_fields(message_type).is_some() => return Ok(true),
+            _ => {
+                let answer = create_answer(BUSINESS_MESSAGE_REJECT, message)
+                    .add_field(BUSINESS_REJECT_REASON, UNSUPPORTED_MESSAGE_TYPE)
+                    .add_field(TEXT, "MsgType(35) is not supported");
+                self.send_message(answer, Origin::Reply);
+            }
+        }
+        Ok(false)
+    }
+
+    fn advance_inbound(&mut self, next_inbound: u64) {
+        self.store.set_next_inbound(next_inbound);
+        self.requested_gap.take_if(|gap| next_inbound >= gap.end);
+        if let Some(gap) = &mut self.requested_gap {
+            gap.last_progress = self.now.monotonic;
+        }
+    }
+
+    fn apply_sequence_reset(&mut self, message: &Message) -> Result<(), Rejection> {
+        let sequence = require_value(NEW_SEQ_NO, message.find_number(NEW_SEQ_NO))?;
+        let minimum = self.store.get_next_inbound();
+        if sequence < minimum {
+            return Err(
+                Reason::IncorrectValue.with_text(format!("NewSeqNo(36) is below {minimum}"))
+            );
+        }
+        self.advance_inbound(sequence);
+        Ok(())
+    }
+
+    fn request_resend(&mut self, end: u64) {
+        self.requested_gap = Some(RequestedGap { end, last_progress: self.now.monotonic });
+        let request = Builder::new(RESEND_REQUEST)
+            .add_field(BEGIN_SEQ_NO, self.store.get_next_inbound())
+            .add_field(END_SEQ_NO, 0);
+        self.send_message(request, Origin::Session);
+    }
+
+    fn start_resend(&mut self, request: &Message) -> Result<(), Rejection> {
+        let first = require_value(BEGIN_SEQ_NO, request.find_number(BEGIN_SEQ_NO))?;
+        let end = match require_value(END_SEQ_NO, request.find_number(END_SEQ_NO))? {
+            0 => u64::MAX,
+            last if last >= first => last + 1,
+            _ => return Err(Reason::IncorrectValue.with_tag(END_SEQ_NO, "is below BeginSeqNo(7)")),
+        };
+        self.resend.add_range(first.max(1)..end.min(self.store.get_next_outbound()));
+        Ok(())
+    }
+
+    /// Whether `continue_resend` has work to do.
+    pub fn is_resending(&self) -> bool {
+        self.phase == Phase::LoggedOn && self.resend.is_active()
+    }
+
+    pub fn continue_resend(&mut self) -> Result<(), StoreError> {
+        if !self.is_resending() {
+            return Ok(());
+        }
+        self.resend.encode_step(self.store, self.id, &format_time(self.now.utc), &mut self.output)
+    }
+
+    /// Also call this while the connection is not being read.
+    pub fn reset_receive_timeout(&mut self) {
+        (self.last_receive_time, self.test_request_time) = (self.now.monotonic, None);
+    }
+
+    pub fn check_timeouts(&mut self) {
+        if self.phase != Phase::LoggedOn {
+            return;
+        }
+        let (now, interval) = (self.now.monotonic, self.heartbeat_interval);
+        match self.test_request_time {
+            Some(time) if now - time >= interval => {
+                self.phase = Phase::Closed { cause: "a TestRequest was not answered".into() };
+                return;
+            }
+            // The additional fifth allows for the transmission time.
+            None if now - self.last_receive_time >= interval + interval / 5 => {
+                self.test_request_time = Some(now);
+                let request = Builder::new(TEST_REQUEST).add_field(TEST_REQ_ID, "TEST");
+                self.send_message(request, Origin::Session);
+            }
+            _ => {}
+        }
+        if let Some(gap) = self.requested_gap.take_if(|gap| now - gap.last_progress >= interval * 2)
+        {
+            self.request_resend(gap.end);
+        }
+        if now - self.last_send_time >= interval {
+            self.send_message(Builder::new(HEARTBEAT), Origin::Session);
+        }
+    }
+
+    pub fn reject_message(&mut self, message: &Message, rejection: &Rejection) {
+        let answer = create_answer(REJECT, message)
+            .add_optional(REF_TAG_ID, rejection.tag)
+            .add_field(SESSION_REJECT_REASON, rejection.reason as u8)
+            .add_field(TEXT, &rejection.text);
+        self.send_message(answer, Origin::Reply);
+    }
+
+    fn send_logout(&mut self, cause: String) {
+        self.send_message(Builder::new(LOGOUT).add_field(TEXT, &cause), Origin::Session);
+        self.phase = Phase::Closed { cause };
+    }
+
+    pub fn send_message(&mut self, builder: Builder, origin: Origin) {
+        let message = StoredMessage {
+            message_type: builder.message_type.into(),
+            sending_time: format_time(self.now.utc),
+            is_possible_resend: origin == Origin::Feed { is_possible_resend: true },
+            body: builder.into_bytes().into(),
+        };
+        let header = Header {
+            id: self.id,
+            message_type: &message.message_type,
+            sequence: self.store.append_message(&message, origin),
+            sending_time: &message.sending_time,
+            original_sending_time: None,
+            is_possible_resend: message.is_possible_resend,
+        };
+        header.encode_message(&message.body, &mut self.output);
+        self.last_send_time = self.now.monotonic;
+    }
+}
+
+/// Clients' engines parse this text to correct their number.
+fn reject_low_sequence(expected: u64, sequence: u64) -> Rejection {
+    Reason::Other
+        .with_text(format!("MsgSeqNum too low, expecting {expected} but received {sequence}"))
+}
+
+/// A gap fill replaces its original, so it needs no OrigSendingTime.
+fn check_duplicate(message: &Message) -> Result<(), Rejection> {
+    if message.has_flag(POSS_DUP_FLAG) && message.get_type() != SEQUENCE_RESET {
+        require_value(ORIG_SENDING_TIME, message.find_bytes(ORIG_SENDING_TIME))?;
+    }
+    Ok(())
+}
+
+/// The routing fields come first, because they continue the header.
+fn create_answer(message_type: &'static str, message: &Message) -> Builder {
+    let builder = ROUTING_TAGS.iter().fold(Builder::new(message_type), |builder, &[from, to]| {
+        builder.add_optional(from, message.find_text(to)).add_optional(to, message.find_text(from))
+    });
+    builder
+        .add_optional(REF_SEQ_NUM, message.find_number(MSG_SEQ_NUM))
+        .add_optional(REF_MSG_TYPE, message.find_text(MSG_TYPE))
+}
+
+#[cfg(test)]
+mod tests;
