@@ -1,3 +1,5 @@
+Superseded by [the FIX session layer](gateway-fix-session.md), except for the message store.
+
 # The FIX engine
 
 ## Problem
