@@ -208,6 +208,7 @@ fn edit_batch(
         recipients: batch.recipients.clone(),
         market_leaves: batch.market_leaves.clone(),
         key_changes: batch.key_changes.clone(),
+        account_work: batch.account_work.clone(),
         ..**batch
     };
     edit_copy(&mut copy);

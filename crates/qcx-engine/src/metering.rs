@@ -73,11 +73,11 @@ impl WorkMeter {
         }
     }
 
-    pub fn finish_batch(&mut self, account_work: &mut Vec<(AccountId, AccountWork)>) {
-        account_work.extend(std::mem::take(&mut self.by_account));
+    pub fn finish_batch(&mut self) -> BTreeMap<AccountId, AccountWork> {
         self.last_batch_total = std::mem::take(&mut self.total);
         if std::mem::take(&mut self.published_total) > 0 {
             self.progress.store(0, Relaxed);
         }
+        std::mem::take(&mut self.by_account)
     }
 }

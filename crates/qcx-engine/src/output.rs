@@ -49,7 +49,7 @@ pub struct LeafBuffer {
     keys: Vec<PublicKey>,
     leaves: Vec<LeafRanges>,
     key_changes: Vec<KeyChange>,
-    pub(crate) account_work: Vec<(AccountId, AccountWork)>,
+    pub(crate) account_work: Vec<(ShardId, AccountId, AccountWork)>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -87,9 +87,13 @@ impl LeafBuffer {
         &self.key_changes
     }
 
-    /// The accounts that sent expensive events, once for each shard.
-    pub fn account_work(&self) -> &[(AccountId, AccountWork)] {
-        &self.account_work
+    /// Lists the accounts that sent expensive events to `shard`.
+    pub fn list_account_work(
+        &self,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (AccountId, AccountWork)> {
+        let entries = self.account_work.iter().filter(move |entry| entry.0 == shard);
+        entries.map(|&(_, account, work)| (account, work))
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = EncodedLeaf<'_>> {

@@ -2,32 +2,33 @@
 
 use crate::error::{ApiResult, ErrorCode};
 use parking_lot::Mutex;
+use qcx_protocol::Timestamp;
+use qcx_protocol::rate_limit::{RateLimit, TokenBucket};
 use std::num::NonZeroU32;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-const BURST_DURATION: Duration = Duration::from_secs(1);
-
-/// A token bucket that holds the requests of `BURST_DURATION`.
+/// Allows a burst of one second of requests.
 #[derive(Debug)]
 pub struct RateLimiter {
     requests_per_second: NonZeroU32,
-    full_at: Mutex<Instant>,
+    created_at: Instant,
+    bucket: Mutex<TokenBucket>,
 }
 
 impl RateLimiter {
     pub fn new(requests_per_second: NonZeroU32) -> Self {
-        Self { requests_per_second, full_at: Mutex::new(Instant::now()) }
+        Self { requests_per_second, created_at: Instant::now(), bucket: Mutex::default() }
     }
 
     pub fn admit_request(&self, now: Instant) -> ApiResult<()> {
-        let (mut full_at, limit) = (self.full_at.lock(), self.requests_per_second.get());
-        let next_full_at = now.max(*full_at) + Duration::from_secs(1) / limit;
-        if next_full_at > now + BURST_DURATION {
+        let limit = u64::from(self.requests_per_second.get());
+        let rate_limit = RateLimit { per_second: limit, burst: limit };
+        let now = Timestamp::ZERO + (now - self.created_at);
+        if !self.bucket.lock().try_consume_tokens(1, rate_limit, now) {
             return Err(ErrorCode::Overloaded.with_message(format!(
                 "the client exceeds max_requests_per_second = {limit}; nothing was sent"
             )));
         }
-        *full_at = next_full_at;
         Ok(())
     }
 }
@@ -35,6 +36,7 @@ impl RateLimiter {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     #[test]
     fn bucket_refills_at_the_rate_up_to_one_second_of_requests() {

@@ -46,6 +46,9 @@ impl<'a> Router<'a> {
                 let command = FrontendCommand::Send(connection, codec::encode(&message));
                 self.send_to_frontend(connection, command);
             }
+            Effect::SendToClients(..) => {
+                unreachable!("a frontend thread sends its own shared frames")
+            }
             Effect::DisconnectClient(connection) => {
                 self.send_to_frontend(connection, FrontendCommand::Close(connection));
             }

@@ -15,6 +15,7 @@ pub mod merkle;
 pub mod message;
 pub mod outcome;
 pub mod query;
+pub mod rate_limit;
 pub mod receipt;
 pub mod request;
 pub mod rules;

@@ -95,6 +95,8 @@ pub enum Effect {
     /// Sends a message to the three other replicas of the group.
     Broadcast(GroupId, PeerMessage),
     SendToClient(ConnectionId, NodeMessage),
+    /// From a frontend to its own connections, which share one encoding of the message.
+    SendToClients(Vec<ConnectionId>, NodeMessage),
     /// Closes the connection after its queued frames.
     DisconnectClient(ConnectionId),
     /// Stops the node with this error message, as after a failed fsync.

@@ -1,5 +1,6 @@
 //! Rate limits for the bulk transfers of the history and checkpoint stages.
 
+use qcx_protocol::rate_limit::{RateLimit, TokenBucket};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
@@ -14,24 +15,24 @@ const BURST_DURATION: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 pub(crate) struct RateLimiter {
-    bytes_per_second: NonZeroU64,
-    ready_at: Timestamp,
+    limit: RateLimit,
+    bucket: TokenBucket,
 }
 
 impl RateLimiter {
     pub fn new(bytes_per_second: NonZeroU64) -> Self {
-        Self { bytes_per_second, ready_at: Timestamp::ZERO }
+        let per_second = bytes_per_second.get();
+        let burst = (per_second as f64 * BURST_DURATION.as_secs_f64()) as u64;
+        Self { limit: RateLimit { per_second, burst }, bucket: TokenBucket::default() }
     }
 
     /// The earliest time for the next operation.
     pub fn ready_at(&self) -> Timestamp {
-        self.ready_at
+        self.bucket.compute_ready_time(self.limit)
     }
 
     pub fn charge_bytes(&mut self, byte_count: usize, now: Timestamp) {
-        let byte_count = byte_count.max(MIN_CHARGED_BYTES) as u64;
-        let duration_ns = byte_count.saturating_mul(1_000_000_000) / self.bytes_per_second;
-        self.ready_at = self.ready_at.max(now - BURST_DURATION) + Duration::from_nanos(duration_ns);
+        self.bucket.consume_tokens(byte_count.max(MIN_CHARGED_BYTES) as u64, self.limit, now);
     }
 }
 
@@ -65,7 +66,7 @@ impl<T: PartialEq> RequestQueues<T> {
     ) {
         for requester in OperatorId::ALL {
             let limiter = &mut self.limiters[requester.index()];
-            if limiter.ready_at <= now
+            if limiter.ready_at() <= now
                 && let Some(request) = self.queues[requester.index()].pop_front()
             {
                 limiter.charge_bytes(serve(requester, request), now);
@@ -75,7 +76,10 @@ impl<T: PartialEq> RequestQueues<T> {
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
         let operators = self.queues.iter().zip(&self.limiters);
-        operators.filter(|(queue, _)| !queue.is_empty()).map(|(_, limiter)| limiter.ready_at).min()
+        operators
+            .filter(|(queue, _)| !queue.is_empty())
+            .map(|(_, limiter)| limiter.ready_at())
+            .min()
     }
 }
 

@@ -194,6 +194,9 @@ impl Simulation {
                 &message,
             ),
             Effect::SendToClient(connection, message) => self.send_to_client(connection, &message),
+            Effect::SendToClients(connections, message) => {
+                connections.into_iter().for_each(|id| self.send_to_client(id, &message));
+            }
             Effect::DisconnectClient(connection) => self.close_after_queued_frames(connection),
             Effect::Halt(cause) => self.halt_node(index, &cause),
             Effect::Report(_, report) => self.record_report(index, report),

@@ -1,6 +1,7 @@
 //! One framed TLS connection.
 
 use crate::frame_buffer::FrameBuffer;
+use crate::send_queue::{SendQueue, SharedFrame};
 use crate::{TlsAcceptor, TlsConnector, TransportError};
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -43,7 +44,9 @@ pub struct Connection {
     tls: Box<rustls::Connection>,
     limits: ConnectionLimits,
     inbound: FrameBuffer,
-    outbound: FrameBuffer,
+    outbound: SendQueue,
+    /// An upper bound of the encrypted frames that `tls` holds.
+    encrypted_size: usize,
     is_readable: bool,
     is_writable: bool,
     is_read_closed: bool,
@@ -90,7 +93,8 @@ impl Connection {
             tls: Box::new(tls),
             limits,
             inbound: FrameBuffer::default(),
-            outbound: FrameBuffer::default(),
+            outbound: SendQueue::default(),
+            encrypted_size: 0,
             is_readable: false,
             is_writable: false,
             is_read_closed: false,
@@ -130,7 +134,21 @@ impl Connection {
 
     /// The size of the queued frames that are not yet encrypted.
     pub fn unsent_bytes(&self) -> usize {
-        self.outbound.as_slice().len()
+        self.outbound.byte_count()
+    }
+
+    /// The memory that this connection alone holds for writing. It excludes shared frames.
+    pub fn count_write_buffer_bytes(&self) -> usize {
+        self.outbound.own_frames.capacity() + self.encrypted_size
+    }
+
+    pub fn shrink_write_buffer(&mut self) {
+        self.outbound.own_frames.shrink_to_fit();
+    }
+
+    /// Whether `flush` may make progress without another event.
+    pub fn can_flush(&self) -> bool {
+        self.is_writable && !self.is_flushed()
     }
 
     /// Whether the kernel has accepted every queued frame.
@@ -236,13 +254,19 @@ impl Connection {
     /// Encodes `message` directly into the write buffer.
     pub fn queue_message<T: Serialize>(&mut self, message: &T) -> Result<(), TransportError> {
         self.check_write_limit()?;
-        self.outbound.push_frame(|buffer| codec::encode_into(message, buffer))
+        self.outbound.own_frames.push_frame(|buffer| codec::encode_into(message, buffer))
     }
 
     /// Queues an encoded message. `payload` excludes the length prefix.
     pub fn queue_frame(&mut self, payload: &[u8]) -> Result<(), TransportError> {
         self.check_write_limit()?;
-        self.outbound.push_frame(|buffer| buffer.extend_from_slice(payload))
+        self.outbound.own_frames.push_frame(|buffer| buffer.extend_from_slice(payload))
+    }
+
+    pub fn queue_shared_frame(&mut self, frame: SharedFrame) -> Result<(), TransportError> {
+        self.check_write_limit()?;
+        self.outbound.push_shared_frame(frame);
+        Ok(())
     }
 
     fn check_write_limit(&self) -> Result<(), TransportError> {
@@ -253,13 +277,21 @@ impl Connection {
     /// Writes handshake records and queued frames until the socket is full. Makes no system call
     /// if there is nothing to write.
     pub fn flush(&mut self) -> Result<(), TransportError> {
+        self.flush_bytes(usize::MAX)
+    }
+
+    /// Like `flush`, and encrypts at most `max_bytes` of the queued frames.
+    pub fn flush_bytes(&mut self, mut max_bytes: usize) -> Result<(), TransportError> {
         while self.is_writable {
             if !self.tls.wants_write() {
-                if self.unsent_bytes() == 0 || !self.is_established() {
+                self.encrypted_size = 0;
+                if self.unsent_bytes().min(max_bytes) == 0 || !self.is_established() {
                     break;
                 }
-                let size = self.tls.writer().write(self.outbound.as_slice())?;
-                self.outbound.consume_bytes(size);
+                let encrypt =
+                    |bytes: &[u8]| self.tls.writer().write(&bytes[..bytes.len().min(max_bytes)]);
+                self.encrypted_size = self.outbound.write_bytes(encrypt)?;
+                max_bytes -= self.encrypted_size;
             }
             match self.tls.write_tls(&mut RecordWriter(&self.socket)) {
                 Ok(0) => return Err(TransportError::Closed),

@@ -20,6 +20,7 @@ mod idle_poller;
 mod pacer;
 mod poller;
 mod scheduling;
+mod send_queue;
 mod steal_monitor;
 mod tls;
 
@@ -31,4 +32,5 @@ pub use idle_poller::IdlePoller;
 pub use pacer::ReadPacer;
 pub use poller::{Poller, has_pending_events};
 pub use scheduling::{SchedulingClass, pin_current_thread};
+pub use send_queue::SharedFrame;
 pub use tls::{TlsAcceptor, TlsConnector, TlsIdentity};

@@ -208,3 +208,24 @@ fn records_that_are_read_late_have_an_age_and_arrive_intact() {
         assert!(received == frames);
     }
 }
+
+#[test]
+fn shared_frames_are_not_copied_and_keep_their_order_among_own_frames() {
+    let mut loopback = Loopback::new_anonymous();
+    let message = vec![9_u8; 1 << 20];
+    let frame = SharedFrame::encode(&message).unwrap();
+    let own_payloads = [None, Some([1]), Some([2]), None, None, Some([3])];
+    for payload in own_payloads {
+        match payload {
+            Some(payload) => loopback.ends[CLIENT].queue_frame(&payload).unwrap(),
+            None => loopback.ends[CLIENT].queue_shared_frame(frame.clone()).unwrap(),
+        }
+    }
+    assert!(loopback.ends[CLIENT].unsent_bytes() > 3 << 20);
+    assert!(loopback.ends[CLIENT].count_write_buffer_bytes() < 100);
+    for payload in own_payloads {
+        let expected = payload.map_or_else(|| qcx_protocol::codec::encode(&message), Vec::from);
+        assert!(loopback.receive_frame(usize::MAX).unwrap() == expected);
+    }
+    assert!(!frame.is_shared());
+}

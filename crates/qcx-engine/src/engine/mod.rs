@@ -134,7 +134,9 @@ impl ShardEngine {
     pub fn finish_batch(&mut self, time: Timestamp, leaves: &mut LeafBuffer) {
         self.advance_time(time);
         self.skip_expired_requests();
-        self.meter.finish_batch(&mut leaves.account_work);
+        for (account, work) in self.meter.finish_batch() {
+            leaves.account_work.push((self.shard, account, work));
+        }
         if !self.output.is_empty() {
             self.output.flush_leaves(
                 self.shard,

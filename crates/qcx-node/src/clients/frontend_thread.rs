@@ -84,7 +84,9 @@ impl<'a> FrontendThread<'a> {
         inbox: &mut Inbox<FrontendCommand>,
         deadline: Timestamp,
     ) -> Result<Timestamp, NodeError> {
-        let has_work = self.clients.has_input() || !self.clients.disconnected.is_empty();
+        let has_work = self.clients.has_input()
+            || self.clients.has_output()
+            || !self.clients.disconnected.is_empty();
         let deadline = if has_work { Timestamp::ZERO } else { deadline.min(self.stage_deadline) };
         let mut polled_at = Timestamp::ZERO;
         if self.shared.config.network.kernel_timestamps {
@@ -149,6 +151,9 @@ impl<'a> FrontendThread<'a> {
             match effect {
                 Effect::SendToClient(id, message) if id.frontend_index == self.index => {
                     self.clients.queue_output(id.serial, |client| client.queue_message(&message));
+                }
+                Effect::SendToClients(connections, message) => {
+                    self.clients.queue_shared_message(&connections, &message);
                 }
                 Effect::DisconnectClient(id) if id.frontend_index == self.index => {
                     self.clients.close_client(id.serial);

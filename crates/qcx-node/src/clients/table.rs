@@ -10,8 +10,8 @@ use qcx_protocol::Timestamp;
 use qcx_protocol::codec;
 use qcx_protocol::message::{ClientMessage, NodeMessage};
 use qcx_replica::ConnectionId;
-use qcx_transport::{Connection, TransportError};
-use std::collections::VecDeque;
+use qcx_transport::{Connection, SharedFrame, TransportError};
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ const MAX_READ_BYTES_PER_ITERATION: usize = 16 << 20;
 const MAX_READ_BYTES_PER_CLIENT: usize = 512 << 10;
 /// A late read takes this many records one by one, and the rest together.
 const MAX_TIMED_RECORD_COUNT: usize = 64;
+/// A client's output beyond this size waits in `ClientTable::bulk_queue`, so that encrypting a
+/// large update for many subscribers delays no other client.
+const MAX_BYTES_PER_WRITE: usize = 64 << 10;
+const MAX_BULK_WRITES_PER_ITERATION: usize = 32;
 /// How long a closing connection has to receive its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -29,6 +33,7 @@ struct Client {
     last_read_at: Timestamp,
     is_in_read_queue: bool,
     is_in_flush_queue: bool,
+    is_in_bulk_queue: bool,
     /// Set once the connection is closing. It is then neither read nor given new frames.
     close_deadline: Option<Timestamp>,
     is_write_closed: bool,
@@ -44,6 +49,13 @@ pub(super) struct ClientTable<'a> {
     /// Served round-robin.
     read_queue: VecDeque<u64>,
     flush_queue: VecDeque<u64>,
+    /// Clients with shared frames or a backlog to write. Served round-robin.
+    bulk_queue: VecDeque<u64>,
+    shared_frames: Vec<SharedFrame>,
+    /// An upper bound of the memory in write buffers and `shared_frames`.
+    buffered_bytes: usize,
+    /// This thread's share of `max_total_client_unsent_bytes`.
+    max_buffered_bytes: usize,
     /// Ended connections that the stage has not been told about.
     pub disconnected: Vec<ConnectionId>,
 }
@@ -58,6 +70,11 @@ impl<'a> ClientTable<'a> {
             next_serial: 0,
             read_queue: VecDeque::new(),
             flush_queue: VecDeque::new(),
+            bulk_queue: VecDeque::new(),
+            shared_frames: Vec::new(),
+            buffered_bytes: 0,
+            max_buffered_bytes: shared.config.network.max_total_client_unsent_bytes
+                / shared.frontends.len(),
             disconnected: Vec::new(),
         }
     }
@@ -84,6 +101,7 @@ impl<'a> ClientTable<'a> {
             // Frames may have arrived with the end of the handshake.
             is_in_read_queue: true,
             is_in_flush_queue: false,
+            is_in_bulk_queue: false,
             close_deadline: None,
             is_write_closed: false,
         };
@@ -135,7 +153,7 @@ impl<'a> ClientTable<'a> {
             enqueue_once(&mut self.read_queue, &mut client.is_in_read_queue, serial);
         }
         if !client.connection.is_flushed() {
-            enqueue_once(&mut self.flush_queue, &mut client.is_in_flush_queue, serial);
+            enqueue_once(&mut self.bulk_queue, &mut client.is_in_bulk_queue, serial);
         }
     }
 
@@ -217,26 +235,107 @@ impl<'a> ClientTable<'a> {
         queue_frames: impl FnOnce(&mut Connection) -> Result<(), TransportError>,
     ) {
         if let Some(client @ Client { close_deadline: None, .. }) = self.clients.get_mut(&serial) {
-            match queue_frames(&mut client.connection) {
-                Ok(()) => {
-                    enqueue_once(&mut self.flush_queue, &mut client.is_in_flush_queue, serial)
-                }
-                Err(error) => self.remove_client(serial, &error),
+            let result = client.track_growth(&mut self.buffered_bytes, |client| {
+                queue_frames(&mut client.connection)
+            });
+            if !client.is_in_bulk_queue {
+                enqueue_once(&mut self.flush_queue, &mut client.is_in_flush_queue, serial);
+            }
+            self.check_output(serial, result);
+        }
+    }
+
+    /// Encodes `message` once, and queues it for each connection that has not ended.
+    pub fn queue_shared_message(&mut self, connections: &[ConnectionId], message: &NodeMessage) {
+        let frame = SharedFrame::encode(message).expect("the stage limits the size of a message");
+        self.buffered_bytes += frame.byte_count();
+        self.shared_frames.push(frame.clone());
+        for &ConnectionId { serial, .. } in connections {
+            if let Some(client @ Client { close_deadline: None, .. }) =
+                self.clients.get_mut(&serial)
+            {
+                let result = client.connection.queue_shared_frame(frame.clone());
+                enqueue_once(&mut self.bulk_queue, &mut client.is_in_bulk_queue, serial);
+                self.check_output(serial, result);
             }
         }
+    }
+
+    fn check_output(&mut self, serial: u64, result: Result<(), TransportError>) {
+        if let Err(error) = result {
+            self.remove_client(serial, &error);
+        }
+        if self.buffered_bytes > self.max_buffered_bytes {
+            self.limit_buffers();
+        }
+    }
+
+    /// Whether `flush` has more to write without another event.
+    pub fn has_output(&self) -> bool {
+        !self.bulk_queue.is_empty()
     }
 
     pub fn flush(&mut self) {
         while let Some(serial) = self.flush_queue.pop_front() {
-            if let Some(Err(error)) = self.clients.get_mut(&serial).map(Client::flush) {
-                self.remove_client(serial, &error);
-            }
+            self.flush_client(serial, |client| client.is_in_flush_queue = false);
+        }
+        for _ in 0..MAX_BULK_WRITES_PER_ITERATION {
+            let Some(serial) = self.bulk_queue.pop_front() else { break };
+            self.flush_client(serial, |client| client.is_in_bulk_queue = false);
         }
     }
 
-    /// Ends idle and overdue closing connections, and enforces this thread's share of unsent data.
+    fn flush_client(&mut self, serial: u64, mark_dequeued: impl FnOnce(&mut Client)) {
+        let Some(client) = self.clients.get_mut(&serial) else { return };
+        mark_dequeued(client);
+        let result = client.track_growth(&mut self.buffered_bytes, Client::flush);
+        if client.connection.can_flush() {
+            enqueue_once(&mut self.bulk_queue, &mut client.is_in_bulk_queue, serial);
+        }
+        self.check_output(serial, result);
+    }
+
+    /// Frees the shared frames that no client holds, and returns the size of the others.
+    fn prune_shared_frames(&mut self) -> usize {
+        self.shared_frames.retain(SharedFrame::is_shared);
+        self.shared_frames.iter().map(SharedFrame::byte_count).sum()
+    }
+
+    fn count_own_buffer_bytes(&self) -> usize {
+        self.clients.values().map(|client| client.connection.count_write_buffer_bytes()).sum()
+    }
+
+    /// Recounts `buffered_bytes`. Near the limit, frees spare capacity and then disconnects the
+    /// clients that are furthest behind. The margin keeps recounts rare.
+    fn limit_buffers(&mut self) {
+        let limit = self.max_buffered_bytes;
+        let target = limit - limit / 16;
+        self.buffered_bytes = self.count_own_buffer_bytes() + self.prune_shared_frames();
+        if self.buffered_bytes <= target {
+            return;
+        }
+        let mut backlogs = BinaryHeap::new();
+        for (&serial, Client { connection, .. }) in &mut self.clients {
+            connection.shrink_write_buffer();
+            backlogs.push((
+                connection.unsent_bytes(),
+                connection.count_write_buffer_bytes(),
+                serial,
+            ));
+        }
+        let mut own_bytes = self.count_own_buffer_bytes();
+        while own_bytes + self.prune_shared_frames() > target
+            && let Some((_, buffer_bytes, serial)) = backlogs.pop()
+        {
+            own_bytes -= buffer_bytes;
+            self.remove_client(serial, &TransportError::WriteBufferFull { limit });
+        }
+        self.buffered_bytes = own_bytes + self.prune_shared_frames();
+    }
+
+    /// Ends idle and overdue closing connections, and frees the shared frames that were sent.
     pub fn evict_clients(&mut self, now: Timestamp) {
-        let (mut overdue_serials, mut backlogs) = (Vec::new(), Vec::new());
+        let mut overdue_serials = Vec::new();
         let idle_timeout_ms = self.shared.config.network.client_idle_timeout_ms;
         let (idle_cutoff, mut idle_serials) =
             (now - Duration::from_millis(idle_timeout_ms), Vec::new());
@@ -246,8 +345,6 @@ impl<'a> ClientTable<'a> {
             }
             if client.close_deadline.is_some_and(|deadline| deadline <= now) {
                 overdue_serials.push(serial);
-            } else if client.connection.unsent_bytes() > 0 {
-                backlogs.push((client.connection.unsent_bytes(), serial));
             }
         }
         for serial in idle_serials {
@@ -259,20 +356,23 @@ impl<'a> ClientTable<'a> {
         for serial in overdue_serials {
             self.remove_client(serial, &TransportError::Closed);
         }
-        let network = &self.shared.config.network;
-        let limit = network.max_total_client_unsent_bytes / self.shared.frontends.len();
-        backlogs.sort_unstable();
-        let mut total_size = 0;
-        for (size, serial) in backlogs {
-            total_size += size;
-            if total_size > limit {
-                self.remove_client(serial, &TransportError::WriteBufferFull { limit });
-            }
-        }
+        self.limit_buffers();
     }
 }
 
 impl Client {
+    /// Adds to `total_size` the bytes by which `operation` grows the write buffers.
+    fn track_growth<T>(
+        &mut self,
+        total_size: &mut usize,
+        operation: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let previous_size = self.connection.count_write_buffer_bytes();
+        let result = operation(self);
+        *total_size += self.connection.count_write_buffer_bytes().saturating_sub(previous_size);
+        result
+    }
+
     fn decode_messages(
         &mut self,
         mut handle_message: impl FnMut(ClientMessage),
@@ -287,8 +387,7 @@ impl Client {
     }
 
     fn flush(&mut self) -> Result<(), TransportError> {
-        self.is_in_flush_queue = false;
-        self.connection.flush()?;
+        self.connection.flush_bytes(MAX_BYTES_PER_WRITE)?;
         if self.close_deadline.is_some() && !self.is_write_closed && self.connection.is_flushed() {
             self.is_write_closed = true;
             self.connection.shutdown_write()?;

@@ -9,10 +9,17 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use prometheus::{TEXT_FORMAT, TextEncoder};
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
 use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+
+const MAX_CONNECTION_COUNT: usize = 64;
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) fn run_status_server(
     shared: &Arc<Shared>,
@@ -29,10 +36,34 @@ pub(crate) fn run_status_server(
     shared.lifecycle.call_on_stop(move || stop_sender.notify_one());
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = tokio::net::TcpListener::from_std(listener)?;
-        tokio::spawn(axum::serve(listener, router).into_future());
+        tokio::spawn(serve_connections(listener, router));
         stop_signal.notified().await;
         Ok(())
     })
+}
+
+/// At `MAX_CONNECTION_COUNT`, closes the oldest connection of the address that has the most, so
+/// that open connections never exclude a new one.
+async fn serve_connections(mut listener: tokio::net::TcpListener, router: Router) {
+    let mut connections: Vec<(IpAddr, AbortHandle)> = Vec::new();
+    loop {
+        let (socket, address) = axum::serve::Listener::accept(&mut listener).await;
+        connections.retain(|(_, task)| !task.is_finished());
+        if connections.len() == MAX_CONNECTION_COUNT {
+            let count_same_address = |&index: &usize| {
+                connections.iter().filter(|other| other.0 == connections[index].0).count()
+            };
+            let index = (0..connections.len()).rev().max_by_key(count_same_address);
+            connections.remove(index.expect("the list is full")).1.abort();
+        }
+        let service = TowerToHyperService::new(router.clone());
+        let connection = http1::Builder::new()
+            .max_buf_size(MAX_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(socket), service);
+        connections.push((address.ip(), tokio::spawn(connection).abort_handle()));
+        // Lets the aborted task close its socket before the next one is accepted.
+        tokio::task::yield_now().await;
+    }
 }
 
 async fn serve_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse {

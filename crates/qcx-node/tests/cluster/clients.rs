@@ -2,8 +2,12 @@
 
 use crate::fixture::{TIMEOUT, TestCluster, Trader, wait_until};
 use crate::raw_connection::RawConnection;
+use qcx_client::Wait;
 use qcx_protocol::codec;
+use qcx_protocol::event::Side;
+use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::message::{ClientMessage, MAX_CLIENT_FRAME_BYTES, NodeMessage};
+use qcx_protocol::outcome::Leaf;
 use qcx_transport::TransportError;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -121,4 +125,40 @@ fn idle_client_is_disconnected_and_an_active_one_is_not() {
         cluster.get_node(0).get_status().client_count == 1
     });
     assert_error_frame(&mut idle, "sent nothing for 3000 ms");
+}
+
+#[test]
+fn every_subscriber_receives_a_mass_cancel_completely() {
+    const ORDER_COUNT: usize = 20_000;
+    let cluster = TestCluster::start(|_| {});
+    let trader = Trader::register(&cluster, "A0-USD");
+    let order = trader.pair.create_limit_order(Side::Sell, "1000", "1").unwrap();
+    let pending =
+        Vec::from_iter((0..ORDER_COUNT).map(|_| trader.seller.place_order(&trader.pair, order)));
+    pending.into_iter().for_each(|pending| drop(pending.wait().unwrap()));
+    let subscribers = [(); 40].map(|()| {
+        let mut client = connect_client(&cluster);
+        let message = ClientMessage::SubscribeMarket { shard: trader.pair.shard, is_enabled: true };
+        client.connection.queue_message(&message).unwrap();
+        client.connection.queue_message(&ClientMessage::Ping { call: 1 }).unwrap();
+        while !matches!(client.receive_message(), NodeMessage::Pong { .. }) {}
+        client
+    });
+    trader.seller.cancel_all_orders(&trader.pair).wait().unwrap();
+    for mut client in subscribers {
+        let mut removal_count = 0;
+        while removal_count < ORDER_COUNT {
+            let NodeMessage::Batch(batch) = client.receive_message() else { continue };
+            for leaf in batch.leaves {
+                assert!(leaf.proof.verify(&leaf.bytes, &batch.header.header.outcomes_root));
+                let Ok(Leaf::Market(update)) = codec::decode(&leaf.bytes) else {
+                    panic!("expected Leaf::Market")
+                };
+                let changes = update.changes.iter();
+                removal_count +=
+                    changes.filter(|change| change.kind == BookChangeKind::Removed).count();
+            }
+        }
+        assert_eq!(removal_count, ORDER_COUNT);
+    }
 }

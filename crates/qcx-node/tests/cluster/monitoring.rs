@@ -1,9 +1,11 @@
 //! The HTTP endpoints, and the alert rules against a real Prometheus.
 
-use crate::fixture::{TestCluster, Trader, fetch_endpoint, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, Trader, fetch_endpoint, wait_until};
 use qcx_cluster::reserve_ports;
 use qcx_node::NodeStatus;
 use std::fs;
+use std::io::Read;
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
 const RULES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
@@ -75,4 +77,15 @@ fn prometheus_accepts_the_metrics_and_raises_alerts() {
         })
     });
     assert!(!fetch_endpoint(port.address, "/api/v1/rules").unwrap().contains("\"health\":\"err\""));
+}
+
+#[test]
+fn idle_connections_are_closed_to_make_room_for_a_request() {
+    let mut cluster = TestCluster::create();
+    cluster.start_node(0);
+    let address = cluster.configs[0].status_listen_address;
+    let mut sockets = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+    assert!(fetch_endpoint(address, "/health").is_ok());
+    sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
 }

@@ -183,9 +183,10 @@ impl GroupState {
         let (mut leaves, mut hashes) =
             (Vec::with_capacity(leaf_count), Vec::with_capacity(leaf_count));
         let (mut recipients, mut market_leaves) = (Vec::with_capacity(leaf_count), Vec::new());
-        let mut key_changes = Vec::new();
+        let (mut key_changes, mut account_work) = (Vec::new(), Vec::new());
         for (shard, output) in outputs {
             key_changes.extend(&output.key_changes);
+            account_work.extend(&output.account_work);
             for leaf in output.iter_leaves() {
                 let index = leaves.len() as u32;
                 match leaf.recipients {
@@ -211,7 +212,16 @@ impl GroupState {
             state_root: compute_state_root(&self.lanes),
         };
         let event_count = block.routes.event_counts.iter().map(|&count| u64::from(count)).sum();
-        ExecutedBatch { header, tree, leaves, recipients, market_leaves, key_changes, event_count }
+        ExecutedBatch {
+            header,
+            tree,
+            leaves,
+            recipients,
+            market_leaves,
+            key_changes,
+            account_work,
+            event_count,
+        }
     }
 
     /// Returns the state after the oldest checkpoint block that has a header.

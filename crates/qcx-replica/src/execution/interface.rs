@@ -6,11 +6,12 @@ use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::verification::Verdicts;
 use bytes::Bytes;
+use qcx_engine::AccountWork;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleTree;
 use qcx_protocol::message::{CallId, Lookup};
 use qcx_protocol::query::Read;
-use qcx_protocol::{Digest, Height, OPERATOR_COUNT, OperatorId, PublicKey, ShardId};
+use qcx_protocol::{AccountId, Digest, Height, OPERATOR_COUNT, OperatorId, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -36,6 +37,8 @@ pub enum ExecutionInput {
         call: CallId,
         lookup: Lookup,
     },
+    /// From a frontend: a connection that sent reads has closed.
+    Disconnected(ConnectionId),
     /// From checkpoints. Ignored unless it is above the executed height.
     Install(Box<ExecutionSnapshot>),
     /// From history, at start: the newest header that it stores. Blocks up to that height are
@@ -74,6 +77,8 @@ pub struct ExecutedBatch {
     /// The shard and the index of each market leaf, in leaf order.
     pub market_leaves: Vec<(ShardId, u32)>,
     pub key_changes: Vec<KeyChange>,
+    /// The accounts that sent expensive events, once for each shard.
+    pub account_work: Vec<(AccountId, AccountWork)>,
     /// Number of events in the block's requests.
     pub event_count: u64,
 }

@@ -2,16 +2,18 @@
 //!
 //! An answer is computed right after the block that satisfies its read, so that replicas answer at
 //! the same height. It is signed later, a few at a time, so that reads do not delay blocks.
+//!
+//! Connections share the work by weighted fair queueing: a satisfied read gets a virtual finish
+//! time from its connection's backlog and its own size, and the earliest one is answered next.
 
 use super::{ExecutionConfig, GroupState};
 use crate::{ConnectionId, Effect, Outbox, ReplicaContext};
 use foldhash::HashMap;
 use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
-use qcx_protocol::query::{Read, ReadAnswer};
+use qcx_protocol::query::{AccountQuery, MAX_QUERY_ROWS, Query, Read, ReadAnswer};
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
 use qcx_protocol::signature::Statement;
 use qcx_protocol::{Epoch, Height, ShardId, Timestamp, codec};
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -21,6 +23,9 @@ const READ_TIMEOUT: Duration = MAX_REQUEST_LIFETIME.saturating_add(Duration::fro
 /// bounds both memory and the time spent on queries between two blocks.
 const MAX_UNSIGNED_BYTES: usize = 128 * 1024;
 const MAX_SIGNATURES_PER_POLL: usize = 32;
+/// Estimated nanoseconds to sign an answer, and to compute and encode one of its rows.
+const ANSWER_COST: VirtualTime = 20_000;
+const ROW_COST: VirtualTime = 100;
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -37,11 +42,33 @@ impl Caller {
 
 /// Numbers reads in arrival order.
 type ReadSerial = u64;
+/// The estimated nanoseconds of work that a connection with a permanent backlog has received.
+type VirtualTime = u64;
+
+fn estimate_cost(query: &Query) -> VirtualTime {
+    let row_count = match *query {
+        Query::Depth { max_levels, .. } => 2 * max_levels.min(MAX_QUERY_ROWS),
+        Query::BookOrders { max_count, .. }
+        | Query::Account { query: AccountQuery::OpenOrders { max_count, .. }, .. } => {
+            max_count.min(MAX_QUERY_ROWS)
+        }
+        Query::Account { .. } | Query::Markets => 0,
+    };
+    ANSWER_COST + u64::from(row_count) * ROW_COST
+}
+
+#[derive(Default)]
+struct ConnectionReads {
+    serials: BTreeSet<ReadSerial>,
+    last_finish_time: VirtualTime,
+}
 
 struct WaitingRead {
     caller: Caller,
     read: Read,
     timeout_at: Timestamp,
+    /// Set when the read is satisfied.
+    finish_time: VirtualTime,
 }
 
 struct UnsignedAnswer {
@@ -56,11 +83,14 @@ pub struct ReadQueue {
     waiting: BTreeMap<ReadSerial, WaitingRead>,
     awaiting_height: BTreeSet<(Height, ReadSerial)>,
     awaiting_time: BTreeSet<(Timestamp, ReadSerial)>,
-    satisfied: BTreeSet<(ShardId, ReadSerial)>,
+    satisfied: BTreeSet<(ShardId, VirtualTime, ReadSerial)>,
     shard_counts: HashMap<ShardId, usize>,
     has_answerable_reads: bool,
     next_serial: ReadSerial,
-    waiting_counts: HashMap<ConnectionId, usize>,
+    virtual_time: VirtualTime,
+    /// No entry is empty.
+    connections: HashMap<ConnectionId, ConnectionReads>,
+    connections_by_read_count: BTreeSet<(usize, ConnectionId)>,
     unsigned: VecDeque<UnsignedAnswer>,
     unsigned_byte_count: usize,
 }
@@ -74,64 +104,115 @@ impl ReadQueue {
         self.shard_counts.get(&shard).is_some_and(|&count| count > 0)
     }
 
+    /// In a full queue, the read displaces the newest one of the connection that has the most.
     pub fn add_read(
         &mut self,
         caller: Caller,
         read: Read,
         config: &ExecutionConfig,
         now: Timestamp,
+        outbox: &mut Outbox,
     ) -> Result<(), RefusalCause> {
-        let connection_count = self.waiting_counts.get(&caller.connection).copied().unwrap_or(0);
-        if self.waiting.len() >= config.max_waiting_reads
-            || connection_count >= config.max_waiting_reads_per_connection
-        {
+        let read_count =
+            self.connections.get(&caller.connection).map_or(0, |reads| reads.serials.len());
+        if read_count >= config.max_waiting_reads_per_connection {
             return Err(RefusalCause::Overloaded);
         }
-        self.waiting_counts.insert(caller.connection, connection_count + 1);
+        if self.waiting.len() >= config.max_waiting_reads {
+            let largest =
+                self.connections_by_read_count.last().filter(|(count, _)| *count > read_count + 1);
+            let serial = largest.and_then(|&(_, connection)| self.find_newest_read(connection));
+            let displaced = self.remove_read(serial.ok_or(RefusalCause::Overloaded)?);
+            displaced.caller.refuse_call(RefusalCause::Overloaded, outbox);
+        }
+        let serial = self.next_serial;
+        self.update_connection(caller.connection, |serials| _ = serials.insert(serial));
         *self.shard_counts.entry(read.shard).or_default() += 1;
-        self.awaiting_height.insert((read.min_height, self.next_serial));
+        self.awaiting_height.insert((read.min_height, serial));
         let timeout_at = now + READ_TIMEOUT;
-        self.waiting.insert(self.next_serial, WaitingRead { caller, read, timeout_at });
+        self.waiting.insert(serial, WaitingRead { caller, read, timeout_at, finish_time: 0 });
         self.next_serial += 1;
         Ok(())
+    }
+
+    fn find_newest_read(&self, connection: ConnectionId) -> Option<ReadSerial> {
+        self.connections.get(&connection)?.serials.last().copied()
+    }
+
+    fn update_connection(
+        &mut self,
+        connection: ConnectionId,
+        update_serials: impl FnOnce(&mut BTreeSet<ReadSerial>),
+    ) {
+        let serials = &mut self.connections.entry(connection).or_default().serials;
+        self.connections_by_read_count.remove(&(serials.len(), connection));
+        update_serials(serials);
+        if serials.is_empty() {
+            self.connections.remove(&connection);
+        } else {
+            self.connections_by_read_count.insert((serials.len(), connection));
+        }
+    }
+
+    /// Drops the waiting reads of a closed connection.
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        while let Some(serial) = self.find_newest_read(connection) {
+            self.remove_read(serial);
+        }
     }
 
     fn remove_read(&mut self, serial: ReadSerial) -> WaitingRead {
         let waiting = self.waiting.remove(&serial).expect("serial belongs to a waiting read");
         self.awaiting_height.remove(&(waiting.read.min_height, serial));
         self.awaiting_time.remove(&(waiting.read.min_time, serial));
-        self.satisfied.remove(&(waiting.read.shard, serial));
+        self.satisfied.remove(&(waiting.read.shard, waiting.finish_time, serial));
         *self.shard_counts.entry(waiting.read.shard).or_default() -= 1;
-        if let Entry::Occupied(mut entry) = self.waiting_counts.entry(waiting.caller.connection) {
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
+        self.update_connection(waiting.caller.connection, |serials| _ = serials.remove(&serial));
         waiting
+    }
+
+    fn schedule_satisfied_reads(&mut self, state: &GroupState) {
+        let (height, time) = (state.height(), state.time());
+        for (_, serial) in self.awaiting_height.extract_if(..=(height, u64::MAX), |_| true) {
+            self.awaiting_time.insert((self.waiting[&serial].read.min_time, serial));
+        }
+        for (_, serial) in self.awaiting_time.extract_if(..=(time, u64::MAX), |_| true) {
+            let waiting = self.waiting.get_mut(&serial).expect("serial belongs to a waiting read");
+            let reads =
+                self.connections.get_mut(&waiting.caller.connection).expect("it has a read");
+            waiting.finish_time =
+                reads.last_finish_time.max(self.virtual_time) + estimate_cost(&waiting.read.query);
+            reads.last_finish_time = waiting.finish_time;
+            self.satisfied.insert((waiting.read.shard, waiting.finish_time, serial));
+        }
+    }
+
+    /// Returns the satisfied read that finishes first, among those whose shard is not executing.
+    fn find_next_read(&self, state: &GroupState) -> Option<ReadSerial> {
+        let first_reads = std::iter::successors(self.satisfied.first(), |&&(shard, ..)| {
+            self.satisfied.range((shard, VirtualTime::MAX, ReadSerial::MAX)..).next()
+        });
+        first_reads
+            .filter(|&&(shard, ..)| !state.hosts_shard(shard) || state.find_engine(shard).is_some())
+            .min_by_key(|&&(_, finish_time, serial)| (finish_time, serial))
+            .map(|&(.., serial)| serial)
     }
 
     /// Computes the answers to the reads that `state` satisfies.
     pub fn compute_answers(&mut self, state: &GroupState, epoch: Epoch, outbox: &mut Outbox) {
         let (height, time) = (state.height(), state.time());
-        for (_, serial) in self.awaiting_height.extract_if(..=(height, u64::MAX), |_| true) {
-            self.awaiting_time.insert((self.waiting[&serial].read.min_time, serial));
-        }
-        let satisfied = self.awaiting_time.extract_if(..=(time, u64::MAX), |_| true);
-        self.satisfied
-            .extend(satisfied.map(|(_, serial)| (self.waiting[&serial].read.shard, serial)));
-        let mut start = (ShardId(0), 0);
+        self.schedule_satisfied_reads(state);
         self.has_answerable_reads = false;
-        while let Some(&(shard, serial)) = self.satisfied.range(start..).next() {
-            if state.hosts_shard(shard) && state.find_engine(shard).is_none() {
-                start = (shard, ReadSerial::MAX);
-                continue;
-            }
+        while let Some(serial) = self.find_next_read(state) {
             if self.unsigned_byte_count >= MAX_UNSIGNED_BYTES {
                 self.has_answerable_reads = true;
                 break;
             }
-            let WaitingRead { caller, read, .. } = self.remove_read(serial);
+            let connection_count = self.connections.len() as u64;
+            let WaitingRead { caller, read, finish_time, .. } = self.remove_read(serial);
+            let cost = estimate_cost(&read.query);
+            self.virtual_time =
+                (self.virtual_time + cost.div_ceil(connection_count)).max(finish_time - cost);
             let Some(engine) = state.find_engine(read.shard) else {
                 caller.refuse_call(RefusalCause::UnknownShard, outbox);
                 continue;

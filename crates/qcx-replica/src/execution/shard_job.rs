@@ -3,9 +3,9 @@
 use super::routing::{LaneIndex, RoutedBlock};
 use crate::frontend::KeyChange;
 use bytes::Bytes;
-use qcx_engine::{LeafBuffer, Recipients, ShardEngine, ShardSnapshot, StateHasher};
+use qcx_engine::{AccountWork, LeafBuffer, Recipients, ShardEngine, ShardSnapshot, StateHasher};
 use qcx_protocol::merkle::hash_leaf;
-use qcx_protocol::{Digest, Height, PublicKey};
+use qcx_protocol::{AccountId, Digest, Height, PublicKey};
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
@@ -40,6 +40,7 @@ pub(super) struct ShardOutput {
     pub state_root: Digest,
     pub snapshot: Option<Box<ShardSnapshot>>,
     pub key_changes: Vec<KeyChange>,
+    pub account_work: Vec<(AccountId, AccountWork)>,
     /// Those of all shards of the job.
     leaves: Arc<HashedLeaves>,
     leaf_range: Range<usize>,
@@ -117,6 +118,7 @@ impl ShardJob {
                 state_root: engine.state_root(),
                 snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
                 key_changes: key_changes.collect(),
+                account_work: buffer.list_account_work(engine.shard()).collect(),
                 leaves: leaves.clone(),
                 leaf_range,
             }

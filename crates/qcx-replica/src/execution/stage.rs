@@ -208,7 +208,7 @@ impl Execution {
             },
             ExecutionInput::Read { connection, call, read } => {
                 let caller = Caller { connection, call };
-                match self.reads.add_read(caller, read, &self.config, now) {
+                match self.reads.add_read(caller, read, &self.config, now, outbox) {
                     Ok(()) => self.compute_read_answers(outbox),
                     Err(cause) => caller.refuse_call(cause, outbox),
                 }
@@ -216,6 +216,7 @@ impl Execution {
             ExecutionInput::Lookup { connection, call, lookup } => {
                 self.lookups.add_lookup(Caller { connection, call }, lookup, &self.state, outbox);
             }
+            ExecutionInput::Disconnected(connection) => self.reads.remove_connection(connection),
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Archived(last_header) => {
                 if last_header.height > self.state.height() {

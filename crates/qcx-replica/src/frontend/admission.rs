@@ -4,14 +4,16 @@
 //! the connection. A forged request or a foreign key therefore costs the named account nothing.
 
 use super::delay_limit::{DelayLimit, DrainSample};
-use super::rate::{RateEstimator, TokenBucket};
+use super::rate::RateEstimator;
 use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
 use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
+use qcx_engine::EVENT_WORK;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
+use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::{
     AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, ShardId, SignedRequest, Timestamp,
@@ -30,6 +32,8 @@ const EVENTS_PER_SIGNATURE: usize = 20;
 const MAX_THRESHOLD_EXCESS: f64 = 2.0;
 /// Cancellations per second and sender that are admitted while the disk is nearly full.
 const DISK_FULL_CANCELLATION_RATE: f64 = 1_000.0;
+/// In work units, for one account in all shards: a few percent of a core.
+const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The state of a sender whose offered rate has decayed below this value is deleted.
 const IDLE_RATE: f64 = 0.001;
@@ -65,6 +69,7 @@ pub struct Rank {
 #[derive(Default)]
 struct SenderUsage {
     bucket: TokenBucket,
+    scan_bucket: TokenBucket,
     orders: ClassUsage,
     cancellations: ClassUsage,
 }
@@ -162,6 +167,12 @@ impl Admission {
 
     pub fn record_batch(&mut self, group: GroupId, batch: &ExecutedBatch, now: Timestamp) {
         self.throughput.record_events(batch.event_count, now);
+        for &(account, work) in &batch.account_work {
+            let usage = self.senders.entry(Sender::Account(account)).or_default();
+            usage.bucket.consume_tokens(work.total / EVENT_WORK, self.config.account_limit, now);
+            usage.scan_bucket.consume_tokens(work.rejected_scans, REJECTED_SCAN_LIMIT, now);
+            usage.orders.offered.record_events(work.total / EVENT_WORK, now);
+        }
         if let Some(GroupAdmission { delay_limit, load, .. }) = self.groups.get_mut(&group) {
             let age = now + load.clock_offset - batch.header.time;
             let (event_count, backlog) = (batch.event_count, load.backlog_event_count);
@@ -251,7 +262,9 @@ impl Admission {
         if state.is_disk_full && !(is_cancellation && offered_rate <= DISK_FULL_CANCELLATION_RATE) {
             return Err(RefusalCause::DiskFull);
         }
-        if !usage.bucket.has_tokens(cost, sender.get_limit(&self.config), now) {
+        let limit = sender.get_limit(&self.config);
+        let may_scan = || usage.scan_bucket.has_tokens(0, REJECTED_SCAN_LIMIT, now);
+        if !(usage.bucket.has_tokens(cost, limit, now) && (is_cancellation || may_scan())) {
             return Err(RefusalCause::RateLimited);
         }
 
@@ -282,7 +295,7 @@ impl Admission {
             class.admitted.record_events(cost, now);
         }
 
-        usage.bucket.consume_tokens(cost);
+        usage.bucket.consume_tokens(cost, limit, now);
         *state.get_unreported_count_mut(sender) += request.event_count() as u64;
         let is_order = !is_cancellation || score > allowance;
         Ok(Rank { is_order, score_bits: score.to_bits() })
@@ -310,6 +323,11 @@ impl Admission {
             usage.orders.offered.get_rate(now) > IDLE_RATE
                 || usage.cancellations.offered.get_rate(now) > IDLE_RATE
                 || !usage.bucket.has_tokens(limit.burst, limit, now)
+                || !usage.scan_bucket.has_tokens(
+                    REJECTED_SCAN_LIMIT.burst,
+                    REJECTED_SCAN_LIMIT,
+                    now,
+                )
         });
     }
 }

@@ -1,5 +1,6 @@
 //! The limits of a frontend. `docs/admission.md` gives the reasons for the defaults.
 
+use qcx_protocol::rate_limit::RateLimit;
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU32;
 
@@ -30,14 +31,6 @@ pub struct FrontendConfig {
     /// Requests of one frontend that may be in consensus before their signatures are verified.
     /// With 0, every replica verifies every signature at intake.
     pub max_deferred_requests: usize,
-}
-
-/// The parameters of a token bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RateLimit {
-    pub per_second: u64,
-    pub burst: u64,
 }
 
 impl Default for FrontendConfig {

@@ -13,6 +13,7 @@ mod shedding;
 mod stage;
 mod verifier;
 
-pub use config::{FrontendConfig, RateLimit};
+pub use config::FrontendConfig;
 pub use interface::*;
+pub use qcx_protocol::rate_limit::RateLimit;
 pub use stage::Frontend;

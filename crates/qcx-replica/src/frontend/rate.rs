@@ -1,35 +1,9 @@
-//! Rate limiting and rate estimation.
+//! Rate estimation.
 
-use super::RateLimit;
 use qcx_protocol::Timestamp;
 use std::time::Duration;
 
 const TIME_CONSTANT_SECONDS: f64 = 0.5;
-
-/// A token bucket, stored as its consumed tokens so that the default value is a full bucket.
-#[derive(Clone, Copy, Default)]
-pub struct TokenBucket {
-    consumed_tokens: f64,
-    updated_at: Timestamp,
-}
-
-impl TokenBucket {
-    /// Refills the bucket up to `now`, and returns whether it holds `token_count` tokens.
-    pub fn has_tokens(&mut self, token_count: u64, limit: RateLimit, now: Timestamp) -> bool {
-        let refill = (now - self.updated_at).as_secs_f64() * limit.per_second as f64;
-        self.consumed_tokens = (self.consumed_tokens - refill).max(0.0);
-        self.updated_at = now;
-        self.consumed_tokens + token_count as f64 <= limit.burst as f64
-    }
-
-    pub fn refund_tokens(&mut self, token_count: u64) {
-        self.consumed_tokens -= token_count as f64;
-    }
-
-    pub fn consume_tokens(&mut self, token_count: u64) {
-        self.consumed_tokens += token_count as f64;
-    }
-}
 
 /// An exponentially weighted moving average of a rate per second.
 #[derive(Clone, Copy, Default)]

@@ -1,10 +1,11 @@
 //! The connections of a frontend, with their logins and subscriptions.
 
-use super::rate::TokenBucket;
 use crate::ConnectionId;
 use foldhash::{HashMap, HashSet};
-use qcx_protocol::{Digest, PublicKey, ShardId};
+use qcx_protocol::rate_limit::TokenBucket;
+use qcx_protocol::{Digest, GroupId, PublicKey, ShardId};
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
@@ -15,6 +16,8 @@ pub struct Session {
     pub invalid_signature_count: u32,
     /// Whether a key of a registered account has submitted a request on this connection.
     pub has_account: bool,
+    /// The groups to which the connection has sent a read.
+    pub read_groups: BTreeSet<GroupId>,
     keys: Vec<PublicKey>,
     subscribed_shards: HashSet<ShardId>,
 }
@@ -46,6 +49,8 @@ pub struct Sessions {
     connections_by_key: ConnectionIndex<PublicKey>,
     subscribers_by_shard: ConnectionIndex<ShardId>,
     login_count: usize,
+    /// Closed connections, each with a group that may still hold its reads.
+    pub closed_readers: Vec<(ConnectionId, GroupId)>,
 }
 
 impl Sessions {
@@ -62,6 +67,7 @@ impl Sessions {
             valid_signature_count: 0,
             invalid_signature_count: 0,
             has_account: false,
+            read_groups: BTreeSet::new(),
             keys: Vec::new(),
             subscribed_shards: HashSet::default(),
         };
@@ -72,6 +78,7 @@ impl Sessions {
     pub fn close(&mut self, connection: ConnectionId) -> bool {
         let Some(session) = self.sessions.remove(&connection) else { return false };
         self.login_count -= session.keys.len();
+        self.closed_readers.extend(session.read_groups.iter().map(|&group| (connection, group)));
         for key in session.keys {
             remove_from_index(&mut self.connections_by_key, key, connection);
         }

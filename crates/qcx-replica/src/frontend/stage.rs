@@ -255,6 +255,9 @@ impl Frontend {
         let key = if let Query::Account { key, .. } = &read.query { Some(key) } else { None };
         let group = self.route_call(connection, read.shard, key, now)?;
         self.admission.check_upper_time_bound(group, read.min_time, now)?;
+        if let Some(session) = self.sessions.get_mut(connection) {
+            session.read_groups.insert(group);
+        }
         Ok(group)
     }
 
@@ -276,7 +279,8 @@ impl Frontend {
                     .all(|reader| self.sessions.is_logged_in(connection, &reader.key));
                 let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
                 let bucket = &mut session.ok_or(RefusalCause::Unauthorized)?.call_bucket;
-                bucket.consume_tokens((ranges.len() / FEED_RANGES_PER_CALL) as _);
+                let token_count = (ranges.len() / FEED_RANGES_PER_CALL) as u64;
+                bucket.consume_tokens(token_count, self.config.call_limit, now);
                 Ok(group)
             }
         }
@@ -294,10 +298,9 @@ impl Frontend {
         let is_logged_in = key.is_none_or(|key| self.sessions.is_logged_in(connection, key));
         let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
         let session = session.ok_or(RefusalCause::Unauthorized)?;
-        if !session.call_bucket.has_tokens(1, self.config.call_limit, now) {
+        if !session.call_bucket.try_consume_tokens(1, self.config.call_limit, now) {
             return Err(RefusalCause::RateLimited);
         }
-        session.call_bucket.consume_tokens(1);
         Ok(group)
     }
 
@@ -479,6 +482,10 @@ impl Stage for Frontend {
         self.forward_requests(submissions, outbox);
         for connection in self.closed_connections.drain(..) {
             self.sessions.close(connection);
+        }
+        for (connection, group) in self.sessions.closed_readers.drain(..) {
+            let input = ExecutionInput::Disconnected(connection);
+            outbox.push(Effect::Deliver(group, ReplicaInput::Execution(input)));
         }
         let group = *self.context.groups.first()?;
         self.reporter.report_status(self.get_status(), now, |status| {

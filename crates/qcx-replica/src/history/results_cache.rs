@@ -8,11 +8,13 @@ use qcx_protocol::merkle::{MerkleProof, MerkleTree};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
-/// The limits are exceeded only by a single larger batch.
+/// The limits are exceeded only by a single batch that is larger than their unprotected part.
 const MAX_IDLE_BYTES: usize = 16 << 20;
 /// After an outage, all clients ask for the same few seconds of history. One connection reads each
 /// batch once, so it adds only its share of `max_bytes`.
 const CONNECTIONS_PER_FULL_CACHE: usize = 32;
+/// Lookups of old batches cannot evict this much of the newest ones, which all clients ask for.
+const PROTECTED_BYTES: usize = MAX_IDLE_BYTES / 2;
 const BATCH_OVERHEAD_BYTES: usize = 32 << 10;
 /// The handle of a leaf, its two nodes of the tree and its entry in `owners`.
 const LEAF_OVERHEAD_BYTES: usize = 120;
@@ -71,6 +73,15 @@ impl ResultsCache {
         self.entries.get(&height)
     }
 
+    fn find_first_protected_height(&self) -> Height {
+        let mut byte_count = 0;
+        let protected = self.entries.iter().rev().take_while(|(_, entry)| {
+            byte_count += entry.byte_count;
+            byte_count <= PROTECTED_BYTES
+        });
+        protected.last().map_or(Height::MAX, |(&height, _)| height)
+    }
+
     /// `shared_byte_count` is the size of other data in the allocation that holds the leaves.
     pub fn insert_results(&mut self, results: BatchResults, shared_byte_count: usize) {
         let height = results.certificate.header.height;
@@ -82,8 +93,11 @@ impl ResultsCache {
         self.byte_count += byte_count;
         let share_count = self.connection_count.min(CONNECTIONS_PER_FULL_CACHE);
         let limit = MAX_IDLE_BYTES.max(self.max_bytes / CONNECTIONS_PER_FULL_CACHE * share_count);
+        let first_protected = self.find_first_protected_height();
         while self.byte_count > limit
-            && let Some(oldest) = self.insertion_order.pop_front()
+            && let Some(index) =
+                self.insertion_order.iter().position(|&other| other < first_protected)
+            && let Some(oldest) = self.insertion_order.remove(index)
         {
             self.byte_count -= self.entries.remove(&oldest).expect("it was inserted").byte_count;
         }
@@ -101,21 +115,29 @@ mod tests {
     use qcx_protocol::header::SignedHeader;
     use qcx_protocol::testing::create_test_header;
 
-    /// Returns the MiB that remain of 1 GiB of inserted batches.
-    fn fill_cache(connection_count: usize) -> usize {
+    /// Inserts a batch of 1 MiB for each height.
+    fn fill_cache(connection_count: usize, heights: impl Iterator<Item = Height>) -> ResultsCache {
         let mut cache = ResultsCache::new(384 << 20);
         cache.set_connection_count(connection_count);
-        for height in 0..1024 {
+        for height in heights {
             let header = create_test_header(0, 0, height);
             let certificate = SignedHeader { header, signatures: Vec::new() };
             let results = BatchResults { certificate, leaves: Vec::new() };
             cache.insert_results(results, (1 << 20) - BATCH_OVERHEAD_BYTES);
         }
-        cache.byte_count >> 20
+        cache
     }
 
     #[test]
     fn one_connection_cannot_fill_the_cache() {
-        assert_eq!([0, 1, 16, 128].map(fill_cache), [16, 16, 192, 384]);
+        let sizes = [0, 1, 16, 128].map(|count| fill_cache(count, 0..1024).byte_count >> 20);
+        assert_eq!(sizes, [16, 16, 192, 384]);
+    }
+
+    #[test]
+    fn lookups_of_old_batches_do_not_evict_the_newest() {
+        let cache = fill_cache(32, (5000..5008).chain(0..1024));
+        assert!((5000..5008).all(|height| cache.get_results(height).is_some()));
+        assert_eq!(cache.byte_count >> 20, 384);
     }
 }

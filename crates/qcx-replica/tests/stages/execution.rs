@@ -269,6 +269,43 @@ fn waiting_reads_are_bounded_per_connection_and_time_out() {
 }
 
 #[test]
+fn unsatisfiable_reads_exclude_no_other_connection_and_end_with_their_own() {
+    let mut harness = ExecutionHarness::new();
+    let max_count = qcx_replica::execution::ExecutionConfig::default().max_waiting_reads;
+    let serials =
+        Vec::from_iter((0..max_count).map(|index| 1 + (index / MAX_READS_PER_CONNECTION) as u64));
+    serials
+        .iter()
+        .for_each(|&serial| send_read(&mut harness, serial, Height::MAX, Timestamp::ZERO));
+    send_read(&mut harness, 0, 0, Timestamp::ZERO);
+    assert_eq!(take_replies(&mut harness), [Err(RefusalCause::Overloaded), Ok(0)]);
+    for serial in serials {
+        let connection = ConnectionId { frontend_index: 0, serial };
+        harness.handle_input(0, ExecutionInput::Disconnected(connection));
+    }
+    assert_eq!(harness.replicas[0].stage.get_status().waiting_read_count, 0);
+}
+
+#[test]
+fn small_read_is_answered_before_earlier_large_reads_of_other_connections() {
+    let mut harness = ExecutionHarness::new();
+    for serial in 1..=100 {
+        let query = Query::Depth { pair: PairId(0), max_levels: u32::MAX };
+        let read = Read { shard: ShardId(0), min_height: 1, min_time: Timestamp::ZERO, query };
+        let connection = ConnectionId { frontend_index: 0, serial };
+        harness.handle_input(0, ExecutionInput::Read { connection, call: 1, read });
+    }
+    send_read(&mut harness, 0, 1, Timestamp::ZERO);
+    harness.execute_empty_blocks(&[0], 1..=1);
+    harness.advance_time(1);
+    let first_serial = harness.replicas[0].effects.iter().find_map(|effect| match effect {
+        Effect::SendToClient(connection, NodeMessage::ReadReply { .. }) => Some(connection.serial),
+        _ => None,
+    });
+    assert_eq!(first_serial, Some(0));
+}
+
+#[test]
 fn replica_that_is_not_ready_refuses_new_and_waiting_reads() {
     let mut harness = ExecutionHarness::new();
     send_read(&mut harness, 1, 1, Timestamp::ZERO);

@@ -211,3 +211,50 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
     ];
     assert_eq!(deliveries.collect::<Vec<_>>(), expected);
 }
+
+/// Account 1 rests 2,560 sells and sends `fok_count` buys, each of which reads them all and fails.
+fn send_scanning_batch(harness: &mut FrontendHarness, fok_count: usize) {
+    let venue = &harness.venue;
+    let mut state = GroupState::new(&venue.genesis, GROUP);
+    let sell = create_order(0, Side::Sell, 100);
+    let fok = event::Order { side: Side::Buy, time_in_force: event::TimeInForce::Fok, ..sell };
+    let orders = [vec![sell; 2560], vec![fok; fok_count]].concat();
+    let mut requests = vec![venue.sign_registration(0, 1)];
+    for (orders, index) in orders.chunks(256).zip(1..) {
+        let request = create_request(0, 1, 256 * index, orders.iter().copied().map(Action::Place));
+        requests.push(venue.sign_request(request, &derive_account_key(1)));
+    }
+    let batch = Arc::new(execute_block(venue, &mut state, &create_block(1, requests)));
+    let context = venue.create_replica_context(0);
+    let signature =
+        OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };
+    harness.send_notice(0, FrontendNotice::Batch(batch, signature));
+}
+
+#[test]
+fn rejected_scans_suspend_only_their_senders_orders() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let [sender, other] = [1, 2].map(|account| harness.connect_registered_account(account));
+    send_scanning_batch(&mut harness, 400);
+    assert_eq!(
+        harness.submit_action(sender, 0, 1, create_place()),
+        Err(message::RefusalCause::RateLimited)
+    );
+    assert_eq!(harness.submit_action(sender, 0, 1, create_cancel()), Ok(()));
+    assert_eq!(harness.submit_action(other, 0, 2, create_place()), Ok(()));
+    harness.now = harness.now + std::time::Duration::from_secs(2);
+    assert_eq!(harness.submit_action(sender, 0, 1, create_place()), Ok(()));
+}
+
+#[test]
+fn large_market_update_is_one_message_for_all_subscribers() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let subscribers = Vec::from_iter((0..1000).map(|_| harness.open_connection().0));
+    for &connection in &subscribers {
+        let message = ClientMessage::SubscribeMarket { shard: ShardId(0), is_enabled: true };
+        harness.send_message(connection, message);
+    }
+    send_scanning_batch(&mut harness, 0);
+    let effects = harness.poll_effects();
+    assert!(matches!(&effects[..], [Effect::SendToClients(actual, _)] if *actual == subscribers));
+}
