@@ -1,6 +1,7 @@
 //! An account's keys, used event numbers and feed position in one shard.
 
 use crate::collections::{NumberSet, PagedVec};
+use crate::extension::AccountExtension;
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,8 @@ pub(crate) struct Settings {
     management_numbers: NumberSet,
     custodian_numbers: NumberSet,
     administrator_numbers: NumberSet,
+    #[serde(skip)]
+    pub extension: AccountExtension,
 }
 
 impl Account {

@@ -13,6 +13,7 @@ mod approvals;
 mod book;
 mod collections;
 mod engine;
+mod extension;
 mod ledger;
 mod market;
 mod metering;

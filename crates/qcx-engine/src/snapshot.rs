@@ -4,24 +4,25 @@ use crate::Venue;
 use crate::account::{Account, Accounts};
 use crate::book::{NO_SLOT, OrderSlot, RestingOrder, Slot};
 use crate::collections::{NumberSet, PagedVec};
+use crate::extension::{AccountExtension, ShardExtension};
 use crate::ledger::BalanceEntry;
 use crate::market::{Catalog, MarketIndex, Units};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state_root::RecordVec;
 use crate::waiting::{WaitingSlots, get_predecessor};
 use qcx_protocol::codec::{self, DecodeError};
-use qcx_protocol::rules::MAX_FEE_PPM;
+use qcx_protocol::rules::{MAX_FEE_PPM, RulesVersion};
 use qcx_protocol::{Amount, AssetId, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use triomphe::Arc;
 
-const SNAPSHOT_FORMAT_VERSION: u32 = 1;
+const SNAPSHOT_FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
     #[error(
-        "shard snapshot format version {0} is not supported; expected {SNAPSHOT_FORMAT_VERSION}"
+        "shard snapshot format version {0} is not supported; expected 1 to {SNAPSHOT_FORMAT_VERSION}"
     )]
     UnsupportedVersion(u32),
     #[error("shard snapshot: {0}")]
@@ -38,6 +39,7 @@ pub(crate) struct TransferChannel {
     pub credited_indexes: NumberSet,
 }
 
+/// Its serialized fields are snapshot format 1. New state belongs in `extension`.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ShardState {
     pub shard: ShardId,
@@ -51,6 +53,8 @@ pub(crate) struct ShardState {
     pub first_vacant: OrderSlot,
     pub transfers: Arc<BTreeMap<ShardId, TransferChannel>>,
     pub waiting: WaitingSlots,
+    #[serde(skip)]
+    pub extension: ShardExtension,
 }
 
 /// A consistent, immutable view of a shard. It shares its pages with the engine, which copies each
@@ -79,7 +83,16 @@ impl ShardSnapshot {
     /// Replicas that executed the same batches return equal bytes, with or without a restore.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        codec::encode_into(&(SNAPSHOT_FORMAT_VERSION, &self.0), &mut bytes);
+        let state = &self.0;
+        if state.extension.rules_version == RulesVersion::V1 {
+            // A replayed checkpoint must have the digest that release 0.1.0 computed for it.
+            codec::encode_into(&(1u32, state), &mut bytes);
+        } else {
+            let accounts: Vec<_> =
+                state.accounts.iter().map(|account| &account.settings.extension).collect();
+            let fields = (SNAPSHOT_FORMAT_VERSION, state, &state.extension, accounts);
+            codec::encode_into(&fields, &mut bytes);
+        }
         bytes
     }
 
@@ -87,10 +100,11 @@ impl ShardSnapshot {
     /// authenticated `bytes`: a consistent state is not necessarily the committed one.
     pub fn decode(venue: &Venue, bytes: &[u8]) -> Result<Self, SnapshotError> {
         let (version, bytes) = postcard::take_from_bytes(bytes).map_err(DecodeError::from)?;
-        if version != SNAPSHOT_FORMAT_VERSION {
-            return Err(SnapshotError::UnsupportedVersion(version));
-        }
-        let state: ShardState = codec::decode(bytes)?;
+        let state: ShardState = match version {
+            1 => codec::decode(bytes)?,
+            SNAPSHOT_FORMAT_VERSION => ShardState::decode_with_extensions(bytes)?,
+            _ => return Err(SnapshotError::UnsupportedVersion(version)),
+        };
         state.validate(venue).map_err(SnapshotError::Inconsistent)?;
         Ok(Self(state))
     }
@@ -126,7 +140,20 @@ impl ShardState {
             first_vacant: NO_SLOT,
             transfers: Arc::default(),
             waiting: WaitingSlots::default(),
+            extension: ShardExtension { rules_version: venue.genesis.get_initial_rules() },
         }
+    }
+
+    fn decode_with_extensions(bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let (state, extension, accounts): (Self, _, Vec<AccountExtension>) = codec::decode(bytes)?;
+        let mut state = Self { extension, ..state };
+        if accounts.len() != state.accounts.len() as usize {
+            return Err(SnapshotError::Inconsistent("every account has one extension"));
+        }
+        for (index, extension) in (0..).zip(accounts) {
+            state.accounts[index].settings_mut().extension = extension;
+        }
+        Ok(state)
     }
 
     fn validate(&self, venue: &Venue) -> Validation {

@@ -1,7 +1,7 @@
 //! What a request can ask a shard to do. Variants are encoded by position: only append.
 
 use crate::genesis::Market;
-use crate::rules::MarketRules;
+use crate::rules::{MarketRules, RulesVersion};
 use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,10 @@ pub enum Action {
         order: Order,
         open_quantity: Quantity,
     },
+    /// Switches the shard to a later version of the execution rules, from the next event on.
+    ActivateRules {
+        version: RulesVersion,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +162,7 @@ impl Action {
             Self::ListAsset { .. }
             | Self::ListPair { .. }
             | Self::SetRules { .. }
+            | Self::ActivateRules { .. }
             | Self::CollectFees { .. } => Authorizer::Administrators,
             Self::Register { .. } | Self::Deposit { .. } | Self::ApprovedTransferIn(_) => {
                 Authorizer::Custodians

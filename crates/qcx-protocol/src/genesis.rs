@@ -3,11 +3,13 @@
 use crate::amount::AmountError;
 use crate::committee::Operator;
 use crate::hash::HashDomain;
+use crate::rules::RulesVersion;
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-pub const GENESIS_FORMAT_VERSION: u32 = 1;
+/// Versions 1 and 2 have the same fields. They differ in `Genesis::get_initial_rules`.
+pub const GENESIS_FORMAT_VERSION: u32 = 2;
 pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 100_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 
@@ -67,7 +69,7 @@ impl Market {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis format_version {0} is not supported; expected {GENESIS_FORMAT_VERSION}")]
+    #[error("genesis format_version {0} is not supported; expected 1 to {GENESIS_FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     #[error("shard_groups must list 1 to 4096 shards and number its groups from 0 without gaps")]
     InvalidGroups,
@@ -99,6 +101,10 @@ impl Genesis {
         GENESIS_DOMAIN.hash_value(self)
     }
 
+    pub fn get_initial_rules(&self) -> RulesVersion {
+        if self.format_version == 1 { RulesVersion::V1 } else { RulesVersion::V2 }
+    }
+
     pub fn get_group(&self, shard: ShardId) -> Option<GroupId> {
         self.shard_groups.get(usize::from(shard.0)).copied()
     }
@@ -124,7 +130,7 @@ impl Genesis {
     }
 
     pub fn validate(&self) -> Result<(), GenesisError> {
-        if self.format_version != GENESIS_FORMAT_VERSION {
+        if !(1..=GENESIS_FORMAT_VERSION).contains(&self.format_version) {
             return Err(GenesisError::UnsupportedVersion(self.format_version));
         }
         let groups = self.list_groups();

@@ -183,4 +183,6 @@ pub enum RejectReason {
     TooManyFills,
     #[error("the pair's rules changed after this change was proposed; propose it again")]
     RulesChanged,
+    #[error("the shard already applies this rules version or a later one")]
+    RulesAlreadyActive,
 }

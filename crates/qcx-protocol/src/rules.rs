@@ -1,4 +1,4 @@
-//! The trading rules of a pair, which the venue's administrators set.
+//! The execution rules of a shard and the trading rules of a pair. Administrators set both.
 
 use crate::genesis::Market;
 use crate::{Amount, Price};
@@ -6,6 +6,26 @@ use serde::{Deserialize, Serialize};
 
 /// The largest fee rate, in parts per million: 10%.
 pub const MAX_FEE_PPM: u32 = 100_000;
+
+/// The execution rules that a shard applies. Results under a released version never change, so
+/// old history replays to the same receipts and state roots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RulesVersion {
+    /// The rules of release 0.1.0.
+    #[default]
+    V1,
+    /// The rules of release 0.2.0.
+    V2,
+}
+
+impl RulesVersion {
+    pub const LATEST: Self = Self::V2;
+
+    pub fn to_number(self) -> u32 {
+        self as u32 + 1
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {

@@ -132,6 +132,10 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
                 .merge(": ", describe_rules(rules, format_price))
                 .merge("; ", condition)
         }
+        Action::ActivateRules { version } => {
+            let rules_version = version.to_number();
+            describe!("activate rules version {rules_version}", rules_version)
+        }
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);
             describe!("collect the fees in {asset}", asset)

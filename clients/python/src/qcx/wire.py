@@ -414,6 +414,12 @@ class ActionConditionalReplace:
     open_quantity: Quantity
 
 
+@dataclass(frozen=True, slots=True)
+class ActionActivateRules:
+    tag: ClassVar[str] = "activate_rules"
+    version: RulesVersion
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -434,7 +440,13 @@ Action: TypeAlias = (
     | ActionCollectFees
     | ActionApprovedTransferIn
     | ActionConditionalReplace
+    | ActionActivateRules
 )
+
+
+class RulesVersion(StrEnum):
+    V1 = "v1"
+    V2 = "v2"
 
 
 class Authorizer(StrEnum):
@@ -784,6 +796,7 @@ class RejectReason(StrEnum):
     FUTURE_TRANSFER_EPOCH = "future_transfer_epoch"
     TOO_MANY_FILLS = "too_many_fills"
     RULES_CHANGED = "rules_changed"
+    RULES_ALREADY_ACTIVE = "rules_already_active"
 
 
 @dataclass(frozen=True, slots=True)

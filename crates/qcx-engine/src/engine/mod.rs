@@ -14,6 +14,7 @@ pub use prefetch::execute_requests;
 use crate::account::{AccountIndex, Accounts};
 use crate::book::Books;
 use crate::collections::SlotIndex;
+use crate::extension::ShardExtension;
 use crate::ledger::Ledger;
 use crate::market::Markets;
 use crate::metering::{WorkMeter, WorkUnits};
@@ -23,6 +24,7 @@ use crate::snapshot::{ShardState, TransferChannel};
 use crate::waiting::WaitingRequests;
 use crate::{LeafBuffer, ShardSnapshot, StateHasher, Venue};
 use qcx_protocol::outcome::{Outcome, RejectReason};
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, Committee, Digest, Sequence, ShardId, Timestamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -52,6 +54,7 @@ pub struct ShardEngine {
     pub(crate) books: Books,
     transfers: triomphe::Arc<BTreeMap<ShardId, TransferChannel>>,
     waiting: WaitingRequests,
+    pub(crate) extension: ShardExtension,
     dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex)>,
     output: BatchOutput,
     meter: WorkMeter,
@@ -94,6 +97,7 @@ impl ShardEngine {
             books,
             transfers: state.transfers,
             waiting: WaitingRequests::new(&state.waiting),
+            extension: state.extension,
             dead_man_deadlines,
             output: BatchOutput::default(),
             meter: WorkMeter::default(),
@@ -121,6 +125,7 @@ impl ShardEngine {
             first_vacant: self.books.first_vacant(),
             transfers: self.transfers.clone(),
             waiting: self.waiting.slots().clone(),
+            extension: self.extension.clone(),
         })
     }
 
@@ -164,6 +169,17 @@ impl ShardEngine {
 
     pub fn shard(&self) -> ShardId {
         self.shard
+    }
+
+    /// The rules that apply to the next event.
+    pub fn rules_version(&self) -> RulesVersion {
+        self.extension.rules_version
+    }
+
+    fn activate_rules(&mut self, version: RulesVersion) -> ActionResult {
+        reject_if(version <= self.rules_version(), RejectReason::RulesAlreadyActive)?;
+        self.extension.rules_version = version;
+        Ok(Outcome::Applied)
     }
 
     /// The sequence number of the latest executed event, or 0.

@@ -221,6 +221,7 @@ impl ShardEngine {
             }
             Action::TransferIn(ref proof) => self.credit_transfer(account, proof, false),
             Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
+            Action::ActivateRules { version } => self.activate_rules(version),
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {
                 self.markets.add_asset(&self.venue, asset, name).map(|()| Outcome::Applied)

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-const PEER_PROTOCOL_VERSION: u32 = 1;
+const PEER_PROTOCOL_VERSION: u32 = 2;
 const MAX_HELLO_BYTES: usize = 256;
 
 /// The sender is not named, because its TLS key identifies it.
@@ -77,6 +77,13 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
         let Some(frame) = connection.next_frame()? else { return Ok(None) };
         let hello: Hello =
             codec::decode(frame).map_err(|error| refuse(format!("an invalid Hello: {error}")))?;
+        if hello.protocol_version != PEER_PROTOCOL_VERSION {
+            return Err(refuse(format!(
+                "peer protocol version {}; expected {PEER_PROTOCOL_VERSION}. All four operators \
+                 must run releases with the same peer protocol",
+                hello.protocol_version
+            )));
+        }
         let expected = Hello::new(self.shared, hello.group, hello.lane);
         if hello != expected {
             return Err(refuse(format!("{hello:?}; expected {expected:?}")));

@@ -20,7 +20,7 @@ use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::OpenOrder;
-use qcx_protocol::rules::{MarketRules, MarketStatus};
+use qcx_protocol::rules::{MarketRules, MarketStatus, RulesVersion};
 use qcx_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use venue::{AccountKeys, require_that};
@@ -37,6 +37,7 @@ pub struct Execution {
 #[derive(Clone, Debug)]
 pub struct ReferenceShard {
     shard: ShardId,
+    rules_version: RulesVersion,
     shard_groups: Vec<GroupId>,
     /// From genesis to the current block.
     committees: Vec<Committee>,
@@ -72,6 +73,7 @@ impl ReferenceShard {
             genesis.administrators.keys.iter().map(|key| (Authorizer::Administrators, *key));
         Self {
             shard,
+            rules_version: genesis.get_initial_rules(),
             shard_groups: genesis.shard_groups.clone(),
             committees: vec![Committee::from_genesis(genesis)],
             authority_keys: custodians.chain(administrators).collect(),
@@ -147,6 +149,10 @@ impl ReferenceShard {
             Action::RevokeKey { key } => self.revoke_key(account, key)?,
             Action::SetDeadManSwitch { timeout_ms } => {
                 self.set_dead_man_switch(account, timeout_ms)
+            }
+            Action::ActivateRules { version } => {
+                require_that(version > self.rules_version, RejectReason::RulesAlreadyActive)?;
+                self.rules_version = version;
             }
             Action::ListAsset { asset, ref name } => self.add_asset(asset, name)?,
             Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules)?,

@@ -1,0 +1,23 @@
+//! Replicated state that exists only under `RulesVersion::V2`.
+//!
+//! Snapshot format 2 is format 1 followed by these values. A shard at `RulesVersion::V1` writes
+//! format 1, so every field keeps its default value until the activation.
+
+use qcx_protocol::rules::RulesVersion;
+use serde::{Deserialize, Serialize};
+
+/// Every snapshot clones it, so a large field must share its memory with its clones.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ShardExtension {
+    pub rules_version: RulesVersion,
+}
+
+impl ShardExtension {
+    /// Writes the end of the state root's input to `bytes`, which is zeroed.
+    pub fn write_root_fields(&self, bytes: &mut [u8]) {
+        bytes[0] = self.rules_version as u8;
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AccountExtension {}
