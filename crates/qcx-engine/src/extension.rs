@@ -3,6 +3,7 @@
 //! Snapshot format 2 is format 1 followed by these values. A shard at `RulesVersion::V1` writes
 //! format 1, so every field keeps its default value until the activation.
 
+use crate::metering::ScanBudget;
 use qcx_protocol::rules::RulesVersion;
 use serde::{Deserialize, Serialize};
 
@@ -20,4 +21,6 @@ impl ShardExtension {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct AccountExtension {}
+pub(crate) struct AccountExtension {
+    pub scan_budget: ScanBudget,
+}

@@ -1,7 +1,8 @@
 //! Counts the work of a batch. The count depends only on the replicated state and the batch, so it
 //! is equal on all replicas, whatever their restart history.
 
-use qcx_protocol::AccountId;
+use qcx_protocol::{AccountId, Sequence};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,6 +26,31 @@ pub struct AccountWork {
     /// The work of the scans that ended in a rejection. Unlike a fill or a removal, such a scan
     /// consumes no order, so it can be repeated without bound.
     pub rejected_scans: WorkUnits,
+}
+
+/// Limits one account's rejected scans. The shard's events refill it, rather than time, so the work
+/// between two checkpoints is bounded by their event count.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ScanBudget {
+    spent: WorkUnits,
+    updated_at: Sequence,
+}
+
+impl ScanBudget {
+    /// Covers the three scans of the largest order that can fill.
+    const CAPACITY: WorkUnits = 1 << 20;
+    const REFILL_PER_EVENT: WorkUnits = 64;
+
+    pub fn get_balance(self, sequence: Sequence) -> WorkUnits {
+        let event_count = sequence.saturating_sub(self.updated_at);
+        let refill = event_count.saturating_mul(Self::REFILL_PER_EVENT);
+        Self::CAPACITY.saturating_sub(self.spent.saturating_sub(refill))
+    }
+
+    pub fn spend_work(&mut self, work: WorkUnits, sequence: Sequence) {
+        let spent = Self::CAPACITY - self.get_balance(sequence) + work;
+        *self = Self { spent, updated_at: sequence };
+    }
 }
 
 #[derive(Default)]
@@ -68,9 +94,7 @@ impl WorkMeter {
     }
 
     pub fn record_rejected_scan(&mut self, account: AccountId, work: WorkUnits) {
-        if work > 0 {
-            self.by_account.entry(account).or_default().rejected_scans += work;
-        }
+        self.by_account.entry(account).or_default().rejected_scans += work;
     }
 
     pub fn finish_batch(&mut self) -> BTreeMap<AccountId, AccountWork> {

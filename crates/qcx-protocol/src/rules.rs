@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The largest fee rate, in parts per million: 10%.
 pub const MAX_FEE_PPM: u32 = 100_000;
+/// The value of an unset `max_open_orders` from `RulesVersion::V2`.
+pub const DEFAULT_MAX_OPEN_ORDERS: u32 = 1_000_000;
 
 /// The execution rules that a shard applies. Results under a released version never change, so
 /// old history replays to the same receipts and state roots.
@@ -33,7 +35,7 @@ pub struct Listing {
     pub rules: MarketRules,
 }
 
-/// The default, which genesis pairs start with, is an open market with no fee and no limit.
+/// The default, which genesis pairs start with, is an open market with no fee and no price limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MarketRules {
@@ -46,6 +48,7 @@ pub struct MarketRules {
     /// The smallest price × quantity of a limit order, in the quote asset.
     pub min_notional: Amount,
     /// An order that can rest is rejected if its account has this many open orders in the shard.
+    /// `None` means `DEFAULT_MAX_OPEN_ORDERS`.
     pub max_open_orders: Option<u32>,
 }
 

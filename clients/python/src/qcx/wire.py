@@ -797,6 +797,7 @@ class RejectReason(StrEnum):
     TOO_MANY_FILLS = "too_many_fills"
     RULES_CHANGED = "rules_changed"
     RULES_ALREADY_ACTIVE = "rules_already_active"
+    SCAN_LIMIT_EXCEEDED = "scan_limit_exceeded"
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,7 +9,7 @@ use crate::output::Routing;
 use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
-use qcx_protocol::rules::MarketRules;
+use qcx_protocol::rules::{MarketRules, RulesVersion};
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
 use std::cell::Cell;
 
@@ -67,10 +67,11 @@ impl<'a> Taker<'a> {
     }
 }
 
-/// Counts the price levels and resting orders that the checks of one order read.
+/// Counts and limits the price levels and resting orders that the checks of one order read.
 #[derive(Default)]
 pub(super) struct Scan {
     visit_count: Cell<u64>,
+    is_truncated: Cell<bool>,
 }
 
 impl Scan {
@@ -78,8 +79,20 @@ impl Scan {
         self.visit_count.get()
     }
 
-    fn visit_items<T>(&self, items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
-        items.inspect(|_| self.visit_count.set(self.visit_count() + 1))
+    fn visit_items<T>(
+        &self,
+        items: impl Iterator<Item = T>,
+        limit: u64,
+    ) -> impl Iterator<Item = T> {
+        items.take_while(move |_| {
+            self.is_truncated.set(self.visit_count() == limit);
+            self.visit_count.set(limit.min(self.visit_count() + 1));
+            !self.is_truncated.get()
+        })
+    }
+
+    fn check_completeness(&self) -> Result<(), RejectReason> {
+        reject_if(self.is_truncated.get(), RejectReason::ScanLimitExceeded)
     }
 }
 
@@ -109,8 +122,10 @@ impl ShardEngine {
             let best = self.books.levels.get_best_price(taker.market, taker.order.side.opposite());
             best.is_some_and(|price| taker.accepts_price(price))
         };
-        let plan_fills =
-            || self.plan_fills(taker, scan.visit_items(list_crossed_orders()), available);
+        let plan_fills = || {
+            let makers = scan.visit_items(list_crossed_orders(), self.get_scan_limit(taker));
+            self.plan_fills(taker, makers, available)
+        };
         let quantity = taker.order.quantity.0;
         match taker.order.time_in_force {
             TimeInForce::PostOnly => {
@@ -121,6 +136,7 @@ impl ShardEngine {
                 let can_fill = self.may_fill(taker, available)
                     && self.has_depth(taker, scan)
                     && plan_fills().sum::<u64>() == quantity;
+                scan.check_completeness()?;
                 reject_if(!can_fill, RejectReason::InsufficientLiquidity)?;
             }
             _ => {}
@@ -129,7 +145,26 @@ impl ShardEngine {
         let has_too_many_fills = max_fill_count > MAX_FILLS_PER_ORDER as u64
             && may_cross()
             && plan_fills().nth(MAX_FILLS_PER_ORDER).is_some();
+        scan.check_completeness()?;
         reject_if(has_too_many_fills, RejectReason::TooManyFills)
+    }
+
+    fn get_scan_limit(&self, taker: &Taker) -> u64 {
+        if self.rules_version() < RulesVersion::V2 {
+            return u64::MAX;
+        }
+        self.accounts[taker.account].settings.extension.scan_budget.get_balance(self.sequence)
+    }
+
+    pub(super) fn charge_rejected_scan(&mut self, taker: &Taker, scan: &Scan) {
+        if scan.visit_count() == 0 {
+            return;
+        }
+        self.meter.record_rejected_scan(taker.account_id, scan.visit_count());
+        if self.rules_version() >= RulesVersion::V2 {
+            let extension = &mut self.accounts[taker.account].settings_mut().extension;
+            extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
+        }
     }
 
     /// A necessary condition for a complete fill that takes constant time: the opposite side has
@@ -148,7 +183,7 @@ impl ShardEngine {
         let mut depth = 0;
         let levels = self.books.list_levels(taker.market, taker.order.side.opposite());
         let crossed_levels = levels.take_while(|&(price, _)| taker.accepts_price(price));
-        scan.visit_items(crossed_levels).any(|(_, lot_count)| {
+        scan.visit_items(crossed_levels, self.get_scan_limit(taker)).any(|(_, lot_count)| {
             depth += lot_count;
             depth >= u128::from(taker.order.quantity.0)
         })

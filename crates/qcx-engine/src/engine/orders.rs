@@ -10,7 +10,7 @@ use crate::output::Routing;
 use qcx_protocol::event::{Order, TimeInForce};
 use qcx_protocol::market_data::{BookChange, BookChangeKind};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
-use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus, RulesVersion};
 use qcx_protocol::{OrderNumber, PairId, Price, Quantity};
 
 impl ShardEngine {
@@ -54,9 +54,7 @@ impl ShardEngine {
         let scan = Scan::default();
         let result = self.check_against_book(&taker, target, available, &scan);
         self.meter.add_work(scan.visit_count());
-        result.inspect_err(|_| {
-            self.meter.record_rejected_scan(taker.account_id, scan.visit_count())
-        })?;
+        result.inspect_err(|_| self.charge_rejected_scan(&taker, &scan))?;
 
         if let Some(slot) = target_slot {
             self.cancel_order(slot);
@@ -105,7 +103,9 @@ impl ShardEngine {
             reject_if(is_outside, RejectReason::OutsidePriceBand)?;
             reject_if(notional < rules.min_notional.0, RejectReason::BelowMinNotional)?;
         }
-        if let Some(limit) = rules.max_open_orders.filter(|_| taker.can_rest()) {
+        let default_limit =
+            (self.rules_version() >= RulesVersion::V2).then_some(DEFAULT_MAX_OPEN_ORDERS);
+        if let Some(limit) = rules.max_open_orders.or(default_limit).filter(|_| taker.can_rest()) {
             let open_count =
                 self.books.count_account_orders(taker.account) - usize::from(is_replace);
             reject_if(open_count >= limit as usize, RejectReason::TooManyOpenOrders)?;

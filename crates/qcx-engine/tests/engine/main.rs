@@ -3,6 +3,7 @@
 mod custody;
 mod harness;
 mod matching_rules;
+mod metering;
 mod reference;
 mod requests;
 mod state;

@@ -54,6 +54,8 @@ pub struct ReferenceShard {
     sent_transfer_counts: HashMap<ShardId, u64>,
     received_transfers: BTreeSet<(ShardId, u64)>,
     dead_man_deadlines: BTreeMap<AccountId, Timestamp>,
+    /// The balance of each used scan budget, after the event with this sequence number.
+    scan_balances: HashMap<AccountId, (u64, Sequence)>,
     time: Timestamp,
     sequence: Sequence,
     notifications: Vec<(AccountId, Record)>,
@@ -87,6 +89,7 @@ impl ReferenceShard {
             sent_transfer_counts: HashMap::default(),
             received_transfers: BTreeSet::new(),
             dead_man_deadlines: BTreeMap::new(),
+            scan_balances: HashMap::default(),
             time: Timestamp::ZERO,
             sequence: 0,
             notifications: Vec::new(),

@@ -8,10 +8,12 @@ use super::venue::require_that;
 use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::OpenOrder;
-use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus, RulesVersion};
 use qcx_protocol::*;
 
 const MAX_FILLS_PER_ORDER: usize = 250_000;
+const MAX_SCAN_BALANCE: u64 = 1_048_576;
+const SCAN_REFILL_PER_EVENT: u64 = 64;
 
 /// An incoming order with everything that its validation and planning depend on.
 struct Taker {
@@ -20,6 +22,16 @@ struct Taker {
     listing: Listing,
     /// The target of a `replace`, which counts as already cancelled.
     replaced: Option<OpenOrder>,
+}
+
+impl Taker {
+    fn accepts_price(&self, price: Price) -> bool {
+        let (limit, band) = (self.order.price, self.listing.rules.price_band);
+        match self.order.side {
+            Side::Buy => limit.or(band.map(|band| band.max)).is_none_or(|max| price <= max),
+            Side::Sell => limit.or(band.map(|band| band.min)).is_none_or(|min| price >= min),
+        }
+    }
 }
 
 enum Step {
@@ -31,6 +43,10 @@ struct Plan {
     steps: Vec<Step>,
     remainder: Quantity,
     is_taker_cancelled: bool,
+    /// The resting orders that were read, in total and until the first trade above the limit.
+    read_count: u64,
+    read_count_until_fill_limit: u64,
+    trade_count: usize,
 }
 
 impl ReferenceShard {
@@ -47,11 +63,7 @@ impl ReferenceShard {
         let taker = Taker { account, order, listing, replaced };
         self.validate_order(&taker)?;
         let plan = self.plan_matching(&taker);
-        if order.time_in_force == TimeInForce::Fok && plan.remainder.0 > 0 {
-            return Err(RejectReason::InsufficientLiquidity);
-        }
-        let trades = plan.steps.iter().filter(|step| matches!(step, Step::Trade { .. }));
-        require_that(trades.count() <= MAX_FILLS_PER_ORDER, RejectReason::TooManyFills)?;
+        self.check_plan(&taker, &plan)?;
 
         if let Some(target) = replaced {
             self.release_quantity((account, target.number), target.open_quantity);
@@ -79,6 +91,67 @@ impl ReferenceShard {
         Ok(Outcome::Placed { fills, open_quantity, cancelled_quantity })
     }
 
+    /// A rejection changes only the account's scan budget.
+    fn check_plan(&mut self, taker: &Taker, plan: &Plan) -> Result<(), RejectReason> {
+        let may_remain = taker.order.time_in_force != TimeInForce::Fok;
+        let result =
+            require_that(may_remain || plan.remainder.0 == 0, RejectReason::InsufficientLiquidity)
+                .and(require_that(
+                    plan.trade_count <= MAX_FILLS_PER_ORDER,
+                    RejectReason::TooManyFills,
+                ));
+        if self.rules_version < RulesVersion::V2 {
+            return result;
+        }
+        let balance = self.scan_balances.get(&taker.account).map_or(
+            MAX_SCAN_BALANCE,
+            |(balance, sequence)| {
+                MAX_SCAN_BALANCE.min(balance + (self.sequence - sequence) * SCAN_REFILL_PER_EVENT)
+            },
+        );
+        let length = self.compute_scan_length(taker, plan);
+        require_that(length <= balance, RejectReason::ScanLimitExceeded).and(result).inspect_err(
+            |_| {
+                self.scan_balances
+                    .insert(taker.account, (balance.saturating_sub(length), self.sequence));
+            },
+        )
+    }
+
+    /// Follows the steps under "Work limits" in `docs/matching.md`.
+    fn compute_scan_length(&self, taker: &Taker, plan: &Plan) -> u64 {
+        let Order { pair, side, price, quantity, time_in_force, .. } = taker.order;
+        let mut length = 0;
+        if time_in_force == TimeInForce::Fok {
+            let (mut prices, mut missing_lots) = (Vec::new(), quantity.0);
+            let mut orders = self.book.iter_side(pair, side.opposite(), None);
+            while missing_lots > 0 {
+                let Some((_, resting)) = orders.next() else { return 0 };
+                prices.push(resting.price);
+                missing_lots = missing_lots.saturating_sub(resting.open_quantity.0);
+            }
+            prices.dedup();
+            let mut escrow = self.compute_available_escrow(taker);
+            if (side, price) == (Side::Buy, None)
+                && buy_affordable_lots(&taker.listing, prices[0], quantity, &mut escrow) < quantity
+            {
+                return 0;
+            }
+            length = prices.iter().filter(|&&price| taker.accepts_price(price)).count() as u64;
+            if length < prices.len() as u64 {
+                return length;
+            }
+            length += plan.read_count;
+            if plan.remainder.0 > 0 {
+                return length;
+            }
+        }
+        if quantity.0.min(self.book.peak_order_count as u64) > MAX_FILLS_PER_ORDER as u64 {
+            length += plan.read_count_until_fill_limit;
+        }
+        length
+    }
+
     fn validate_order(&self, taker: &Taker) -> Result<(), RejectReason> {
         use RejectReason::*;
         let Taker { account, order, listing, replaced } = *taker;
@@ -102,7 +175,12 @@ impl ReferenceShard {
             require_that(notional >= rules.min_notional.0, BelowMinNotional)?;
             let order_count =
                 self.book.count_account_orders(account) - u64::from(replaced.is_some());
-            let is_at_limit = rules.max_open_orders.is_some_and(|max| order_count >= max.into());
+            let default_limit =
+                (self.rules_version >= RulesVersion::V2).then_some(DEFAULT_MAX_OPEN_ORDERS);
+            let is_at_limit = rules
+                .max_open_orders
+                .or(default_limit)
+                .is_some_and(|max| order_count >= max.into());
             let is_immediate = matches!(time_in_force, TimeInForce::Ioc | TimeInForce::Fok);
             require_that(is_immediate || !is_at_limit, TooManyOpenOrders)?;
         }
@@ -120,31 +198,31 @@ impl ReferenceShard {
 
     /// Iterates, in priority order, over the resting orders within the taker's limit price.
     fn iter_crossing_orders(&self, taker: &Taker) -> impl Iterator<Item = (AccountId, OpenOrder)> {
-        let Order { pair, side, price, .. } = taker.order;
-        let band = taker.listing.rules.price_band;
+        let Order { pair, side, .. } = taker.order;
         let replaced_sequence = taker.replaced.map(|target| target.sequence);
         (self.book.iter_side(pair, side.opposite(), None))
             .filter(move |(_, resting)| Some(resting.sequence) != replaced_sequence)
-            .take_while(move |(_, resting)| match side {
-                Side::Buy => {
-                    price.or(band.map(|band| band.max)).is_none_or(|max| resting.price <= max)
-                }
-                Side::Sell => {
-                    price.or(band.map(|band| band.min)).is_none_or(|min| resting.price >= min)
-                }
-            })
+            .take_while(move |(_, resting)| taker.accepts_price(resting.price))
     }
 
     fn plan_matching(&self, taker: &Taker) -> Plan {
         let order = taker.order;
         let is_market_buy = order.price.is_none() && order.side == Side::Buy;
         let mut quote_budget = is_market_buy.then(|| self.compute_available_escrow(taker));
-        let mut plan =
-            Plan { steps: Vec::new(), remainder: order.quantity, is_taker_cancelled: false };
+        let mut plan = Plan {
+            steps: Vec::new(),
+            remainder: order.quantity,
+            is_taker_cancelled: false,
+            read_count: 0,
+            read_count_until_fill_limit: 0,
+            trade_count: 0,
+        };
         for (maker, resting) in self.iter_crossing_orders(taker) {
             if plan.remainder.0 == 0 || plan.is_taker_cancelled {
                 break;
             }
+            plan.read_count += 1;
+            plan.read_count_until_fill_limit += u64::from(plan.trade_count <= MAX_FILLS_PER_ORDER);
             if maker == taker.account {
                 if order.self_trade != SelfTradePrevention::CancelTaker {
                     plan.steps.push(Step::CancelOwnOrder(resting));
@@ -159,6 +237,7 @@ impl ReferenceShard {
             if quantity.0 > 0 {
                 plan.steps.push(Step::Trade { maker, resting, quantity });
                 plan.remainder.0 -= quantity.0;
+                plan.trade_count += 1;
             }
             if quantity < resting.open_quantity {
                 break;

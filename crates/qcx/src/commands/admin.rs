@@ -121,7 +121,7 @@ struct RuleArguments {
     /// The limit on an account's open orders in the shard
     #[arg(long, value_name = "COUNT")]
     max_open_orders: Option<u32>,
-    /// Remove the limit on open orders
+    /// Restore the default limit on open orders
     #[arg(long, conflicts_with = "max_open_orders")]
     no_max_open_orders: bool,
 }
