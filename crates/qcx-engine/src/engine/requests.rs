@@ -9,6 +9,7 @@ use crate::waiting::{NumberSpace, get_predecessor};
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::{Outcome, SkipCause};
 use qcx_protocol::request::Request;
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, RequestPart, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -39,6 +40,10 @@ impl ShardEngine {
     ) {
         self.advance_time(time);
         let mut context = self.create_context(request);
+        // It leaves no record, like a request that expires before it is ordered.
+        if self.is_expired(request) {
+            return;
+        }
         match approver {
             Some(Authorizer::Custodians) => context.has_custodian_approval = Some(true),
             Some(Authorizer::Administrators) => context.has_administrator_approval = Some(true),
@@ -53,9 +58,18 @@ impl ShardEngine {
         let mut ready = VecDeque::new();
         self.execute_events(context, &mut ready);
         while let Some(successor) = ready.pop_front() {
+            if self.is_expired(&successor) {
+                self.skip_expired_request(&successor);
+                continue;
+            }
             let context = self.create_context(&successor);
             self.execute_events(context, &mut ready);
         }
+    }
+
+    /// The first batch after a stall holds the requests that arrived during it, however old.
+    fn is_expired(&self, request: &Request) -> bool {
+        request.expires_at < self.time && self.rules_version() >= RulesVersion::V2
     }
 
     /// Meters every approval, so that the count does not depend on how they are verified.

@@ -206,12 +206,29 @@ fn waiting_limits_leave_other_accounts_a_minimum() {
 
 #[test]
 fn batch_after_a_stall_executes_successors_that_precede_their_predecessor() {
+    // Genesis format 1 starts at rules version 1, under which an expired request executes too.
+    for (format_version, lifetime_s) in [(1, 3), (2, 6)] {
+        let mut shard = TestShard::new(&Genesis { format_version, ..GENESIS.clone() }, 0);
+        shard.register_account(A, &[]);
+        assert_eq!(shard.execute_block(&[create_chained(&shard, 3, Some(2))]), []);
+        let expires_at = shard.time + Duration::from_secs(lifetime_s);
+        let requests = [(2, Some(1)), (1, None)]
+            .map(|(number, after)| Request { expires_at, ..create_chained(&shard, number, after) });
+        shard.time = shard.time + Duration::from_secs(6);
+        assert_eq!(shard.execute_block(&requests), [EXECUTED; 3]);
+        assert_eq!(list_executed_numbers(&shard), [1, 2, 3]);
+    }
+}
+
+#[test]
+fn expired_request_uses_no_number_whether_it_is_new_or_waiting() {
     let mut shard = TestShard::with_escrow(100);
-    assert_eq!(shard.execute_block(&[create_chained(&shard, 3, Some(2))]), []);
-    let expires_at = shard.time + Duration::from_secs(3);
-    let requests = [(2, Some(1)), (1, None)]
-        .map(|(number, after)| Request { expires_at, ..create_chained(&shard, number, after) });
-    shard.time = shard.time + Duration::from_secs(6);
-    assert_eq!(shard.execute_block(&requests), [EXECUTED; 3]);
-    assert_eq!(list_executed_numbers(&shard), [1, 2, 3]);
+    let expires_at = shard.time + Duration::from_secs(1);
+    let requests = [create_chained(&shard, 2, Some(1)), create_chained(&shard, 3, None)];
+    let [waiting, late] = requests.clone().map(|request| Request { expires_at, ..request });
+    assert_eq!(shard.execute_block(&[waiting]), []);
+    shard.time = expires_at + Duration::from_nanos(1);
+    let predecessor = create_chained(&shard, 1, None);
+    assert_eq!(shard.execute_block(&[late, predecessor]), [EXECUTED, Err(PredecessorMissing)]);
+    assert_eq!(shard.execute_block(&requests), [EXECUTED; 2]);
 }

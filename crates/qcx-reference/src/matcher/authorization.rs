@@ -4,6 +4,7 @@ use super::ReferenceShard;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{ApprovalStatement, Request};
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::*;
 
 impl ReferenceShard {
@@ -21,6 +22,11 @@ impl ReferenceShard {
             (Authorizer::AccountManagement, _) => is_owner || scopes.withdraw,
             (Authorizer::Account, _) => is_owner || scopes.trade,
         }
+    }
+
+    /// Whether `request` is too old to execute now.
+    pub fn is_expired(&self, request: &Request) -> bool {
+        self.rules_version != RulesVersion::V1 && self.time > request.expires_at
     }
 
     fn is_approved(&self, authority: &Authority, request: &Request) -> bool {

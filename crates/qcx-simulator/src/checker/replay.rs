@@ -121,6 +121,7 @@ impl<'a> Replay<'a> {
             let is_authorized =
                 get_requests(account, &event).into_iter().flatten().any(|(_, request)| {
                     request.events.contains(&event)
+                        && !reference.is_expired(request)
                         && reference.is_authorized(self.genesis, request, &event.action)
                 });
             require!(is_authorized, Authorization, "account {account} executed {event:?}");

@@ -1,6 +1,9 @@
 //! Partitions and partial delivery.
 
 use crate::*;
+use qcx_client::{SubmissionFailure, SubmitOptions};
+use qcx_protocol::event::Action;
+use qcx_protocol::{PairId, ShardId};
 
 #[test]
 fn long_even_partition_commits_nothing_and_heals_within_two_seconds() -> TestResult {
@@ -35,6 +38,23 @@ fn long_even_partition_commits_nothing_and_heals_within_two_seconds() -> TestRes
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn request_whose_deadline_passes_during_a_stall_expires() -> TestResult {
+    let mut simulation = start_simulation(1)?;
+    let links = list_links_between(&[0, 1], &[2, 3]);
+    simulation.inject_fault(Fault::Partition(links, LinkFailure::Buffer), 3 * SECOND);
+    let now = simulation.estimate_shard_time(1, ShardId(0));
+    let [expiring, waiting] = [Some(now + SECOND), None].map(|deadline| {
+        let options = SubmitOptions { deadline, ..SubmitOptions::default() };
+        simulation.submit_action(1, ShardId(0), Action::CancelAll { pair: PairId(0) }, options)
+    });
+    simulation.wait_for_receipt(waiting, 3 * SECOND + LIVENESS_LIMIT)?;
+    simulation.wait_for_clients()?;
+    let result = &simulation.get_record(expiring).result;
+    assert!(matches!(result, Some(Err(SubmissionFailure::Expired { .. }))), "{result:?}");
+    simulation.finish().map(drop)
 }
 
 #[test]
