@@ -169,6 +169,10 @@ impl ClientCore {
         let result = self.context.verifier.committees.apply_changes(changes);
         let epoch = self.committee().epoch;
         if epoch != previous_epoch {
+            for certified in &self.context.verifier.committees.changes()[previous_epoch as usize..]
+            {
+                self.context.sessions.forget_retired_clocks(certified.change.seat);
+            }
             self.context.events.push_back(ClientEvent::CommitteeChanged(epoch));
         }
         result

@@ -424,6 +424,13 @@ impl Sessions {
         }
     }
 
+    /// Drops the clock samples of the nodes of `seat`, which its former operator may have given.
+    pub fn forget_retired_clocks(&mut self, seat: OperatorId) {
+        for node in self.nodes.iter_mut().filter(|node| node.operator == seat) {
+            node.clock_offset = None;
+        }
+    }
+
     /// The median of at least three replicas' clocks, which lies between two honest clocks. Of
     /// four it is the lower one, so that two honest replicas accept the expiry whatever a liar says.
     pub fn estimate_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {

@@ -250,3 +250,23 @@ fn repeated_leaves_and_batches_are_not_all_decoded() {
         assert!(venue.core.statistics().verified_leaf_count <= max_leaf_count);
     }
 }
+
+#[test]
+fn clock_of_a_replaced_operator_does_not_count() {
+    let mut venue = Venue::new();
+    let falsify_clock = |message| match message {
+        NodeMessage::Pong { call, .. } => Some(NodeMessage::Pong { call, time: Timestamp::MAX }),
+        _ => Some(message),
+    };
+    venue.replicas[0].set_filter(falsify_clock);
+    venue.run_milliseconds(2500);
+    venue.replicas[0].is_unreachable = true;
+    venue.disconnect_node(0);
+    let change = certify_key_rotation(&venue, &[1, 2, 3]);
+    venue.core.apply_committee_changes(&[change]).unwrap();
+    venue.replicas[1].set_filter(falsify_clock);
+    venue.run_milliseconds(2500);
+    venue.disconnect_node(2);
+    let time = venue.core.estimate_shard_time(venue.get_client_time(), SHARD);
+    assert_eq!(time, Some(venue.time));
+}
