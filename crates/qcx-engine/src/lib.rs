@@ -24,7 +24,7 @@ mod state_root;
 mod venue;
 mod waiting;
 
-pub use engine::{ShardEngine, execute_requests};
+pub use engine::{EVENTS_PER_WINDOW, ShardEngine, execute_requests, prefetch_requests};
 pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
 pub use output::{EncodedLeaf, KeyChange, LeafBuffer, Recipients};
 pub use parallel::run_pair;

@@ -99,9 +99,7 @@ impl WorkMeter {
 
     pub fn finish_batch(&mut self) -> BTreeMap<AccountId, AccountWork> {
         self.last_batch_total = std::mem::take(&mut self.total);
-        if std::mem::take(&mut self.published_total) > 0 {
-            self.progress.store(0, Relaxed);
-        }
+        self.published_total = 0;
         std::mem::take(&mut self.by_account)
     }
 }

@@ -255,7 +255,7 @@ fn repeated_leaves_and_batches_are_not_all_decoded() {
 fn clock_of_a_replaced_operator_does_not_count() {
     let mut venue = Venue::new();
     let falsify_clock = |message| match message {
-        NodeMessage::Pong { call, .. } => Some(NodeMessage::Pong { call, time: Timestamp::MAX }),
+        NodeMessage::Pong { call, .. } => Some(NodeMessage::Pong { call, time: Timestamp::ZERO }),
         _ => Some(message),
     };
     venue.replicas[0].set_filter(falsify_clock);
@@ -266,7 +266,7 @@ fn clock_of_a_replaced_operator_does_not_count() {
     venue.core.apply_committee_changes(&[change]).unwrap();
     venue.replicas[1].set_filter(falsify_clock);
     venue.run_milliseconds(2500);
-    venue.disconnect_node(2);
+    (2..OPERATOR_COUNT).for_each(|node| venue.disconnect_node(node));
     let time = venue.core.estimate_shard_time(venue.get_client_time(), SHARD);
     assert_eq!(time, Some(venue.time));
 }

@@ -20,7 +20,7 @@ impl ShardEngine {
     }
 
     /// Removes orders in time order, so the result does not depend on batch boundaries.
-    pub(super) fn advance_time(&mut self, time: Timestamp) {
+    pub fn advance_time(&mut self, time: Timestamp) {
         self.time = self.time.max(time);
         while let Some(deadline) =
             self.get_next_removal_time().filter(|&deadline| deadline <= self.time)

@@ -9,7 +9,7 @@ mod prefetch;
 mod queries;
 mod requests;
 
-pub use prefetch::execute_requests;
+pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests};
 
 use crate::account::{AccountIndex, Accounts};
 use crate::book::Books;
@@ -158,7 +158,7 @@ impl ShardEngine {
     }
 
     /// A lower bound of the running batch's work, which other threads can read. It lags by less
-    /// than 1,024 units or one scan, and `finish_batch` resets it to 0.
+    /// than 1,024 units or one scan. Its reader resets it to 0 between two batches.
     pub fn work_progress(&self) -> &Arc<AtomicU64> {
         self.meter.progress()
     }

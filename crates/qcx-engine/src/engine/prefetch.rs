@@ -18,7 +18,7 @@ use std::borrow::BorrowMut;
 
 /// A window's cache lines must stay in the level 2 cache until it executes.
 const REQUESTS_PER_WINDOW: usize = 32;
-const EVENTS_PER_WINDOW: usize = 64;
+pub const EVENTS_PER_WINDOW: usize = 64;
 
 /// Equivalent to `engines[index].execute_request(request, time)` for each `(index, request)` in
 /// order, and faster when the state is larger than the processor's caches. The engines must
@@ -48,22 +48,29 @@ pub fn execute_requests<'a>(
 
 /// Prefetches for a non-empty prefix of `requests` and returns its length.
 fn prefetch_window(engines: &[&mut ShardEngine], requests: &[(usize, &RequestPart)]) -> usize {
-    let (mut request_count, mut event_count) = (0, 0);
-    while let Some(&(index, request)) =
-        requests.get(request_count).filter(|_| event_count < EVENTS_PER_WINDOW)
-    {
-        prefetch(&request.events[..]);
-        engines[index].account_indexes.prefetch(request.account);
-        engines[index].markets.prefetch_pairs();
-        request_count += 1;
+    let mut event_count = 0;
+    let window = requests.iter().take_while(|(_, request)| {
         event_count += request.events.len();
+        event_count - request.events.len() < EVENTS_PER_WINDOW
+    });
+    let window = &requests[..window.count()];
+    prefetch_requests(window.iter().map(|&(index, request)| (&*engines[index], request)));
+    window.len()
+}
+
+/// Loads the state that the requests will use into the cache. They should have about
+/// `EVENTS_PER_WINDOW` events.
+pub fn prefetch_requests<'a>(requests: impl Iterator<Item = (&'a ShardEngine, &'a RequestPart)>) {
+    let requests = Vec::from_iter(requests);
+    for (engine, request) in &requests {
+        prefetch(&request.events[..]);
+        engine.account_indexes.prefetch(request.account);
+        engine.markets.prefetch_pairs();
     }
-    let mut lookups = Vec::with_capacity(event_count);
-    for &(index, request) in &requests[..request_count] {
+    let mut lookups = Vec::with_capacity(EVENTS_PER_WINDOW);
+    for (engine, request) in requests {
         let events = request.events.iter();
-        lookups.extend(
-            events.filter_map(|event| EventLookup::new(engines[index], request.account, event)),
-        );
+        lookups.extend(events.filter_map(|event| EventLookup::new(engine, request.account, event)));
     }
     lookups.retain_mut(EventLookup::prefetch_account);
     lookups.iter_mut().for_each(EventLookup::prefetch_account_contents);
@@ -89,7 +96,6 @@ fn prefetch_window(engines: &[&mut ShardEngine], requests: &[(usize, &RequestPar
         engine.ledger.entries.prefetch(order.funding_slot);
         prefetch_level(engine, order.level_key());
     }
-    request_count
 }
 
 fn prefetch_level(engine: &ShardEngine, key: LevelKey) -> Option<u32> {

@@ -5,8 +5,10 @@
 //! the order or the timing of these calls.
 
 use super::lane::Lane;
+use super::partial_snapshot::PartialSnapshot;
 use super::routing::{LaneIndex, RoutedBlock, ShardRouter};
-use super::shard_job::{FinishedJob, ShardJob, ShardOutput};
+use super::shard_job::{FinishedJob, ShardJob};
+use super::shard_output::ShardOutput;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
 use crate::verification::VerifiedBlock;
@@ -36,7 +38,7 @@ pub struct GroupState {
     lanes: Vec<Lane>,
     /// The consecutive blocks that lack a header, or that some lane has not executed.
     blocks: VecDeque<Arc<RoutedBlock>>,
-    snapshots: VecDeque<ExecutionSnapshot>,
+    snapshots: VecDeque<PartialSnapshot>,
     /// The number of installed snapshots.
     generation: u64,
 }
@@ -45,7 +47,10 @@ impl GroupState {
     /// Creates the genesis state. `genesis` must have passed `Genesis::validate`.
     pub fn new(genesis: &Genesis, group: GroupId) -> Self {
         let (venue, shards) = (Venue::new(genesis), genesis.list_shards(group));
-        let lanes = shards.iter().map(|&shard| Lane::new(ShardEngine::new(&venue, shard), 0));
+        let lanes = shards
+            .iter()
+            .enumerate()
+            .map(|(index, &shard)| Lane::new(index, ShardEngine::new(&venue, shard), 0));
         Self {
             group,
             header: None,
@@ -95,7 +100,7 @@ impl GroupState {
     fn skip_idle_blocks(&mut self, index: LaneIndex) {
         let blocks =
             self.blocks.range(self.get_block_index(self.lanes[index].executed_height + 1)..);
-        self.lanes[index].skip_idle_blocks(index, blocks.map(Arc::as_ref));
+        self.lanes[index].skip_idle_blocks(blocks.map(Arc::as_ref));
     }
 
     /// Returns jobs for all shards that can execute a block, lowest block first. A shard for which
@@ -105,71 +110,82 @@ impl GroupState {
         min_events_per_job: usize,
         has_reader: impl Fn(ShardId) -> bool,
     ) -> Vec<ShardJob> {
-        let mut runnable = Vec::new();
-        for (index, lane) in self.lanes.iter().enumerate() {
-            let block_index = self.get_block_index(lane.executed_height + 1);
-            if let Some(block) = self.blocks.get(block_index)
-                && lane.get_engine().is_some()
-                && (lane.executed_height <= self.height() || !has_reader(lane.shard))
+        let (height, mut runnable, mut jobs) = (self.height(), Vec::new(), Vec::new());
+        for index in 0..self.lanes.len() {
+            let block_index = self.get_block_index(self.lanes[index].executed_height + 1);
+            let Some(block) = self.blocks.get(block_index) else { continue };
+            let lane = &mut self.lanes[index];
+            jobs.extend(lane.take_blocked_job(block));
+            if lane.get_engine().is_some()
+                && (lane.executed_height <= height || !has_reader(lane.shard))
             {
                 let event_count = block.routes.event_counts[index] as usize;
                 runnable.push((block_index, Reverse(event_count), index));
             }
         }
         runnable.sort_unstable();
-        let mut jobs = Vec::new();
         for shards in runnable.chunk_by(|left, right| left.0 == right.0) {
             let block = &self.blocks[shards[0].0];
             let event_count: usize = shards.iter().map(|&(_, Reverse(count), _)| count).sum();
             let job_count = (event_count / min_events_per_job.max(1))
                 .clamp(1, MAX_JOBS_PER_BLOCK.min(shards.len()));
-            let (first_index, generation) = (jobs.len(), self.generation);
-            jobs.resize_with(first_index + job_count, || {
-                let (lanes, engines) = Default::default();
-                ShardJob { generation, block: block.clone(), lanes, engines }
-            });
-            let mut loads = [0; MAX_JOBS_PER_BLOCK];
+            let mut selections = vec![(0, Vec::new()); job_count];
             for &(_, Reverse(event_count), index) in shards {
-                let smallest = (0..job_count).min_by_key(|&job| loads[job]).unwrap_or(0);
-                loads[smallest] += event_count + 1;
-                jobs[first_index + smallest].lanes.push(index);
-                jobs[first_index + smallest].engines.push(self.lanes[index].take_engine(block));
+                let smallest = selections.iter_mut().min_by_key(|(load, _)| *load);
+                let (load, indexes) = smallest.expect("job_count is at least 1");
+                *load += event_count + 1;
+                indexes.push(index);
+            }
+            for (_, indexes) in selections {
+                let engines =
+                    indexes.iter().map(|&index| (index, self.lanes[index].take_engine(block)));
+                let job = ShardJob::new(self.generation, block.clone(), engines.collect());
+                if indexes.len() > 1 {
+                    indexes
+                        .iter()
+                        .for_each(|&index| self.lanes[index].shared_job = Some(job.clone()));
+                }
+                jobs.push(job);
             }
         }
         jobs
     }
 
-    pub fn finish_job(&mut self, FinishedJob { job, outputs }: FinishedJob) {
-        if job.generation != self.generation {
+    pub fn finish_job(&mut self, FinishedJob { generation, engines, outputs }: FinishedJob) {
+        if generation != self.generation {
             return;
         }
-        for ((index, engine), output) in job.lanes.into_iter().zip(job.engines).zip(outputs) {
+        for ((index, engine), output) in engines.into_iter().zip(outputs) {
             self.lanes[index].return_engine(engine, output);
             self.skip_idle_blocks(index);
         }
     }
 
-    /// Returns the batch at the next height, once every shard has executed its block.
+    /// Returns the batch at the next height, once every shard has the results that it covers.
     pub fn take_batch(&mut self) -> Option<ExecutedBatch> {
         let height = self.height() + 1;
         let block = self.blocks.get(self.get_block_index(height))?;
-        if self.lanes.iter().any(|lane| lane.executed_height < height) {
-            return None;
-        }
+        let due_counts = self.lanes.iter().map(|lane| {
+            let next_block = self.blocks.get(self.get_block_index(lane.executed_height + 1));
+            lane.count_due_outputs(block, next_block.map(Arc::as_ref))
+        });
+        let due_counts: Vec<_> = due_counts.collect::<Option<_>>()?;
         let (block, mut outputs) = (block.clone(), Vec::with_capacity(self.lanes.len()));
-        for lane in &mut self.lanes {
-            if let Some(output) = lane.outputs.pop_front_if(|output| output.height == height) {
-                lane.published_root = output.state_root;
-                outputs.push((lane.shard, output));
-            }
+        for (lane, count) in self.lanes.iter_mut().zip(due_counts) {
+            let shard = lane.shard;
+            lane.publish_outputs(count, height, |output| outputs.push((shard, output)));
         }
         let batch = self.assemble_batch(&block, &outputs);
         self.header = Some(batch.header);
-        self.blocks.pop_front();
+        let min_height = self.lanes.iter().map(|lane| lane.executed_height).fold(height, Ord::min);
+        self.blocks.drain(..self.get_block_index(min_height + 1));
         if block.is_checkpoint {
-            let shards = outputs.into_iter().filter_map(|(_, output)| Some(*output.snapshot?));
-            let (header, shards) = (batch.header, shards.collect());
-            self.snapshots.push_back(ExecutionSnapshot { height, header, shards });
+            self.snapshots.push_back(PartialSnapshot::new(batch.header, &self.lanes));
+        }
+        for snapshot in &mut self.snapshots {
+            for (shard, output) in &mut outputs {
+                snapshot.add_output(&batch.header, *shard, output);
+            }
         }
         Some(batch)
     }
@@ -224,9 +240,11 @@ impl GroupState {
         }
     }
 
-    /// Returns the state after the oldest checkpoint block that has a header.
+    /// Returns the state after the oldest checkpoint block that every shard has published.
     pub fn take_snapshot(&mut self) -> Option<ExecutionSnapshot> {
-        self.snapshots.pop_front()
+        self.snapshots
+            .pop_front_if(|snapshot| snapshot.is_complete())
+            .map(PartialSnapshot::into_snapshot)
     }
 
     /// Executes the block at the next height at once. No block may be queued.
@@ -246,20 +264,29 @@ impl GroupState {
     }
 
     /// # Panics
-    /// At genesis, which needs no snapshot, and while a block is queued.
+    /// At genesis, which needs no snapshot, and while a block is queued or a shard lags.
     pub fn create_snapshot(&self) -> ExecutionSnapshot {
         let header = self.header.expect("create_snapshot was called before the first block");
         let shards = self.iter_engines().map(ShardEngine::create_snapshot).collect();
-        ExecutionSnapshot { height: header.height, header, shards }
+        assert!(self.lanes.iter().all(|lane| !lane.is_lagging(header.height)), "a shard lags");
+        ExecutionSnapshot { height: header.height, header, shards, lagging_shards: [].into() }
     }
 
     /// Replaces the state and drops the queued blocks. After an error, nothing has changed.
     pub fn install_snapshot(&mut self, snapshot: ExecutionSnapshot) -> Result<(), SnapshotError> {
         snapshot.check_shards(self.group, self.lanes.iter().map(|lane| lane.shard))?;
-        let (ExecutionSnapshot { header, shards, .. }, venue) = (snapshot, &self.venue);
+        let (ExecutionSnapshot { header, shards, mut lagging_shards, .. }, venue) =
+            (snapshot, &self.venue);
         let engines =
             shards.into_par_iter().with_max_len(1).map(|shard| ShardEngine::restore(venue, shard));
-        let lanes: Vec<_> = engines.map(|engine| Lane::new(engine, header.height)).collect();
+        let lanes =
+            engines.enumerate().map(|(index, engine)| Lane::new(index, engine, header.height));
+        let mut lanes: Vec<_> = lanes.collect();
+        for lane in &mut lanes {
+            if let Some(lagging) = lagging_shards.remove(&lane.shard) {
+                lane.restore_lag(lagging);
+            }
+        }
         let (expected, actual) = (header.state_root, compute_state_root(&lanes));
         if actual != expected {
             return Err(SnapshotError::WrongStateRoot { expected, actual });
@@ -312,7 +339,7 @@ impl GroupState {
 
     /// Returns the earliest consensus time at which a shard changes without a request.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.lanes.iter().filter_map(|lane| lane.next_deadline).min()
+        self.lanes.iter().filter_map(|lane| lane.get_deadline(self.height())).min()
     }
 
     /// Returns one addition for each key that may send events, in each shard at `height`. Returns

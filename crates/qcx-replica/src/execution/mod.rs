@@ -4,13 +4,16 @@ mod block_queue;
 mod certifier;
 mod group_state;
 mod interface;
+mod lag;
 mod lane;
 mod lookups;
+mod partial_snapshot;
 mod reads;
 mod replay;
 mod retransmission;
 mod routing;
 mod shard_job;
+mod shard_output;
 mod snapshot;
 mod stage;
 

@@ -1,8 +1,11 @@
 //! Divides a block among the shards of a group.
 
+use super::lag;
 use crate::verification::VerifiedBlock;
+use qcx_engine::WorkUnits;
 use qcx_protocol::{Committee, Genesis, Height, RequestPart, ShardId, Timestamp};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A shard's position among the shards of its group.
 pub type LaneIndex = usize;
@@ -71,6 +74,10 @@ impl ShardRouter {
 }
 
 impl RoutedBlock {
+    pub fn compute_duration(&self, lane: LaneIndex, work: WorkUnits) -> Duration {
+        lag::compute_duration(self.routes.event_counts[lane], work)
+    }
+
     pub fn iter_parts(&self, lane: LaneIndex) -> impl Iterator<Item = &RequestPart> {
         let (Routes { parts, ends, .. }, requests) =
             (&self.routes, &self.block.certified().requests);

@@ -1,14 +1,14 @@
 //! Executes one block in some shards, on any thread. No result depends on which shards share a job.
 
 use super::routing::{LaneIndex, RoutedBlock};
+use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
 use crate::frontend::KeyChange;
 use bytes::Bytes;
-use qcx_engine::{AccountWork, LeafBuffer, Recipients, ShardEngine, ShardSnapshot, StateHasher};
-use qcx_protocol::merkle::hash_leaf;
-use qcx_protocol::{AccountId, Digest, Height, PublicKey};
+use qcx_engine::{EVENTS_PER_WINDOW, LeafBuffer, ShardEngine, StateHasher};
+use qcx_protocol::rules::RulesVersion;
 use std::cell::RefCell;
-use std::ops::Range;
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Scratch buffers are freed after a job whose leaves exceed this size.
 const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
@@ -17,143 +17,144 @@ thread_local! {
     static SCRATCH: RefCell<(LeafBuffer, StateHasher)> = RefCell::default();
 }
 
-/// Owns the engines of its shards until `GroupState::finish_job` takes them back.
-pub struct ShardJob {
-    /// Identifies the state that the engines belong to, which a checkpoint may replace meanwhile.
-    pub(super) generation: u64,
-    pub(super) block: Arc<RoutedBlock>,
-    pub(super) lanes: Vec<LaneIndex>,
-    /// One for each of `lanes`. An engine has several kilobytes, so it moves in a box.
-    #[expect(clippy::vec_box)]
-    pub(super) engines: Vec<Box<ShardEngine>>,
+/// An engine has several kilobytes, so it moves in a box.
+pub(super) type LaneEngine = (LaneIndex, Box<ShardEngine>);
+
+/// Owns the engines of its shards until `GroupState::finish_job` takes them back. A clone runs the
+/// shards that the original has not reached or not finished, while a long operation occupies it.
+#[derive(Clone)]
+pub struct ShardJob(Arc<SharedJob>);
+
+struct SharedJob {
+    generation: u64,
+    block: Arc<RoutedBlock>,
+    engines: Mutex<JobEngines>,
+}
+
+struct JobEngines {
+    unmatched: VecDeque<LaneEngine>,
+    /// How many of the first `unmatched` engines have their requests' state in the cache.
+    prefetched_count: usize,
+    matched: Vec<LaneEngine>,
 }
 
 pub struct FinishedJob {
-    pub(super) job: ShardJob,
-    /// One for each lane of `job`.
+    /// Identifies the state that the engines belong to, which a checkpoint may have replaced.
+    pub(super) generation: u64,
+    pub(super) engines: Vec<LaneEngine>,
+    /// One for each of `engines`.
     pub(super) outputs: Vec<ShardOutput>,
-}
-
-/// The result of one block in one shard.
-pub(super) struct ShardOutput {
-    pub height: Height,
-    pub state_root: Digest,
-    pub snapshot: Option<Box<ShardSnapshot>>,
-    pub key_changes: Vec<KeyChange>,
-    pub account_work: Vec<(AccountId, AccountWork)>,
-    /// Those of all shards of the job.
-    leaves: Arc<HashedLeaves>,
-    leaf_range: Range<usize>,
-}
-
-struct HashedLeaves {
-    bytes: Bytes,
-    keys: Vec<PublicKey>,
-    entries: Vec<LeafEntry>,
-}
-
-struct LeafEntry {
-    hash: Digest,
-    byte_range: Range<usize>,
-    /// `None` for a market leaf.
-    key_range: Option<Range<usize>>,
-}
-
-pub(super) struct HashedLeaf<'a> {
-    pub bytes: Bytes,
-    pub hash: Digest,
-    pub recipients: Recipients<'a>,
 }
 
 impl std::fmt::Debug for FinishedJob {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            formatter,
-            "FinishedJob(height {}, lanes {:?})",
-            self.job.block.height, self.job.lanes
-        )
+        formatter.debug_list().entries(self.outputs.iter().map(|output| output.summary)).finish()
     }
 }
 
 impl ShardJob {
-    pub fn run(mut self) -> FinishedJob {
+    pub(super) fn new(generation: u64, block: Arc<RoutedBlock>, engines: Vec<LaneEngine>) -> Self {
+        let matched = Vec::with_capacity(engines.len());
+        let engines = JobEngines { unmatched: engines.into(), prefetched_count: 0, matched }.into();
+        Self(Arc::new(SharedJob { generation, block, engines }))
+    }
+
+    pub fn run(self) -> FinishedJob {
+        let mut engines = self.match_requests();
         let outputs = SCRATCH.with_borrow_mut(|scratch| {
             let (buffer, hasher) = scratch;
-            let outputs = self.execute_block(buffer, hasher);
+            let outputs = finish_batches(&self.0.block, &mut engines, buffer, hasher);
             if buffer.as_bytes().len() > MAX_RETAINED_LEAF_BYTES {
                 *scratch = Default::default();
             }
             scratch.0.clear();
             outputs
         });
-        FinishedJob { job: self, outputs }
+        FinishedJob { generation: self.0.generation, engines, outputs }
     }
 
-    fn execute_block(
-        &mut self,
-        buffer: &mut LeafBuffer,
-        hasher: &mut StateHasher,
-    ) -> Vec<ShardOutput> {
-        let Self { block, lanes, engines, .. } = self;
-        let parts = (lanes.iter().enumerate())
-            .flat_map(|(index, &lane)| block.iter_parts(lane).map(move |part| (index, part)));
-        qcx_engine::execute_requests(engines, parts, block.time);
-        let leaf_ranges = Vec::from_iter(engines.iter_mut().map(|engine| {
-            let start = buffer.len();
-            engine.finish_batch(block.time, buffer);
-            start..buffer.len()
-        }));
-        hasher.update_roots(engines.iter_mut().map(Box::as_mut));
-        let leaves = Arc::new(HashedLeaves::new(buffer));
-        let outputs = engines.iter().zip(leaf_ranges).map(|(engine, leaf_range)| {
-            let key_changes = (buffer.key_changes().iter())
-                .filter(|change| change.shard == engine.shard())
-                .map(|&qcx_engine::KeyChange { account, key, is_added, .. }| KeyChange {
-                    account,
-                    key,
-                    is_added,
-                });
-            ShardOutput {
-                height: block.height,
-                state_root: engine.state_root(),
-                snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
-                key_changes: key_changes.collect(),
-                account_work: buffer.list_account_work(engine.shard()).collect(),
-                leaves: leaves.clone(),
-                leaf_range,
+    /// Holds only one engine outside the lock at a time.
+    fn match_requests(&self) -> Vec<LaneEngine> {
+        let (block, mut engines) = (&self.0.block, self.lock_engines());
+        while let Some(((lane, mut engine), is_prefetched)) = engines.take_unmatched(block) {
+            drop(engines);
+            engine.advance_time(block.time);
+            if is_prefetched {
+                block.iter_parts(lane).for_each(|part| engine.execute_request(part, block.time));
+            } else {
+                let parts = block.iter_parts(lane).map(|part| (0, part));
+                qcx_engine::execute_requests(std::slice::from_mut(&mut engine), parts, block.time);
             }
-        });
-        outputs.collect()
+            engines = self.lock_engines();
+            engines.matched.push((lane, engine));
+        }
+        std::mem::take(&mut engines.matched)
+    }
+
+    fn lock_engines(&self) -> MutexGuard<'_, JobEngines> {
+        self.0.engines.lock().expect("a job that panicked has stopped the node")
     }
 }
 
-impl HashedLeaves {
-    fn new(buffer: &LeafBuffer) -> Self {
-        let (mut keys, mut offset) = (Vec::with_capacity(buffer.len()), 0);
-        let entries = Vec::from_iter(buffer.iter().map(|leaf| {
-            offset += leaf.bytes.len();
-            let key_range = match leaf.recipients {
-                Recipients::Keys(recipients) => {
-                    keys.extend_from_slice(recipients);
-                    Some(keys.len() - recipients.len()..keys.len())
-                }
-                Recipients::MarketSubscribers => None,
-            };
-            let byte_range = offset - leaf.bytes.len()..offset;
-            LeafEntry { hash: hash_leaf(leaf.bytes), byte_range, key_range }
-        }));
-        Self { bytes: Bytes::copy_from_slice(buffer.as_bytes()), keys, entries }
+impl JobEngines {
+    /// Shards with few events share a prefetch window, so that their cache misses overlap.
+    fn take_unmatched(&mut self, block: &RoutedBlock) -> Option<(LaneEngine, bool)> {
+        if self.prefetched_count == 0 {
+            let mut event_count = 0;
+            let window = self.unmatched.iter().take_while(|(lane, _)| {
+                event_count += block.routes.event_counts[*lane] as usize;
+                event_count <= EVENTS_PER_WINDOW
+            });
+            self.prefetched_count = window.count();
+            let window = self.unmatched.range(..self.prefetched_count);
+            qcx_engine::prefetch_requests(window.flat_map(|(lane, engine)| {
+                block.iter_parts(*lane).map(move |part| (&**engine, part))
+            }));
+        }
+        let is_prefetched = self.prefetched_count > 0;
+        self.prefetched_count -= usize::from(is_prefetched);
+        Some((self.unmatched.pop_front()?, is_prefetched))
     }
 }
 
-impl ShardOutput {
-    pub fn iter_leaves(&self) -> impl ExactSizeIterator<Item = HashedLeaf<'_>> {
-        let HashedLeaves { bytes, keys, entries } = &*self.leaves;
-        entries[self.leaf_range.clone()].iter().map(|entry| HashedLeaf {
-            bytes: bytes.slice(entry.byte_range.clone()),
-            hash: entry.hash,
-            recipients: (entry.key_range.clone())
-                .map_or(Recipients::MarketSubscribers, |range| Recipients::Keys(&keys[range])),
-        })
-    }
+/// Hashes all `engines` together, which fills the SIMD lanes.
+fn finish_batches(
+    block: &RoutedBlock,
+    engines: &mut [LaneEngine],
+    buffer: &mut LeafBuffer,
+    hasher: &mut StateHasher,
+) -> Vec<ShardOutput> {
+    let leaf_ranges = Vec::from_iter(engines.iter_mut().map(|(_, engine)| {
+        let start = buffer.len();
+        engine.finish_batch(block.time, buffer);
+        start..buffer.len()
+    }));
+    hasher.update_roots(engines.iter_mut().map(|(_, engine)| &mut **engine));
+    let entries = buffer.iter().map(|leaf| (leaf.bytes.len(), leaf.recipients));
+    let leaves = Arc::new(HashedLeaves::new(Bytes::copy_from_slice(buffer.as_bytes()), entries));
+    let outputs = engines.iter().zip(leaf_ranges).map(|((lane, engine), leaf_range)| {
+        let key_changes = (buffer.key_changes().iter())
+            .filter(|change| change.shard == engine.shard())
+            .map(|&qcx_engine::KeyChange { account, key, is_added, .. }| KeyChange {
+                account,
+                key,
+                is_added,
+            });
+        let can_lag = engine.rules_version() >= RulesVersion::V2;
+        let duration = can_lag.then(|| block.compute_duration(*lane, engine.last_batch_work()));
+        ShardOutput {
+            summary: OutputSummary {
+                height: block.height,
+                time: block.time,
+                duration: duration.unwrap_or_default(),
+                state_root: engine.state_root(),
+            },
+            snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
+            key_changes: key_changes.collect(),
+            account_work: buffer.list_account_work(engine.shard()).collect(),
+            leaves: leaves.clone(),
+            leaf_range,
+        }
+    });
+    outputs.collect()
 }

@@ -1,21 +1,25 @@
 //! The execution stage's part of a checkpoint.
 
+use super::lane::LaggingShard;
 use bytes::Bytes;
 use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::header::Header;
 use qcx_protocol::{Digest, Genesis, GroupId, Height, ShardId};
 use rayon::prelude::*;
+use std::collections::BTreeMap;
 
 /// All replicated state of the execution stage, as a copy-on-write view that is cheap to clone.
 ///
-/// Its encoding has independent parts, equal on all replicas: the header, then each shard.
+/// Its encoding has independent parts, equal on all replicas: the header with any lagging shards' results,
+/// then each shard.
 #[derive(Clone, Debug)]
 pub struct ExecutionSnapshot {
     pub height: Height,
     /// The header at `height`.
     pub header: Header,
     pub(super) shards: Vec<ShardSnapshot>,
+    pub(super) lagging_shards: BTreeMap<ShardId, LaggingShard>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,7 +42,8 @@ impl ExecutionSnapshot {
     /// `part_index` must be less than `part_count`.
     pub fn encode_part(&self, part_index: usize) -> Vec<u8> {
         match part_index.checked_sub(1) {
-            None => codec::encode(&self.header),
+            None if self.lagging_shards.is_empty() => codec::encode(&self.header),
+            None => codec::encode(&(self.header, &self.lagging_shards)),
             Some(shard_index) => self.shards[shard_index].encode(),
         }
     }
@@ -58,12 +63,20 @@ impl ExecutionSnapshot {
         mut parts: impl Iterator<Item = Vec<Bytes>>,
     ) -> Result<Self, SnapshotError> {
         let header = parts.next().ok_or(SnapshotError::WrongShards(group))?;
-        let header: Header = codec::decode(&header.concat())?;
+        let header = header.concat();
+        let (header, lagging_shards): (Header, _) = match codec::decode(&header) {
+            Err(DecodeError::TrailingBytes(_)) => codec::decode(&header)?,
+            result => (result?, BTreeMap::new()),
+        };
         let venue = Venue::new(genesis);
         let shards = (Vec::from_iter(parts).into_par_iter().with_max_len(1))
             .map(|chunks| ShardSnapshot::decode(&venue, &chunks.concat()));
-        let snapshot =
-            Self { height: header.height, header, shards: shards.collect::<Result<_, _>>()? };
+        let snapshot = Self {
+            height: header.height,
+            header,
+            lagging_shards,
+            shards: shards.collect::<Result<_, _>>()?,
+        };
         snapshot.check_shards(group, genesis.list_shards(group))?;
         Ok(snapshot)
     }

@@ -27,6 +27,9 @@ use std::time::Duration;
 /// the peers' signatures. Only history waits for certificates, so both are batched across blocks.
 const CERTIFICATION_INTERVAL: Duration = Duration::from_millis(8);
 
+/// How often a header that waits for jobs checks whether their shards have begun to lag.
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(8);
+
 /// A failure that stops the replica.
 #[derive(Debug, thiserror::Error)]
 pub enum ExecutionError {
@@ -496,6 +499,7 @@ impl Stage for Execution {
         let group = self.context.group;
         let deadlines = [
             self.reads.get_poll_deadline(now),
+            self.executing_blocks.front().map(|_| now + PROGRESS_POLL_INTERVAL),
             self.broadcast_signatures(now, outbox),
             self.certify_batches(now, outbox),
             self.retransmission.answer_requests(&self.certifier, now, outbox),

@@ -48,7 +48,7 @@ fn encode_state(state: &GroupState) -> Vec<Vec<u8>> {
     encode_parts(&state.create_snapshot())
 }
 
-fn decode_snapshot(
+pub fn decode_snapshot(
     venue: &TestVenue,
     parts: &[impl AsRef<[u8]>],
 ) -> Result<ExecutionSnapshot, SnapshotError> {
@@ -56,7 +56,7 @@ fn decode_snapshot(
     ExecutionSnapshot::decode(&venue.genesis, GROUP, parts)
 }
 
-fn encode_parts(snapshot: &ExecutionSnapshot) -> Vec<Vec<u8>> {
+pub fn encode_parts(snapshot: &ExecutionSnapshot) -> Vec<Vec<u8>> {
     (0..snapshot.part_count()).map(|index| snapshot.encode_part(index)).collect()
 }
 

@@ -8,5 +8,6 @@ mod execution_harness;
 mod fixture;
 mod frontend;
 mod frontend_harness;
+mod lag;
 mod overload;
 mod verification;

@@ -1,0 +1,119 @@
+//! The result of one block in one shard, until a header covers it.
+
+use crate::frontend::KeyChange;
+use bytes::Bytes;
+use qcx_engine::{AccountWork, Recipients, ShardSnapshot};
+use qcx_protocol::merkle::hash_leaf;
+use qcx_protocol::{AccountId, Digest, Height, PublicKey, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct ShardOutput {
+    pub summary: OutputSummary,
+    pub snapshot: Option<Box<ShardSnapshot>>,
+    pub key_changes: Vec<KeyChange>,
+    pub account_work: Vec<(AccountId, AccountWork)>,
+    /// Those of all shards of the job.
+    pub leaves: Arc<HashedLeaves>,
+    pub leaf_range: Range<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OutputSummary {
+    pub height: Height,
+    pub time: Timestamp,
+    /// The result of `lag::compute_duration`.
+    pub duration: Duration,
+    pub state_root: Digest,
+}
+
+/// What a checkpoint holds of an output. A leaf without keys is a market leaf.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredOutput {
+    pub summary: OutputSummary,
+    leaves: Vec<(Bytes, Option<Vec<PublicKey>>)>,
+}
+
+pub struct HashedLeaves {
+    bytes: Bytes,
+    keys: Vec<PublicKey>,
+    entries: Vec<LeafEntry>,
+}
+
+struct LeafEntry {
+    hash: Digest,
+    byte_range: Range<usize>,
+    /// `None` for a market leaf.
+    key_range: Option<Range<usize>>,
+}
+
+pub struct HashedLeaf<'a> {
+    pub bytes: Bytes,
+    pub hash: Digest,
+    pub recipients: Recipients<'a>,
+}
+
+impl HashedLeaves {
+    /// `bytes` is the concatenation of the leaves, whose sizes `leaves` yields.
+    pub fn new<'a>(
+        bytes: Bytes,
+        leaves: impl ExactSizeIterator<Item = (usize, Recipients<'a>)>,
+    ) -> Self {
+        let (mut keys, mut offset) = (Vec::with_capacity(leaves.len()), 0);
+        let entries = Vec::from_iter(leaves.map(|(size, recipients)| {
+            offset += size;
+            let key_range = match recipients {
+                Recipients::Keys(recipients) => {
+                    keys.extend_from_slice(recipients);
+                    Some(keys.len() - recipients.len()..keys.len())
+                }
+                Recipients::MarketSubscribers => None,
+            };
+            let byte_range = offset - size..offset;
+            LeafEntry { hash: hash_leaf(&bytes[byte_range.clone()]), byte_range, key_range }
+        }));
+        Self { bytes, keys, entries }
+    }
+}
+
+impl ShardOutput {
+    pub fn iter_leaves(&self) -> impl ExactSizeIterator<Item = HashedLeaf<'_>> {
+        let HashedLeaves { bytes, keys, entries } = &*self.leaves;
+        entries[self.leaf_range.clone()].iter().map(|entry| HashedLeaf {
+            bytes: bytes.slice(entry.byte_range.clone()),
+            hash: entry.hash,
+            recipients: (entry.key_range.clone())
+                .map_or(Recipients::MarketSubscribers, |range| Recipients::Keys(&keys[range])),
+        })
+    }
+}
+
+impl From<&ShardOutput> for StoredOutput {
+    fn from(output: &ShardOutput) -> Self {
+        let leaves = output.iter_leaves().map(|leaf| match leaf.recipients {
+            Recipients::Keys(keys) => (leaf.bytes, Some(keys.to_vec())),
+            Recipients::MarketSubscribers => (leaf.bytes, None),
+        });
+        Self { summary: output.summary, leaves: leaves.collect() }
+    }
+}
+
+/// The frontends get all keys after a checkpoint is installed, so they need no key changes.
+impl From<StoredOutput> for ShardOutput {
+    fn from(StoredOutput { summary, leaves }: StoredOutput) -> Self {
+        let bytes = leaves.iter().flat_map(|(bytes, _)| bytes.iter().copied()).collect();
+        let entries = leaves.iter().map(|(bytes, keys)| {
+            (bytes.len(), keys.as_deref().map_or(Recipients::MarketSubscribers, Recipients::Keys))
+        });
+        Self {
+            summary,
+            snapshot: None,
+            key_changes: Vec::new(),
+            account_work: Vec::new(),
+            leaf_range: 0..leaves.len(),
+            leaves: Arc::new(HashedLeaves::new(bytes, entries)),
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! A mass cancel in shard 0, while shard 1 trades in every block.
+
+use crate::execution::{decode_snapshot, encode_parts, execute_in_random_order};
+use crate::execution_harness::create_checkpoint_block;
+use crate::fixture::*;
+use qcx_protocol::event::{Action, Side};
+use qcx_protocol::*;
+use qcx_replica::execution::*;
+use qcx_replica::ordering::CommittedBlock;
+use qcx_replica::verification::VerifiedBlock;
+
+const CANCEL_HEIGHT: usize = 12;
+const CHECKPOINT_HEIGHT: usize = CANCEL_HEIGHT + 3;
+
+fn generate_blocks(venue: &TestVenue) -> Vec<CommittedBlock> {
+    let mut next_number = 1;
+    let mut sign_actions = |shard, action, count| {
+        let request = create_request(shard, 1, next_number, vec![action; count]);
+        next_number += count as u64;
+        venue.sign_request(request, &derive_account_key(1))
+    };
+    let create_buy = |shard| Action::Place(create_order(shard, Side::Buy, 1));
+    let registrations = [0, 1].map(|shard| venue.sign_registration(shard, 1));
+    let mut blocks = vec![create_block(1, registrations.into())];
+    for height in 2..70 {
+        let mut requests = Vec::from([0, 1].map(|shard| sign_actions(shard, create_buy(shard), 1)));
+        if height < CANCEL_HEIGHT {
+            requests.extend((0..16).map(|_| sign_actions(0, create_buy(0), 250)));
+        } else if height == CANCEL_HEIGHT {
+            requests.push(sign_actions(0, Action::CancelAll { pair: PairId(0) }, 1));
+        }
+        let create =
+            if height == CHECKPOINT_HEIGHT { create_checkpoint_block } else { create_block };
+        blocks.push(create(height as Height, requests));
+    }
+    blocks
+}
+
+fn execute_serially(
+    venue: &TestVenue,
+    blocks: &[CommittedBlock],
+) -> (GroupState, Vec<ExecutedBatch>) {
+    let mut state = GroupState::new(&venue.genesis, GROUP);
+    let batches = blocks.iter().map(|block| execute_block(venue, &mut state, block)).collect();
+    (state, batches)
+}
+
+fn has_results(batch: &ExecutedBatch, shard: u16) -> bool {
+    batch.market_leaves.iter().any(|&(actual, _)| actual == ShardId(shard))
+}
+
+#[test]
+fn mass_cancel_delays_only_its_own_shard_and_only_under_rules_version_2() {
+    let mut venue = TestVenue::new(2, 1);
+    let (state, batches) = execute_serially(&venue, &generate_blocks(&venue));
+    assert!(batches[1..].iter().all(|batch| has_results(batch, 1)));
+    let delayed = batches[1..].iter().filter(|batch| !has_results(batch, 0));
+    let delayed_heights = Vec::from_iter(delayed.map(|batch| batch.header.height as usize));
+    assert_eq!(delayed_heights, Vec::from_iter(CANCEL_HEIGHT..CANCEL_HEIGHT + 25));
+    assert!(state.find_engine(ShardId(0)).is_some());
+
+    std::sync::Arc::make_mut(&mut venue.genesis).format_version = 1;
+    venue.committee = Committee::from_genesis(&venue.genesis);
+    let (_, former_batches) = execute_serially(&venue, &generate_blocks(&venue));
+    assert!(former_batches[1..].iter().all(|batch| has_results(batch, 0)));
+    let [leaves, former_leaves] = [batches, former_batches].map(|batches| {
+        std::collections::BTreeSet::from_iter(batches.into_iter().flat_map(|batch| batch.leaves))
+    });
+    assert!(leaves == former_leaves);
+}
+
+#[test]
+fn header_does_not_wait_for_the_job_of_a_lagging_shard() {
+    let venue = TestVenue::new(2, 1);
+    let blocks = generate_blocks(&venue);
+    let (_, expected) = execute_serially(&venue, &blocks[..CANCEL_HEIGHT]);
+    let (mut state, _) = execute_serially(&venue, &blocks[..CANCEL_HEIGHT - 1]);
+    let block = &blocks[CANCEL_HEIGHT - 1];
+    let verified = VerifiedBlock::from_verdicts(block.certified.clone(), Vec::new());
+    state.push_block(verified, std::slice::from_ref(&venue.committee), block.time, false);
+    let Ok([long_job, short_job]) = <[_; 2]>::try_from(state.take_jobs(1, |_| false)) else {
+        panic!("expected one job for each shard")
+    };
+    state.finish_job(short_job.run());
+    assert!(state.take_batch().is_none());
+    let long_job = long_job.run();
+    assert_eq!(state.take_batch().unwrap().header, expected[CANCEL_HEIGHT - 1].header);
+    state.finish_job(long_job);
+    assert!(state.find_engine(ShardId(0)).is_none() && state.find_engine(ShardId(1)).is_some());
+    assert!(state.get_next_deadline().unwrap() > block.time);
+}
+
+#[test]
+fn lag_is_equal_for_any_job_order_and_survives_a_checkpoint() {
+    let venue = TestVenue::new(2, 1);
+    let blocks = generate_blocks(&venue);
+    let list_headers =
+        |batches: &[ExecutedBatch]| Vec::from_iter(batches.iter().map(|batch| batch.header));
+    let (_, expected) = execute_serially(&venue, &blocks);
+    let [first, second] = [1, 100_000].map(|min_events_per_job| {
+        let mut state = GroupState::new(&venue.genesis, GROUP);
+        let batches = execute_in_random_order(&venue, &mut state, &blocks, min_events_per_job);
+        assert_eq!(list_headers(&batches), list_headers(&expected));
+        encode_parts(&state.take_snapshot().unwrap())
+    });
+    assert!(first == second);
+    let snapshot = decode_snapshot(&venue, &first).unwrap();
+    let mut restored = GroupState::restore(&venue.genesis, snapshot).unwrap();
+    for (block, expected) in blocks.iter().zip(&expected).skip(CHECKPOINT_HEIGHT) {
+        let actual = execute_block(&venue, &mut restored, block);
+        assert_eq!((actual.header, &actual.recipients), (expected.header, &expected.recipients));
+    }
+}
