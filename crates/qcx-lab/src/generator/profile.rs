@@ -76,10 +76,10 @@ impl From<ProfileName> for Profile {
         };
         match name {
             ProfileName::Peak => create_market(Scenario::Requoting, 0.75),
-            ProfileName::Crash => create_market(Scenario::Crash, 0.25),
-            ProfileName::Listing => create_market(Scenario::Listing, 0.125),
+            ProfileName::Crash => create_market(Scenario::Crash, 0.9),
+            ProfileName::Listing => create_market(Scenario::Listing, 0.15),
             ProfileName::Retail => create_market(Scenario::Retail, 0.0),
-            ProfileName::Timers => create_market(Scenario::Timers, 0.25),
+            ProfileName::Timers => create_market(Scenario::Timers, 1.0),
             ProfileName::SingleSignature => Self { max_events_per_request: 1, ..peak },
             ProfileName::HotShard => Self {
                 rate: 500_000,

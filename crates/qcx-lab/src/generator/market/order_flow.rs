@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 /// The fraction of each pair's bids that a price shock fills.
 const SHOCK_DEPTH_FRACTION: f64 = 0.14;
+const SURGE_BATCH_PROBABILITY: f64 = 0.02;
 /// Exceeds the deposit of both the base and the quote asset.
 const UNFUNDED_QUANTITY: Quantity = Quantity(10_000_000_000_000);
 
@@ -117,8 +118,10 @@ impl OrderFlow {
             let focus_share = self.focus_pair_index.map_or(0.0, |_| slot.focus_share);
             let share = self.share * (1.0 - slot.focus_share) + focus_share;
             event_budget += slot.event_count * share;
+            let batch_probability =
+                if slot.is_surge { SURGE_BATCH_PROBABILITY } else { self.batch_probability };
             while event_budget > 0.0 {
-                let event_count = sample_batch_size(&mut self.random, self.batch_probability);
+                let event_count = sample_batch_size(&mut self.random, batch_probability);
                 event_budget -= f64::from(event_count);
                 batches.push((self.random.random_range(0..SLOT_MICROSECONDS), event_count));
             }

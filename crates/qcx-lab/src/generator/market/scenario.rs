@@ -38,13 +38,15 @@ pub struct Slot {
     pub focus_share: f64,
     /// Every pair's bids are swept, and market makers cancel their orders.
     pub has_price_shock: bool,
+    /// Many accounts react at once, so nearly every event has its own signature.
+    pub is_surge: bool,
 }
 
 impl Scenario {
     pub fn get_order_mix(self) -> OrderMix {
         let (taker_probability, resubmission_probability, focus_order_fraction) = match self {
             Self::Requoting => (0.016, 0.0, 0.0),
-            Self::Crash => (0.04, 0.015, 0.01),
+            Self::Crash => (0.02, 0.015, 0.01),
             Self::Listing => (0.098, 0.01, 0.05),
             Self::Retail => (0.052, 0.09, 0.0),
             Self::Timers => (0.016, 0.001, 0.04),
@@ -74,10 +76,9 @@ impl Scenario {
         let (mut free_slots, mut free_count, mut fixed_count) = (Vec::new(), 0.0, 0.0);
         for (index, random_count) in create_slot_rates(profile, seed).into_iter().enumerate() {
             let offset = index % cycle_length;
-            let has_price_shock = self == Self::Crash && offset == 3 * tenth;
+            let has_price_shock = self == Self::Crash && [3 * tenth, 4 * tenth].contains(&offset);
             let (multiplier, focus_share) = match (self, offset / tenth) {
-                (Self::Crash, 3) => (Some(if has_price_shock { 7.0 } else { 2.0 }), 0.28),
-                (Self::Crash, 4) => (Some(1.5), 0.28),
+                (Self::Crash, 3 | 4) => (Some(if has_price_shock { 7.0 } else { 2.0 }), 0.28),
                 (Self::Listing, 0) if index < cycle_length => (Some(0.4), 0.0),
                 (Self::Listing, 1) => (Some(if offset == tenth { 4.0 } else { 1.35 }), 0.84),
                 (Self::Listing, _) => (None, 0.7),
@@ -92,7 +93,8 @@ impl Scenario {
                 free_count += event_count;
                 free_slots.push(index);
             }
-            slots.push(Slot { event_count, focus_share, has_price_shock });
+            let is_surge = multiplier.is_some_and(|factor| factor > 1.0);
+            slots.push(Slot { event_count, focus_share, has_price_shock, is_surge });
         }
         let scale = (mean_count * slots.len() as f64 - fixed_count) / free_count;
         free_slots.into_iter().for_each(|index| slots[index].event_count *= scale);
