@@ -3,6 +3,7 @@
 mod commands;
 mod export;
 mod generator;
+mod isolation;
 mod options;
 mod proxy;
 mod report;

@@ -84,6 +84,9 @@ pub struct DriverOptions {
     /// Give each account its own client and connections
     #[arg(long, conflicts_with = "clients")]
     client_per_account: bool,
+    /// Make each client verify every header's signatures itself
+    #[arg(long)]
+    no_shared_cache: bool,
     /// Number of threads that run the clients [default: a quarter of the cores;
     /// for `bench`, up to half at high rates]
     #[arg(long, value_name = "N")]
@@ -108,6 +111,7 @@ impl DriverOptions {
         LoadOptions {
             client_count: self.clients,
             has_client_per_account: self.client_per_account,
+            shares_verification_cache: !self.no_shared_cache,
             thread_count: self.threads.unwrap_or(LoadOptions::default().thread_count),
             send_interval: Duration::from_micros(self.send_interval_us.into()),
             max_events_per_request: (self.max_events_per_signature)

@@ -142,6 +142,29 @@ fn each_account_can_have_its_own_client() {
 }
 
 #[test]
+fn timed_resubmissions_return_their_original_receipts() {
+    let report = Lab::new().run_checked(
+        "bench --profile retail --rate 1000 --seconds 1 --seed 2 --accounts 40 --shards 64 \
+         --resting-orders 500 --clients 2 --no-shared-cache",
+    );
+    assert!(report["traffic"]["resubmitted_percent"].as_f64() > Some(5.0));
+    assert_eq!(report["slowest_events"][0]["latency_ms"], report["latency_with_retries_ms"]["max"]);
+    assert!(report["shared_verification_cache"].is_null());
+}
+
+#[test]
+fn isolation_case_reports_both_probes_and_the_restart() {
+    let lab = Lab::new();
+    lab.run_command("bench --case waiting-reads --report report.json");
+    let report: Value = serde_json::from_str(&lab.read_file("report.json")).unwrap();
+    for probe in ["same_shard", "other_shard"] {
+        assert!(report[probe]["max_order_wait_ms"].as_f64() > Some(0.0), "{report}");
+        assert!(report[probe]["max_read_wait_ms"].as_f64() > Some(0.0), "{report}");
+    }
+    assert!(report["restart_seconds"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
 fn chaos_run_violates_no_invariant() {
     let report = Lab::new().run_checked(
         "chaos --seconds 15 --rate 500 --probes-per-second 100 --seed 3 --clients 4 \

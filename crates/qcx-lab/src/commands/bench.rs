@@ -1,6 +1,7 @@
 //! `qcx-lab bench`
 
 use super::local_run::LocalRunOptions;
+use crate::isolation::{IsolationOptions, run_case};
 use crate::report::Observations;
 use crate::testbed::Testbed;
 use crate::testbed::fault::{FaultInjector, FaultOptions};
@@ -27,6 +28,8 @@ pub struct Arguments {
     common: LocalRunOptions,
     #[command(flatten)]
     fault: FaultOptions,
+    #[command(flatten)]
+    isolation: IsolationOptions,
 }
 
 /// With fewer CPUs than a node has busy threads, pinning only hinders the scheduler.
@@ -57,8 +60,17 @@ fn divide_cpus(load_thread_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     qcx_node::start_heap_reserve()?;
-    let Arguments { ordered: is_ordered, pinning, count_system_calls, mut common, fault } =
-        arguments;
+    let Arguments {
+        ordered: is_ordered,
+        pinning,
+        count_system_calls,
+        mut common,
+        fault,
+        isolation,
+    } = arguments;
+    if let Some(case) = isolation.case {
+        return run_case(case, isolation.scale, &common.cluster, &common.output);
+    }
     let (workload, mut options) = common.prepare_run()?;
     options.is_ordered = is_ordered;
     if common.driver.threads.is_none() {

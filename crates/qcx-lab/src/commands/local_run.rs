@@ -17,7 +17,7 @@ pub struct LocalRunOptions {
     #[command(flatten)]
     pub driver: DriverOptions,
     #[command(flatten)]
-    output: OutputOptions,
+    pub output: OutputOptions,
 }
 
 impl LocalRunOptions {

@@ -87,7 +87,7 @@ fn sample_distance(random: &mut ChaCha8Rng, is_deep: bool) -> u64 {
 }
 
 /// Lists the pairs from the busiest to the quietest, round-robin over the shards.
-fn create_listing(profile: &Profile) -> Listing {
+pub fn create_listing(profile: &Profile) -> Listing {
     let create_market = |index: u32| Market {
         pair: PairId(index),
         name: format!("A{index}-USD"),

@@ -56,6 +56,19 @@ impl OutputOptions {
             .into_iter()
             .try_for_each(|path| write_file(path, |path| Ok(File::create(path).map(drop)?)))
     }
+
+    pub fn write_report(&self, report: &impl Serialize) -> Result<()> {
+        write_file(&self.report, |path| {
+            Ok(std::fs::write(path, serde_json::to_vec_pretty(report)?)?)
+        })
+    }
+}
+
+pub fn list_load_failures(result: &LoadResult) -> impl Iterator<Item = String> {
+    let stall = result.stalled_phase.map(|phase| format!("the {phase:?} phase stalled"));
+    stall
+        .into_iter()
+        .chain(result.failure_counts.iter().map(|(cause, count)| format!("{count} × {cause}")))
 }
 
 fn write_file(path: &Option<PathBuf>, write: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
@@ -139,12 +152,7 @@ impl Run<'_> {
             write_fills(path, &self.workload.listing, &check.trades)
         })?;
         write_file(&options.outcomes, |path| write_outcomes(path, &index, &check.events))?;
-        let failures = &mut observations.failures;
-        failures
-            .extend(self.result.stalled_phase.map(|phase| format!("the {phase:?} phase stalled")));
-        failures.extend(
-            self.result.failure_counts.iter().map(|(cause, count)| format!("{count} × {cause}")),
-        );
+        observations.failures.extend(list_load_failures(self.result));
         let report = Report {
             workload: self.source.clone(),
             performance: Performance::compute(self.workload, self.result, &index, &check.trades),
@@ -162,9 +170,7 @@ impl Run<'_> {
             fair_order,
             observations,
         };
-        write_file(&options.report, |path| {
-            Ok(std::fs::write(path, serde_json::to_vec_pretty(&report)?)?)
-        })?;
+        options.write_report(&report)?;
         report.violation_examples.iter().for_each(|violation| eprintln!("{violation}"));
         print!("{report}");
         ensure!(report.violations == 0, "wrong answers: {:?}", check.violation_counts);

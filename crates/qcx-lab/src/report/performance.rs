@@ -33,7 +33,7 @@ pub struct Performance {
     pub events_per_signature: f64,
     pub refusals: BTreeMap<String, u64>,
     pub client_count: u64,
-    pub shared_verification_cache: &'static str,
+    pub shared_verification_cache: Option<&'static str>,
     pub generator_cpu_cores: f64,
     pub generator_cpu_us_per_event: f64,
     pub busiest_generator_thread_cores: f64,
@@ -135,7 +135,8 @@ impl Performance {
                 / result.signature_count.max(1) as f64,
             refusals: result.refusal_counts.clone(),
             client_count: result.client_count,
-            shared_verification_cache: "header signatures, once per load generator process",
+            shared_verification_cache: (result.shares_verification_cache)
+                .then_some("header signatures, once per load generator process"),
             generator_cpu_cores: thread_cores.clone().sum(),
             generator_cpu_us_per_event: generator_cpu_time.as_micros() as f64
                 / samples.len().max(1) as f64,

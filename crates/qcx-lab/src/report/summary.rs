@@ -39,10 +39,11 @@ impl Display for Report {
         }
         writeln!(
             output,
-            "generator {:.1} cores (busiest {:.2}), {} clients sharing verified headers, seed {}",
+            "generator {:.1} cores (busiest {:.2}), {} clients sharing {}, seed {}",
             run.generator_cpu_cores,
             run.busiest_generator_thread_cores,
             run.client_count,
+            run.shared_verification_cache.map_or("nothing", |_| "verified headers"),
             self.workload.seed,
         )?;
         if let Some(resources) = &self.observations.resources {

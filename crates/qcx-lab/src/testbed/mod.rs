@@ -4,7 +4,7 @@ pub mod fault;
 mod host_counters;
 pub mod nemesis;
 pub mod procedures;
-mod raw_client;
+pub mod raw_client;
 pub mod resources;
 mod signature_flood;
 pub mod stages;
@@ -16,7 +16,7 @@ use qcx_protocol::genesis::DEFAULT_CHECKPOINT_INTERVAL;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use qcx_workload::driver::{LoadOptions, LoadResult, LoadTarget, Progress, run_load};
-use qcx_workload::{Listing, Workload};
+use qcx_workload::{AccountKeys, Listing, Workload};
 use std::path::PathBuf;
 use std::time::Duration;
 use tempfile::TempDir;
@@ -202,6 +202,13 @@ impl Testbed {
             }
         }
         Ok(failures)
+    }
+
+    /// Returns the key with which `run_workload` registers `account`.
+    pub fn derive_account_key(&self, account: AccountId) -> Result<SecretKey> {
+        let custodian_keys = self.cluster.load_authority_keys(AuthorityRole::Custodian)?;
+        let keys = AccountKeys::new(&self.cluster.genesis.compute_cluster_id(), &custodian_keys[0]);
+        Ok(SecretKey::from_seed(&keys.derive_seed(account)))
     }
 
     /// Replaces the current partition.

@@ -4,7 +4,7 @@ use super::Testbed;
 use anyhow::{Result, bail, ensure};
 use qcx_protocol::message::{ClientMessage, LoginStatement, MAX_NODE_FRAME_BYTES, NodeMessage};
 use qcx_protocol::topology::NodeAddress;
-use qcx_protocol::{Genesis, codec};
+use qcx_protocol::{Digest, Genesis, SecretKey, codec};
 use qcx_transport::{Clock, Connection, ConnectionLimits, Poller, TlsConnector};
 use std::time::Duration;
 
@@ -29,13 +29,19 @@ impl RawClient {
         let mut connection = Connection::connect(node.client_address.parse()?, &connector, LIMITS)?;
         let poller = Poller::new(clock)?;
         connection.register(poller.registry(), mio::Token(0))?;
-        let login_statement = LoginStatement { operator, challenge: qcx_protocol::Digest::ZERO };
+        let login_statement = LoginStatement { operator, challenge: Digest::ZERO };
         let mut client = Self { connection, login_statement, poller, clock };
         let NodeMessage::Welcome { challenge, .. } = client.receive_message()? else {
             bail!("the first message of operator {operator} is not a Welcome");
         };
         client.login_statement.challenge = challenge;
         Ok(client)
+    }
+
+    pub fn queue_login(&mut self, cluster_id: &Digest, key: &SecretKey) -> Result<()> {
+        let signature = key.sign(cluster_id, &self.login_statement);
+        let login = ClientMessage::Login { key: key.public_key(), signature };
+        Ok(self.connection.queue_message(&login)?)
     }
 
     /// Also sends the queued messages.

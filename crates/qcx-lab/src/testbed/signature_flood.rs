@@ -4,14 +4,12 @@ use super::Testbed;
 use super::raw_client::RawClient;
 use anyhow::Result;
 use qcx_adversary::{VICTIM_ACCOUNT, corrupt_signature};
-use qcx_cluster::AuthorityRole;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::request::Request;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use qcx_transport::Clock;
-use qcx_workload::AccountKeys;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -28,9 +26,7 @@ impl Testbed {
     /// The returned thread floods until it cannot reach a node.
     pub fn start_signature_flood(&self) -> Result<JoinHandle<Result<()>>> {
         let (genesis, topology) = (self.cluster.genesis.clone(), self.client_topology.clone());
-        let custodian_keys = self.cluster.load_authority_keys(AuthorityRole::Custodian)?;
-        let keys = AccountKeys::new(&genesis.compute_cluster_id(), &custodian_keys[0]);
-        let key = SecretKey::from_seed(&keys.derive_seed(VICTIM_ACCOUNT));
+        let key = self.derive_account_key(VICTIM_ACCOUNT)?;
         let flood = SignatureFlood { genesis, topology, key };
         Ok(std::thread::spawn(move || {
             loop {
@@ -72,9 +68,8 @@ impl SignatureFlood {
         let mut clients = Vec::new();
         for node in &self.topology.nodes {
             let mut client = RawClient::connect(&self.genesis, node)?;
-            let signature = self.key.sign(&cluster_id, &client.login_statement);
-            let login = ClientMessage::Login { key: self.key.public_key(), signature };
-            for message in [&login].into_iter().chain(&forgeries) {
+            client.queue_login(&cluster_id, &self.key)?;
+            for message in &forgeries {
                 client.connection.queue_message(message)?;
             }
             clients.push(client);

@@ -144,6 +144,7 @@ impl Worker<'_> {
     }
 
     fn on_read_answer(&mut self, client: CoreIndex, started_at: Timestamp, answer: ReadAnswer) {
+        self.result.record_read_latency(answer.read.shard, self.last_completion_at - started_at);
         let shard = answer.read.shard;
         if let (Query::Account { account, .. }, Ok(QueryResult::Summary(summary))) =
             (&answer.read.query, &answer.result)

@@ -31,6 +31,8 @@ pub struct LoadOptions {
     pub client_count: NonZeroUsize,
     /// Gives each account its own client, and ignores `client_count`.
     pub has_client_per_account: bool,
+    /// Whether the clients verify each header's signatures once between them.
+    pub shares_verification_cache: bool,
     pub thread_count: NonZeroUsize,
     /// Thread `i` is pinned to `cpus[i]`, if that exists.
     pub cpus: Vec<usize>,
@@ -59,6 +61,7 @@ impl Default for LoadOptions {
             is_ordered: false,
             client_count: const { NonZeroUsize::new(64).unwrap() },
             has_client_per_account: false,
+            shares_verification_cache: true,
             thread_count: NonZeroUsize::new(core_count.get() / 4).unwrap_or(NonZeroUsize::MIN),
             cpus: Vec::new(),
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
@@ -163,6 +166,7 @@ pub struct LoadResult {
     /// From the start of the schedule to the last receipt.
     pub duration: Duration,
     pub client_count: u64,
+    pub shares_verification_cache: bool,
     /// Includes the SDK's retries, as `signed_event_count` does.
     pub signature_count: u64,
     pub signed_event_count: u64,
@@ -172,6 +176,8 @@ pub struct LoadResult {
     pub failure_counts: BTreeMap<String, u64>,
     /// Probe resubmissions that returned a receipt.
     pub resubmission_count: u64,
+    /// Also covers the reads after the timed phase.
+    pub max_read_latencies: BTreeMap<ShardId, Duration>,
     pub thread_cpu_times: Vec<Duration>,
     /// The phase that `LoadOptions::stall_timeout` ended. No later phase ran.
     pub stalled_phase: Option<Phase>,
@@ -185,6 +191,7 @@ impl LoadResult {
         self.samples.extend(other.samples);
         self.duration = self.duration.max(other.duration);
         self.client_count += other.client_count;
+        self.shares_verification_cache |= other.shares_verification_cache;
         self.signature_count += other.signature_count;
         self.signed_event_count += other.signed_event_count;
         for (counts, other_counts) in [
@@ -195,10 +202,18 @@ impl LoadResult {
                 *counts.entry(cause).or_default() += count;
             }
         }
+        for (shard, latency) in other.max_read_latencies {
+            self.record_read_latency(shard, latency);
+        }
         self.resubmission_count += other.resubmission_count;
         self.thread_cpu_times.extend(other.thread_cpu_times);
         self.stalled_phase = self.stalled_phase.or(other.stalled_phase);
         self.log.merge(other.log);
+    }
+
+    pub(super) fn record_read_latency(&mut self, shard: ShardId, latency: Duration) {
+        let max_latency = self.max_read_latencies.entry(shard).or_default();
+        *max_latency = latency.max(*max_latency);
     }
 
     pub fn count_samples(&self, predicate: impl Fn(&EventSample) -> bool) -> u64 {

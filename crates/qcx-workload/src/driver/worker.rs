@@ -117,6 +117,7 @@ impl<'a> Worker<'a> {
             result: LoadResult {
                 samples,
                 client_count: plan.client_count as u64,
+                shares_verification_cache: context.options.shares_verification_cache,
                 ..LoadResult::default()
             },
             plan,
@@ -141,7 +142,10 @@ impl<'a> Worker<'a> {
                 ..ClientConfig::default()
             };
             let core = ClientCore::new(target.genesis, target.topology, config)?;
-            self.driver.add_core(core.with_verification_cache(cache.clone()));
+            self.driver.add_core(match options.shares_verification_cache {
+                true => core.with_verification_cache(cache.clone()),
+                false => core,
+            });
         }
         for (plan, client) in self.plan.accounts.iter().zip((0..self.plan.client_count).cycle()) {
             let secret_key = self.context.derive_account_key(plan.account);

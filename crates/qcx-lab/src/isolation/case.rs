@@ -1,0 +1,111 @@
+//! The isolation cases, and the rows that each sends through the SDK.
+
+use crate::generator::{Profile, ProfileName, create_listing};
+use qcx_protocol::event::Side;
+use qcx_protocol::*;
+use qcx_workload::*;
+use serde::Serialize;
+use std::time::Duration;
+
+pub const SENDER: AccountId = AccountId(1);
+/// The pair that `SENDER` uses, and its shard.
+pub const PAIR: PairId = PairId(0);
+pub const SHARD: ShardId = ShardId(0);
+pub const PRICE: Price = Price(1);
+/// The account and pair of the probe in `SHARD`, then of the probe in the other shard.
+pub const PROBES: [(AccountId, PairId); 2] =
+    [(AccountId(1001), PairId(2)), (AccountId(1002), PairId(1))];
+/// When the expensive input begins.
+pub const START_TIME: Duration = Duration::from_secs(3);
+const MIN_DURATION_US: i64 = 8_000_000;
+const PROBE_INTERVAL_US: usize = 5_000;
+/// A larger preload is divided among accounts, which keeps each below the open-order limit.
+const ORDERS_PER_ACCOUNT: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Case {
+    /// 10,000 fok orders against the sender's own 30,000 orders
+    SelfCrossingFok,
+    /// 2,560 oversized fok orders against 270,000 levels
+    OversizedFok,
+    /// One account places 5,000,000 orders at 250,000/s
+    OpenOrders,
+    /// 4,096 book_orders reads whose cursor is the end of a level of 500,000 orders
+    BookReads,
+    /// 4,096 depth reads of a level of 500,000 orders
+    DepthReads,
+    /// 16 connections each send 4,096 reads with the largest min_height, and close
+    WaitingReads,
+    /// A cancel_all of 100,000 orders, with 1,000 subscribers per node that do not read
+    MassCancel,
+}
+
+fn create_order(time_us: i64, account: AccountId, pair: PairId, number: u64) -> Row {
+    let row = Row::new(time_us, account, pair, RowAction::Place, OrderNumber(number));
+    Row { side: Side::Sell, price: PRICE, quantity: Quantity(1), ..row }
+}
+
+impl Case {
+    fn create_rows(self, scale: u64) -> Vec<Row> {
+        let start_us = START_TIME.as_micros() as i64;
+        let preload_count = match self {
+            Self::SelfCrossingFok => 30_000,
+            Self::OversizedFok => 270_000,
+            Self::BookReads | Self::DepthReads => 500_000,
+            Self::MassCancel => ORDERS_PER_ACCOUNT * scale,
+            Self::OpenOrders | Self::WaitingReads => 0,
+        };
+        let mut rows = Vec::from_iter((0..preload_count).map(|index| {
+            let account = SENDER.0 + index / ORDERS_PER_ACCOUNT;
+            let row = create_order(PRELOAD_TIME_US, AccountId(account), PAIR, index);
+            match self {
+                Self::OversizedFok => {
+                    Row { account: AccountId(account + 1), price: Price(PRICE.0 + index), ..row }
+                }
+                _ => row,
+            }
+        }));
+        match self {
+            Self::OpenOrders => rows.extend(
+                (0..5_000_000 * scale)
+                    .map(|index| create_order(start_us + 4 * index as i64, SENDER, PAIR, index)),
+            ),
+            Self::MassCancel => rows.extend((0..scale).map(|index| {
+                let (account, number) = (AccountId(SENDER.0 + index), OrderNumber(preload_count));
+                Row::new(start_us, account, PAIR, RowAction::CancelAll, number)
+            })),
+            _ => {}
+        }
+        rows
+    }
+
+    pub fn create_workload(self, scale: u64) -> Workload {
+        let listing =
+            create_listing(&Profile { shard_count: 2, pair_count: 3, ..ProfileName::Small.into() });
+        let mut rows = self.create_rows(scale);
+        let end_us = rows.last().map_or(0, |row| row.time_us).max(MIN_DURATION_US);
+        for (time_us, number) in (0..end_us).step_by(PROBE_INTERVAL_US).zip(0..) {
+            rows.extend(PROBES.map(|(account, pair)| Row {
+                time_in_force: RowTimeInForce::Ioc,
+                ..create_order(time_us, account, pair, number)
+            }));
+        }
+        rows.sort_by_key(|row| row.time_us);
+        let mut traders = std::collections::BTreeSet::from([(SENDER, PAIR)]);
+        traders.extend(rows.iter().map(|row| (row.account, row.pair)));
+        let deposits = traders.into_iter().flat_map(|(account, pair)| {
+            let (market, amount) =
+                (&listing.markets[pair.0 as usize], Amount::from_integer(1 << 30));
+            [market.base, market.quote].map(|asset| Deposit {
+                account,
+                shard: market.shard,
+                asset,
+                amount,
+            })
+        });
+        let mut workload = Workload { deposits: deposits.collect(), listing, rows };
+        workload.update_expected_loads();
+        workload
+    }
+}

@@ -1,0 +1,94 @@
+//! The messages that a case sends on connections of its own, without the SDK's pacing and retries.
+
+use super::case::{Case, PAIR, PRICE, SENDER, SHARD};
+use crate::testbed::Testbed;
+use crate::testbed::raw_client::RawClient;
+use anyhow::Result;
+use qcx_protocol::event::Side;
+use qcx_protocol::message::{ClientMessage, NodeMessage};
+use qcx_protocol::query::{MAX_QUERY_ROWS, Query, Read};
+use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, Request};
+use qcx_protocol::*;
+use qcx_transport::Clock;
+use qcx_workload::{Row, RowAction, RowTimeInForce};
+use rayon::prelude::*;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+const READ_COUNT: u64 = 4096;
+/// Above the numbers of the preload.
+const FIRST_NUMBER: u64 = 1 << 32;
+
+fn create_reads(count: u64, min_height: Height, query: Query) -> Vec<ClientMessage> {
+    let read = Read { shard: SHARD, min_height, min_time: Timestamp::ZERO, query };
+    (0..count).map(|call| ClientMessage::Read { call, read: read.clone() }).collect()
+}
+
+/// Signs `count` market orders that no book can fill completely.
+fn create_fok_orders(
+    count: u64,
+    cluster_id: &Digest,
+    key: &SecretKey,
+) -> Result<Vec<ClientMessage>> {
+    let events = Vec::from_iter((0..count).map(|index| {
+        let row = Row::new(0, SENDER, PAIR, RowAction::Place, OrderNumber(FIRST_NUMBER + index));
+        Row { quantity: Quantity(1 << 30), time_in_force: RowTimeInForce::Fok, ..row }.to_event()
+    }));
+    let expires_at = Clock::start().now() + Duration::from_secs(9);
+    let messages = events.chunks(MAX_EVENTS_PER_REQUEST).map(|events| {
+        let request = Request {
+            shard: SHARD,
+            account: SENDER,
+            key: key.public_key(),
+            after: None,
+            expires_at,
+            events: events.to_vec(),
+            approvals: Vec::new(),
+        };
+        Ok(ClientMessage::Submit(SignedRequest::sign(request, cluster_id, key)?))
+    });
+    messages.collect()
+}
+
+/// The thread returns the connections that stay open.
+pub fn start_flood(
+    testbed: &Testbed,
+    case: Case,
+    scale: u64,
+) -> Result<JoinHandle<Result<Vec<RawClient>>>> {
+    let (genesis, topology) = (testbed.cluster.genesis.clone(), testbed.client_topology.clone());
+    let (cluster_id, key) = (genesis.compute_cluster_id(), testbed.derive_account_key(SENDER)?);
+    let after = Some((PRICE, Sequence::MAX));
+    let last_page = Query::BookOrders { pair: PAIR, side: Side::Sell, after, max_count: 1 };
+    let depth = Query::Depth { pair: PAIR, max_levels: MAX_QUERY_ROWS };
+    let (connection_count, mut messages) = match case {
+        Case::SelfCrossingFok => (1, create_fok_orders(10_000 * scale, &cluster_id, &key)?),
+        Case::OversizedFok => (1, create_fok_orders(2_560 * scale, &cluster_id, &key)?),
+        Case::OpenOrders => (0, Vec::new()),
+        Case::BookReads => (1, create_reads(READ_COUNT * scale, 0, last_page)),
+        Case::DepthReads => (1, create_reads(READ_COUNT * scale, 0, depth)),
+        Case::WaitingReads => (16 * scale, create_reads(READ_COUNT, Height::MAX, Query::Markets)),
+        Case::MassCancel => {
+            (1000, vec![ClientMessage::SubscribeMarket { shard: SHARD, is_enabled: true }])
+        }
+    };
+    let needs_login = matches!(messages.first(), Some(ClientMessage::Submit(_)));
+    messages.push(ClientMessage::Ping { call: 0 });
+    Ok(std::thread::spawn(move || {
+        let nodes = Vec::from_iter((0..connection_count).flat_map(|_| &topology.nodes));
+        let clients = nodes.into_par_iter().map(|node| {
+            let mut client = RawClient::connect(&genesis, node)?;
+            if needs_login {
+                client.queue_login(&cluster_id, &key)?;
+            }
+            messages.iter().try_for_each(|message| client.connection.queue_message(message))?;
+            // A node may answer a flood by closing the connection, so an error only ends the wait.
+            while client
+                .receive_message()
+                .is_ok_and(|reply| !matches!(reply, NodeMessage::Pong { .. }))
+            {}
+            Ok((case != Case::WaitingReads).then_some(client))
+        });
+        clients.filter_map(Result::transpose).collect()
+    }))
+}
