@@ -195,7 +195,11 @@ mod tests {
                 [(fill_count, fill_percent), (row_count - outcomes.len(), resubmitted_percent)]
             {
                 let percent = 100.0 * count as f64 / row_count as f64;
-                assert!((percent - expected).abs() <= 0.25 * expected, "{name:?}: {percent}%");
+                // 0.03 is three standard deviations of the rarest count, 0.1% of 100,000 rows.
+                assert!(
+                    (percent - expected).abs() <= 0.2 * expected + 0.03,
+                    "{name:?}: {percent}%"
+                );
             }
             for reason in [RejectReason::UnknownTarget, RejectReason::WouldCross] {
                 assert!(!outcomes.contains(&Outcome::Rejected(reason)), "{name:?}: {reason}");
