@@ -33,7 +33,7 @@ pub enum Case {
     OpenOrders,
     /// 4,096 book_orders reads whose cursor is the end of a level of 500,000 orders
     BookReads,
-    /// 4,096 depth reads of a level of 500,000 orders
+    /// 4,096 depth reads of 10,000 levels each
     DepthReads,
     /// 16 connections each send 4,096 reads with the largest min_height, and close
     WaitingReads,
@@ -51,8 +51,8 @@ impl Case {
         let start_us = START_TIME.as_micros() as i64;
         let preload_count = match self {
             Self::SelfCrossingFok => 30_000,
-            Self::OversizedFok => 270_000,
-            Self::BookReads | Self::DepthReads => 500_000,
+            Self::OversizedFok | Self::DepthReads => 270_000,
+            Self::BookReads => 500_000,
             Self::MassCancel => ORDERS_PER_ACCOUNT * scale,
             Self::OpenOrders | Self::WaitingReads => 0,
         };
@@ -60,7 +60,7 @@ impl Case {
             let account = SENDER.0 + index / ORDERS_PER_ACCOUNT;
             let row = create_order(PRELOAD_TIME_US, AccountId(account), PAIR, index);
             match self {
-                Self::OversizedFok => {
+                Self::OversizedFok | Self::DepthReads => {
                     Row { account: AccountId(account + 1), price: Price(PRICE.0 + index), ..row }
                 }
                 _ => row,

@@ -24,15 +24,16 @@ fn create_reads(count: u64, min_height: Height, query: Query) -> Vec<ClientMessa
     (0..count).map(|call| ClientMessage::Read { call, read: read.clone() }).collect()
 }
 
-/// Signs `count` market orders that no book can fill completely.
+/// Signs `count` market buys of `quantity`.
 fn create_fok_orders(
     count: u64,
+    quantity: Quantity,
     cluster_id: &Digest,
     key: &SecretKey,
 ) -> Result<Vec<ClientMessage>> {
     let events = Vec::from_iter((0..count).map(|index| {
         let row = Row::new(0, SENDER, PAIR, RowAction::Place, OrderNumber(FIRST_NUMBER + index));
-        Row { quantity: Quantity(1 << 30), time_in_force: RowTimeInForce::Fok, ..row }.to_event()
+        Row { quantity, time_in_force: RowTimeInForce::Fok, ..row }.to_event()
     }));
     let expires_at = Clock::start().now() + Duration::from_secs(9);
     let messages = events.chunks(MAX_EVENTS_PER_REQUEST).map(|events| {
@@ -62,8 +63,12 @@ pub fn start_flood(
     let last_page = Query::BookOrders { pair: PAIR, side: Side::Sell, after, max_count: 1 };
     let depth = Query::Depth { pair: PAIR, max_levels: MAX_QUERY_ROWS };
     let (connection_count, mut messages) = match case {
-        Case::SelfCrossingFok => (1, create_fok_orders(10_000 * scale, &cluster_id, &key)?),
-        Case::OversizedFok => (1, create_fok_orders(2_560 * scale, &cluster_id, &key)?),
+        Case::SelfCrossingFok => {
+            (1, create_fok_orders(10_000 * scale, Quantity(1), &cluster_id, &key)?)
+        }
+        Case::OversizedFok => {
+            (1, create_fok_orders(2_560 * scale, Quantity(1 << 30), &cluster_id, &key)?)
+        }
         Case::OpenOrders => (0, Vec::new()),
         Case::BookReads => (1, create_reads(READ_COUNT * scale, 0, last_page)),
         Case::DepthReads => (1, create_reads(READ_COUNT * scale, 0, depth)),
