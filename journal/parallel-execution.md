@@ -1,3 +1,5 @@
+Superseded by [the execution pipeline](execution-pipeline.md).
+
 # Executing one group on several threads
 
 ## Problem

@@ -36,7 +36,7 @@ pub struct Header {
     /// Hash of the concatenated digests of the requests that the block released, in order. The
     /// digest of a request with an invalid signature has all bits inverted.
     pub requests_digest: Digest,
-    /// Consensus time. No request with an earlier `expires_at` executes in a later batch.
+    /// Consensus time. No request with an earlier `expires_at` executes in a later block.
     pub time: Timestamp,
     /// Merkle root over the batch's encoded `Leaf` values.
     pub outcomes_root: Digest,
