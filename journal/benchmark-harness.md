@@ -1,3 +1,5 @@
+Its account of the `peak` profile and of pinning is superseded by [market-traffic.md](market-traffic.md).
+
 # The benchmark harness and its checker
 
 All figures here come from a 32-core machine with a load average of 35 to 160. They show that the
