@@ -1,3 +1,5 @@
+Partly superseded by [Zones of event numbers](event-number-zones.md).
+
 # The deduplication window
 
 ## Problem

@@ -2,7 +2,9 @@
 
 use crate::collections::{NumberSet, PagedVec};
 use crate::extension::AccountExtension;
+use crate::number_zones::{Zone, ZoneState, is_future_number};
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
+use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -89,7 +91,8 @@ impl Account {
         &self.order_numbers
     }
 
-    pub fn get_used_numbers(&self, authorizer: Authorizer) -> &NumberSet {
+    /// All used numbers under `RulesVersion::V1`, and later those of the last event's zone.
+    fn get_active_numbers(&self, authorizer: Authorizer) -> &NumberSet {
         match authorizer {
             Authorizer::Account => &self.order_numbers,
             Authorizer::AccountManagement => &self.settings.management_numbers,
@@ -98,34 +101,133 @@ impl Account {
         }
     }
 
-    /// Returns `false` if `number` is used or below the floor.
-    pub fn use_number(
-        &mut self,
-        authorizer: Authorizer,
-        number: OrderNumber,
-        time: Timestamp,
-    ) -> bool {
-        let numbers = match authorizer {
+    fn get_active_numbers_mut(&mut self, authorizer: Authorizer) -> &mut NumberSet {
+        match authorizer {
             Authorizer::Account => &mut self.order_numbers,
             Authorizer::AccountManagement => &mut self.settings_mut().management_numbers,
             Authorizer::Custodians => &mut self.settings_mut().custodian_numbers,
             Authorizer::Administrators => &mut self.settings_mut().administrator_numbers,
-        };
-        if !numbers.insert(number.0) {
+        }
+    }
+
+    fn find_zones(&self, authorizer: Authorizer) -> Option<&ZoneState> {
+        self.settings.extension.number_zones.get(&authorizer).map(Box::as_ref)
+    }
+
+    #[cold]
+    fn update_zones(
+        &mut self,
+        authorizer: Authorizer,
+        update: impl FnOnce(&mut ZoneState, &mut NumberSet),
+    ) {
+        let mut active = std::mem::take(self.get_active_numbers_mut(authorizer));
+        update(
+            self.settings_mut().extension.number_zones.entry(authorizer).or_default(),
+            &mut active,
+        );
+        *self.get_active_numbers_mut(authorizer) = active;
+    }
+
+    /// Converts the number spaces to `RulesVersion::V2`.
+    pub fn partition_numbers(&mut self) {
+        use Authorizer::*;
+        for authorizer in [Account, AccountManagement, Custodians, Administrators] {
+            if self.get_active_numbers(authorizer).highest().is_some() {
+                self.update_zones(authorizer, |zones, active| {
+                    *zones = ZoneState::from_unpartitioned(active)
+                });
+            }
+        }
+    }
+
+    /// Returns the set that decides whether `number` is used.
+    #[inline]
+    pub fn get_used_numbers(
+        &self,
+        authorizer: Authorizer,
+        number: OrderNumber,
+        rules: RulesVersion,
+    ) -> &NumberSet {
+        let (active, zone) = (self.get_active_numbers(authorizer), Zone::from_number(number.0));
+        if rules == RulesVersion::V1 || Zone::from_set(active) == Some(zone) {
+            return active;
+        }
+        self.find_zones(authorizer)
+            .map_or(NumberSet::EMPTY, |zones| &zones.inactive_sets[zone as usize])
+    }
+
+    pub fn get_highest_order_number(&self) -> Option<OrderNumber> {
+        let zones = self.find_zones(Authorizer::Account).into_iter();
+        let sets = zones.flat_map(|zones| &zones.inactive_sets).chain([&self.order_numbers]);
+        sets.filter_map(NumberSet::highest).max().map(OrderNumber)
+    }
+
+    #[inline]
+    pub fn exceeds_future_quota(
+        &self,
+        authorizer: Authorizer,
+        number: OrderNumber,
+        time: Timestamp,
+        rules: RulesVersion,
+    ) -> bool {
+        is_future_number(number.0, time)
+            && self.find_zones(authorizer).is_some_and(|zones| {
+                !zones.has_future_quota(self.get_used_numbers(authorizer, number, rules), time)
+            })
+    }
+
+    /// Returns `false` if `number` is used or below the floor.
+    pub fn use_number(
+        &mut self,
+        authorizer: Authorizer,
+        OrderNumber(number): OrderNumber,
+        time: Timestamp,
+        rules: RulesVersion,
+    ) -> bool {
+        let mut max_floor = u64::MAX;
+        if rules >= RulesVersion::V2 {
+            self.prepare_zone(authorizer, number, time);
+            max_floor = Zone::from_number(number).get_max_floor(time);
+        }
+        let numbers = self.get_active_numbers_mut(authorizer);
+        if !numbers.insert(number) {
             return false;
         }
-        numbers.raise_floor(MAX_RETAINED_RANGES);
+        numbers.raise_floor(MAX_RETAINED_RANGES, max_floor);
         if authorizer == Authorizer::Account {
-            self.update_retention(time);
+            self.update_retention(time, max_floor);
         }
         true
     }
 
+    /// Activates the zone of `number`, and counts `number` if it is a future number.
+    fn prepare_zone(&mut self, authorizer: Authorizer, number: u64, time: Timestamp) {
+        let zone = Zone::from_number(number);
+        let is_active = match Zone::from_set(self.get_active_numbers(authorizer)) {
+            Some(active_zone) => active_zone == zone,
+            None => self.find_zones(authorizer).is_none(),
+        };
+        if !is_active {
+            self.update_zones(authorizer, |zones, active| zones.activate_zone(zone, active));
+        }
+        let highest = self.get_active_numbers(authorizer).highest().unwrap_or(0);
+        if is_future_number(highest.max(number), time) {
+            self.update_zones(authorizer, |zones, active| {
+                zones.update_future_count(active, number, time)
+            });
+        }
+    }
+
     /// Sizes the window to the account's own rate, so that memory follows traffic and not age.
-    fn update_retention(&mut self, time: Timestamp) {
+    fn update_retention(&mut self, time: Timestamp, max_floor: u64) {
         if time >= self.retention_period_end {
-            self.order_numbers
-                .raise_floor(MIN_RETAINED_RANGES + u64::from(self.period_event_count));
+            let retained_count = MIN_RETAINED_RANGES + u64::from(self.period_event_count);
+            self.order_numbers.raise_floor(retained_count, max_floor);
+            if self.find_zones(Authorizer::Account).is_some() {
+                self.update_zones(Authorizer::Account, |zones, _| {
+                    zones.raise_floors(retained_count, time)
+                });
+            }
             self.period_event_count = 0;
             self.retention_period_end = time + RETENTION_PERIOD;
         }
@@ -139,6 +241,8 @@ impl Account {
         let sets =
             [&self.order_numbers, management_numbers, custodian_numbers, administrator_numbers];
         sets.into_iter().all(NumberSet::is_valid)
+            && (self.settings.extension.number_zones.iter())
+                .all(|(&authorizer, zones)| zones.is_valid(self.get_active_numbers(authorizer)))
             && self.api_keys().is_sorted_by(|left, right| left.key < right.key)
     }
 }

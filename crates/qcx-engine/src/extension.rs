@@ -4,8 +4,11 @@
 //! format 1, so every field keeps its default value until the activation.
 
 use crate::metering::ScanBudget;
+use crate::number_zones::ZoneState;
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::rules::RulesVersion;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Every snapshot clones it, so a large field must share its memory with its clones.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,5 +25,7 @@ impl ShardExtension {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct AccountExtension {
+    /// A new number space gets an entry with its second zone or its first future number.
+    pub number_zones: BTreeMap<Authorizer, Box<ZoneState>>,
     pub scan_budget: ScanBudget,
 }

@@ -17,6 +17,7 @@ mod extension;
 mod ledger;
 mod market;
 mod metering;
+mod number_zones;
 mod output;
 mod parallel;
 mod snapshot;

@@ -112,6 +112,8 @@ pub enum SkipCause {
     PredecessorMissing,
     #[error("too many requests of the account are waiting for their predecessors")]
     TooManyWaiting,
+    #[error("the account has used too many numbers that are future Unix times in microseconds")]
+    TooManyFutureNumbers,
 }
 
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`

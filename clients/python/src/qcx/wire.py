@@ -761,6 +761,7 @@ class SkipCause(StrEnum):
     UNAUTHORIZED = "unauthorized"
     PREDECESSOR_MISSING = "predecessor_missing"
     TOO_MANY_WAITING = "too_many_waiting"
+    TOO_MANY_FUTURE_NUMBERS = "too_many_future_numbers"
 
 
 class RejectReason(StrEnum):

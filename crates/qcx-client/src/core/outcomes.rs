@@ -152,7 +152,9 @@ impl ClientCore {
         match cause {
             // This holds for the number forever, whichever request it was reported for.
             SkipCause::Duplicate => self.on_number_used(id, duplicate_cause),
-            SkipCause::PredecessorMissing | SkipCause::TooManyWaiting => {
+            SkipCause::PredecessorMissing
+            | SkipCause::TooManyWaiting
+            | SkipCause::TooManyFutureNumbers => {
                 self.submissions.schedule_retry(&self.context, id.space, *request);
             }
             SkipCause::Unauthorized => {

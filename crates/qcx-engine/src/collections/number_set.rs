@@ -7,6 +7,7 @@ use super::prefetch;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use triomphe::Arc;
 
 /// Makes a `Chunk` 128 bytes.
@@ -35,6 +36,8 @@ struct LowerRanges {
 }
 
 impl NumberSet {
+    pub const EMPTY: &Self = &Self { highest: None, lower: None };
+
     pub fn highest(&self) -> Option<u64> {
         self.highest.map(|range| range.last)
     }
@@ -83,14 +86,51 @@ impl NumberSet {
         true
     }
 
-    /// Raises the floor over whole chunks while `retained_count` ranges remain.
-    pub fn raise_floor(&mut self, retained_count: u64) {
+    /// Lists the intersections of the stored ranges with `bounds`.
+    fn list_ranges(&self, bounds: RangeInclusive<u64>) -> impl Iterator<Item = Range> {
+        let (first, last) = bounds.into_inner();
+        let chunks = self.lower.iter().flat_map(move |lower| {
+            lower.chunks.range(lower.chunks.partition_point(|chunk| chunk.last < first)..)
+        });
+        (chunks.flat_map(Chunk::iter).chain(self.highest))
+            .take_while(move |range| range.first <= last)
+            .map(move |range| Range { first: range.first.max(first), last: range.last.min(last) })
+            .filter(|range| range.first <= range.last)
+    }
+
+    /// Counts the inserted numbers in `bounds` that the floor has not passed.
+    pub fn count_numbers(&self, bounds: RangeInclusive<u64>) -> u64 {
+        self.list_ranges(bounds).map(|range| range.last - range.first + 1).sum()
+    }
+
+    /// Returns a set that equals this one within `bounds`, and stores no range outside them.
+    pub fn extract_subset(&self, bounds: RangeInclusive<u64>) -> Self {
+        let mut subset = Self::default();
+        if self.floor() > *bounds.start() {
+            // A set with a floor needs a range, so the last number below the floor is stored too.
+            let last = (self.floor() - 1).min(*bounds.end());
+            subset.highest = Some(Range { first: last, last });
+            subset.lower = Some(Arc::new(LowerRanges { floor: last + 1, ..Default::default() }));
+        }
+        for range in
+            merge_adjacent(subset.highest.take().into_iter().chain(self.list_ranges(bounds)))
+        {
+            if let Some(previous) = subset.highest.replace(range) {
+                Arc::make_mut(subset.lower.get_or_insert_default()).push(previous);
+            }
+        }
+        subset
+    }
+
+    /// Raises the floor over whole chunks, up to `max_floor`, while `retained_count` ranges remain.
+    pub fn raise_floor(&mut self, retained_count: u64, max_floor: u64) {
         let Some(lower) = self.lower.as_mut().filter(|lower| lower.range_count > retained_count)
         else {
             return;
         };
         let lower = Arc::make_mut(lower);
         while let Some(chunk) = lower.chunks.front()
+            && chunk.last < max_floor
             && lower.range_count - u64::from(chunk.range_count) >= retained_count
         {
             lower.range_count -= u64::from(chunk.range_count);
@@ -106,7 +146,7 @@ impl NumberSet {
     pub fn is_valid(&self) -> bool {
         let Some(highest) = self.highest else { return self.lower.is_none() };
         let is_ordered = |lower: &Arc<LowerRanges>| {
-            let (mut next, mut range_count) = (lower.floor, 0);
+            let (mut next, mut range_count) = (lower.floor.saturating_sub(1), 0);
             for chunk in &lower.chunks {
                 if chunk.first < next || chunk.last >= highest.first {
                     return false;

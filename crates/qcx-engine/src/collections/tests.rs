@@ -22,7 +22,7 @@ proptest! {
         for number in numbers {
             let floor = set.floor();
             prop_assert_eq!(set.insert(number), number >= floor && expected.insert(number));
-            set.raise_floor(retained_count);
+            set.raise_floor(retained_count, u64::MAX);
             prop_assert!(set.is_valid() && set.floor() >= floor);
         }
         let decoded: NumberSet = codec::decode(&codec::encode(&set)).unwrap();

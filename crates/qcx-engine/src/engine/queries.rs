@@ -131,10 +131,7 @@ impl ShardEngine {
             AccountQuery::Summary => QueryResult::Summary(AccountSummary {
                 balances: self.ledger.list_balances(account.id),
                 feed_index: account.feed_index,
-                highest_number: account
-                    .get_used_numbers(Authorizer::Account)
-                    .highest()
-                    .map(OrderNumber),
+                highest_number: account.get_highest_order_number(),
                 open_order_count: self.books.count_account_orders(index) as u64,
             }),
             AccountQuery::OpenOrders { first, max_count } => QueryResult::OpenOrders(
@@ -183,7 +180,8 @@ impl ShardEngine {
         authorizer: Authorizer,
         number: OrderNumber,
     ) -> OrderStatus {
-        let used_numbers = self.accounts[account].get_used_numbers(authorizer);
+        let used_numbers =
+            self.accounts[account].get_used_numbers(authorizer, number, self.rules_version());
         if authorizer == Authorizer::Account
             && let Some(slot) = self.list_order_slots(account, number).next()
             && self.books.get_order(slot).number == number

@@ -94,7 +94,9 @@ impl ShardEngine {
         number: OrderNumber,
     ) -> bool {
         let account = context.account.map(|index| &self.accounts[index]);
-        account.is_some_and(|account| account.get_used_numbers(authorizer).contains(number.0))
+        account.is_some_and(|account| {
+            account.get_used_numbers(authorizer, number, self.rules_version()).contains(number.0)
+        })
     }
 
     fn is_authorized(&self, context: &mut RequestContext, action: &Action) -> bool {
@@ -126,6 +128,12 @@ impl ShardEngine {
         }
         if self.is_used(context, event.action.authorizer(), event.number) {
             return Some(SkipCause::Duplicate);
+        }
+        if context.account.is_some_and(|index| {
+            let (authorizer, rules) = (event.action.authorizer(), self.rules_version());
+            self.accounts[index].exceeds_future_quota(authorizer, event.number, self.time, rules)
+        }) {
+            return Some(SkipCause::TooManyFutureNumbers);
         }
         let mut approvals = context.request.approvals.iter();
         approvals.any(|approval| approval.expires_at < self.time).then_some(SkipCause::Unauthorized)
@@ -172,7 +180,12 @@ impl ShardEngine {
             let account =
                 *context.account.get_or_insert_with(|| self.create_account(request.account));
             let authorizer = event.action.authorizer();
-            let is_unused = self.accounts[account].use_number(authorizer, event.number, self.time);
+            let is_unused = self.accounts[account].use_number(
+                authorizer,
+                event.number,
+                self.time,
+                self.extension.rules_version,
+            );
             assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
             self.execute_event(request, account, event);
             self.waiting.release_successors(((request.account, authorizer), event.number), ready);

@@ -4,6 +4,7 @@ mod custody;
 mod harness;
 mod matching_rules;
 mod metering;
+mod number_zones;
 mod reference;
 mod requests;
 mod state;
