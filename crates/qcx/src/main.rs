@@ -8,6 +8,7 @@ mod describe;
 mod failure;
 mod json_file;
 mod proposal;
+mod proposal_file;
 mod report;
 mod session;
 mod submission;

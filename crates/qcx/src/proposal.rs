@@ -2,21 +2,18 @@
 
 use crate::decimals::ShardFormatter;
 use crate::describe::{describe_event, describe_origin};
-use crate::json_file::{PendingFile, read_json};
 use crate::report::Report;
 use crate::session::Session;
-use crate::submission::{EventArguments, Submission};
-use anyhow::{Context, Result, bail, ensure};
-use qcx_cluster::{AuthorityRole, list_authority_key_paths};
-use qcx_config::KeyFile;
-use qcx_protocol::event::{Action, Authorizer, Event};
+use crate::submission::Submission;
+use anyhow::{Result, bail, ensure};
+use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{Approval, ApprovalStatement};
 use qcx_protocol::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 const PROPOSAL_FORMAT_VERSION: u32 = 1;
 
@@ -33,15 +30,26 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Reads a proposal and verifies its approvals.
-    pub fn load(path: &Path, genesis: &Genesis) -> Result<Self> {
-        let describe_error = || format!("{} is not a valid proposal", path.display());
-        let mut proposal: Self = read_json(path)?.with_context(describe_error)?;
-        proposal.validate(genesis).with_context(describe_error)?;
-        Ok(proposal)
+    pub fn new(
+        genesis: &Genesis,
+        shard: ShardId,
+        account: AccountId,
+        event: Event,
+        expires_at: Timestamp,
+    ) -> Self {
+        let (format_version, cluster_id) = (PROPOSAL_FORMAT_VERSION, genesis.compute_cluster_id());
+        Self {
+            format_version,
+            cluster_id,
+            shard,
+            account,
+            event,
+            expires_at,
+            approvals: Vec::new(),
+        }
     }
 
-    fn validate(&mut self, genesis: &Genesis) -> Result<()> {
+    pub fn validate(&mut self, genesis: &Genesis) -> Result<()> {
         let (version, cluster_id) = (self.format_version, genesis.compute_cluster_id());
         ensure!(
             version == PROPOSAL_FORMAT_VERSION,
@@ -57,12 +65,17 @@ impl Proposal {
         approvals.into_iter().try_for_each(|approval| self.add_approval(genesis, approval))
     }
 
-    fn get_authority<'a>(&self, genesis: &'a Genesis) -> Result<(&'static str, &'a Authority)> {
+    pub fn get_authority<'a>(&self, genesis: &'a Genesis) -> Result<(&'static str, &'a Authority)> {
         match self.event.action.authorizer() {
             Authorizer::Custodians => Ok(("custodians", &genesis.custodians)),
             Authorizer::Administrators => Ok(("administrators", &genesis.administrators)),
             _ => bail!("the event needs the account's key, not approvals"),
         }
+    }
+
+    pub fn has_same_event_and_expiry(&self, other: &Self) -> bool {
+        (self.account, &self.event, self.expires_at)
+            == (other.account, &other.event, other.expires_at)
     }
 
     fn to_statement(&self) -> ApprovalStatement<'_> {
@@ -155,70 +168,5 @@ impl Proposal {
         );
         let account = session.client.open_account(account, key);
         Ok(Submission { shard, account, event, approvals }.execute(session, receipt_path)?.0)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct ProposalArguments {
-    /// Write a proposal for `qcx approve` and `qcx submit`. Without this option, the keys of a
-    /// local cluster approve the event and it is submitted at once
-    #[arg(long = "propose", value_name = "FILE", conflicts_with = "receipt_path")]
-    pub proposal_path: Option<PathBuf>,
-    /// Time until the proposal and its approvals expire, such as 2h or 7d
-    #[arg(long = "valid-for", value_name = "DURATION", default_value = "1d")]
-    #[arg(value_parser = humantime::parse_duration)]
-    pub lifetime: Duration,
-    #[command(flatten)]
-    pub event: EventArguments,
-}
-
-impl ProposalArguments {
-    pub fn propose_action(
-        &self,
-        session: &Session,
-        shard: ShardId,
-        account: AccountId,
-        action: Action,
-    ) -> Result<Report> {
-        let role = match action.authorizer() {
-            Authorizer::Custodians => AuthorityRole::Custodian,
-            _ => AuthorityRole::Administrator,
-        };
-        let mut proposal = Proposal {
-            format_version: PROPOSAL_FORMAT_VERSION,
-            cluster_id: session.genesis().compute_cluster_id(),
-            shard,
-            account,
-            event: self.event.create_event(session, action),
-            expires_at: Timestamp::ZERO + UNIX_EPOCH.elapsed()? + self.lifetime,
-            approvals: Vec::new(),
-        };
-        if let Some(path) = &self.proposal_path {
-            ensure!(!path.exists(), "--propose {} already exists", path.display());
-            PendingFile::create(path)?.write_json(&proposal)?;
-            let path = path.display().to_string();
-            let saved = Report::new(
-                format!("Next: qcx approve {path} --key FILE"),
-                json!({"proposal_file": path}),
-            );
-            return Ok(proposal
-                .describe(session.genesis(), &session.get_formatter(shard))?
-                .merge("\n", saved));
-        }
-        ensure!(
-            session.context.is_local_cluster(),
-            "{} is not a local cluster, so the event needs approvals; pass --propose FILE",
-            session.context.cluster_directory.display()
-        );
-        let threshold = proposal.get_authority(session.genesis())?.1.threshold;
-        let key_paths = list_authority_key_paths(&session.context.cluster_directory, role);
-        for path in key_paths.iter().take(threshold.into()) {
-            proposal.sign(session.genesis(), &KeyFile::load(path)?.to_secret_key())?;
-        }
-        proposal.submit(
-            session,
-            KeyFile::load(&key_paths[0])?.to_secret_key(),
-            self.event.receipt_path.as_deref(),
-        )
     }
 }

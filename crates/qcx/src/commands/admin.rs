@@ -1,13 +1,13 @@
 use crate::arguments::ShardArguments;
 use crate::context::Context;
 use crate::decimals::convert_price;
-use crate::proposal::ProposalArguments;
+use crate::proposal_file::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context as _, Result, bail};
 use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Market;
-use qcx_protocol::rules::{MAX_FEE_PPM, MarketRules, MarketStatus, PriceBand};
+use qcx_protocol::rules::{MAX_FEE_PPM, MarketRules, MarketStatus, PriceBand, RulesVersion};
 use qcx_protocol::*;
 use serde_json::json;
 
@@ -38,6 +38,15 @@ enum Command {
         pair: String,
         #[command(flatten)]
         rules: RuleArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Switch shards to this release's execution rules, after all four operators have upgraded
+    ///
+    /// One proposal covers every shard, unless you select one. The switch cannot be reverted.
+    ActivateRules {
+        #[command(flatten)]
+        shard: ShardArguments,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -186,6 +195,15 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
                 expected_rules: Some(Box::new(listing.rules)),
             };
             proposal.propose_action(session, market.shard, VENUE_ACCOUNT, action)
+        }
+        Command::ActivateRules { shard, proposal } => {
+            let action = Action::ActivateRules { version: RulesVersion::LATEST };
+            proposal.propose_in_shards(
+                session,
+                &shard.resolve_shards(session)?,
+                VENUE_ACCOUNT,
+                action,
+            )
         }
         Command::ListAsset(arguments) => propose_asset(session, arguments),
         Command::ListPair(arguments) => propose_pair(session, arguments),

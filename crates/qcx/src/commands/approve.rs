@@ -1,7 +1,6 @@
 use crate::context::Context;
 use crate::decimals::ShardFormatter;
-use crate::json_file::PendingFile;
-use crate::proposal::Proposal;
+use crate::proposal_file::ProposalFile;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
 use anyhow::{Result, ensure};
@@ -29,17 +28,17 @@ pub struct Arguments {
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let genesis = context.load_genesis()?;
-    let mut proposal = Proposal::load(&arguments.proposal_path, &genesis)?;
-    let formatter = ShardFormatter::from_genesis(&genesis, proposal.shard);
+    let mut proposal = ProposalFile::load(&arguments.proposal_path, &genesis)?;
+    let formatter = ShardFormatter::from_genesis(&genesis, proposal.get_first().shard);
     let description = proposal.describe(&genesis, &formatter)?;
     let Some(key_path) = arguments.key_path else { return Ok(description) };
     let key = KeyFile::load(&key_path)?.to_secret_key();
     proposal.sign(&genesis, &key)?;
-    if let Action::ApprovedTransferIn(proof) = &proposal.event.action {
+    if let Action::ApprovedTransferIn(proof) = &proposal.get_first().event.action {
         // The destination checks that the proof's fields lead to this header.
         let debit = Session::open(context)?.fetch_debit(
             proof.source,
-            proposal.account,
+            proposal.get_first().account,
             proof.number,
             key,
         )?;
@@ -56,6 +55,6 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         let is_confirmed = matches!(&*answer.trim().to_ascii_lowercase(), "y" | "yes");
         ensure!(is_confirmed, "not approved; answer y, or pass --yes");
     }
-    PendingFile::create(&arguments.proposal_path)?.write_json(&proposal)?;
+    proposal.save(&arguments.proposal_path)?;
     proposal.describe(&genesis, &formatter)
 }

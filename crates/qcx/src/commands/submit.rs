@@ -1,5 +1,5 @@
 use crate::context::Context;
-use crate::proposal::Proposal;
+use crate::proposal_file::ProposalFile;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::Result;
@@ -25,11 +25,11 @@ pub struct Arguments {
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     let genesis = session.genesis();
-    let mut proposal = Proposal::load(&arguments.proposal_paths[0], genesis)?;
+    let mut proposal = ProposalFile::load(&arguments.proposal_paths[0], genesis)?;
     for path in &arguments.proposal_paths[1..] {
-        proposal.merge_approvals(genesis, Proposal::load(path, genesis)?)?;
+        proposal.merge_approvals(genesis, ProposalFile::load(path, genesis)?)?;
     }
     let key = KeyFile::load(&arguments.key_path)?.to_secret_key();
-    session.fetch_listings(&[proposal.shard])?;
+    session.fetch_listings(&[proposal.get_first().shard])?;
     proposal.submit(session, key, arguments.receipt_path.as_deref())
 }

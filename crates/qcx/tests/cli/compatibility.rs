@@ -2,7 +2,7 @@
 //! regenerate a released version's files. Their private keys belong to no real venue.
 
 use crate::harness::*;
-use qcx_cluster::{Node, fetch_endpoint};
+use qcx_cluster::{Cluster, Node, fetch_endpoint};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -22,6 +22,15 @@ fn run_tar(workspace: &Workspace, mode: &str, fixture: &Path, members: &[String]
     let mut command = Command::new("tar");
     command.current_dir(workspace.get_path("qcx-local")).arg(mode).arg(fixture.join(ARCHIVE_NAME));
     assert!(command.args(members).status().unwrap().success());
+}
+
+fn unpack_fixture(fixture: &Path) -> (Workspace, Cluster) {
+    let mut workspace = Workspace::start_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
+    run_tar(&workspace, "-xzf", fixture, &[]);
+    std::fs::copy(fixture.join("genesis.toml"), cluster.directory.join("genesis.toml")).unwrap();
+    (workspace, cluster)
 }
 
 fn wait_for_checkpoint(node: &Node) {
@@ -51,12 +60,7 @@ fn stored_receipts_verify_against_stored_genesis_files() {
 #[test]
 fn nodes_resume_from_stored_data_directories() {
     for fixture in list_fixtures() {
-        let mut workspace = Workspace::start_cluster();
-        let mut cluster = workspace.cluster.take().unwrap();
-        cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();
-        run_tar(&workspace, "-xzf", &fixture, &[]);
-        std::fs::copy(fixture.join("genesis.toml"), cluster.directory.join("genesis.toml"))
-            .unwrap();
+        let (workspace, mut cluster) = unpack_fixture(&fixture);
         let audit = format!("audit --config {}", cluster.nodes[0].config_path().display());
         workspace.assert_result(&audit, json!({"groups": [{"fill_count": FILL_COUNT}]}));
 
@@ -67,6 +71,52 @@ fn nodes_resume_from_stored_data_directories() {
         workspace.run_command(BUY_ORDER);
         workspace.assert_result("orders -a 1", json!({"open_orders": [{"open_quantity": "0.84"}]}));
     }
+}
+
+#[test]
+fn first_release_upgrades_to_rules_version_2() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0");
+    let (workspace, mut cluster) = unpack_fixture(&fixture);
+    cluster.start().unwrap();
+    let original_sequence = workspace.run_command(SELL_ORDER)["sequence"].as_u64().unwrap();
+    workspace.assert_result("admin activate-rules --propose rules.json", json!({"shards": [0, 1]}));
+
+    let mut edited: Value = workspace.read_file("rules.json").parse().unwrap();
+    edited[1]["event"]["action"] = json!({"collect_fees": {"asset": 1}});
+    workspace.write_file("edited.json", edited.to_string());
+    workspace.assert_error("approve edited.json", 1, "the same activate_rules event");
+
+    let submission = "submit rules.json --key qcx-local/keys/administrator-0.key";
+    for index in 0..2 {
+        workspace.assert_error(submission, 1, &format!("{index} of the 2 required"));
+        workspace.run_command(&format!(
+            "approve rules.json -y --key qcx-local/keys/administrator-{index}.key"
+        ));
+    }
+    for is_resubmission in [false, true] {
+        let result = json!({"rules_version": 2, "is_resubmission": is_resubmission});
+        workspace.assert_result(submission, json!({"results": [result, result]}));
+        workspace.assert_result(
+            SELL_ORDER,
+            json!({"is_resubmission": true, "sequence": original_sequence}),
+        );
+        workspace.run_command(BUY_ORDER);
+        cluster.stop().unwrap();
+        cluster.start().unwrap();
+    }
+    assert_includes(
+        &workspace.run_expecting("admin activate-rules", 3)["results"],
+        json!([{"reason": "rules_already_active"}, {"reason": "rules_already_active"}]),
+    );
+    workspace.assert_result("orders -a 1", json!({"open_orders": [{"open_quantity": "0.83"}]}));
+    std::fs::copy(fixture.join("receipt.json"), workspace.get_path("receipt.json")).unwrap();
+    workspace.run_command("verify receipt.json");
+    cluster.stop().unwrap();
+    // A receipt proves that three nodes hold the last fill, but not which.
+    let audits = cluster.nodes.iter().map(|node| {
+        workspace.run_command(&format!("audit --config {}", node.config_path().display()))
+    });
+    assert!(audits.filter(|audit| audit["groups"][0]["fill_count"] == FILL_COUNT + 2).count() >= 3);
 }
 
 #[test]
