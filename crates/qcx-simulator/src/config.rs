@@ -2,6 +2,7 @@
 
 use crate::{NetworkConditions, NodeStages};
 use qcx_protocol::OperatorId;
+use qcx_protocol::genesis::GENESIS_FORMAT_VERSION;
 use qcx_replica::{ReplicaConfig, ReplicaContext};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ pub struct SimulationConfig {
     /// Client `i` owns `AccountId(i)` in every shard, with `derive_test_key("account", i)`.
     pub client_count: usize,
     pub checkpoint_interval: u64,
+    pub genesis_format_version: u32,
     pub replica: ReplicaConfig,
     /// The conditions of the stable network.
     pub network: NetworkConditions,
@@ -37,6 +39,7 @@ impl SimulationConfig {
             shard_count: 1,
             client_count: 2,
             checkpoint_interval: 1000,
+            genesis_format_version: GENESIS_FORMAT_VERSION,
             replica,
             network: NetworkConditions::with_delay(Duration::from_micros(500)),
             max_stage_delay: Duration::from_micros(100),

@@ -24,6 +24,8 @@ pub enum Step {
     Operation,
     /// See `Simulation::start_venue_operation`.
     VenueOperation,
+    /// See `Simulation::start_rules_activation`.
+    RulesActivation,
 }
 
 #[derive(Clone, Debug)]
@@ -160,6 +162,7 @@ impl Scenario {
                 match step {
                     Step::Fault(fault, duration) => simulation.inject_fault(fault, duration),
                     Step::Operation => start_operation(&mut simulation),
+                    Step::RulesActivation => simulation.start_rules_activation(),
                     Step::VenueOperation => simulation.start_venue_operation(),
                 }
             }

@@ -66,6 +66,7 @@ impl Simulation {
         adversary: Option<Adversary>,
     ) -> Result<Self, Violation> {
         let mut genesis = create_test_genesis(config.shard_count, 1);
+        genesis.format_version = config.genesis_format_version;
         genesis.checkpoint_interval = config.checkpoint_interval;
         let (committee, genesis) = (Committee::from_genesis(&genesis), Arc::new(genesis));
         let mut operators = OperatorId::ALL.to_vec();

@@ -7,7 +7,7 @@ use qcx_client::SubmitOptions;
 use qcx_protocol::event::*;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::query::{AccountQuery, Query};
-use qcx_protocol::rules::{MarketRules, MarketStatus, PriceBand};
+use qcx_protocol::rules::{MarketRules, MarketStatus, PriceBand, RulesVersion};
 use qcx_protocol::testing::derive_test_key;
 use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
@@ -141,6 +141,14 @@ impl Simulation {
             }
             16..=18 => self.start_transfer(owner, shard),
             _ => drop(self.start_read(owner, shard, Query::Markets)),
+        }
+    }
+
+    /// Makes the administrators activate the latest rules in every shard.
+    pub fn start_rules_activation(&mut self) {
+        for shard in (0..self.config.shard_count).map(ShardId) {
+            let actions = vec![Action::ActivateRules { version: RulesVersion::LATEST }];
+            self.submit_approved_actions(0, shard, actions, Timestamp::MAX);
         }
     }
 

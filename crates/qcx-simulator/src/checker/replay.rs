@@ -217,6 +217,7 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
             (Action::Withdraw { .. }, _) => "withdrawals",
             (Action::TransferIn(_) | Action::ApprovedTransferIn(_), _) => "credited transfers",
             (Action::RevokeKey { .. }, _) => "revoked keys",
+            (Action::ActivateRules { .. }, _) => "rules activations",
             (Action::ListPair { .. }, _) => "listed pairs",
             (_, Outcome::FeesCollected { amount: Amount(1..) }) => "fee collections",
             _ => return None,

@@ -105,3 +105,23 @@ fn seeds_that_found_bugs_pass() {
 fn seeds_whose_venue_operations_found_bugs_pass() {
     check_seeds([303, 1099, 1961, 2391, 2669, 5010217, 5061277, 94024027], run_seed);
 }
+
+#[test]
+fn rules_activation_amid_faults_and_power_loss_keeps_the_invariants() {
+    check_seeds(0..20, |seed| {
+        let mut scenario = Scenario::generate(seed);
+        scenario.config.genesis_format_version = 1;
+        let (activation_time, shard_count) = (scenario.heal_time / 2, scenario.config.shard_count);
+        let power_loss = Step::Fault(Fault::LosePower(vec![0, 1, 2, 3]), Duration::ZERO);
+        scenario.steps.push((activation_time, Step::RulesActivation));
+        scenario.steps.push((activation_time + Duration::from_millis(seed), power_loss));
+        scenario.steps.sort_by_key(|&(time, _)| time);
+        let statistics = scenario.run(None)?;
+        assert_eq!(
+            statistics.get_count("rules activations"),
+            u64::from(shard_count),
+            "seed {seed}"
+        );
+        Ok(statistics)
+    });
+}
