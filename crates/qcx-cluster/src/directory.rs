@@ -29,8 +29,6 @@ pub struct ClusterSpec {
     /// the group count, each replica is a process.
     pub cell_count: u16,
     pub checkpoint_interval: u64,
-    /// Divided equally among the nodes as their `threads.cpus`.
-    pub cpus: Vec<usize>,
     /// Merged into every node's configuration file.
     pub config_overrides: toml::Table,
 }
@@ -51,7 +49,6 @@ impl ClusterSpec {
             group_count: DEFAULT_GROUP_COUNT,
             cell_count: 1,
             checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
-            cpus: Vec::new(),
             config_overrides: toml::Table::new(),
         }
     }
@@ -107,10 +104,6 @@ pub(crate) fn create_files(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from) * 3 / 4;
     for (index, node) in nodes.iter().enumerate() {
         let mut config = create_node_config(node, (core_count / nodes.len()).max(1));
-        let cpu_count = spec.cpus.len() / nodes.len();
-        let cpus: Vec<_> =
-            spec.cpus[index * cpu_count..][..cpu_count].iter().map(|&cpu| cpu as i64).collect();
-        merge_tables(&mut config, &toml::toml! { threads.cpus = cpus });
         merge_tables(&mut config, &spec.config_overrides);
         qcx_config::save_toml(&get_node_directory(directory, index).join("node.toml"), &config)?;
     }

@@ -5,7 +5,7 @@ use qcx_config::ConfigError;
 use qcx_protocol::GroupId;
 use qcx_replica::ReplicaConfig;
 use qcx_replica::frontend::FrontendConfig;
-use qcx_transport::IdlePoller;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -50,7 +50,7 @@ pub enum LogFormat {
 }
 
 /// An absent count is derived from `core_count`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadConfig {
     /// This node's share of the machine. The default is every core that the process may use.
@@ -58,37 +58,14 @@ pub struct ThreadConfig {
     pub frontend_count: Option<NonZeroU16>,
     /// Threads that verify signatures and execute blocks, for all groups.
     pub worker_count: Option<NonZeroU16>,
-    /// CPUs that no other node uses. The busiest threads are pinned to one each.
-    pub cpus: Vec<usize>,
-    /// How long `cpus` poll instead of halting after a request arrives, while the host is contended.
-    /// 0 saves that CPU time, but can double the latency; see journal/thread-placement.md.
-    pub idle_poll_ms: u16,
-}
-
-impl Default for ThreadConfig {
-    fn default() -> Self {
-        let idle_poll_ms = IdlePoller::DEFAULT_DURATION.as_millis() as u16;
-        Self {
-            core_count: None,
-            frontend_count: None,
-            worker_count: None,
-            cpus: Vec::new(),
-            idle_poll_ms,
-        }
-    }
+    /// Ignored, like `idle_poll_ms`. Release 0.1.0 wrote both to the files that it generated.
+    #[serde(skip_serializing)]
+    pub cpus: IgnoredAny,
+    #[serde(skip_serializing)]
+    pub idle_poll_ms: IgnoredAny,
 }
 
 impl ThreadConfig {
-    fn validate(&self) -> Result<(), String> {
-        let is_invalid = |&(index, cpu): &(usize, &usize)| {
-            *cpu >= rustix::thread::CpuSet::MAX_CPU || self.cpus[..index].contains(cpu)
-        };
-        match self.cpus.iter().enumerate().find(is_invalid) {
-            Some((_, cpu)) => Err(format!("threads.cpus: {cpu} is repeated or out of range")),
-            None => Ok(()),
-        }
-    }
-
     fn get_core_count(&self) -> usize {
         let available_count = || std::thread::available_parallelism().map_or(1, usize::from);
         self.core_count.map_or_else(available_count, |count| count.get().into())
@@ -197,11 +174,7 @@ impl NodeConfig {
     /// Reads the file and resolves its relative paths against the file's directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = qcx_config::load_toml(path)?;
-        config
-            .network
-            .validate()
-            .and(config.threads.validate())
-            .map_err(|cause| ConfigError::new_invalid(path, cause))?;
+        config.network.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
         let directory = path.parent().unwrap_or(path);
         for (name, field) in [
             ("genesis_file", &mut config.genesis_file),

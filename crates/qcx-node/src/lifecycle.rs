@@ -1,7 +1,7 @@
 //! Starts the node's threads, and stops all of them when one fails.
 
 use crate::NodeError;
-use crate::placement::ThreadPlacement;
+use crate::scheduling::Priority;
 use mio::Waker;
 use std::any::Any;
 use std::panic::{self, AssertUnwindSafe};
@@ -12,7 +12,6 @@ use std::thread::{self, JoinHandle};
 
 #[derive(Default)]
 pub(crate) struct Lifecycle {
-    placement: ThreadPlacement,
     is_draining: AtomicBool,
     is_stopped: AtomicBool,
     state: Mutex<LifecycleState>,
@@ -25,19 +24,7 @@ struct LifecycleState {
     first_error: Option<NodeError>,
 }
 
-/// The value is added to the thread's nice level.
-#[derive(Clone, Copy)]
-pub(crate) enum Priority {
-    CommitPath = 0,
-    /// Must keep up with the commit path on average, but no receipt waits for it.
-    Background = 5,
-}
-
 impl Lifecycle {
-    pub fn new(placement: ThreadPlacement) -> Self {
-        Self { placement, ..Self::default() }
-    }
-
     /// An error or a panic in `body` stops the node.
     pub fn spawn_thread(
         self: &Arc<Self>,
@@ -47,12 +34,8 @@ impl Lifecycle {
     ) -> Result<(), NodeError> {
         let lifecycle = self.clone();
         let thread = thread::Builder::new().name(name.clone()).spawn(move || {
-            // On Linux, the nice level belongs to the calling thread.
-            if let Err(error) = rustix::process::nice(priority as i32) {
-                tracing::warn!(%error, "cannot lower the thread's priority");
-            }
-            if let Err(error) = lifecycle.placement.place_current_thread(&name) {
-                tracing::warn!(%error, "cannot set the thread's CPU or scheduling policy");
+            if let Err(error) = priority.apply_to_current_thread() {
+                tracing::warn!(%error, "cannot set the thread's scheduling policy");
             }
             let result = panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|payload| {
                 Err(NodeError::Panicked { thread: name, message: describe_panic(&*payload) })

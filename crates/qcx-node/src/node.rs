@@ -5,13 +5,13 @@ use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
 use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replicas};
 use crate::identity::NodeIdentity;
-use crate::lifecycle::Priority::{self, Background, CommitPath};
 use crate::mailbox::WakeList;
 use crate::monitoring::server::run_status_server;
 use crate::monitoring::status::{NodeStatus, collect_status};
 use crate::ordering_thread::run_ordering_thread;
 use crate::peers::{Lane, LinkCommand, run_bulk_thread, run_peer_acceptor};
 use crate::pool::{PooledStage, StageRunner};
+use crate::scheduling::Priority::{self, Background, Batch, CommitPath, Device};
 use crate::shared::{GroupInboxes, Shared};
 use crate::stage_thread::spawn_stage_thread;
 use crate::{NodeConfig, NodeError};
@@ -126,14 +126,14 @@ impl Node {
         worker_stages: &mut Vec<Box<dyn PooledStage>>,
     ) -> Result<(), NodeError> {
         let shared = &self.shared;
-        spawn_stage_thread(shared, replica.log, inboxes.log, Lane::Consensus, CommitPath)?;
+        spawn_stage_thread(shared, replica.log, inboxes.log, Lane::Consensus, Device)?;
         let handle = &shared.groups[group_index];
         worker_stages.extend([
             StageRunner::create_boxed(replica.verification, &handle.verification, Lane::Consensus),
             StageRunner::create_boxed(replica.execution, &handle.execution, Lane::Consensus),
         ]);
         // At a lower priority, history falls behind on a saturated machine.
-        spawn_stage_thread(shared, replica.history, inboxes.history, Lane::Bulk, CommitPath)?;
+        spawn_stage_thread(shared, replica.history, inboxes.history, Lane::Bulk, Batch)?;
         spawn_stage_thread(
             shared,
             replica.checkpoints,

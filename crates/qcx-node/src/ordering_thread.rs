@@ -125,7 +125,6 @@ impl OrderingThread<'_> {
                 OrderingCommand::Link(command) => self.links.handle_command(command),
                 OrderingCommand::Input(Delivery { input, permit: _permit }) => {
                     if let OrderingInput::Admit(requests) = &input {
-                        self.shared.idle_poller.record_activity();
                         let times = requests.iter().map(|request| request.received_at);
                         self.latest_received_at = times.fold(self.latest_received_at, Ord::max);
                     }

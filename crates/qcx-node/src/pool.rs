@@ -4,10 +4,10 @@
 //! task produced, and wakes other threads only for the rest.
 
 use crate::NodeError;
-use crate::lifecycle::Priority;
 use crate::mailbox::{Mailbox, WakeList};
 use crate::peers::Lane;
 use crate::router::{Delivery, Router};
+use crate::scheduling::Priority;
 use crate::shared::Shared;
 use qcx_protocol::{GroupId, Timestamp};
 use qcx_replica::{Job, Outbox, Stage};

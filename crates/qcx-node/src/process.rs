@@ -23,7 +23,7 @@ pub fn run_with_wrapper(
     wrapper: &mut dyn StageWrapper,
 ) -> Result<(), NodeError> {
     let _log_guard = install_logger(config.log_format)?;
-    crate::start_heap_reserve()?;
+    crate::retain_freed_pages();
     let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let node = Node::start_with_wrapper(config, wrapper)?;
     let (identity, config) = (&node.shared.identity, &node.shared.config);

@@ -10,7 +10,6 @@ use crate::monitoring::metrics::{ClientMetrics, LaneMetrics, Metrics};
 use crate::monitoring::status::{GroupReports, Latest};
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand};
-use crate::placement::ThreadPlacement;
 use crate::pool::Pool;
 use crate::router::Delivery;
 use prometheus::Histogram;
@@ -21,19 +20,17 @@ use qcx_replica::frontend::FrontendStatus;
 use qcx_replica::history::HistoryInput;
 use qcx_replica::log_writer::LogInput;
 use qcx_replica::verification::VerificationInput;
-use qcx_transport::{Clock, IdlePoller};
+use qcx_transport::Clock;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 pub(crate) struct Shared {
     pub config: NodeConfig,
     pub identity: NodeIdentity,
     pub clock: Clock,
     pub lifecycle: Arc<Lifecycle>,
-    pub idle_poller: IdlePoller,
     pub workers: Arc<Pool>,
     pub intake: Intake,
     pub metrics: Metrics,
@@ -81,20 +78,15 @@ impl Shared {
         identity: NodeIdentity,
         frontend_count: usize,
     ) -> io::Result<Self> {
-        let (clock, poll_duration) =
-            (Clock::start(), Duration::from_millis(config.threads.idle_poll_ms.into()));
-        let metrics = Metrics::default();
-        let placement =
-            ThreadPlacement::new(&config.threads.cpus, &identity.groups, frontend_count);
+        let (clock, metrics) = (Clock::start(), Metrics::default());
         Ok(Self {
-            idle_poller: IdlePoller::start(&config.threads.cpus, poll_duration, clock)?,
             workers: Pool::new(clock)?,
             intake: Intake::new(frontend_count, identity.groups.len()),
             client_metrics: metrics.register_clients(),
             config,
             identity,
             clock,
-            lifecycle: Arc::new(Lifecycle::new(placement)),
+            lifecycle: Arc::default(),
             metrics,
             groups: Vec::new(),
             frontends: Vec::new(),

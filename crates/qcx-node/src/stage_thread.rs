@@ -1,10 +1,10 @@
 //! The event loop of a stage that owns no socket: log, history or checkpoints.
 
 use crate::NodeError;
-use crate::lifecycle::Priority;
 use crate::mailbox::Inbox;
 use crate::peers::Lane;
 use crate::router::{Delivery, Router};
+use crate::scheduling::Priority;
 use crate::shared::Shared;
 use qcx_replica::{Outbox, Stage};
 use std::sync::Arc;

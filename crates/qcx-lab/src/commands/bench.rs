@@ -7,10 +7,8 @@ use crate::testbed::Testbed;
 use crate::testbed::fault::{FaultInjector, FaultOptions};
 use crate::testbed::resources::ResourceMonitor;
 use anyhow::Result;
-use qcx_protocol::OPERATOR_COUNT;
 use qcx_workload::Workload;
 use qcx_workload::driver::{LoadOptions, Phase};
-use rustix::thread::{CpuSet, sched_getaffinity};
 use std::num::NonZeroUsize;
 
 #[derive(clap::Args)]
@@ -18,9 +16,6 @@ pub struct Arguments {
     /// Ignore the send times and make each shard execute its rows in file order
     #[arg(long)]
     ordered: bool,
-    /// Pin the nodes' and the load generator's threads to CPUs, if there is one group
-    #[arg(long)]
-    pinning: bool,
     /// Count the nodes' system calls with `perf`, which makes each call slightly slower
     #[arg(long)]
     count_system_calls: bool,
@@ -32,9 +27,6 @@ pub struct Arguments {
     isolation: IsolationOptions,
 }
 
-/// With fewer CPUs than a node has busy threads, pinning only hinders the scheduler.
-const MIN_CPUS_PER_NODE: usize = 6;
-
 /// Sizes the load generator so that it is not the bottleneck.
 fn choose_thread_count(workload: &Workload, options: &LoadOptions) -> NonZeroUsize {
     let rows = &workload.rows[workload.count_preload_rows()..];
@@ -45,29 +37,9 @@ fn choose_thread_count(workload: &Workload, options: &LoadOptions) -> NonZeroUsi
     options.thread_count.saturating_add(needed_count.saturating_sub(min_count).min(min_count))
 }
 
-/// Returns the CPUs of the nodes and those of the load threads, or none if there are too few.
-fn divide_cpus(load_thread_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
-    let allowed = sched_getaffinity(None)?;
-    let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
-    if std::thread::available_parallelism()?.get()
-        < OPERATOR_COUNT * MIN_CPUS_PER_NODE + load_thread_count
-    {
-        return Ok(Default::default());
-    }
-    let load_cpus = cpus.split_off(cpus.len() - load_thread_count);
-    Ok((cpus, load_cpus))
-}
-
 pub fn run(arguments: Arguments) -> Result<()> {
-    qcx_node::start_heap_reserve()?;
-    let Arguments {
-        ordered: is_ordered,
-        pinning,
-        count_system_calls,
-        mut common,
-        fault,
-        isolation,
-    } = arguments;
+    qcx_node::retain_freed_pages();
+    let Arguments { ordered: is_ordered, count_system_calls, common, fault, isolation } = arguments;
     if let Some(case) = isolation.case {
         return run_case(case, isolation.scale, &common.cluster, &common.output);
     }
@@ -75,9 +47,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     options.is_ordered = is_ordered;
     if common.driver.threads.is_none() {
         options.thread_count = choose_thread_count(&workload, &options);
-    }
-    if pinning && common.cluster.has_one_group() {
-        (common.cluster.cpus, options.cpus) = divide_cpus(options.thread_count.get())?;
     }
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |route| {
         fault.is_route_affected(route)

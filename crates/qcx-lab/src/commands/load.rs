@@ -58,7 +58,7 @@ pub struct ShareRecord {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    qcx_node::start_heap_reserve()?;
+    qcx_node::retain_freed_pages();
     let Arguments { share_index, share_count, mut source, record: path, .. } = arguments;
     ensure!(
         share_index < share_count.get(),

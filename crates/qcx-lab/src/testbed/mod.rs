@@ -52,8 +52,6 @@ pub struct ClusterOptions {
     /// Keep the cluster's directory, with its logs and data
     #[arg(long)]
     keep: bool,
-    #[arg(skip)]
-    pub cpus: Vec<usize>,
 }
 
 impl ClusterOptions {
@@ -68,10 +66,6 @@ impl ClusterOptions {
         Ok(LinkConditions { round_trip, loss_probability: loss_percent / 100.0 })
     }
 
-    pub fn has_one_group(&self) -> bool {
-        self.groups.map_or(!self.process_per_replica, |group_count| group_count == 1)
-    }
-
     fn create_spec(&self, listing: &Listing) -> Result<ClusterSpec> {
         let base = ClusterSpec::new(listing.assets.clone(), listing.markets.clone());
         let cell_count = if self.process_per_replica { u16::MAX } else { 1 };
@@ -79,7 +73,6 @@ impl ClusterOptions {
             shard_loads: listing.compute_shard_loads(),
             group_count: self.groups.unwrap_or(base.group_count.max(cell_count)),
             cell_count,
-            cpus: self.cpus.clone(),
             checkpoint_interval: self.checkpoint_interval,
             config_overrides: self.overrides.join("\n").parse().context("invalid --set")?,
             ..base

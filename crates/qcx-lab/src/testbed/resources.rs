@@ -7,7 +7,6 @@ use anyhow::Result;
 use procfs::process::Process;
 use qcx_cluster::Cluster;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId};
-use qcx_transport::IdlePoller;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -20,7 +19,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub struct ResourceReport {
     pub node_process_count: usize,
     pub group_count: usize,
-    /// The sum over all nodes, including the time of their idle polling.
+    /// The sum over all nodes.
     pub node_cpu_cores: f64,
     /// The sum over all nodes by thread name, without the name's numeric suffix.
     pub node_cpu_cores_by_thread: BTreeMap<String, f64>,
@@ -171,7 +170,7 @@ impl ResourceMonitor {
         for usage in self.node_threads.values() {
             let name = usage.name.trim_end_matches(|character: char| !character.is_alphabetic());
             *cores_by_thread.entry(name.to_owned()).or_default() += compute_cores(usage);
-            if name != IdlePoller::THREAD_NAME && compute_cores(usage) > busiest_node_thread.1 {
+            if compute_cores(usage) > busiest_node_thread.1 {
                 busiest_node_thread = (usage.name.clone(), compute_cores(usage));
             }
         }

@@ -15,7 +15,6 @@ use crate::{AccountKeys, Workload};
 use foldhash::HashMap;
 use qcx_client::{Clock, VerificationCache};
 use qcx_protocol::*;
-use qcx_transport::{IdlePoller, SchedulingClass, pin_current_thread};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use worker::Worker;
@@ -23,7 +22,7 @@ use worker::Worker;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// Time for the threads to start before the first scheduled row.
 const START_DELAY: Duration = Duration::from_millis(20);
-/// The preload runs at saturation and uses up each process's heap reserve, which takes time to refill.
+/// The preload runs at saturation, and leaves a backlog of history and checkpoints.
 const START_DELAY_PER_PRELOAD_ROW: Duration = Duration::from_nanos(500);
 
 /// What all threads of a run share.
@@ -35,7 +34,6 @@ struct RunContext<'a> {
     cluster_id: Digest,
     account_keys: AccountKeys,
     clock: Clock,
-    idle_poller: IdlePoller,
     cache: VerificationCache,
 }
 
@@ -104,7 +102,6 @@ impl<'a> RunContext<'a> {
             cluster_id,
             account_keys: AccountKeys::new(&cluster_id, &target.custodian_keys[0]),
             clock,
-            idle_poller: IdlePoller::start(&options.cpus, 2 * PROGRESS_INTERVAL, clock)?,
             cache: VerificationCache::default(),
         })
     }
@@ -148,21 +145,15 @@ impl<'a> RunContext<'a> {
         std::thread::scope(|scope| {
             let threads = workers
                 .iter_mut()
-                .enumerate()
-                .map(|(index, worker)| {
-                    let (cpu, state) = (self.options.cpus.get(index), &state);
+                .map(|worker| {
+                    let state = &state;
                     let builder = std::thread::Builder::new().name("load".to_owned());
-                    builder.spawn_scoped(scope, move || {
-                        cpu.copied().map_or(Ok(()), pin_current_thread)?;
-                        SchedulingClass::EventLoop.apply_to_current_thread()?;
-                        worker.run_phase(phase, state)
-                    })
+                    builder.spawn_scoped(scope, move || worker.run_phase(phase, state))
                 })
                 .collect::<Result<Vec<_>, _>>()
                 .inspect_err(|_| state.is_cancelled.store(true, Relaxed))?;
             let mut is_phase_finished = false;
             while !is_phase_finished {
-                self.idle_poller.record_activity();
                 std::thread::sleep(PROGRESS_INTERVAL);
                 is_phase_finished = threads.iter().any(|thread| thread.is_finished());
                 let completed_count = state.completed_count.load(Relaxed);

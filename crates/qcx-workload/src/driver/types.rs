@@ -34,8 +34,6 @@ pub struct LoadOptions {
     /// Whether the clients verify each header's signatures once between them.
     pub shares_verification_cache: bool,
     pub thread_count: NonZeroUsize,
-    /// Thread `i` is pinned to `cpus[i]`, if that exists.
-    pub cpus: Vec<usize>,
     pub max_events_per_request: usize,
     /// Per account and shard.
     pub max_requests_in_flight: usize,
@@ -63,7 +61,6 @@ impl Default for LoadOptions {
             has_client_per_account: false,
             shares_verification_cache: true,
             thread_count: NonZeroUsize::new(core_count.get() / 4).unwrap_or(NonZeroUsize::MIN),
-            cpus: Vec::new(),
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
             max_requests_in_flight: ClientConfig::default().max_requests_in_flight,
             send_interval: Duration::from_millis(1),
