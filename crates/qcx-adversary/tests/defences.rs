@@ -7,7 +7,7 @@ use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::{OPERATOR_COUNT, PairId, ShardId};
 use qcx_replica::PeerMessage;
-use qcx_replica::ordering::OrderingMessage;
+use qcx_replica::ordering::{Defence, OrderingMessage};
 use qcx_simulator::{DiskDamage, Fault, LIVENESS_LIMIT, SimulationConfig, Violation};
 use std::time::Duration;
 
@@ -142,12 +142,12 @@ fn slow_leader_is_excluded_and_returns_after_it_stops() -> TestResult {
 #[test]
 fn attacks_succeed_without_their_defence() -> TestResult {
     let mut config = create_long_timeout_config();
-    config.replica.ordering.leader_reputation = false;
+    config.replica.ordering.disabled_defence = Some(Defence::LeaderReputation);
     let slowed = start_attack(Strategy::SlowLeader, config)?.send_pairs(create_load(600))?;
     assert!(slowed.p50 > Duration::from_millis(20), "{slowed:?}");
 
     let mut config = create_config();
-    config.replica.ordering.block_repair = false;
+    config.replica.ordering.disabled_defence = Some(Defence::BlockRepair);
     let framed = start_attack(Strategy::WithholdQuorum, config)?.send_pairs(create_load(1000))?;
     assert!(framed.honest_exclusion > 0.0, "{framed:?}");
     Ok(())

@@ -4,8 +4,7 @@ use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId};
 use qcx_sequencer::{
-    Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, PreparedMerge, RequestKey, Segment,
-    Sequencer,
+    Cut, MAX_EXTENSION_ENTRIES, MAX_UNCOMMITTED_SEGMENTS, RequestKey, Segment, Sequencer,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -58,15 +57,10 @@ impl Block {
 
     /// Commits the block to `sequencer`, and returns the sequenced requests in execution order.
     pub fn apply_to_sequencer(&self, sequencer: &mut Sequencer) -> Vec<RequestKey> {
-        sequencer.commit_merge(self.prepare_merge(sequencer))
-    }
-
-    /// `sequencer` must have applied exactly this block's ancestors.
-    pub fn prepare_merge(&self, sequencer: &Sequencer) -> PreparedMerge {
-        let extensions = OperatorId::ALL.into_iter().zip(&self.extensions);
-        sequencer.prepare_merge(extensions.flat_map(|(author, segments)| {
-            segments.iter().map(move |segment| (author, &**segment))
-        }))
+        for (author, segments) in OperatorId::ALL.into_iter().zip(&self.extensions) {
+            segments.iter().for_each(|segment| sequencer.apply_segment(author, segment));
+        }
+        sequencer.sequence_requests()
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {

@@ -7,7 +7,7 @@ mod peer_log;
 mod segment;
 mod tombstones;
 
-pub use merge::{PreparedMerge, Sequencer};
+pub use merge::Sequencer;
 pub use own_log::OwnLog;
 pub use peer_log::{AvailabilityCheck, MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, PeerLog};
 pub use segment::*;

@@ -10,7 +10,7 @@
 
 use crate::tombstones::Tombstones;
 use crate::{RequestKey, Segment};
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize, Serializer};
 use std::collections::BTreeMap;
@@ -28,19 +28,6 @@ const MAX_AWAITED_LAG: Duration = Duration::from_millis(250);
 /// Replicated state: equal committed logs give an equal order and an equal encoding.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sequencer {
-    merge: MergeState,
-    tombstones: Tombstones,
-}
-
-/// The effect of one block on the sequencer that prepared it.
-#[derive(Debug)]
-pub struct PreparedMerge {
-    merge: MergeState,
-    sequenced: Vec<RequestKey>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct MergeState {
     watermarks: PerOperator,
     horizon: Timestamp,
     /// The third largest watermark before the current block's segments. `None` between blocks.
@@ -49,6 +36,7 @@ struct MergeState {
     next_deadline: Option<Timestamp>,
     #[serde(serialize_with = "serialize_sorted")]
     pending: HashMap<RequestKey, PerOperator>,
+    tombstones: Tombstones,
 }
 
 fn serialize_sorted<S: Serializer>(
@@ -65,28 +53,28 @@ fn select_second_smallest([a, b, c, d]: PerOperator) -> Timestamp {
 
 impl Sequencer {
     pub fn horizon(&self) -> Timestamp {
-        self.merge.horizon
+        self.horizon
     }
 
     /// Whether the next block advances the horizon even if it is empty.
     pub fn is_awaiting_block(&self) -> bool {
-        self.merge.horizon < self.merge.get_complete_until()
+        self.horizon < self.get_complete_until()
     }
 
     /// The smallest horizon at which a pending request is sequenced or expires.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.merge.next_deadline
+        self.next_deadline
     }
 
     /// Whether the request was sequenced or has expired, so that further entries have no effect.
     /// A settled key stays settled.
     pub fn is_settled(&self, key: &RequestKey) -> bool {
-        self.merge.is_settled(key, &self.tombstones)
+        key.expires_at < self.horizon || self.tombstones.contains(key)
     }
 
     /// Whether a committed log holds the request and it is not settled.
     pub fn is_pending(&self, key: &RequestKey) -> bool {
-        self.merge.pending.contains_key(key)
+        self.pending.contains_key(key)
     }
 
     /// The requests that two committed logs hold, and whose fair time is above the horizon.
@@ -96,55 +84,10 @@ impl Sequencer {
 
     /// The requests that a horizon of `time` would sequence.
     pub fn iter_due_keys(&self, time: Timestamp) -> impl Iterator<Item = RequestKey> {
-        let pending = self.merge.pending.iter();
+        let pending = self.pending.iter();
         pending
             .filter(move |(_, times)| select_second_smallest(**times) <= time)
             .map(|(&key, _)| key)
-    }
-
-    /// Applies one segment of a committed block. A log's first timestamp for a request wins.
-    pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
-        self.merge.apply_segment(author, segment, &self.tombstones);
-    }
-
-    /// Ends a block: advances the horizon and returns the sequenced requests in execution order.
-    pub fn sequence_requests(&mut self) -> Vec<RequestKey> {
-        let sequenced = self.merge.sequence_requests();
-        self.add_tombstones(&sequenced);
-        sequenced
-    }
-
-    /// Does the work of `apply_segment` and `sequence_requests` for a block that may never commit.
-    pub fn prepare_merge<'a>(
-        &self,
-        segments: impl Iterator<Item = (OperatorId, &'a Segment)> + Clone,
-    ) -> PreparedMerge {
-        let entry_count: usize = segments.clone().map(|(_, segment)| segment.entries().len()).sum();
-        let mut pending = HashMap::with_capacity(self.merge.pending.len() + entry_count / 3);
-        pending.extend(&self.merge.pending);
-        let mut merge = MergeState { pending, ..self.merge };
-        segments
-            .for_each(|(author, segment)| merge.apply_segment(author, segment, &self.tombstones));
-        PreparedMerge { sequenced: merge.sequence_requests(), merge }
-    }
-
-    /// Returns the sequenced requests. The sequencer must be unchanged since `prepare_merge`.
-    pub fn commit_merge(&mut self, prepared: PreparedMerge) -> Vec<RequestKey> {
-        self.merge = prepared.merge;
-        self.add_tombstones(&prepared.sequenced);
-        prepared.sequenced
-    }
-
-    fn add_tombstones(&mut self, sequenced: &[RequestKey]) {
-        let horizon = self.horizon();
-        self.tombstones.remove_expired(horizon);
-        self.tombstones.insert_keys(sequenced.iter().filter(|key| key.expires_at >= horizon));
-    }
-}
-
-impl MergeState {
-    fn is_settled(&self, key: &RequestKey, tombstones: &Tombstones) -> bool {
-        key.expires_at < self.horizon || tombstones.contains(key)
     }
 
     fn get_complete_until(&self) -> Timestamp {
@@ -169,7 +112,8 @@ impl MergeState {
         limits.fold(Timestamp::MAX, Ord::min)
     }
 
-    fn apply_segment(&mut self, author: OperatorId, segment: &Segment, tombstones: &Tombstones) {
+    /// Applies one segment of a committed block. A log's first timestamp for a request wins.
+    pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
         self.previous_complete_until.get_or_insert(self.get_complete_until());
         for entry in segment.entries() {
             let timestamp = entry.timestamp.min(LATEST);
@@ -177,7 +121,7 @@ impl MergeState {
                 if timestamps[author.index()] == ABSENT {
                     timestamps[author.index()] = timestamp;
                 }
-            } else if !self.is_settled(&entry.key, tombstones) {
+            } else if !self.is_settled(&entry.key) {
                 let mut timestamps = [ABSENT; OPERATOR_COUNT];
                 timestamps[author.index()] = timestamp;
                 self.pending.insert(entry.key, timestamps);
@@ -187,7 +131,8 @@ impl MergeState {
         self.watermarks[author.index()] = segment.watermark().min(LATEST);
     }
 
-    fn sequence_requests(&mut self) -> Vec<RequestKey> {
+    /// Ends a block: advances the horizon and returns the sequenced requests in execution order.
+    pub fn sequence_requests(&mut self) -> Vec<RequestKey> {
         let floor = self.previous_complete_until.take().unwrap_or(Timestamp::MAX).max(self.horizon);
         // After the clocks step back, the logs are incomplete between this time and the horizon.
         let complete_until = self.get_complete_until().min(self.compute_horizon_limit().max(floor));
@@ -210,6 +155,11 @@ impl MergeState {
         });
         self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
         sequenced.sort_unstable();
-        sequenced.into_iter().map(|(_, key)| key).collect()
+        // Each block scans the whole table, so it must not keep the capacity of a burst.
+        self.pending.shrink_to(4 * (self.pending.len() + sequenced.len()).max(64));
+        let keys = sequenced.iter().map(|(_, key)| key);
+        self.tombstones.remove_expired(horizon);
+        self.tombstones.insert_keys(keys.clone().filter(|key| key.expires_at >= horizon));
+        keys.copied().collect()
     }
 }

@@ -7,7 +7,7 @@ use crate::*;
 use qcx_client::OperatorSet;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId};
 use qcx_replica::PeerMessage;
-use qcx_replica::ordering::OrderingMessage;
+use qcx_replica::ordering::{Defence, OrderingMessage};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,7 +30,8 @@ pub fn run_twins_seed(seed: u64) -> Result<Statistics, Violation> {
     }
     let mut config = SimulationConfig::new(seed);
     // Without reputation, the twins keep leading their views after they have equivocated.
-    config.replica.ordering.leader_reputation = rng.random_bool(0.3);
+    config.replica.ordering.disabled_defence =
+        (!rng.random_bool(0.3)).then_some(Defence::LeaderReputation);
     catch_panic(|| {
         let mut simulation = Simulation::start(config, Some(Adversary::Twins(operator)))?;
         for _ in 0..ROUND_COUNT {

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use qcx_adversary::*;
 use qcx_protocol::OPERATOR_COUNT;
+use qcx_replica::ordering::Defence;
 use qcx_simulator::{SimulationConfig, Violation};
 use rayon::prelude::*;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -43,9 +44,12 @@ pub struct Arguments {
     /// The accomplice's one-way delay to each operator [default: --delay-us]
     #[arg(long = "accomplice-delays-us", value_name = "A,B,C,D", value_parser = parse_delays)]
     accomplice_delays: Option<OperatorDelays>,
-    /// A setting of [replica.ordering], such as leader_reputation=false. May be repeated
+    /// A setting of [replica.ordering], such as min_view_timeout_ms=100. May be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
+    /// A defence to disable: leader-reputation, block-repair, log-quota or relay-quota
+    #[arg(long = "disable", value_name = "DEFENCE", value_parser = parse_defence)]
+    disabled_defence: Option<Defence>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Number of threads; 0 uses every core
@@ -55,6 +59,10 @@ pub struct Arguments {
 
 fn parse_microseconds(text: &str) -> Result<Duration> {
     Ok(Duration::from_micros(text.parse::<u32>()?.into()))
+}
+
+fn parse_defence(text: &str) -> Result<Defence> {
+    Ok(toml::Value::from(text).try_into()?)
 }
 
 fn parse_delays(text: &str) -> Result<OperatorDelays> {
@@ -69,6 +77,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     (config.max_clock_skew, config.checkpoint_interval) = (arguments.clock_skew, 1_000_000);
     config.replica.history = Default::default();
     config.replica.ordering = toml::from_str(&arguments.settings.join("\n"))?;
+    config.replica.ordering.disabled_defence = arguments.disabled_defence;
     let runs = (arguments.adversary.0.iter())
         .flat_map(|&strategy| arguments.gaps.iter().map(move |&gap| (strategy, gap)));
     println!(

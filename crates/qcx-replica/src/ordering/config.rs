@@ -22,22 +22,33 @@ pub struct OrderingConfig {
     pub order_votes: bool,
     /// Lower bound of the adaptive view timeout.
     pub min_view_timeout_ms: u64,
-    /// Whether to complain about slow, dead and equivocating leaders. Disable it only to measure
-    /// its effect; see journal/leader-reputation.md.
-    pub leader_reputation: bool,
     /// A peer that has lost its disk too, so that a rejoin relies on the other two being honest.
     /// It is not a setting: `qcx recover` provides it for one start.
     #[serde(skip)]
     pub lost_peer: Option<OperatorId>,
-    /// Whether to fetch blocks and forward QCs that a leader withheld from some replicas. Disable
-    /// it only to measure its effect; see journal/byzantine-defences.md.
-    pub block_repair: bool,
-    /// Whether to drop a peer's log segments beyond twice the rate of real requests. Disable it
-    /// only to measure its effect; see journal/byzantine-defences.md.
-    pub log_quota: bool,
-    /// Whether to limit the requests that only one peer holds. Disable it only to measure its
-    /// effect; see journal/byzantine-defences.md.
-    pub relay_quota: bool,
+    /// It is not a setting: simulations disable a defence in order to measure its effect.
+    #[serde(skip)]
+    pub disabled_defence: Option<Defence>,
+}
+
+/// A defence against a slow or Byzantine operator; see journal/byzantine-defences.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Defence {
+    /// Complaints about slow, dead and equivocating leaders.
+    LeaderReputation,
+    /// Fetching blocks and forwarding QCs that a leader withheld from some replicas.
+    BlockRepair,
+    /// Dropping a peer's log segments beyond twice the rate of real requests.
+    LogQuota,
+    /// The limit on the requests that only one peer holds.
+    RelayQuota,
+}
+
+impl OrderingConfig {
+    pub(super) fn has_defence(&self, defence: Defence) -> bool {
+        self.disabled_defence != Some(defence)
+    }
 }
 
 impl Default for OrderingConfig {
@@ -50,11 +61,8 @@ impl Default for OrderingConfig {
             relay_delay_us: 1000,
             order_votes: true,
             min_view_timeout_ms: 5,
-            leader_reputation: true,
             lost_peer: None,
-            block_repair: true,
-            log_quota: true,
-            relay_quota: true,
+            disabled_defence: None,
         }
     }
 }

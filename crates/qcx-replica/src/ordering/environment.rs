@@ -127,10 +127,6 @@ impl Environment {
         self.push_effect(Effect::Deliver(self.group, input));
     }
 
-    pub fn has_effects(&self) -> bool {
-        !self.effects.is_empty()
-    }
-
     pub fn flush_effects(&mut self, outbox: &mut Outbox) {
         outbox.append(&mut self.effects);
     }

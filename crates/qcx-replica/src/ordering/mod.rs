@@ -39,7 +39,7 @@ mod stage;
 mod validation;
 
 pub use compaction::{CompactProposal, ProposalCompactor};
-pub use config::OrderingConfig;
+pub use config::{Defence, OrderingConfig};
 pub use interface::*;
 pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
 pub use stage::Ordering;

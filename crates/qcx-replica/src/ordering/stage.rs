@@ -414,8 +414,8 @@ impl Ordering {
         }
     }
 
-    /// Runs the steps of a replica that votes. `is_outbox_empty` describes the driver's outbox.
-    fn poll_voting(&mut self, is_outbox_empty: bool) {
+    /// Runs the steps of a replica that votes.
+    fn poll_voting(&mut self) {
         // Until a certified segment of an earlier incarnation commits, the horizon would lack this log.
         if let Some(cut) = self.consensus.find_certified_cut()
             && !self.logs.own_log().contains_tip(&cut[self.env.operator.index()])
@@ -430,11 +430,6 @@ impl Ordering {
         // The steps above can add a segment or settle a request that a block was waiting for.
         if self.advance_view() {
             self.env.schedule_poll(self.env.now);
-        } else if is_outbox_empty
-            && !self.env.has_effects()
-            && let Some((id, block)) = self.consensus.find_next_commit()
-        {
-            self.chain.prepare_commit(id, block);
         }
     }
 
@@ -513,7 +508,7 @@ impl Stage for Ordering {
         self.poll_chain_sync();
         self.poll_recovery();
         if self.consensus.is_voting() {
-            self.poll_voting(outbox.is_empty());
+            self.poll_voting();
         }
         self.store.poll(&mut self.env, &self.chain);
         if self.heartbeats.poll_timer(&mut self.env, self.consensus.is_voting()) {

@@ -5,11 +5,11 @@ mod log_quota;
 #[cfg(test)]
 mod tests;
 
-use super::OrderingMessage;
 use super::committed_chain::CommittedChain;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
 use super::safety_rules::TipSigner;
+use super::{Defence, OrderingMessage};
 use log_clock::LogClock;
 use log_quota::LogQuota;
 use qcx_consensus::{Conflict, Signed};
@@ -144,7 +144,7 @@ impl ArrivalLogs {
         is_accepting: bool,
     ) -> bool {
         // A replica that accepts no requests does not know their rate.
-        let is_allowed = !env.config.log_quota
+        let is_allowed = !env.config.has_defence(Defence::LogQuota)
             || !is_accepting
             || self.quota.charge_segment(author, segment, env.now);
         if !is_allowed {

@@ -11,9 +11,9 @@ use crate::execution::ExecutionInput;
 use crate::history::HistoryInput;
 use checkpoint_schedule::CheckpointSchedule;
 use foldhash::HashMap;
-use qcx_consensus::{Block, BlockId, QuorumCertificate, StoredBlock};
+use qcx_consensus::{Block, QuorumCertificate, StoredBlock};
 use qcx_protocol::{Height, SignedRequest, Timestamp};
-use qcx_sequencer::{Cut, PreparedMerge, RequestKey, Sequencer};
+use qcx_sequencer::{Cut, RequestKey, Sequencer};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -52,8 +52,6 @@ pub(super) struct CommittedChain {
     incomplete: Option<IncompleteBlock>,
     /// The latest blocks up to `height`, including all that are not stored or not certified.
     recent: VecDeque<RecentBlock>,
-    /// The sequencer's result for the block that is expected to commit next.
-    prepared: Option<(BlockId, PreparedMerge)>,
     delivered_event_count: u64,
     checkpoint_schedule: CheckpointSchedule,
 }
@@ -99,13 +97,6 @@ impl CommittedChain {
         [self.sequencer.next_deadline(), execution_deadline].into_iter().flatten()
     }
 
-    /// Merges the logs of `block`, a child of the last applied block, before it commits.
-    pub fn prepare_commit(&mut self, id: BlockId, block: &Block) {
-        if self.prepared.as_ref().is_none_or(|(prepared_id, _)| *prepared_id != id) {
-            self.prepared = Some((id, block.prepare_merge(&self.sequencer)));
-        }
-    }
-
     /// Applies the next committed block, and returns how many requests it sequences. `take_request`
     /// removes a request from the pool, and returns it with its write-ahead log sequence number.
     pub fn apply_block(
@@ -119,11 +110,7 @@ impl CommittedChain {
             "the block after height {} is not delivered",
             self.height
         );
-        let prepared = match self.prepared.take() {
-            Some((id, prepared)) if id == certificate.block() => prepared,
-            _ => stored.block.prepare_merge(&self.sequencer),
-        };
-        let keys = self.sequencer.commit_merge(prepared);
+        let keys = stored.block.apply_to_sequencer(&mut self.sequencer);
         let mut incomplete = IncompleteBlock {
             block: stored.block,
             certificate,

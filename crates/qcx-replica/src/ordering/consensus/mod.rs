@@ -235,15 +235,6 @@ impl Consensus {
         self.tree.evict_orphans();
     }
 
-    /// The certified child of the root, while the vote that can commit it is being synced.
-    pub fn find_next_commit(&self) -> Option<(BlockId, &Block)> {
-        let id = self.pacemaker.high_qc().block();
-        let block = &*self.tree.get_block(id)?.block;
-        let is_next =
-            self.safety.state().one_chain_view() == id.view && block.parent == self.tree.root();
-        is_next.then_some((id, block))
-    }
-
     /// The committed blocks above the root, oldest first. `fetched_target` is the highest block
     /// that the QCs of a fetched range commit.
     pub fn find_commit_path(&self, fetched_target: Option<BlockId>) -> Vec<BlockId> {

@@ -5,9 +5,9 @@
 //! is fetched as soon as an honest vote names it, and a QC that a peer may lack is forwarded.
 
 use super::{Consensus, Environment, PeerHealth};
-use crate::ordering::OrderingMessage;
 use crate::ordering::compaction::{HeldCounts, omit_held_segments};
 use crate::ordering::message::PeerError;
+use crate::ordering::{Defence, OrderingMessage};
 use qcx_consensus::{Block, BlockId, Conflict, ProposalStatement, Signed, VoteStatement};
 use qcx_protocol::{OperatorId, WEAK_QUORUM};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ const FORWARD_DELAY: Duration = Duration::from_micros(400);
 
 impl Consensus {
     pub fn poll_repair(&mut self, env: &mut Environment, health: &PeerHealth) {
-        if !env.config.block_repair || self.is_lagging() {
+        if !env.config.has_defence(Defence::BlockRepair) || self.is_lagging() {
             return;
         }
         if let Some((id, voters)) = self.find_missing_block(env)

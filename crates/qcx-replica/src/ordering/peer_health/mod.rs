@@ -5,6 +5,7 @@ mod probes;
 #[cfg(test)]
 mod tests;
 
+use super::Defence;
 use super::environment::Environment;
 use super::message::PeerError;
 use peer::Peer;
@@ -114,7 +115,7 @@ impl PeerHealth {
         (peers.into_iter().find(|&peer| self[peer].is_dead_or_lagging(env.now)))
             .or_else(|| self.reputation.get_complaint(env.operator, env.now))
             .or_else(|| peers.into_iter().find(|&peer| self[peer].was_recently_over_quota(env.now)))
-            .filter(|_| env.config.leader_reputation)
+            .filter(|_| env.config.has_defence(Defence::LeaderReputation))
     }
 
     /// How long a request that a peer has logged may take to arrive from its client.

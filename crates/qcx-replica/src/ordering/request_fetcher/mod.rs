@@ -7,7 +7,6 @@ mod tests;
 
 pub(super) use server::serve_requests;
 
-use super::OrderingMessage;
 use super::committed_chain::CommittedChain;
 use super::consensus::{Consensus, Dependencies};
 use super::environment::Environment;
@@ -15,6 +14,7 @@ use super::message::PeerError;
 use super::peer_health::PeerHealth;
 use super::request_store::RequestStore;
 use super::validation::MAX_FETCH_KEYS;
+use super::{Defence, OrderingMessage};
 use foldhash::HashMap;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
@@ -177,8 +177,8 @@ impl RequestFetcher {
         let is_committing = (own_log.get_successor_time(own_log.base_tip()))
             .is_none_or(|sealed_at| env.now - sealed_at < timeout / 2);
         let is_stalled = self.awaited_request.is_some_and(|(_, time)| env.now - time > timeout);
-        self.is_quota_suspended =
-            !env.config.relay_quota || (is_stalled && (is_committing || self.is_quota_suspended));
+        self.is_quota_suspended = !env.config.has_defence(Defence::RelayQuota)
+            || (is_stalled && (is_committing || self.is_quota_suspended));
         if self.is_quota_suspended {
             self.quota.cancel_forgery_deficits();
         }
