@@ -18,7 +18,7 @@ pub struct OwnLog {
     /// Precedes `segments`. It is committed, or was certified when the incarnation was opened.
     base_tip: LogTip,
     segments: VecDeque<SealedSegment>,
-    unsealed: Vec<Entry>,
+    unsealed: Vec<(Entry, RequestSize)>,
     watermark: Timestamp,
 }
 
@@ -49,9 +49,9 @@ impl OwnLog {
         self.segments.len() < MAX_UNCOMMITTED_SEGMENTS
     }
 
-    pub fn append_entry(&mut self, key: RequestKey, timestamp: Timestamp) {
+    pub fn append_entry(&mut self, key: RequestKey, size: RequestSize, timestamp: Timestamp) {
         let timestamp = timestamp.max(Timestamp(self.watermark.0.saturating_add(1)));
-        self.unsealed.push(Entry { key, timestamp });
+        self.unsealed.push((Entry { key, timestamp }, size));
     }
 
     /// Seals the next segment. Every request received up to `complete_until` has been appended.
@@ -63,13 +63,13 @@ impl OwnLog {
         sign_tip: impl FnOnce(LogTip) -> Signature,
     ) -> SignedSegment {
         let entry_count = self.unsealed.len().min(MAX_SEGMENT_ENTRIES);
-        let entries = self.unsealed.drain(..entry_count).collect();
-        let limits = self.unsealed.iter().map(|entry| Timestamp(entry.timestamp.0 - 1));
+        let (entries, request_sizes) = self.unsealed.drain(..entry_count).collect();
+        let limits = self.unsealed.iter().map(|(entry, _)| Timestamp(entry.timestamp.0 - 1));
         self.watermark = self.watermark.max(limits.fold(complete_until, Timestamp::min));
         let segment = Arc::new(Segment::new(self.incarnation, entries, self.watermark, complaint));
         let parent = self.tip();
         let tip = parent.append_segment(&segment);
-        let signed = SignedSegment { parent, segment, signature: sign_tip(tip) };
+        let signed = SignedSegment { parent, segment, signature: sign_tip(tip), request_sizes };
         self.segments.push_back(SealedSegment { signed: signed.clone(), tip, sealed_at: now });
         signed
     }

@@ -12,6 +12,7 @@ pub const MAX_BUFFERED_ENTRIES: usize = 512 * 1024;
 #[derive(Clone, Debug)]
 pub struct AvailabilityCheck {
     segment: Arc<Segment>,
+    request_sizes: Vec<RequestSize>,
     available_count: usize,
     /// When to ask for the missing bodies.
     pub fetch_at: Timestamp,
@@ -19,7 +20,13 @@ pub struct AvailabilityCheck {
 
 impl AvailabilityCheck {
     pub fn new(segment: Arc<Segment>, fetch_at: Timestamp) -> Self {
-        Self { segment, available_count: 0, fetch_at }
+        Self { segment, request_sizes: Vec::new(), available_count: 0, fetch_at }
+    }
+
+    /// The sizes that the author declared for `unchecked_entries`, and then `RequestSize::MIN`.
+    pub fn iter_unchecked_sizes(&self) -> impl Iterator<Item = RequestSize> {
+        let declared = self.request_sizes.iter().skip(self.available_count).copied();
+        declared.chain(std::iter::repeat(RequestSize::MIN))
     }
 
     /// The entries from the first one that was not available.
@@ -60,7 +67,7 @@ impl PeerLog {
     /// Buffers a segment, and returns the different one that it replaces at the same position.
     pub fn insert_segment(
         &mut self,
-        signed: SignedSegment,
+        mut signed: SignedSegment,
         fetch_at: Timestamp,
     ) -> Option<SignedSegment> {
         let tip = signed.compute_tip();
@@ -70,7 +77,8 @@ impl PeerLog {
         let replaced = self.remove_segment(tip.segment_count);
         self.entry_count += signed.segment.entries().len();
         self.first_incomplete = self.first_incomplete.min(tip.segment_count);
-        let check = AvailabilityCheck::new(signed.segment.clone(), fetch_at);
+        let mut check = AvailabilityCheck::new(signed.segment.clone(), fetch_at);
+        check.request_sizes = std::mem::take(&mut signed.request_sizes);
         self.segments.insert(tip.segment_count, BufferedSegment { signed, tip, check });
         while (self.segments.len() > MAX_BUFFERED_SEGMENTS
             || self.entry_count > MAX_BUFFERED_ENTRIES)

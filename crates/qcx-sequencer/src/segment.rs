@@ -7,6 +7,7 @@ use qcx_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use std::hash::{Hash, Hasher};
+use std::num::NonZeroU16;
 use std::sync::{Arc, OnceLock};
 
 pub const MAX_SEGMENT_ENTRIES: usize = 4096;
@@ -15,6 +16,7 @@ pub const MAX_EXTENSION_ENTRIES: usize = 4 * MAX_SEGMENT_ENTRIES;
 /// The most uncommitted segments of an honest log, and so the most in one block.
 pub const MAX_UNCOMMITTED_SEGMENTS: usize = 2048;
 
+const BYTES_PER_UNIT: usize = 256;
 const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
 
@@ -40,6 +42,25 @@ impl From<&SignedRequest> for RequestKey {
     #[inline]
     fn from(request: &SignedRequest) -> Self {
         Self { digest: request.digest(), expires_at: request.expires_at }
+    }
+}
+
+/// A request's size in units. A unit is one event, or `BYTES_PER_UNIT` of a large request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestSize(NonZeroU16);
+
+impl RequestSize {
+    pub const MIN: Self = Self(NonZeroU16::MIN);
+
+    pub fn unit_count(self) -> u16 {
+        self.0.get()
+    }
+}
+
+impl From<&SignedRequest> for RequestSize {
+    fn from(request: &SignedRequest) -> Self {
+        let unit_count = request.event_count().max(1 + request.as_bytes().len() / BYTES_PER_UNIT);
+        Self(u16::try_from(unit_count).ok().and_then(NonZeroU16::new).unwrap_or(NonZeroU16::MAX))
     }
 }
 
@@ -142,6 +163,8 @@ pub struct SignedSegment {
     pub segment: Arc<Segment>,
     /// Covers the `TipStatement` of `compute_tip`.
     pub signature: Signature,
+    /// The size of each entry's request, for which its author is charged when a peer fetches it.
+    pub request_sizes: Vec<RequestSize>,
 }
 
 impl SignedSegment {

@@ -41,6 +41,7 @@ fn create_messages(context: &ReplicaContext, header: Header, index: u64) -> [Pee
             signature: context.sign(&statement),
         })),
         PeerMessage::Ordering(OrderingMessage::Segment(Box::new(SignedSegment {
+            request_sizes: Vec::new(),
             parent,
             segment: segment.into(),
             signature,

@@ -87,7 +87,9 @@ impl FalseLog {
         let tip = parent.append_segment(&segment);
         (self.head, self.true_tip) = (Some((tip, incarnation)), Some(original.compute_tip()));
         let signature = context.replica.sign(&TipStatement { group: context.replica.group, tip });
-        SignedSegment { parent, segment: Arc::new(segment), signature }
+        let request_sizes =
+            draft.requests.iter().map(|admitted| (&admitted.request).into()).collect();
+        SignedSegment { parent, segment: Arc::new(segment), signature, request_sizes }
     }
 }
 

@@ -50,6 +50,7 @@ pub fn create_segment(author: OperatorId, keys: &[RequestKey]) -> SignedSegment 
     let segment = Arc::new(Segment::new(0, entries, START_TIME, None));
     let statement = TipStatement { group: GROUP, tip: LogTip::EMPTY.append_segment(&segment) };
     SignedSegment {
+        request_sizes: Vec::new(),
         parent: LogTip::EMPTY,
         segment,
         signature: create_context(author).sign(&statement),

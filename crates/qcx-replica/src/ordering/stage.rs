@@ -130,16 +130,16 @@ impl Ordering {
         let Self { env, health, chain, store, logs, .. } = self;
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
-            if let Some(key) = store.insert_admitted(env, health, chain, request, is_verified) {
-                logs.append_entry(key, received_at + Duration::from_nanos(index));
+            if let Some(entry) = store.insert_admitted(env, health, chain, request, is_verified) {
+                logs.append_entry(entry, received_at + Duration::from_nanos(index));
             }
         }
     }
 
     fn log_request(&mut self, request: SignedRequest, received_at: Timestamp, is_verified: bool) {
         let Self { env, health, chain, store, logs, .. } = self;
-        if let Some(key) = store.insert_loggable(env, health, chain, request, is_verified) {
-            logs.append_entry(key, received_at);
+        if let Some(entry) = store.insert_loggable(env, health, chain, request, is_verified) {
+            logs.append_entry(entry, received_at);
         }
     }
 
@@ -160,8 +160,8 @@ impl Ordering {
     fn reopen_arrival_log(&mut self) {
         let Self { env, rng, chain, store, logs, consensus, .. } = self;
         let cut = consensus.find_certified_cut().unwrap_or(*consensus.tree().root_cut());
-        let keys = store.begin_incarnation(chain.sequencer(), env.now);
-        logs.reopen_own_log(rng.next_u64(), cut[env.operator.index()], keys, env.now);
+        let requests = store.begin_incarnation(chain.sequencer(), env.now);
+        logs.reopen_own_log(rng.next_u64(), cut[env.operator.index()], requests, env.now);
     }
 
     fn receive_peer_message(&mut self, sender: OperatorId, message: OrderingMessage) {

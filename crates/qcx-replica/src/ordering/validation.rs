@@ -49,7 +49,8 @@ impl OrderingMessage {
     pub(super) fn validate(&self, sender: OperatorId) -> Result<(), PeerError> {
         match self {
             Self::Segment(signed) => require(
-                signed.segment.entries().len() <= MAX_SEGMENT_ENTRIES,
+                signed.segment.entries().len().max(signed.request_sizes.len())
+                    <= MAX_SEGMENT_ENTRIES,
                 "segment exceeds MAX_SEGMENT_ENTRIES",
             ),
             Self::Proposal(proposal) => validate_proposal(proposal, sender),

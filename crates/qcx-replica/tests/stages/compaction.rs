@@ -64,8 +64,12 @@ fn liar_cannot_evict_the_segments_that_a_fetch_reported_as_held() {
     let signature =
         venue.create_replica_context(0).sign(&ProposalStatement { group: GROUP, block: id });
     let deliver_segment = |voter: &mut ProposalCompactor, index| {
-        let signed =
-            SignedSegment { parent: LogTip::EMPTY, segment: create_segment(index), signature };
+        let signed = SignedSegment {
+            parent: LogTip::EMPTY,
+            segment: create_segment(index),
+            signature,
+            request_sizes: Vec::new(),
+        };
         deliver_message(voter, 3, OrderingMessage::Segment(signed.into()));
     };
     let parent_qc = Certificates::genesis(GROUP).high_qc;

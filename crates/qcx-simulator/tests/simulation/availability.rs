@@ -73,7 +73,7 @@ impl Script {
         let segment = Segment::new(incarnation, entries, Timestamp::ZERO, None);
         let statement = TipStatement { group: GROUP, tip: parent.append_segment(&segment) };
         let signature = self.simulation.get_context(LIAR).sign(&statement);
-        SignedSegment { parent, segment: segment.into(), signature }
+        SignedSegment { parent, segment: segment.into(), signature, request_sizes: Vec::new() }
     }
 
     fn send_message(&mut self, recipient: NodeIndex, message: OrderingMessage) {
@@ -330,7 +330,8 @@ fn committed_watermark_of_a_retired_key_does_not_count() -> TestResult {
     let (parent, segment) = (script.liar_tip, Segment::new(1, Vec::new(), Timestamp::MAX, None));
     let statement = TipStatement { group: GROUP, tip: parent.append_segment(&segment) };
     let signature = script.simulation.get_context(LIAR).sign(&statement);
-    let signed = SignedSegment { parent, segment: segment.into(), signature };
+    let signed =
+        SignedSegment { parent, segment: segment.into(), signature, request_sizes: Vec::new() };
     (0..3).for_each(|node| {
         script.send_message(node, OrderingMessage::Segment(signed.clone().into()))
     });

@@ -88,8 +88,8 @@ impl ArrivalLogs {
     }
 
     /// `received_at` is a time of the local clock.
-    pub fn append_entry(&mut self, key: RequestKey, received_at: Timestamp) {
-        self.own_log.append_entry(key, received_at + self.clock.offset());
+    pub fn append_entry(&mut self, (key, size): (RequestKey, RequestSize), received_at: Timestamp) {
+        self.own_log.append_entry(key, size, received_at + self.clock.offset());
         self.quota.credit_requests(1);
     }
 
@@ -97,18 +97,18 @@ impl ArrivalLogs {
         self.quota.credit_requests(request_count);
     }
 
-    /// Starts an incarnation that follows `base_tip` with entries for `keys`.
+    /// Starts an incarnation that follows `base_tip` with entries for `requests`.
     pub fn reopen_own_log(
         &mut self,
         incarnation: u64,
         base_tip: LogTip,
-        keys: Vec<RequestKey>,
+        requests: Vec<(RequestKey, RequestSize)>,
         now: Timestamp,
     ) {
         self.own_log = OwnLog::new(incarnation, base_tip);
         let log_clock = now + self.clock.offset();
-        for (index, key) in (0..).zip(keys) {
-            self.own_log.append_entry(key, log_clock + Duration::from_nanos(index));
+        for (index, (key, size)) in (0..).zip(requests) {
+            self.own_log.append_entry(key, size, log_clock + Duration::from_nanos(index));
         }
     }
 

@@ -17,7 +17,10 @@ fn log_clock_follows_two_current_keys_and_never_goes_back() {
 fn second_segment_waits_for_the_interval_or_a_flush() {
     let (Components { mut env, health, chain, mut logs, .. }, _) = Components::start();
     for (number, expected_count) in [(1, 1), (2, 0)] {
-        logs.append_entry(RequestKey::from(&create_request(number, SECOND)), env.now);
+        logs.append_entry(
+            (RequestKey::from(&create_request(number, SECOND)), RequestSize::MIN),
+            env.now,
+        );
         logs.poll(&mut env, &health, &chain);
         assert_eq!(take_messages(&mut env).len(), expected_count);
     }

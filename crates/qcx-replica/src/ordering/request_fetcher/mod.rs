@@ -17,7 +17,7 @@ use super::validation::MAX_FETCH_KEYS;
 use super::{Defence, OrderingMessage};
 use foldhash::HashMap;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
-use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, Segment};
+use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, RequestSize, Segment};
 use relay_quota::RelayQuota;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ struct Fetch {
     author: OperatorId,
     /// A second operator holds or has logged the request. One of the two is honest and has accepted it.
     has_second_holder: bool,
+    charged_size: RequestSize,
     /// When each peer was last asked.
     sent_at: [Option<Timestamp>; OPERATOR_COUNT],
     /// No fetch is repeated, from any holder, before this time.
@@ -43,12 +44,19 @@ struct Fetch {
 impl Fetch {
     fn new(source: OperatorId, author: OperatorId, hedge_at: Timestamp) -> Self {
         let (has_second_holder, sent_at) = (author != source, Default::default());
-        Self { source, author, has_second_holder, sent_at, hedge_at }
+        Self {
+            source,
+            author,
+            has_second_holder,
+            charged_size: RequestSize::MIN,
+            sent_at,
+            hedge_at,
+        }
     }
 
     fn record_holder(&mut self, peer: OperatorId, quota: &mut RelayQuota) {
         if peer != self.source && !std::mem::replace(&mut self.has_second_holder, true) {
-            quota.refund_fetch(self.source);
+            quota.refund_fetch(self.source, self.charged_size);
         }
     }
 }
@@ -195,9 +203,7 @@ impl RequestFetcher {
         let (now, hedge_at) = (env.now, env.now + get_hedge_delay(health, store));
         let is_available = |key: &RequestKey| store.is_available(sequencer, key);
         let has_quota = !self.is_over_quota(peer) && !store.is_full();
-        if has_quota {
-            self.quota.allow_log_bodies(peer);
-        } else if consensus.has_candidate(peer) {
+        if consensus.has_candidate(peer) {
             self.quota.allow_proposal_bodies(peer, consensus.pacemaker().view());
         }
         let proposal_checks = consensus
@@ -211,18 +217,20 @@ impl RequestFetcher {
                 self.schedule_scan(now);
                 break;
             }
-            if is_log && !self.is_quota_suspended && !self.quota.can_fetch_segment(peer) {
-                self.schedule_scan(now + 4 * SCAN_INTERVAL);
+            if is_log && self.is_over_quota(peer) {
                 break;
             }
             if check.fetch_at <= env.intake_watermark {
                 let mut retry_at = now + retry_interval;
                 scanned_count += check.unchecked_entries().len();
-                for entry in
-                    check.unchecked_entries().iter().filter(|entry| !is_available(&entry.key))
-                {
+                let entries = check.unchecked_entries().iter().zip(check.iter_unchecked_sizes());
+                for (entry, size) in entries.filter(|(entry, _)| !is_available(&entry.key)) {
                     // A proposed segment can exceed `MAX_SEGMENT_ENTRIES`.
                     if keys.len() == MAX_FETCH_KEYS {
+                        break;
+                    }
+                    if is_log && self.is_over_quota(peer) {
+                        retry_at = now;
                         break;
                     }
                     let author =
@@ -238,7 +246,8 @@ impl RequestFetcher {
                     } else if health[peer].probes.begin_fetch(&mut fetch.sent_at[peer.index()], now)
                     {
                         if !fetch.has_second_holder {
-                            self.quota.charge_fetch(peer);
+                            fetch.charged_size = size;
+                            self.quota.charge_fetch(peer, size);
                         }
                         keys.push(entry.key);
                     }
@@ -297,7 +306,6 @@ impl RequestFetcher {
         requests: Vec<SignedRequest>,
     ) -> Result<(), PeerError> {
         let is_leader = consensus.has_candidate(sender);
-        self.quota.record_reply(sender);
         for request in requests {
             let key = RequestKey::from(&request);
             let Some(fetch) = self.fetches.remove(&key) else { continue };
@@ -307,7 +315,7 @@ impl RequestFetcher {
             let is_accepted = fetch.has_second_holder
                 || store.is_available(chain.sequencer(), &key)
                 || ((is_leader || !store.is_quarantine_full(fetch.author))
-                    && self.quota.charge_body(sender, &request));
+                    && self.quota.charge_body(sender, &request, fetch.charged_size));
             if is_accepted {
                 self.relayed_count += 1;
                 let needs_commit =

@@ -1,8 +1,9 @@
 //! Limits the requests that one peer alone can make this replica fetch, verify and execute.
 //!
-//! A peer's log is fetched while its balance is positive. Its proposal is always fetched, because
-//! a client can exhaust an honest leader's quota too, but may exceed the balance only by
-//! `BURST_ALLOWANCE` per view. An over-quota peer draws a complaint, so it soon stops leading.
+//! A peer's log is fetched while its balance is positive, and each fetch is charged the size that the
+//! peer declared. Its proposal is always fetched, because a client can exhaust an honest leader's quota
+//! too. A proposal declares no sizes, so its bodies are charged on arrival, and may exceed the balance
+//! by `BURST_ALLOWANCE` per view. An over-quota peer draws a complaint, so it soon stops leading.
 //!
 //! A replica's peers charge it in turn for the fetched requests that it logs. So it logs only half a
 //! quota of them at once, and the rest once their author's log has committed, which makes them free.
@@ -12,21 +13,16 @@
 
 use qcx_consensus::View;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
+use qcx_sequencer::RequestSize;
 use std::time::Duration;
 
-/// In units, like the other constants. A unit is one event, or `BYTES_PER_UNIT` of a large request.
+/// In the units of `RequestSize`, like the other constants.
 const UNITS_PER_SECOND: f64 = 20_000.0;
 const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
 const FORGERY_DEFICIT: f64 = 2_000_000.0;
 /// Bounds both the balance and the deficit from valid requests.
 const MAX_BALANCE: f64 = 100_000.0;
 const BURST_ALLOWANCE: f64 = 32_768.0;
-/// The expected burst of a log. It executes in one block, so every request waits for it.
-const LOG_BURST_ALLOWANCE: f64 = 512.0;
-/// An unanswered fetch stops counting against `LOG_BURST_ALLOWANCE` after about this time.
-const REPLY_DECAY_TIME: Duration = Duration::from_millis(40);
-const MEAN_SIZE_SAMPLE_COUNT: f64 = 64.0;
-const BYTES_PER_UNIT: usize = 256;
 const FORWARDED_SHARE: f64 = 0.5;
 
 /// In signatures. Time refills the allowance up to the first value, a cancelled deficit to the second.
@@ -39,17 +35,10 @@ struct PeerQuota {
     balance: f64,
     /// The units of the peer's requests that this replica may log before the peer's log commits.
     forwarding_balance: f64,
-    /// The units of bodies that are still accepted from the peer.
-    body_allowance: f64,
-    mean_body_units: f64,
-    /// The estimated units of the bodies that were fetched since the peer's latest reply.
-    expected_units: f64,
+    /// The undeclared units that are still accepted for the proposal of `proposal_view`.
+    proposal_allowance: f64,
     proposal_view: View,
     invalid_allowance: f64,
-}
-
-fn count_units(request: &SignedRequest) -> f64 {
-    request.event_count().max(1 + request.as_bytes().len() / BYTES_PER_UNIT) as f64
 }
 
 impl PeerQuota {
@@ -83,7 +72,6 @@ impl RelayQuota {
         let seconds = elapsed.as_secs_f64();
         for quota in &mut self.peers {
             quota.credit_units(seconds * UNITS_PER_SECOND);
-            quota.expected_units *= REPLY_DECAY_TIME.div_duration_f64(REPLY_DECAY_TIME + elapsed);
             let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
             quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
         }
@@ -96,20 +84,8 @@ impl RelayQuota {
         self.peers.iter_mut().for_each(|quota| quota.credit_units(unit_count));
     }
 
-    pub fn charge_fetch(&mut self, peer: OperatorId) {
-        let quota = &mut self.peers[peer.index()];
-        quota.add_units(-1.0);
-        quota.expected_units += quota.mean_body_units;
-    }
-
-    pub fn record_reply(&mut self, peer: OperatorId) {
-        self.peers[peer.index()].expected_units = 0.0;
-    }
-
-    /// Whether the bodies in flight leave quota for another segment of the peer's log.
-    pub fn can_fetch_segment(&self, peer: OperatorId) -> bool {
-        let quota = &self.peers[peer.index()];
-        quota.expected_units < quota.balance + LOG_BURST_ALLOWANCE
+    pub fn charge_fetch(&mut self, peer: OperatorId, size: RequestSize) {
+        self.peers[peer.index()].add_units(-f64::from(size.unit_count()));
     }
 
     pub fn charge_invalid_signature(&mut self, author: OperatorId) {
@@ -127,20 +103,15 @@ impl RelayQuota {
         }
     }
 
-    pub fn refund_fetch(&mut self, peer: OperatorId) {
-        self.peers[peer.index()].add_units(1.0);
-    }
-
-    /// Called before a fetch for the peer's log. The sizes of the bodies are not known yet.
-    pub fn allow_log_bodies(&mut self, peer: OperatorId) {
-        let quota = &mut self.peers[peer.index()];
-        quota.body_allowance = quota.balance.max(0.0) + BURST_ALLOWANCE;
+    pub fn refund_fetch(&mut self, peer: OperatorId, size: RequestSize) {
+        self.peers[peer.index()].add_units(size.unit_count().into());
     }
 
     /// Called before a fetch for the peer's proposal in `view`.
     pub fn allow_proposal_bodies(&mut self, peer: OperatorId, view: View) {
-        if std::mem::replace(&mut self.peers[peer.index()].proposal_view, view) != view {
-            self.allow_log_bodies(peer);
+        let quota = &mut self.peers[peer.index()];
+        if std::mem::replace(&mut quota.proposal_view, view) != view {
+            quota.proposal_allowance = quota.balance.max(0.0) + BURST_ALLOWANCE;
         }
     }
 
@@ -149,23 +120,27 @@ impl RelayQuota {
         let balance = &mut self.peers[sender.index()].forwarding_balance;
         let is_allowed = *balance >= 0.0;
         if is_allowed {
-            *balance -= count_units(request);
+            *balance -= f64::from(RequestSize::from(request).unit_count());
         }
         is_allowed
     }
 
-    /// Returns false, and charges nothing, if `request` exceeds the sender's allowance.
-    pub fn charge_body(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
-        let quota = &mut self.peers[sender.index()];
-        let unit_count = count_units(request);
-        quota.mean_body_units += (unit_count - quota.mean_body_units) / MEAN_SIZE_SAMPLE_COUNT;
-        if quota.body_allowance < unit_count {
-            return false;
+    /// Charges the units of `request` beyond the `charged_size` of its fetch. Returns false, and
+    /// charges nothing, if they exceed the sender's allowance.
+    pub fn charge_body(
+        &mut self,
+        sender: OperatorId,
+        request: &SignedRequest,
+        charged_size: RequestSize,
+    ) -> bool {
+        let (quota, size) = (&mut self.peers[sender.index()], RequestSize::from(request));
+        let excess = f64::from(size.unit_count().saturating_sub(charged_size.unit_count()));
+        let is_allowed = excess <= quota.proposal_allowance;
+        if is_allowed {
+            quota.proposal_allowance -= excess;
+            quota.add_units(-excess);
         }
-        quota.body_allowance -= unit_count;
-        // The fetch has paid for the first unit.
-        quota.add_units(1.0 - unit_count);
-        true
+        is_allowed
     }
 }
 
@@ -207,9 +182,12 @@ mod tests {
         };
         let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
         let (mut quota, leader) = (RelayQuota::default(), OperatorId::ALL[1]);
+        assert!(!quota.charge_body(leader, &request, RequestSize::MIN));
+        assert!(quota.charge_body(leader, &request, (&request).into()));
         for (view, expected_count) in [(1, 128), (1, 0), (5, 128)] {
             quota.allow_proposal_bodies(leader, view);
-            let accepted = (0..1000).filter(|_| quota.charge_body(leader, &request));
+            let accepted =
+                (0..1000).filter(|_| quota.charge_body(leader, &request, RequestSize::MIN));
             assert_eq!(accepted.count(), expected_count, "view {view}");
             assert!(quota.has_deficit(leader));
         }

@@ -20,7 +20,7 @@ use foldhash::HashSet;
 use pool::{PoolState, RequestPool};
 use qcx_consensus::Block;
 use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
-use qcx_sequencer::{RequestKey, Sequencer};
+use qcx_sequencer::{RequestKey, RequestSize, Sequencer};
 use quarantine::Quarantine;
 use verification_queue::VerificationQueue;
 
@@ -84,7 +84,7 @@ impl RequestStore {
         chain: &mut CommittedChain,
         request: SignedRequest,
         is_verified: bool,
-    ) -> Option<RequestKey> {
+    ) -> Option<(RequestKey, RequestSize)> {
         if request.expires_at > self.expiry_limit.get_limit(env.now) {
             self.expiry_limit.hold_request(request, env.now);
             return None;
@@ -101,7 +101,7 @@ impl RequestStore {
         chain: &mut CommittedChain,
         request: SignedRequest,
         is_verified: bool,
-    ) -> Option<RequestKey> {
+    ) -> Option<(RequestKey, RequestSize)> {
         let key = RequestKey::from(&request);
         if chain.sequencer().is_settled(&key) {
             chain.supply_request(&request);
@@ -113,10 +113,11 @@ impl RequestStore {
         }
         self.expiry_limit.record_expiry(key.expires_at);
         self.verification_queue.push_request(env, health, &request, is_verified);
+        let size = RequestSize::from(&request);
         if previous_state.is_none() {
             self.unwritten_requests.push(request);
         }
-        Some(key)
+        Some((key, size))
     }
 
     /// Pools a request of `author`'s log. With `needs_commit`, it is verified only once a committed
@@ -190,11 +191,15 @@ impl RequestStore {
     }
 
     /// Returns the keys with which a new incarnation of the arrival log begins.
-    pub fn begin_incarnation(&mut self, sequencer: &Sequencer, now: Timestamp) -> Vec<RequestKey> {
+    pub fn begin_incarnation(
+        &mut self,
+        sequencer: &Sequencer,
+        now: Timestamp,
+    ) -> Vec<(RequestKey, RequestSize)> {
         self.remove_settled_requests(sequencer);
         let mut keys = self.pool.list_logged_keys();
         self.expiry_limit.filter_pooled_keys(&mut keys, now);
-        keys
+        keys.into_iter().filter_map(|key| Some((key, self.pool.get(&key)?.into()))).collect()
     }
 
     pub fn remove_settled_requests(&mut self, sequencer: &Sequencer) {
