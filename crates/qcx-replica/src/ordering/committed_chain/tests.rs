@@ -7,7 +7,7 @@ fn block_is_delivered_only_with_all_its_sequenced_requests() {
     let (Components { mut env, mut chain, .. }, _) = Components::start();
     let request = create_request(1, SECOND);
     let block = create_proposal(&PEERS, &[RequestKey::from(&request)]).block;
-    let mut tree = BlockTree::new(BlockId::GENESIS, OrderingSnapshot::default().cut);
+    let mut tree = BlockTree::new(qcx_consensus::BlockId::GENESIS, OrderingSnapshot::default().cut);
     tree.insert_block(block.compute_id(), block.clone()).attached_requests =
         vec![create_request(2, SECOND)];
     tree.insert_certificate(certify_block(&block));
