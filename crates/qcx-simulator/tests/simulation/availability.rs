@@ -253,7 +253,8 @@ fn requests_of_an_uncommitted_log_are_no_backlog_and_are_dropped() -> TestResult
     let mut keys = Vec::from_iter(requests.iter().map(RequestKey::from));
     let last_key = keys[keys.len() - 1];
     keys.push(RequestKey { digest: Digest::ZERO, ..last_key });
-    let segment = script.create_segment(script.liar_tip, 0, &keys);
+    let mut segment = script.create_segment(script.liar_tip, 0, &keys);
+    segment.request_sizes = requests.iter().map(Into::into).collect();
     script.send_message(0, OrderingMessage::Segment(segment.into()));
     script.simulation.run_for(SECOND / 50)?;
     script.send_message(0, OrderingMessage::Requests(requests));

@@ -125,8 +125,8 @@ impl RelayQuota {
         is_allowed
     }
 
-    /// Charges the units of `request` beyond the `charged_size` of its fetch. Returns false, and
-    /// charges nothing, if they exceed the sender's allowance.
+    /// Charges the units of `request` beyond the `charged_size` of its fetch. Returns whether
+    /// they are within the sender's allowance.
     pub fn charge_body(
         &mut self,
         sender: OperatorId,
@@ -138,8 +138,8 @@ impl RelayQuota {
         let is_allowed = excess <= quota.proposal_allowance;
         if is_allowed {
             quota.proposal_allowance -= excess;
-            quota.add_units(-excess);
         }
+        quota.add_units(-excess);
         is_allowed
     }
 }
