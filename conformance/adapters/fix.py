@@ -83,14 +83,14 @@ def classify_message(fields: Fields) -> tuple[Status, Json]:
         return Status.UNKNOWN, {}
     if DUPLICATE_ID_REASON in (fields.get(Tag.ORD_REJ_REASON), fields.get(Tag.CXL_REJ_REASON)):
         return Status.CONFLICT, {}
+    if exec_type == "C":
+        return Status.NOT_EXECUTED if fields[Tag.ORD_STATUS] == "C" else Status.ERROR, {}
     if exec_type in PENDING_STATES or fields.get(Tag.ORD_STATUS) in PENDING_STATES:
         return Status.UNKNOWN, {}
     if fields[Tag.MSG_TYPE] == "9":
         # Reason 0 is "too late to cancel", and 99 is "other".
         statuses = {"0": Status.FINAL, "99": Status.NOT_EXECUTED}
         return statuses.get(fields[Tag.CXL_REJ_REASON], Status.ERROR), {"is_rejected": True}
-    if exec_type == "C":
-        return Status.NOT_EXECUTED, {}
     if Tag.SECONDARY_EXEC_ID not in fields:
         return Status.ERROR, {}
     if Tag.ORD_STATUS_REQ_ID in fields:
