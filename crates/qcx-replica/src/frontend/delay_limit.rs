@@ -2,6 +2,7 @@
 //!
 //! The drain rate equals the capacity only under a standing queue. So the threshold applies once
 //! batches are late, and a burst after an idle period or during a stall is not refused.
+//! Time spent in a stall does not make a batch late, because it says nothing about the capacity.
 
 use super::rate::{RateEstimator, compute_decay};
 use qcx_protocol::Timestamp;
@@ -26,6 +27,8 @@ const OVERLOAD_DELAY: f64 = 0.8;
 const ENTRY_DURATION: Duration = Duration::from_millis(100);
 /// An overload ends after this time without a queue, which is the SDK's longest backoff.
 const EXIT_DURATION: Duration = Duration::from_secs(1);
+/// A longer interval between two batches is a stall or an idle period.
+const STALL_DURATION: Duration = Duration::from_millis(400);
 /// A smaller backlog is never shed.
 const MIN_BACKLOG_EVENTS: u64 = 2_000;
 const MAX_BASE_DELAY: Duration = Duration::from_secs(1);
@@ -53,6 +56,8 @@ pub struct DelayLimit {
     /// The least age of recent batches, which is the commit latency without a queue.
     base_delay: Duration,
     last_batch_at: Timestamp,
+    /// The time of the first batch after the latest stall or idle period.
+    resumed_at: Timestamp,
     /// How far the floor is below its initial value. It shields light senders from brief slowdowns.
     floor_decades: f64,
     /// The moving average of `compute_decades`.
@@ -81,9 +86,12 @@ impl DelayLimit {
             self.base_delay += elapsed / BASE_DELAY_GROWTH_DIVISOR;
         }
         self.base_delay = self.base_delay.min(sample.age).min(MAX_BASE_DELAY);
+        if elapsed >= STALL_DURATION && !is_overloaded {
+            self.resumed_at = now;
+        }
+        let age = sample.age.min(now - self.resumed_at + self.base_delay);
         self.drain_rate.record_events(sample.event_count, now);
-        let busy_time =
-            if sample.event_count == 0 { Duration::ZERO } else { elapsed.min(sample.age) };
+        let busy_time = if sample.event_count == 0 { Duration::ZERO } else { elapsed.min(age) };
         self.busy_rate.record_events(busy_time.min(self.target_delay).as_micros() as u64 + 1, now);
         let delay = self.compute_relative_delay(sample.backlog);
         let step = elapsed.min(self.target_delay).as_secs_f64() * FLOOR_DECADES_PER_SECOND;
@@ -94,7 +102,7 @@ impl DelayLimit {
         // On a slow network, the latency under ordinary load is up to twice the base delay.
         let margin = self.base_delay.div_duration_f64(self.target_delay);
         let is_excessive = delay > OVERLOAD_DELAY + margin
-            && sample.age > self.base_delay + self.target_delay.mul_f64(SHEDDING_DELAY);
+            && age > self.base_delay + self.target_delay.mul_f64(SHEDDING_DELAY);
         self.state = match self.state {
             LoadState::Overloaded { .. } if delay > SHEDDING_DELAY => {
                 LoadState::Overloaded { last_queued_at: now }
@@ -206,6 +214,21 @@ mod tests {
         model.run_senders(&[], 500);
         assert_eq!(model.run_senders(&[(1.0, 2e6)], 2), f64::INFINITY);
         assert_eq!(model.run_senders(&[(1.0, 250e3)], 100), f64::INFINITY);
+    }
+
+    /// The first blocks after a stall hold few events, because replicas still fetch the others.
+    #[test]
+    fn backlog_of_a_stall_is_shed_only_if_it_does_not_drain() {
+        for (stall_seconds, capacity) in [(1, 1e5), (4, 1e5), (60, 1e5), (4, 2e3)] {
+            let (mut model, senders) = (QueueModel::new(1e5), [(50.0, 50.0)]);
+            model.run_senders(&senders, 100);
+            model.now = model.now + Duration::from_secs(stall_seconds);
+            (model.backlog, model.capacity) = (10e3, 2.5e3);
+            let first_threshold = model.run_senders(&senders, 8);
+            model.capacity = capacity;
+            let threshold = first_threshold.min(model.run_senders(&senders, 100));
+            assert_eq!(threshold.is_finite(), capacity < 2.5e3, "{stall_seconds} s: {threshold}");
+        }
     }
 
     #[test]
