@@ -3,6 +3,7 @@
 mod availability;
 mod bandwidth;
 mod clocks;
+mod delays;
 mod messages;
 mod operations;
 mod partitions;

@@ -81,6 +81,7 @@ struct ViewState {
     /// How long this replica's oldest segment outside the proposed cut had been published.
     cut_age: Duration,
     timed_out_at: Option<Timestamp>,
+    first_timed_out_at: Option<Timestamp>,
 }
 
 pub(super) struct Consensus {
@@ -94,6 +95,8 @@ pub(super) struct Consensus {
     last_proposal_at: Timestamp,
     requested_block: Option<BlockId>,
     view_timeout_count: u64,
+    /// An estimate of the one-way delay; see `update_network_delay`.
+    network_delay: Duration,
     events: VecDeque<ConsensusEvent>,
 }
 
@@ -110,6 +113,7 @@ impl Consensus {
             last_proposal_at: Timestamp::ZERO,
             requested_block: None,
             view_timeout_count: 0,
+            network_delay: Duration::ZERO,
             events: VecDeque::new(),
         }
     }

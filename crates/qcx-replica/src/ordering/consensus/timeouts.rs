@@ -1,8 +1,8 @@
 //! The durations of the view timeout and the fetch timeout, which adapt to the leaders' delays.
 
-use super::{Consensus, Environment, PeerHealth};
+use super::{Consensus, Environment, PeerHealth, ViewState};
 use qcx_consensus::View;
-use qcx_protocol::OPERATOR_COUNT;
+use qcx_protocol::{OPERATOR_COUNT, Timestamp};
 use std::time::Duration;
 
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(200);
@@ -19,7 +19,23 @@ impl Consensus {
     /// The view timeout before backoff.
     pub fn get_base_timeout(&self, env: &Environment, health: &PeerHealth) -> Duration {
         let min_timeout = Duration::from_millis(env.config.min_view_timeout_ms);
-        self.scale_typical_delay(health, VIEW_TIMEOUT_FACTOR).max(min_timeout)
+        let network_timeout = (VIEW_TIMEOUT_FACTOR * self.network_delay).min(MAX_BASE_TIMEOUT);
+        self.scale_typical_delay(health, VIEW_TIMEOUT_FACTOR).max(network_timeout).max(min_timeout)
+    }
+
+    /// The time from the own timeout to the TC depends on no leader, so it shows a slower network
+    /// after one view, where the leaders' averages need many. Any faster view lowers the estimate.
+    pub(super) fn update_network_delay(&mut self, finished: &ViewState, now: Timestamp) {
+        if let (Some(_), Some(timed_out_at)) =
+            (self.pacemaker.high_tc(), finished.first_timed_out_at)
+        {
+            // A longer wait was an outage.
+            if now - timed_out_at < MAX_BACKOFF_TIMEOUT {
+                self.network_delay = self.network_delay.max(now - timed_out_at);
+            }
+        } else if let Some(started_at) = finished.timer_started_at {
+            self.network_delay = self.network_delay.min(now - started_at);
+        }
     }
 
     pub(super) fn get_view_timeout(&self, env: &Environment, health: &PeerHealth) -> Duration {

@@ -66,6 +66,7 @@ impl Consensus {
     fn time_out_view(&mut self, dependencies: &mut Dependencies) {
         let Dependencies { env, health, logs, .. } = dependencies;
         self.view_state.timed_out_at = Some(env.now);
+        self.view_state.first_timed_out_at.get_or_insert(env.now);
         env.schedule_poll(env.now + TIMEOUT_RETRANSMIT_INTERVAL);
         match self.safety.record_timeout(&self.pacemaker, env.committees().epoch()) {
             Ok(TimeoutAction::Retransmit(message)) => env.broadcast_message(message),
