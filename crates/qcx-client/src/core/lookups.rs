@@ -1,6 +1,7 @@
 //! Searches of certified history, at one replica after another.
 //!
-//! A result proves itself, so one replica suffices. Absence and denial need several.
+//! A result proves itself, so one replica suffices. Absence and denial need several. A caller waits
+//! for an outcome, so its lookup is hedged: two replicas have it at a time.
 
 use super::calls::CallTable;
 use super::context::Context;
@@ -9,6 +10,9 @@ use super::types::{EventId, FeedId, NodeIndex, OperatorSet};
 use qcx_protocol::message::{CallId, ClientMessage, Lookup};
 use qcx_protocol::*;
 use std::collections::BTreeMap;
+
+/// More lookups than this are bulk work, whose throughput hedging would halve.
+const MAX_HEDGED_LOOKUPS: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LookupTarget {
@@ -50,8 +54,42 @@ struct PendingLookup {
     attempt_count: u32,
     /// The recipient of the latest attempt.
     operator: OperatorId,
-    is_awaiting_response: bool,
+    /// The recipients of this round that have not responded.
+    awaited: OperatorSet,
+    /// Still set at the next attempt only after a timeout.
+    is_timer_running: bool,
     reports: MissReports,
+}
+
+impl PendingLookup {
+    fn is_round_complete(&self) -> bool {
+        self.attempt_count.is_multiple_of(OPERATOR_COUNT as u32)
+    }
+
+    /// Adds the next operators to `awaited`, until it has `fanout` of them or the round ends.
+    fn select_recipients(
+        &mut self,
+        connected: OperatorSet,
+        slow_operator: Option<OperatorId>,
+        fanout: usize,
+    ) -> OperatorSet {
+        let mut recipients = OperatorSet::EMPTY;
+        while recipients.is_empty() || (self.awaited.len() < fanout && !self.is_round_complete()) {
+            let avoided = slow_operator.filter(|_| self.attempt_count < QUORUM as u32);
+            let successor = (1..=OPERATOR_COUNT)
+                .map(|step| OperatorId::ALL[(self.operator.index() + step) % OPERATOR_COUNT])
+                .filter(|&operator| {
+                    connected.contains(operator) && !self.awaited.contains(operator)
+                })
+                .min_by_key(|&operator| Some(operator) == avoided);
+            let Some(operator) = successor else { break };
+            self.operator = operator;
+            self.attempt_count += 1;
+            self.awaited.insert(operator);
+            recipients.insert(operator);
+        }
+        recipients
+    }
 }
 
 #[derive(Default)]
@@ -99,7 +137,8 @@ impl Lookups {
             lookup,
             attempt_count: 0,
             operator: OperatorId::ALL[(call ^ context.config.seed) as usize % OPERATOR_COUNT],
-            is_awaiting_response: false,
+            awaited: OperatorSet::EMPTY,
+            is_timer_running: false,
             reports: MissReports::default(),
         };
         self.calls.insert(target, call);
@@ -119,20 +158,22 @@ impl Lookups {
     /// Each attempt takes the current indexes from `feeds`, so that it fetches no update that has
     /// arrived since the lookup started.
     pub fn send_lookups(&mut self, context: &mut Context, feeds: &Feeds) {
+        let can_hedge = self.calls.len() <= MAX_HEDGED_LOOKUPS;
         self.table.start_attempts(|call, pending| {
-            if std::mem::take(&mut pending.is_awaiting_response) {
-                self.slow_operator = Some(pending.operator);
+            if std::mem::take(&mut pending.is_timer_running) {
+                self.slow_operator = std::mem::take(&mut pending.awaited).iter().next();
             }
             let shard = pending.target.shard();
-            let successors = (1..=OPERATOR_COUNT)
-                .map(|step| OperatorId::ALL[(pending.operator.index() + step) % OPERATOR_COUNT]);
-            let connected = context.sessions.list_connected(shard);
-            let avoided = self.slow_operator.filter(|_| pending.attempt_count < QUORUM as u32);
-            let Some(operator) = (successors.filter(|&operator| connected.contains(operator)))
-                .min_by_key(|&operator| Some(operator) == avoided)
-            else {
+            let round_count = pending.attempt_count / OPERATOR_COUNT as u32;
+            let is_hedged = can_hedge && matches!(pending.target, LookupTarget::Outcome(_));
+            let recipients = pending.select_recipients(
+                context.sessions.list_connected(shard),
+                self.slow_operator,
+                if is_hedged { WEAK_QUORUM } else { 1 },
+            );
+            if pending.awaited.is_empty() {
                 return context.now;
-            };
+            }
             let lookup = match pending.target {
                 LookupTarget::Outcome(_) => {
                     pending.lookup.clone().expect("an outcome has a lookup")
@@ -141,12 +182,9 @@ impl Lookups {
                 LookupTarget::Gaps(shard) => Lookup::Feeds(feeds.list_gaps(context, shard, call)),
             };
             let message = ClientMessage::Lookup { call, lookup };
-            context.sessions.send_message(shard, OperatorSet::from_iter([operator]), &message);
-            context.statistics.lookup_count += 1;
-            let round_count = pending.attempt_count / OPERATOR_COUNT as u32;
-            pending.operator = operator;
-            pending.is_awaiting_response = true;
-            pending.attempt_count += 1;
+            context.sessions.send_message(shard, recipients, &message);
+            context.statistics.lookup_count += recipients.len() as u64;
+            pending.is_timer_running = true;
             let timeout = context.config.compute_call_timeout(round_count);
             context.now + context.sessions.estimate_round_trip(shard) + timeout
         });
@@ -169,10 +207,14 @@ impl Lookups {
             LookupMiss::Inconclusive => {}
         }
         let result = (pending.target, pending.reports);
-        if operator == pending.operator && std::mem::take(&mut pending.is_awaiting_response) {
+        if pending.awaited.contains(operator) {
+            pending.awaited.remove(operator);
+            pending.is_timer_running = false;
             let round_count = pending.attempt_count / OPERATOR_COUNT as u32;
-            let retry_at = (pending.attempt_count.is_multiple_of(OPERATOR_COUNT as u32))
-                .then(|| context.now + context.config.compute_backoff(round_count - 1, call));
+            let retry_at = pending.is_round_complete().then(|| {
+                pending.awaited = OperatorSet::EMPTY;
+                context.now + context.config.compute_backoff(round_count - 1, call)
+            });
             self.table.end_attempt(call, retry_at);
         }
         Some(result)

@@ -13,10 +13,14 @@ use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// How long after a refused request the client expects further refusals.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
+/// A group's third session causes a retry of every request. The first two get their retransmissions
+/// only after this time without it, or the group would order the backlog of an outage twice.
+const THIRD_SESSION_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Submissions {
@@ -26,6 +30,7 @@ pub(super) struct Submissions {
     flush_queue: Vec<NumberSpace>,
     retry_budgets: BTreeMap<GroupId, RetryBudget>,
     refusing_until: Timestamp,
+    retransmission_times: BTreeMap<NodeIndex, Timestamp>,
 }
 
 impl Submissions {
@@ -168,35 +173,64 @@ impl Submissions {
         digest: Digest,
         cause: RefusalCause,
     ) {
+        let operator = context.sessions.get_operator(node);
         for &(space, serial) in self.digests.list_parts(digest) {
             let Some(pipeline) = self.pipelines.get_mut(&space) else { continue };
-            if pipeline.on_refusal(context, context.sessions.get_operator(node), serial, cause) {
+            if pipeline.on_refusal(context, operator, serial, cause, self.digests.count_requests())
+            {
                 self.refusing_until = context.now + REFUSAL_PERIOD;
             }
         }
     }
 
     pub fn on_session_opened(&mut self, context: &mut Context, node: NodeIndex) {
+        // With fewer than three sessions, results may have passed unnoticed. A new version of a
+        // request is certified as a duplicate, while the same bytes would be ignored.
+        for space in self.list_hosted_spaces(context, node, QUORUM..=QUORUM) {
+            self.update_pipeline(space, |pipeline, _| pipeline.retry_all(context.now));
+        }
+        self.retransmit_requests(context, node, OPERATOR_COUNT..=OPERATOR_COUNT);
+        if !self.pipelines.is_empty() {
+            self.retransmission_times.insert(node, context.now + THIRD_SESSION_TIMEOUT);
+        }
+    }
+
+    /// The pipelines of the groups of `node` whose number of open sessions is in `session_counts`.
+    fn list_hosted_spaces(
+        &self,
+        Context { sessions, .. }: &Context,
+        node: NodeIndex,
+        session_counts: RangeInclusive<usize>,
+    ) -> Vec<NumberSpace> {
+        let mut spaces = self.list_spaces(|_| true);
+        spaces.retain(|space| {
+            sessions.hosts_shard(node, space.shard)
+                && session_counts.contains(&sessions.list_connected(space.shard).len())
+        });
+        spaces
+    }
+
+    fn retransmit_requests(
+        &mut self,
+        context: &mut Context,
+        node: NodeIndex,
+        session_counts: RangeInclusive<usize>,
+    ) {
+        let operator = context.sessions.get_operator(node);
         let mut sent_digests = foldhash::HashSet::default();
-        for space in self.list_spaces(|_| true) {
-            if !context.sessions.hosts_shard(node, space.shard) {
-                continue;
-            }
+        for space in self.list_hosted_spaces(context, node, session_counts) {
             self.update_pipeline(space, |pipeline, _| {
-                // With fewer than three sessions, results may have passed unnoticed. A new version
-                // of a request is certified as a duplicate, while the same bytes would be ignored.
-                if context.sessions.list_connected(space.shard).len() == QUORUM {
-                    pipeline.retry_all(context.now);
-                } else {
-                    let operator = context.sessions.get_operator(node);
-                    pipeline.retransmit_requests(context, operator, &mut sent_digests);
-                }
+                pipeline.retransmit_requests(context, operator, &mut sent_digests)
             });
         }
     }
 
     /// Retries requests, and returns the sent submissions whose deadline has passed.
     pub fn on_tick(&mut self, context: &mut Context) -> Vec<(NumberSpace, SentSubmission)> {
+        let due = self.retransmission_times.extract_if(.., |_, time| *time <= context.now);
+        for (node, _) in Vec::from_iter(due) {
+            self.retransmit_requests(context, node, 1..=WEAK_QUORUM);
+        }
         let mut overdue = Vec::new();
         for space in self.list_spaces(|pipeline| pipeline.is_scan_due(context.now)) {
             let needs_budget = self.update_pipeline(space, |pipeline, digests| {

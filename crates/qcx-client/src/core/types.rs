@@ -40,6 +40,10 @@ impl OperatorSet {
         self.0 |= 1 << operator.index();
     }
 
+    pub(super) fn remove(&mut self, operator: OperatorId) {
+        self.0 &= !(1 << operator.index());
+    }
+
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }

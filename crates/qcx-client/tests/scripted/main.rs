@@ -8,5 +8,6 @@ mod overload;
 mod parts;
 mod random;
 mod reads;
+mod recovery;
 mod submissions;
 mod venue;

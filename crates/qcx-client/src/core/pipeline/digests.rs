@@ -26,6 +26,10 @@ impl DigestIndex {
         }
     }
 
+    pub fn count_requests(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn shrink(&mut self) {
         crate::core::shrink_table(&mut self.0);
     }

@@ -159,6 +159,11 @@ pub(super) struct Pipeline {
     retry_count: u32,
     /// No later than any submission's deadline.
     next_scan_at: Timestamp,
+    /// The latest deadline of a chained submission.
+    max_chained_deadline: Timestamp,
+    /// Whether a chained submission can expire before its predecessor. Its request may then still
+    /// wait in the shard, and would execute after successors that were merged with the predecessor.
+    has_deadline_inversion: bool,
     overtaking: overtaking::Overtaking,
     window: window::CongestionWindow,
     /// Whether the last flush left chained events queued.
@@ -186,6 +191,8 @@ impl Pipeline {
         submission.options.can_overtake &= submission.options.is_chained;
         self.unchain_if_independent(&mut submission);
         if submission.options.is_chained {
+            self.has_deadline_inversion |= submission.get_deadline() < self.max_chained_deadline;
+            self.max_chained_deadline = self.max_chained_deadline.max(submission.get_deadline());
             self.chained_queue.push(submission);
         } else {
             self.unchained_queue.push(submission);

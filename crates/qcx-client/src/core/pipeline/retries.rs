@@ -2,6 +2,10 @@
 
 use super::*;
 
+/// While a group is unavailable, the backoff stops at twice `min_backoff` for each this many
+/// requests in flight. The client thus notices the recovery soon, and signs at a bounded rate.
+const REQUESTS_PER_UNAVAILABLE_BACKOFF: usize = 1000;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RequestState {
     Sent,
@@ -49,13 +53,14 @@ impl Pipeline {
         self.retry_at.get_or_insert(context.now + backoff);
     }
 
-    /// Returns whether the refusal causes a retry.
+    /// Returns whether the refusal causes a retry. `in_flight_count` covers the whole client.
     pub fn on_refusal(
         &mut self,
         context: &mut Context,
         operator: OperatorId,
         serial: RequestSerial,
         cause: RefusalCause,
+        in_flight_count: usize,
     ) -> bool {
         let request = &mut self.requests[serial];
         let recipients = request.get_options().recipients;
@@ -76,6 +81,9 @@ impl Pipeline {
             if cause == RefusalCause::Overloaded {
                 request.was_shed = true;
                 self.window.record_shedding(self.requests.len());
+            } else if cause == RefusalCause::Unavailable {
+                let max_factor = 2 * (1 + in_flight_count / REQUESTS_PER_UNAVAILABLE_BACKOFF);
+                self.retry_count = self.retry_count.min(max_factor.ilog2());
             }
             self.schedule_retry(context, serial);
         }
@@ -134,10 +142,14 @@ impl Pipeline {
         self.retry_count += 1;
         let (mut has_throttled, mut is_chain_throttled) = (false, false);
         for serial in self.requests.list_serials(|request| request.state != RequestState::Sent) {
-            let request = &self.requests[serial];
+            // A predecessor may have absorbed the request.
+            let Some((_, request)) = self.requests.range(serial..=serial).next() else { continue };
             let is_chained = request.get_options().is_chained;
             let must_wait = request.needs_budget() || (is_chained && is_chain_throttled);
             if request.state == RequestState::BackingOff && !must_wait {
+                if is_chained {
+                    self.merge_successors(serial, context.config.max_events_per_request, digests);
+                }
                 self.resend_request(context, space, time, serial, digests);
             } else {
                 self.requests.set_state(serial, RequestState::Throttled);
@@ -165,18 +177,22 @@ impl Pipeline {
         self.requests.get_first_throttled().is_some()
     }
 
-    /// Moves the following throttled requests into the request `serial`, so they share a signature.
+    /// Moves the following requests of the same state into `serial`, so they share a signature.
     fn merge_successors(
         &mut self,
         serial: RequestSerial,
         max_event_count: usize,
         digests: &mut DigestIndex,
     ) {
+        if self.has_deadline_inversion && self.requests[serial].get_options().is_chained {
+            return;
+        }
         let mut byte_count =
             REQUEST_OVERHEAD_BYTES + count_event_bytes(&self.requests[serial].submissions);
         while let (request, Some((next_serial, next))) =
             (&self.requests[serial], { self.requests.range(serial + 1..).next() })
-            && next.state == RequestState::Throttled
+            && next.state == request.state
+            && (next.state == RequestState::Throttled || !next.needs_budget())
             && next.submissions[0].can_share_request(&request.submissions[0])
             && request.submissions.len() + next.submissions.len() <= max_event_count
             && byte_count + count_event_bytes(&next.submissions) <= MAX_REQUEST_BYTES

@@ -1,0 +1,169 @@
+//! How soon calls complete while a node is silent, and after an outage or a step of the clocks.
+
+use crate::venue::*;
+
+const CLOCK_ERROR: Duration = Duration::from_secs(600);
+
+/// Reconnects `node` with `convert_time` applied to its clock samples.
+fn restart_with_clock(
+    venue: &mut Venue,
+    node: NodeIndex,
+    convert_time: fn(Timestamp) -> Timestamp,
+) {
+    venue.disconnect_node(node);
+    venue.replicas[node].set_filter(move |mut message| {
+        if let NodeMessage::Welcome { time, .. } | NodeMessage::Pong { time, .. } = &mut message {
+            *time = convert_time(*time);
+        }
+        Some(message)
+    });
+}
+
+#[test]
+fn order_executes_promptly_however_long_the_group_was_unavailable() {
+    for outage_ms in (500..4000).step_by(250) {
+        let mut venue = Venue::new();
+        venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Unavailable));
+        let id = venue.submit_event(create_buy(1));
+        venue.run_milliseconds(outage_ms);
+        venue.update_replicas(|replica| replica.refusal = None);
+        venue.run_milliseconds(140);
+        assert!(matches!(venue.find_result(id), Some(Ok(_))), "outage_ms {outage_ms}");
+        assert!(venue.core.statistics().retry_count <= 1 + outage_ms / 50);
+    }
+}
+
+#[test]
+fn many_requests_lengthen_the_backoff_of_an_unavailable_group() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Unavailable));
+    for account in (100..3100).map(AccountId) {
+        let origin = Origin { account, ..venue.origin };
+        venue.core.submit_event(origin, create_buy(1), Default::default()).unwrap();
+    }
+    venue.run_milliseconds(500);
+    let initial_count = venue.core.statistics().retry_count;
+    venue.run_milliseconds(1000);
+    let retry_count = venue.core.statistics().retry_count - initial_count;
+    assert!(retry_count < 15_000, "{retry_count} retries");
+}
+
+#[test]
+fn resubmission_does_not_wait_for_a_silent_node() {
+    for silent_node in 0..OPERATOR_COUNT {
+        for lagging_node in 0..OPERATOR_COUNT {
+            let mut venue = Venue::new();
+            venue.submit_event(create_buy(1));
+            venue.run_milliseconds(20);
+            venue.replicas[silent_node].is_delayed = true;
+            venue.replicas[lagging_node].set_filter(|mut message| {
+                if let NodeMessage::LookupReply { batches, .. } = &mut message {
+                    batches.clear();
+                }
+                Some(message)
+            });
+            let id = venue.submit_event(create_buy(1));
+            venue.run_milliseconds(15);
+            assert!(venue.get_execution(id).is_resubmission);
+        }
+    }
+}
+
+#[test]
+fn clock_sample_of_a_disconnected_node_does_not_move_shard_time() {
+    let mut venue = Venue::new();
+    restart_with_clock(&mut venue, 0, |time| time - CLOCK_ERROR);
+    venue.run_milliseconds(20);
+    venue.replicas[0].is_unreachable = true;
+    restart_with_clock(&mut venue, 1, |time| time - CLOCK_ERROR);
+    venue.run_milliseconds(2500);
+    assert_eq!(venue.core.estimate_shard_time(venue.get_client_time(), SHARD), Some(venue.time));
+}
+
+/// Submits an event whose second version is skipped as unauthorized, which starts an expiry check.
+fn start_expiry_check(venue: &mut Venue) -> SubmissionId {
+    venue.origin.key = venue.core.add_key(derive_test_key("api", 0));
+    venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::RateLimited));
+    let id = venue.submit_with_timeout(create_buy(1), 60_000);
+    venue.run_milliseconds(10);
+    venue.update_replicas(|replica| replica.refusal = None);
+    venue.run_milliseconds(100);
+    assert_eq!(venue.core.statistics().read_attempt_count, 1);
+    id
+}
+
+#[test]
+fn expiry_check_of_an_unauthorized_retry_lasts_until_the_deadline() {
+    let mut venue = Venue::new();
+    let id = start_expiry_check(&mut venue);
+    venue.is_stalled = true;
+    venue.run_milliseconds(30_000);
+    assert!(venue.find_result(id).is_none());
+    venue.is_stalled = false;
+    venue.run_milliseconds(20);
+    assert_eq!(venue.get_failure(id), SubmissionFailure::OutcomeInaccessible);
+}
+
+#[test]
+fn expiry_check_that_was_sent_with_a_low_clock_estimate_is_repeated() {
+    let mut venue = Venue::new();
+    let id = start_expiry_check(&mut venue);
+    venue.is_stalled = true;
+    (0..OPERATOR_COUNT)
+        .for_each(|node| restart_with_clock(&mut venue, node, |time| time - CLOCK_ERROR));
+    venue.run_milliseconds(5000);
+    (0..OPERATOR_COUNT).for_each(|node| restart_with_clock(&mut venue, node, |time| time));
+    venue.is_stalled = false;
+    venue.run_milliseconds(5000);
+    assert_eq!(venue.get_failure(id), SubmissionFailure::OutcomeInaccessible);
+}
+
+#[test]
+fn backlog_of_an_outage_is_sent_once_and_under_one_signature() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_unreachable = true);
+    let ids = Vec::from_iter((1..=200).map(|number| {
+        venue.run_milliseconds(5);
+        venue.submit_event(create_buy(number))
+    }));
+    for node in 0..OPERATOR_COUNT {
+        venue.replicas[node].is_unreachable = false;
+        venue.run_milliseconds(100);
+    }
+    assert!(ids.iter().map(|&id| venue.get_execution(id).sequence()).is_sorted());
+    assert_eq!(
+        venue.replicas.each_ref().map(|replica| replica.received_requests.len()),
+        [1, 1, 1, 0]
+    );
+}
+
+#[test]
+fn request_is_retransmitted_if_only_two_sessions_reopen() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_unreachable = true);
+    let id = venue.submit_event(create_buy(1));
+    venue.run_milliseconds(100);
+    venue.replicas[..2].iter_mut().for_each(|replica| replica.is_unreachable = false);
+    venue.run_milliseconds(1000);
+    assert!(!venue.get_execution(id).is_resubmission);
+    assert_eq!(venue.core.statistics().signed_request_count, 1);
+}
+
+/// The client overestimates shard time, so event 2 still waits in the shard after its deadline.
+#[test]
+fn retry_does_not_overtake_a_waiting_event_with_an_earlier_deadline() {
+    let mut venue = Venue::new();
+    for node in 0..OPERATOR_COUNT {
+        restart_with_clock(&mut venue, node, |time| time + Duration::from_secs(1));
+    }
+    venue.run_milliseconds(100);
+    venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Overloaded));
+    let first = venue.submit_event(create_buy(1));
+    venue.flush_client();
+    venue.update_replicas(|replica| replica.refusal = None);
+    let second = venue.submit_with_timeout(create_buy(2), 10);
+    venue.flush_client();
+    let third = venue.submit_event(create_buy(3));
+    venue.run_milliseconds(500);
+    assert!([first, second, third].map(|id| venue.get_execution(id).sequence()).is_sorted());
+}
