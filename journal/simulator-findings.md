@@ -7,16 +7,17 @@ with the code and the generator of its time, so most bugs also have a scripted t
 | --- | --- | --- | --- | --- |
 | 1 | After a power loss on all four nodes, three replicas denied an account for whose registration the client held a receipt. 8 of 600 seeds. | The QC that commits a block becomes durable only with the next vote. The replicas restarted one block short and answered lookups before committing it again. | A restarted replica votes at once, but answers only when its highest certified block has committed or no block with segments is uncommitted. | `last_receipt_survives_power_loss_on_all_replicas` |
 | 2 | After a power loss, an idle replica never served clients again. 6 of 12,000. | History ended with an empty block whose commit QC was lost. Execution waited to replay it, and nothing commits an empty block on an idle shard. | Blocks from local history count as committed. | `history_is_committed_after_a_restart_without_any_peer` |
-| 3 | With one node down, 4,000 views committed nothing. Seed 35702. | A replica's root was ahead of its commit QC, which fix 2 makes possible. It saw no work and proposed only after its peers had timed out, so no two consecutive views had a QC. | A leader proposes while no known QC commits its root. | seed 35702 |
+| 3 | With one node down, 4,000 views committed nothing. Seed 35702. | A replica's root was ahead of its commit QC, which fix 2 makes possible. It saw no work and proposed only after its peers had timed out, so no two consecutive views had a QC. | A leader proposes while no known QC commits its root. | `idle_leader_proposes_until_a_known_qc_commits_its_root` |
 | 4 | A replica sent a timeout after it had detected the rollback of its disk. Seed 39845. | The third peer's proof arrived while the statement waited for its fsync. A queued vote would have left in the same way. | Detection discards the queued statements. | `late_detection_of_a_rollback_discards_the_queued_timeout` |
 | 5 | After shard time stepped forward, orders were refused for 2 s. 2 of 600. | The SDK signed each retry with the same stale clock estimate. | An `Expired` or `TooFarAhead` refusal resamples the clocks. | `order_commits_promptly_after_shard_time_steps_forward` |
 | 6 | An admitted order expired silently in such a step, and missed the 2 s limit. 3 of 12,000. | No refusal told the SDK. | It samples the clocks every 500 ms while submissions are pending. | `admitted_order_that_a_step_expires_is_retried_promptly` |
 | 7 | After all nodes restarted with earlier clocks, reads and expiry checks hung. 2 of 4,000. | A read's `min_time` never decreased, and the expiry check's timeout grew with the step. | `min_time` follows the estimate down, and the timeout is capped. | `read_completes_after_shard_time_steps_back` (reads only) |
-| 8 | With one node dead and one clock far ahead, every request was refused as `TooFarAhead`. Seed 26657. | The dead node's last sample stayed in the SDK's median forever. | The median uses connected nodes when there are three. | seeds 26657, 36886 |
+| 8 | With one node dead and one clock far ahead, every request was refused as `TooFarAhead`. Seed 26657. | The dead node's last sample stayed in the SDK's median forever. | The median uses connected nodes when there are three. | `clock_sample_of_a_disconnected_node_does_not_move_shard_time` |
 | 9 | A dead-man switch of 0 ms cancelled a later order only if the SDK packed both into one request. 21 of 223 seeds. | Timers fired between requests, not between events. | The switch is checked right after it is set. | `dead_man_switch_of_0_ms_spares_a_later_order_of_the_same_request` |
-| 10 | A submission failed as unknown before its deadline. 4 of 3,000. | After a retry was skipped as unauthorized, the expiry check used its own, shorter timeout. | It lasts until the caller's deadline. | seeds 1099, 1961, 2391, 2669 |
-| 11 | A denied submission had no result after 20 s. 2 of 50,000. | Its expiry check was sent while the SDK's estimate of shard time was far too low, and the attempt's timeout included that difference. The nodes restarted and lost the read. | An attempt waits at most `request_lifetime` for `min_time`. | seeds 5010217, 5061277 |
-| 12 | After all nodes restarted with earlier clocks, three replicas gave a new request timestamps below those of one that had already executed. 1 of 40,000. | The log clock rose to the horizon only when a peer's clock arrived, not when a block committed again. | It also rises at each commit. | seed 94024027 |
+| 10 | A submission failed as unknown before its deadline. 4 of 3,000. | After a retry was skipped as unauthorized, the expiry check used its own, shorter timeout. | It lasts until the caller's deadline. | `expiry_check_of_an_unauthorized_retry_lasts_until_the_deadline` |
+| 11 | A denied submission had no result after 20 s. 2 of 50,000. | Its expiry check was sent while the SDK's estimate of shard time was far too low, and the attempt's timeout included that difference. The nodes restarted and lost the read. | An attempt waits at most `request_lifetime` for `min_time`. | `expiry_check_that_was_sent_with_a_low_clock_estimate_is_repeated` |
+| 12 | After all nodes restarted with earlier clocks, three replicas gave a new request timestamps below those of one that had already executed. 1 of 40,000. | The log clock rose to the horizon only when a peer's clock arrived, not when a block committed again. | It also rises at each commit. | `log_clock_rises_to_the_horizon_of_a_committed_block` |
+| 13 | A request that two committed logs held was not sequenced. Seed 97862. | One of its timestamps was far ahead, and the third live replica had caught up without its body. | A replica fetches and timestamps such requests. | `replica_timestamps_a_committed_request_that_it_missed_in_a_partition` |
 
 ## Mistakes in the checks
 
@@ -110,7 +111,7 @@ These are all the failures:
 
 | observation | cause |
 | --- | --- |
-| At `beddb13`, `chaos --seconds 1800 --rate 5000 --groups 2 --rtt-ms 30 --loss-percent 1 --seed 2656210480` failed: an event waited 2,101 ms with a quorum. | Unknown, not fixed and not run again. The report does not name the event, and its maxima per second are infinite where an event was refused. Replay alone does not explain it, because the nodes voted 0.47 to 0.89 s after every `crash-all`. The run had 37,187 `Overloaded` refusals at only 5,000 events/s. An untested guess is that shedding after an outage and the SDK's backoff of up to 1 s add the rest. |
+| At `beddb13`, `chaos --seconds 1800 --rate 5000 --groups 2 --rtt-ms 30 --loss-percent 1 --seed 2656210480` failed: an event waited 2,101 ms with a quorum. | [Found later](recovery-after-outages.md). The report does not name the event, and its maxima per second are infinite where an event was refused. Replay alone does not explain it, because the nodes voted 0.47 to 0.89 s after every `crash-all`. The run had 37,187 `Overloaded` refusals at only 5,000 events/s. An untested guess is that shedding after an outage and the SDK's backoff of up to 1 s add the rest. |
 | `FairOrder` failed for seed 94024027 at `f6a5b00`. | Bug 12. No request overtook another in real time: B committed at 192 ms, and A was first sent at 230 ms. The invariant is stated in timestamps, so the replica was fixed and the check was kept. With the fix, the seed reaches the same point and A's timestamps exceed the horizon. |
 | At `beddb13`, gateway requests waited 2.0, 2.3 and 2.9 s after three gateway restarts in the run's last 90 s. | Mostly replay. fjall had one journal of 84 MB after 88,000 requests, and a start reads all of it. Three starts without load took 1.2 to 1.4 s, all of it CPU time. The longest wait followed a power loss. This is not fixed. Smaller memtables should shorten the journal, and were not tried. |
 | At `dc66b26`, eight WebSocket requests waited 8.8 s and then 7.8 s while the gateway was running. | The gateway was paused and then lost power, so no reset reached the client. They completed at the client's timeout of 20 s. Its WebSocket connections then got TCP keepalive, as its REST connections had. |

@@ -1,12 +1,13 @@
 //! The timestamps of messages that a stalled frontend reads late.
 
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::TestCluster;
 use crate::raw_connection::RawConnection;
 use qcx_node::{BoxedFrontend, Node, StageWrapper};
 use qcx_protocol::message::{ClientMessage, NodeMessage};
 use qcx_protocol::{Timestamp, codec};
 use qcx_replica::frontend::{FrontendContext, FrontendInput};
 use qcx_replica::{Effect, Outbox, Stage};
+use qcx_transport::Clock;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
@@ -48,12 +49,12 @@ fn message_that_arrives_during_a_stall_keeps_its_arrival_time() {
     connection.receive_message();
     let ping = codec::encode(&ClientMessage::Ping { call: 0 });
     let receive_timestamp = move || receiver.recv_timeout(Duration::from_secs(60)).unwrap();
-    wait_until("a timestamp precedes the end of the stall", || {
-        connection.send_frames(&ping, 1).unwrap();
-        let first_timestamp = receive_timestamp();
-        connection.send_frames(&ping, 1).unwrap();
-        std::thread::sleep(stall);
-        let [_, second_timestamp, _] = [(); 3].map(|()| receive_timestamp());
-        second_timestamp - first_timestamp < stall / 2
-    });
+    connection.send_frames(&ping, 1).unwrap();
+    let first_timestamp = receive_timestamp();
+    connection.send_frames(&ping, 1).unwrap();
+    let sent_at = Clock::start().now();
+    std::thread::sleep(stall);
+    let [_, second_timestamp, _] = [(); 3].map(|()| receive_timestamp());
+    let expected = first_timestamp..sent_at + stall / 2;
+    assert!(expected.contains(&second_timestamp), "{second_timestamp:?} is not in {expected:?}");
 }

@@ -4,6 +4,8 @@ use crate::*;
 use qcx_protocol::event::{Action, Order, Side, TimeInForce};
 use qcx_protocol::query::Query;
 use qcx_protocol::{PairId, Price, Quantity, ShardId};
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage::{Proposal, Segment};
 
 fn advance_clocks(simulation: &mut Simulation) {
     for node in 0..4 {
@@ -89,5 +91,24 @@ fn timers_fire_on_an_idle_shard_after_a_power_loss() -> TestResult {
         simulation.run_for(seconds * SECOND)?;
         assert_eq!(simulation.get_confirmed_index(0, shard), feed_index + removal_count);
     }
+    simulation.finish().map(drop)
+}
+
+/// Two committed logs hold the request, one with a timestamp far above the horizon.
+#[test]
+fn replica_timestamps_a_committed_request_that_it_missed_in_a_partition() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(Fault::AdvanceClock(1, 60 * SECOND), Duration::ZERO);
+    simulation.set_message_filter(|sender, recipient, message| {
+        let has_segments = matches!(message, PeerMessage::Ordering(Proposal(_) | Segment(_)));
+        sender != 3 && recipient != 3 && !(sender == 2 && has_segments)
+    });
+    let submission = simulation.submit_order(0, select_operators(&[0, 1]));
+    simulation.run_for(SECOND * 2 / 5)?;
+    simulation.set_message_filter(|sender, recipient, _| sender != 2 && recipient != 2);
+    assert!(simulation.get_record(submission).result.is_none());
+    simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?;
+    simulation.heal_faults();
     simulation.finish().map(drop)
 }

@@ -37,3 +37,11 @@ fn two_segments_at_one_index_are_evidence() {
         assert_eq!(health.evidence().len(), keys.len());
     }
 }
+
+/// After a restart with an earlier wall clock, a block can commit before any peer's clock arrives.
+#[test]
+fn log_clock_rises_to_the_horizon_of_a_committed_block() {
+    let (Components { env, mut logs, .. }, _) = Components::start();
+    assert!(!logs.commit_cut(&env, &[LogTip::EMPTY; OPERATOR_COUNT], START_TIME + SECOND, false));
+    assert!(logs.clock_offset() >= SECOND);
+}

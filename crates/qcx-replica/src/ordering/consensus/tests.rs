@@ -79,3 +79,24 @@ fn retirement_segment_is_required_after_a_change_and_refused_without_one() {
         assert_eq!(components.health.pop_faulty_peer(), None);
     }
 }
+
+/// A restart commits the last block of history without its commit QC. Peers that lack the block
+/// need two consecutive certified views, so an idle leader must still propose.
+#[test]
+fn idle_leader_proposes_until_a_known_qc_commits_its_root() {
+    for is_root_proven in [false, true] {
+        let (mut components, mut consensus) = Components::start();
+        let create_block =
+            |view, parent| Block { view, author: PEERS[2], parent, extensions: Default::default() };
+        let root = create_block(if is_root_proven { 2 } else { 1 }, BlockId::GENESIS).compute_id();
+        let child = create_block(3, root);
+        consensus.tree = BlockTree::new(root, [qcx_sequencer::LogTip::EMPTY; OPERATOR_COUNT]);
+        let qc = certify_block(&child);
+        consensus.tree.insert_block(qc.block(), child.into());
+        consensus.record_verified_qc(&components.env, &mut components.health, qc);
+        assert_eq!(consensus.pacemaker.leader(), components.env.operator);
+        take_effects(&mut components.env);
+        consensus.try_propose(&mut components.borrow_dependencies());
+        assert_eq!(take_effects(&mut components.env).is_empty(), is_root_proven);
+    }
+}
