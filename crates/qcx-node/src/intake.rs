@@ -46,18 +46,18 @@ pub(crate) struct Intake {
     promised: SharedTime,
     /// Per frontend: undelivered requests have later timestamps. `Timestamp::MAX` if it has none.
     lower_bounds: Box<[SharedTime]>,
-    /// Per group: the watermark that its ordering thread waits to exceed, or `Timestamp::MAX`.
+    /// Per channel: the watermark that its ordering thread waits to exceed, or `Timestamp::MAX`.
     stalled_watermarks: Box<[SharedTime]>,
 }
 
 impl Intake {
-    pub fn new(frontend_count: usize, group_count: usize) -> Self {
+    pub fn new(frontend_count: usize, channel_count: usize) -> Self {
         let create_slots = |count| (0..count).map(|_| SharedTime::new(Timestamp::MAX)).collect();
         Self {
             read_progress: (0..frontend_count).map(|_| ReadProgress::default()).collect(),
             promised: SharedTime::new(Timestamp::ZERO),
             lower_bounds: create_slots(frontend_count),
-            stalled_watermarks: create_slots(group_count),
+            stalled_watermarks: create_slots(channel_count),
         }
     }
 
@@ -68,7 +68,7 @@ impl Intake {
         self.promised.load().max(lower_bound) + TICK
     }
 
-    /// Call after pushing the batch. Returns the indexes of the groups whose thread to wake.
+    /// Call after pushing the batch. Returns the indexes of the channels whose thread to wake.
     pub fn finish_batch(&self, frontend_index: usize) -> impl Iterator<Item = usize> {
         self.lower_bounds[frontend_index].store(Timestamp::MAX);
         let lower_bound = self.load_lower_bound();
@@ -86,8 +86,8 @@ impl Intake {
 
     /// Requests a wake-up for when the watermark can exceed `watermark`; `None` cancels the
     /// request. Returns whether it already can, in which case the caller must not sleep.
-    pub fn watch_watermark(&self, group_index: usize, watermark: Option<Timestamp>) -> bool {
-        self.stalled_watermarks[group_index].store(watermark.unwrap_or(Timestamp::MAX));
+    pub fn watch_watermark(&self, channel_index: usize, watermark: Option<Timestamp>) -> bool {
+        self.stalled_watermarks[channel_index].store(watermark.unwrap_or(Timestamp::MAX));
         watermark.is_some_and(|watermark| {
             watermark < self.load_lower_bound().min(self.limit_watermark(watermark + TICK))
         })

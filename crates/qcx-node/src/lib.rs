@@ -4,9 +4,11 @@
 //! | --- | --- |
 //! | `accept-clients`, `accept-peers` | TLS handshakes |
 //! | `frontend-N` | client sockets and a frontend stage |
-//! | `ordering-G` | the ordering stage of group G and its consensus sockets |
-//! | `bulk-G` | the group's second set of peer sockets, for history and checkpoints |
-//! | `log-G`, `verification-G`, `execution-G`, `history-G`, `checkpoint-G` | one stage each |
+//! | `ordering-N` | the ordering stages of one channel's groups, and their consensus sockets |
+//! | `bulk-N` | the channel's second set of peer sockets, for history and checkpoints |
+//! | `log-0` | the write-ahead log of all groups |
+//! | `worker-N` | the verification and execution stages of all groups, and their jobs |
+//! | `history-N`, `checkpoint-N` | those stages of all groups |
 //! | `status` | HTTP endpoints |
 
 mod acceptor;
@@ -20,6 +22,7 @@ mod heap;
 mod identity;
 mod intake;
 mod lifecycle;
+mod log_thread;
 mod mailbox;
 pub mod maintenance;
 mod monitoring;
@@ -32,7 +35,6 @@ mod read_progress;
 mod router;
 mod scheduling;
 mod shared;
-mod stage_thread;
 
 pub use config::{LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
 pub use data_directory::initialize;

@@ -5,18 +5,19 @@ use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
 use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replicas};
 use crate::identity::NodeIdentity;
-use crate::mailbox::WakeList;
+use crate::log_thread::run_log_thread;
+use crate::mailbox::{Inbox, WakeList};
 use crate::monitoring::server::run_status_server;
 use crate::monitoring::status::{NodeStatus, collect_status};
 use crate::ordering_thread::run_ordering_thread;
-use crate::peers::{Lane, LinkCommand, run_bulk_thread, run_peer_acceptor};
-use crate::pool::{PooledStage, StageRunner};
+use crate::peers::{Lane, LinkCommand, divide_into_channels, run_bulk_thread, run_peer_acceptor};
+use crate::pool::StageRunner;
 use crate::scheduling::Priority::{self, Background, Batch, CommitPath, Device};
-use crate::shared::{GroupInboxes, Shared};
-use crate::stage_thread::spawn_stage_thread;
+use crate::shared::{ChannelInboxes, GroupIndex, Shared};
 use crate::{NodeConfig, NodeError};
 use qcx_protocol::topology::Topology;
 use qcx_replica::frontend::{Frontend, FrontendContext, FrontendInput};
+use qcx_replica::log_writer::LogInput;
 use qcx_replica::ordering::ProposalCompactor;
 use qcx_replica::{Replica, ReplicaContext, Stage};
 use qcx_storage::DirectoryDisk;
@@ -27,6 +28,9 @@ use std::time::Duration;
 /// How long a stopping node keeps voting after its last read from a client, so that the requests
 /// that it admitted commit and their results are delivered.
 const DRAIN_DURATION: Duration = Duration::from_millis(300);
+/// These threads mostly wait for the disk, so their number does not follow the core count.
+const MAX_HISTORY_THREAD_COUNT: usize = 8;
+const MAX_CHECKPOINT_THREAD_COUNT: usize = 4;
 
 pub type BoxedFrontend = Box<dyn Stage<Input = FrontendInput>>;
 
@@ -70,7 +74,13 @@ impl Node {
 
         let (groups, frontend_count) =
             (identity.groups.clone(), config.threads.get_frontend_count());
-        let mut shared = Shared::new(config, identity, frontend_count)?;
+        let channels = divide_into_channels(&groups);
+        let (mut shared, log_inbox) =
+            Shared::new(config, identity, frontend_count, channels.len())?;
+        let channel_inboxes: Vec<_> = channels
+            .into_iter()
+            .map(|groups| shared.add_channel(groups))
+            .collect::<io::Result<_>>()?;
         let capacity = ClientCapacity::reserve_descriptors(&shared)?;
         let frontend_inboxes: Vec<_> =
             (0..frontend_count).map(|_| shared.add_frontend()).collect::<io::Result<_>>()?;
@@ -85,17 +95,12 @@ impl Node {
             let min_entry_count = shared.config.replica.ordering.min_compact_entry_count;
             replica.ordering =
                 Box::new(ProposalCompactor::new(replica.ordering, &context, min_entry_count));
-            replicas.push((replica, shared.add_group(group)?));
+            replicas.push(replica);
         }
 
         let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };
         node.apply_topology(topology);
-        let mut worker_stages = Vec::new();
-        for (group_index, (replica, inboxes)) in replicas.into_iter().enumerate() {
-            node.spawn_replica(group_index, replica, inboxes, &mut worker_stages)?;
-        }
-        let threads = ("worker", node.shared.config.threads.get_worker_count(), CommitPath);
-        node.shared.workers.start_threads(&node.shared, threads, worker_stages)?;
+        node.spawn_replicas(replicas, channel_inboxes, log_inbox)?;
         let context = node.shared.identity.create_frontend_context();
         for (inbox, index) in frontend_inboxes.into_iter().zip(0..) {
             let config = node.shared.config.frontend.clone();
@@ -118,35 +123,55 @@ impl Node {
         Ok(node)
     }
 
-    fn spawn_replica(
+    /// `replicas` is in the order of `shared.groups`.
+    fn spawn_replicas(
         &self,
-        group_index: usize,
-        replica: Replica,
-        inboxes: GroupInboxes,
-        worker_stages: &mut Vec<Box<dyn PooledStage>>,
+        replicas: Vec<Replica>,
+        channel_inboxes: Vec<ChannelInboxes>,
+        log_inbox: Inbox<(GroupIndex, LogInput)>,
     ) -> Result<(), NodeError> {
         let shared = &self.shared;
-        spawn_stage_thread(shared, replica.log, inboxes.log, Lane::Consensus, Device)?;
-        let handle = &shared.groups[group_index];
-        worker_stages.extend([
-            StageRunner::create_boxed(replica.verification, &handle.verification, Lane::Consensus),
-            StageRunner::create_boxed(replica.execution, &handle.execution, Lane::Consensus),
-        ]);
+        let mut ordering_stages = Vec::from_iter(shared.channels.iter().map(|_| Vec::new()));
+        let mut log_writers = Vec::new();
+        let [mut worker_stages, mut history_stages, mut checkpoint_stages] =
+            [const { Vec::new() }; 3];
+        for (replica, handle) in replicas.into_iter().zip(&shared.groups) {
+            let Replica { ordering, log, verification, execution, history, checkpoints } = replica;
+            ordering_stages[handle.channel_index].push(ordering);
+            log_writers.push(log);
+            worker_stages.extend([
+                StageRunner::create_boxed(verification, &handle.verification, Lane::Consensus),
+                StageRunner::create_boxed(execution, &handle.execution, Lane::Consensus),
+            ]);
+            history_stages.push(StageRunner::create_boxed(history, &handle.history, Lane::Bulk));
+            checkpoint_stages.push(StageRunner::create_boxed(
+                checkpoints,
+                &handle.checkpoints,
+                Lane::Bulk,
+            ));
+        }
+        let threads = ("worker", shared.config.threads.get_worker_count(), CommitPath);
+        shared.workers.start_threads(shared, threads, worker_stages)?;
         // At a lower priority, history falls behind on a saturated machine.
-        spawn_stage_thread(shared, replica.history, inboxes.history, Lane::Bulk, Batch)?;
-        spawn_stage_thread(
-            shared,
-            replica.checkpoints,
-            inboxes.checkpoints,
-            Lane::Bulk,
-            Background,
-        )?;
-        self.spawn_thread(inboxes.bulk.get_thread_name(), Background, move |shared| {
-            run_bulk_thread(shared, group_index, inboxes.bulk)
+        let threads = ("history", shared.groups.len().min(MAX_HISTORY_THREAD_COUNT), Batch);
+        shared.history_pool.start_threads(shared, threads, history_stages)?;
+        let threads =
+            ("checkpoint", shared.groups.len().min(MAX_CHECKPOINT_THREAD_COUNT), Background);
+        shared.checkpoint_pool.start_threads(shared, threads, checkpoint_stages)?;
+        self.spawn_thread(log_inbox.get_thread_name(), Device, |shared| {
+            run_log_thread(shared, log_writers, log_inbox)
         })?;
-        self.spawn_thread(inboxes.ordering.get_thread_name(), CommitPath, move |shared| {
-            run_ordering_thread(shared, group_index, replica.ordering, inboxes.ordering)
-        })
+        for (index, (stages, inboxes)) in
+            ordering_stages.into_iter().zip(channel_inboxes).enumerate()
+        {
+            self.spawn_thread(inboxes.bulk.get_thread_name(), Background, move |shared| {
+                run_bulk_thread(shared, index, inboxes.bulk)
+            })?;
+            self.spawn_thread(inboxes.ordering.get_thread_name(), CommitPath, move |shared| {
+                run_ordering_thread(shared, index, stages, inboxes.ordering)
+            })?;
+        }
+        Ok(())
     }
 
     fn spawn_thread(
@@ -168,10 +193,10 @@ impl Node {
 
     fn apply_topology(&self, topology: Topology) {
         let (topology, mut wake_list) = (Arc::new(topology), WakeList::default());
-        for handle in &self.shared.groups {
+        for channel in &self.shared.channels {
             for lane in [Lane::Consensus, Lane::Bulk] {
                 let command = LinkCommand::SetTopology(topology.clone());
-                handle.send_link_command(lane, command, &mut wake_list);
+                channel.send_link_command(lane, command, &mut wake_list);
             }
         }
     }

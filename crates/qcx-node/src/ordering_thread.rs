@@ -1,63 +1,157 @@
-//! The event loop of a group's ordering stage. It owns the consensus sockets, so a vote passes
-//! through no queue between the network and the stage.
+//! The event loop of a channel's ordering stages. It owns the consensus sockets, so a vote passes
+//! through no queue between the network and its stage, and all groups share each socket write.
 
 use crate::NodeError;
 use crate::mailbox::Inbox;
 use crate::peers::{Lane, LinkCommand, PeerLinks, Recipients};
 use crate::router::{Delivery, Router};
-use crate::shared::Shared;
+use crate::shared::{GroupHandle, Shared};
 use qcx_protocol::{Timestamp, codec};
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::{Effect, Outbox, PeerMessage, Stage};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// A group is active for this long after it has received a request.
+const ACTIVITY_WINDOW: Duration = Duration::from_millis(20);
+/// The output of one stage waits at most this long for the stages that are polled after it.
+const MAX_OUTPUT_DELAY: Duration = Duration::from_micros(250);
+
+pub(crate) type OrderingStage = Box<dyn Stage<Input = OrderingInput>>;
 
 pub(crate) enum OrderingCommand {
-    Input(Delivery<OrderingInput>),
+    /// For the stage with this `GroupHandle::index_in_channel`.
+    Input(usize, Delivery<OrderingInput>),
     Link(LinkCommand),
+}
+
+struct ScheduledStage {
+    stage: OrderingStage,
+    deadline: Timestamp,
+    /// The last values delivered to the stage.
+    watermark: Timestamp,
+    active_group_count: usize,
+    /// The largest `received_at` delivered to the stage.
+    latest_received_at: Timestamp,
 }
 
 struct OrderingThread<'a> {
     shared: &'a Shared,
-    group_index: usize,
-    stage: Box<dyn Stage<Input = OrderingInput>>,
+    channel_index: usize,
+    stages: Vec<ScheduledStage>,
     inbox: Inbox<OrderingCommand>,
     links: PeerLinks<'a>,
     outbox: Outbox,
     payload: Vec<u8>,
     watermark: Timestamp,
-    /// The largest `received_at` delivered to the stage.
-    latest_received_at: Timestamp,
 }
 
 pub(crate) fn run_ordering_thread(
     shared: &Shared,
-    group_index: usize,
-    stage: Box<dyn Stage<Input = OrderingInput>>,
+    channel_index: usize,
+    stages: Vec<OrderingStage>,
     inbox: Inbox<OrderingCommand>,
 ) -> Result<(), NodeError> {
     let mut thread = OrderingThread {
-        links: PeerLinks::new(shared, group_index, Lane::Consensus, &inbox.poller)?,
+        links: PeerLinks::new(shared, channel_index, Lane::Consensus, &inbox.poller)?,
         shared,
-        group_index,
-        stage,
+        channel_index,
+        stages: stages.into_iter().map(ScheduledStage::new).collect(),
         inbox,
         outbox: Outbox::new(),
         payload: Vec::new(),
         watermark: Timestamp::ZERO,
-        latest_received_at: Timestamp::ZERO,
     };
     while !shared.lifecycle.is_stopped() {
         thread.drain_mailbox();
-        let deadline = thread.stage.poll(shared.clock.now(), &mut thread.outbox);
-        thread.dispatch_effects()?;
-        thread.wait_for_input(deadline)?;
+        thread.poll_stages()?;
+        thread.wait_for_input()?;
         thread.receive_peer_messages();
     }
     Ok(())
 }
 
+impl ScheduledStage {
+    fn new(stage: OrderingStage) -> Self {
+        let (deadline, watermark, active_group_count, latest_received_at) = Default::default();
+        Self { stage, deadline, watermark, active_group_count, latest_received_at }
+    }
+
+    fn handle_input(&mut self, input: OrderingInput, now: Timestamp, outbox: &mut Outbox) {
+        self.stage.handle(input, now, outbox);
+        self.deadline = Timestamp::ZERO;
+    }
+
+    fn needs_watermark(&self) -> bool {
+        self.watermark < self.latest_received_at
+    }
+}
+
 impl OrderingThread<'_> {
-    fn dispatch_effects(&mut self) -> Result<(), NodeError> {
+    fn drain_mailbox(&mut self) {
+        let clock = self.shared.clock;
+        // The watermark covers only what was pushed before it was computed, so it precedes the drain.
+        self.watermark = self.watermark.max(self.shared.intake.compute_watermark(clock.now()));
+        for command in self.inbox.drain() {
+            match command {
+                OrderingCommand::Link(command) => self.links.handle_command(command),
+                OrderingCommand::Input(index, Delivery { input, permit: _permit }) => {
+                    let stage = &mut self.stages[index];
+                    if let OrderingInput::Admit(requests) = &input {
+                        let times = requests.iter().map(|request| request.received_at);
+                        stage.latest_received_at = times.fold(stage.latest_received_at, Ord::max);
+                    }
+                    stage.handle_input(input, clock.now(), &mut self.outbox);
+                }
+            }
+        }
+    }
+
+    /// Publishes this channel's count, and returns that of the node.
+    fn count_active_groups(&self, now: Timestamp) -> usize {
+        let stages = self.stages.iter();
+        let count = stages.filter(|stage| stage.latest_received_at + ACTIVITY_WINDOW > now).count();
+        let channels = &self.shared.channels;
+        channels[self.channel_index].active_group_count.store(count, Relaxed);
+        channels.iter().map(|channel| channel.active_group_count.load(Relaxed)).sum()
+    }
+
+    fn poll_stages(&mut self) -> Result<(), NodeError> {
+        let started_at = self.shared.clock.now();
+        let active_group_count = self.count_active_groups(started_at);
+        let (mut now, mut flushed_at) = (started_at, started_at);
         let mut router = Router::new(self.shared, Lane::Bulk);
+        for index in 0..self.stages.len() {
+            let (stage, outbox) = (&mut self.stages[index], &mut self.outbox);
+            // A timer that expired during this loop waits until the sockets have been read.
+            if stage.deadline > started_at
+                && !(stage.needs_watermark() && stage.watermark < self.watermark)
+            {
+                continue;
+            }
+            if stage.active_group_count != active_group_count {
+                stage.handle_input(
+                    OrderingInput::ActiveGroupCount(active_group_count),
+                    now,
+                    outbox,
+                );
+            }
+            (stage.watermark, stage.active_group_count) = (self.watermark, active_group_count);
+            stage.handle_input(OrderingInput::IntakeWatermark(self.watermark), now, outbox);
+            stage.deadline = stage.stage.poll(now, outbox).unwrap_or(Timestamp::MAX);
+            self.dispatch_effects(&mut router)?;
+            now = self.shared.clock.now();
+            if now > flushed_at + MAX_OUTPUT_DELAY {
+                (router, flushed_at) = (Router::new(self.shared, Lane::Bulk), now);
+                self.links.flush();
+            }
+        }
+        drop(router);
+        self.links.flush();
+        Ok(())
+    }
+
+    fn dispatch_effects(&mut self, router: &mut Router) -> Result<(), NodeError> {
         for effect in self.outbox.drain(..) {
             let (group, recipients, message) = match effect {
                 Effect::SendToPeer(group, peer, message) => (group, Recipients::One(peer), message),
@@ -68,71 +162,52 @@ impl OrderingThread<'_> {
                 }
             };
             self.payload.clear();
-            codec::encode_into(&message, &mut self.payload);
+            codec::encode_into(&(group, &message), &mut self.payload);
             if message.select_lane().select_for_size(self.payload.len()) == Lane::Consensus {
-                self.links.queue_frame(recipients, &self.payload);
+                self.links.queue_frame(group, recipients, &self.payload);
             } else {
                 router.send_to_peers(group, recipients, std::mem::take(&mut self.payload));
             }
         }
-        drop(router);
-        self.links.flush();
         Ok(())
     }
 
-    fn wait_for_input(&mut self, stage_deadline: Option<Timestamp>) -> Result<(), NodeError> {
-        // The frontend that holds the watermark back may have nothing to deliver to this group.
+    fn wait_for_input(&mut self) -> Result<(), NodeError> {
+        // The frontend that holds the watermark back may have nothing to deliver to this thread.
         let stalled_watermark =
-            (self.watermark < self.latest_received_at).then_some(self.watermark);
-        let deadline = if self.shared.intake.watch_watermark(self.group_index, stalled_watermark) {
+            self.stages.iter().any(ScheduledStage::needs_watermark).then_some(self.watermark);
+        let deadline = if self.shared.intake.watch_watermark(self.channel_index, stalled_watermark)
+        {
             Timestamp::ZERO
         } else {
-            self.links.get_deadline().min(stage_deadline.unwrap_or(Timestamp::MAX))
+            self.stages.iter().map(|stage| stage.deadline).fold(self.links.get_deadline(), Ord::min)
         };
         Ok(self.inbox.wait(Some(deadline))?)
     }
 
     fn receive_peer_messages(&mut self) {
-        let Self { shared, stage, outbox, links, .. } = self;
-        let group = shared.groups[self.group_index].group;
+        let Self { shared, stages, outbox, links, .. } = self;
         let mut router = Router::new(shared, Lane::Consensus);
+        let mut handle_input = |handle: &GroupHandle, input, now| {
+            stages[handle.index_in_channel].handle_input(input, now, outbox);
+        };
         links.handle_events(&self.inbox.poller);
-        links.receive_messages(|sender, message, charge, now| match message {
+        links.receive_messages(|handle, sender, message, charge, now| match message {
             PeerMessage::Ordering(message) => {
-                stage.handle(OrderingInput::Peer(sender, message), now, outbox);
+                handle_input(handle, OrderingInput::Peer(sender, message), now);
             }
             message => {
                 if let Some(permit) = charge.acquire_permit() {
-                    router.deliver_input(group, message.into_input(sender), Some(permit));
+                    router.deliver_input(handle.group, message.into_input(sender), Some(permit));
                 }
             }
         });
-        links.report_changes(|peer, is_connected| {
-            stage.handle(
+        links.report_changes(|handle, peer, is_connected| {
+            handle_input(
+                handle,
                 OrderingInput::PeerLink { peer, is_connected },
                 shared.clock.now(),
-                outbox,
             );
         });
-    }
-
-    fn drain_mailbox(&mut self) {
-        let clock = self.shared.clock;
-        // The watermark covers only what was pushed before it was computed, so it precedes the drain.
-        self.watermark = self.watermark.max(self.shared.intake.compute_watermark(clock.now()));
-        for command in self.inbox.drain() {
-            match command {
-                OrderingCommand::Link(command) => self.links.handle_command(command),
-                OrderingCommand::Input(Delivery { input, permit: _permit }) => {
-                    if let OrderingInput::Admit(requests) = &input {
-                        let times = requests.iter().map(|request| request.received_at);
-                        self.latest_received_at = times.fold(self.latest_received_at, Ord::max);
-                    }
-                    self.stage.handle(input, clock.now(), &mut self.outbox);
-                }
-            }
-        }
-        let input = OrderingInput::IntakeWatermark(self.watermark);
-        self.stage.handle(input, clock.now(), &mut self.outbox);
     }
 }

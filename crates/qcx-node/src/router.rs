@@ -5,10 +5,11 @@ use crate::clients::FrontendCommand;
 use crate::mailbox::WakeList;
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand, QuotaPermit, Recipients};
-use crate::shared::{GroupHandle, Shared};
+use crate::shared::Shared;
 use qcx_protocol::{GroupId, codec};
 use qcx_replica::execution::{ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
+use qcx_replica::log_writer::LogInput;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput};
 
 /// A stage's input. One from a peer counts against that peer's quota until it has been handled.
@@ -37,10 +38,10 @@ impl<'a> Router<'a> {
             Effect::Spawn(group, job) => self.shared.workers.spawn_job(group, job),
             Effect::NotifyFrontends(group, notice) => self.notify_frontends(group, &notice),
             Effect::SendToPeer(group, peer, message) => {
-                self.send_to_peers(group, Recipients::One(peer), codec::encode(&message));
+                self.send_to_peers(group, Recipients::One(peer), codec::encode(&(group, message)));
             }
             Effect::Broadcast(group, message) => {
-                self.send_to_peers(group, Recipients::All, codec::encode(&message));
+                self.send_to_peers(group, Recipients::All, codec::encode(&(group, message)));
             }
             Effect::SendToClient(connection, message) => {
                 let command = FrontendCommand::Send(connection, codec::encode(&message));
@@ -52,7 +53,7 @@ impl<'a> Router<'a> {
             Effect::DisconnectClient(connection) => {
                 self.send_to_frontend(connection, FrontendCommand::Close(connection));
             }
-            Effect::Report(group, report) => self.get_group(group).reports.store(report),
+            Effect::Report(group, report) => self.shared.get_group(group).reports.store(report),
             Effect::Halt(cause) => return Err(NodeError::Halted(cause)),
         }
         Ok(())
@@ -64,12 +65,18 @@ impl<'a> Router<'a> {
         input: ReplicaInput,
         permit: Option<QuotaPermit>,
     ) {
-        let (handle, wake_list) = (self.get_group(group), &mut self.wake_list);
+        let (handle, wake_list) = (self.shared.get_group(group), &mut self.wake_list);
         match input {
             ReplicaInput::Ordering(input) => {
-                handle.ordering.push(OrderingCommand::Input(Delivery { input, permit }), wake_list);
+                let command =
+                    OrderingCommand::Input(handle.index_in_channel, Delivery { input, permit });
+                self.shared.channels[handle.channel_index].ordering.push(command, wake_list);
             }
-            ReplicaInput::Log(input) => handle.log.push(Delivery { input, permit }, wake_list),
+            // It takes effect with the next record.
+            ReplicaInput::Log(input @ LogInput::DiscardBefore { .. }) => {
+                self.shared.log.push_deferred((handle.index, input))
+            }
+            ReplicaInput::Log(input) => self.shared.log.push((handle.index, input), wake_list),
             ReplicaInput::Verification(input) => {
                 handle.verification.push(Delivery { input, permit }, wake_list)
             }
@@ -98,21 +105,22 @@ impl<'a> Router<'a> {
     /// A payload that is too large for the consensus lane takes the bulk lane.
     pub fn send_to_peers(&mut self, group: GroupId, recipients: Recipients, payload: Vec<u8>) {
         let lane = self.lane.select_for_size(payload.len());
-        let command = LinkCommand::Send(recipients, payload);
-        self.get_group(group).send_link_command(lane, command, &mut self.wake_list);
+        let command = LinkCommand::Send(group, recipients, payload);
+        let channel = &self.shared.channels[self.shared.get_group(group).channel_index];
+        channel.send_link_command(lane, command, &mut self.wake_list);
     }
 
     /// Ends a frontend's intake batch, all of whose requests this router has pushed.
     pub fn finish_intake_batch(mut self, frontend_index: usize) {
-        for group_index in self.shared.intake.finish_batch(frontend_index) {
-            self.shared.groups[group_index].ordering.notify(&mut self.wake_list);
+        for channel_index in self.shared.intake.finish_batch(frontend_index) {
+            self.shared.channels[channel_index].ordering.notify(&mut self.wake_list);
         }
     }
 
     fn notify_frontends(&mut self, group: GroupId, notice: &FrontendNotice) {
         if let FrontendNotice::Batch(batch, ..) = notice {
             let age = self.shared.clock.now() - batch.header.time;
-            self.get_group(group).executed_batch_age.observe(age.as_secs_f64());
+            self.shared.get_group(group).executed_batch_age.observe(age.as_secs_f64());
         }
         for frontend in &self.shared.frontends {
             let command = FrontendCommand::Notice(group, notice.clone());
@@ -130,9 +138,5 @@ impl<'a> Router<'a> {
     fn send_to_frontend(&mut self, connection: ConnectionId, command: FrontendCommand) {
         let frontend = &self.shared.frontends[usize::from(connection.frontend_index)];
         frontend.mailbox.push(command, &mut self.wake_list);
-    }
-
-    fn get_group(&self, group: GroupId) -> &'a GroupHandle {
-        self.shared.find_group(group).expect("stages address only the hosted groups")
     }
 }

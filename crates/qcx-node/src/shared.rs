@@ -6,14 +6,14 @@ use crate::identity::NodeIdentity;
 use crate::intake::Intake;
 use crate::lifecycle::Lifecycle;
 use crate::mailbox::{Inbox, Mailbox, WakeList};
-use crate::monitoring::metrics::{ClientMetrics, LaneMetrics, Metrics};
+use crate::monitoring::metrics::{ClientMetrics, LinkMetrics, Metrics};
 use crate::monitoring::status::{GroupReports, Latest};
 use crate::ordering_thread::OrderingCommand;
-use crate::peers::{Lane, LinkCommand};
+use crate::peers::{Lane, LinkCommand, QueueQuota};
 use crate::pool::Pool;
 use crate::router::Delivery;
 use prometheus::Histogram;
-use qcx_protocol::GroupId;
+use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId};
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendStatus;
@@ -26,25 +26,32 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+/// An index into `Shared::groups`.
+pub(crate) type GroupIndex = usize;
+
 pub(crate) struct Shared {
     pub config: NodeConfig,
     pub identity: NodeIdentity,
     pub clock: Clock,
     pub lifecycle: Arc<Lifecycle>,
     pub workers: Arc<Pool>,
+    pub history_pool: Arc<Pool>,
+    pub checkpoint_pool: Arc<Pool>,
+    pub log: Arc<Mailbox<(GroupIndex, LogInput)>>,
     pub intake: Intake,
     pub metrics: Metrics,
     pub client_metrics: ClientMetrics,
     /// In the order of `identity.groups`.
     pub groups: Vec<GroupHandle>,
+    pub channels: Vec<ChannelHandle>,
     pub frontends: Vec<FrontendHandle>,
 }
 
 pub(crate) struct GroupHandle {
     pub group: GroupId,
-    pub ordering: Arc<Mailbox<OrderingCommand>>,
-    pub bulk: Arc<Mailbox<LinkCommand>>,
-    pub log: Arc<Mailbox<Delivery<LogInput>>>,
+    pub index: GroupIndex,
+    pub channel_index: usize,
+    pub index_in_channel: usize,
     pub verification: Arc<Mailbox<Delivery<VerificationInput>>>,
     pub execution: Arc<Mailbox<Delivery<ExecutionInput>>>,
     pub history: Arc<Mailbox<Delivery<HistoryInput>>>,
@@ -52,16 +59,28 @@ pub(crate) struct GroupHandle {
     pub reports: GroupReports,
     pub committed_batch_age: Histogram,
     pub executed_batch_age: Histogram,
-    /// Indexed by `Lane`.
-    pub lane_metrics: [LaneMetrics; 2],
+    /// Indexed by `Lane` and operator. This node's operator has none.
+    accounting: [[Option<PeerAccounting>; OPERATOR_COUNT]; 2],
 }
 
-pub(crate) struct GroupInboxes {
+/// Of one group, lane and peer. It outlasts connections.
+pub(crate) struct PeerAccounting {
+    pub metrics: LinkMetrics,
+    pub quota: QueueQuota,
+}
+
+/// The groups that share an ordering thread, a bulk thread and their connections.
+pub(crate) struct ChannelHandle {
+    /// In ascending order.
+    pub groups: Vec<GroupId>,
+    pub ordering: Arc<Mailbox<OrderingCommand>>,
+    pub bulk: Arc<Mailbox<LinkCommand>>,
+    pub active_group_count: AtomicUsize,
+}
+
+pub(crate) struct ChannelInboxes {
     pub ordering: Inbox<OrderingCommand>,
     pub bulk: Inbox<LinkCommand>,
-    pub log: Inbox<Delivery<LogInput>>,
-    pub history: Inbox<Delivery<HistoryInput>>,
-    pub checkpoints: Inbox<Delivery<CheckpointInput>>,
 }
 
 pub(crate) struct FrontendHandle {
@@ -72,16 +91,21 @@ pub(crate) struct FrontendHandle {
 }
 
 impl Shared {
-    /// The caller then adds each group and each frontend.
+    /// The caller then adds each channel and each frontend.
     pub fn new(
         config: NodeConfig,
         identity: NodeIdentity,
         frontend_count: usize,
-    ) -> io::Result<Self> {
+        channel_count: usize,
+    ) -> io::Result<(Self, Inbox<(GroupIndex, LogInput)>)> {
         let (clock, metrics) = (Clock::start(), Metrics::default());
-        Ok(Self {
+        let log_inbox = Inbox::new(clock, metrics.register_thread("log", 0))?;
+        let shared = Self {
+            log: log_inbox.mailbox.clone(),
+            history_pool: Pool::new(clock)?,
+            checkpoint_pool: Pool::new(clock)?,
             workers: Pool::new(clock)?,
-            intake: Intake::new(frontend_count, identity.groups.len()),
+            intake: Intake::new(frontend_count, channel_count),
             client_metrics: metrics.register_clients(),
             config,
             identity,
@@ -89,36 +113,63 @@ impl Shared {
             lifecycle: Arc::default(),
             metrics,
             groups: Vec::new(),
+            channels: Vec::new(),
             frontends: Vec::new(),
-        })
+        };
+        Ok((shared, log_inbox))
     }
 
-    pub fn add_group(&mut self, group: GroupId) -> io::Result<GroupInboxes> {
-        let index = group.0.into();
-        let inboxes = GroupInboxes {
-            ordering: self.create_inbox("ordering", index)?,
-            bulk: self.create_inbox("bulk", index)?,
-            log: self.create_inbox("log", index)?,
-            history: self.create_inbox("history", index)?,
-            checkpoints: self.create_inbox("checkpoint", index)?,
+    pub fn add_channel(&mut self, groups: Vec<GroupId>) -> io::Result<ChannelInboxes> {
+        let channel_index = self.channels.len();
+        for (index_in_channel, &group) in groups.iter().enumerate() {
+            self.groups.push(self.create_group_handle(group, channel_index, index_in_channel));
+        }
+        self.groups.sort_by_key(|handle| handle.index);
+        let inboxes = ChannelInboxes {
+            ordering: self.create_inbox("ordering", channel_index)?,
+            bulk: self.create_inbox("bulk", channel_index)?,
         };
-        let peers = self.identity.operator.peers();
-        self.groups.push(GroupHandle {
-            group,
+        self.channels.push(ChannelHandle {
+            groups,
             ordering: inboxes.ordering.mailbox.clone(),
             bulk: inboxes.bulk.mailbox.clone(),
-            log: inboxes.log.mailbox.clone(),
-            verification: Mailbox::new(self.metrics.register_thread("verification", index)),
-            execution: Mailbox::new(self.metrics.register_thread("execution", index)),
-            history: inboxes.history.mailbox.clone(),
-            checkpoints: inboxes.checkpoints.mailbox.clone(),
-            reports: GroupReports::default(),
-            committed_batch_age: self.metrics.register_batch_age("ordering", index),
-            executed_batch_age: self.metrics.register_batch_age("execution", index),
-            lane_metrics: [Lane::Consensus, Lane::Bulk]
-                .map(|lane| peers.map(|peer| self.metrics.register_link(group, lane, peer))),
+            active_group_count: AtomicUsize::new(0),
         });
         Ok(inboxes)
+    }
+
+    fn create_group_handle(
+        &self,
+        group: GroupId,
+        channel_index: usize,
+        index_in_channel: usize,
+    ) -> GroupHandle {
+        let register_stage = |stage| self.metrics.register_thread(stage, group.0.into());
+        let create_accounting = |lane, peer| {
+            let metrics = self.metrics.register_link(group, lane, peer);
+            // The size of one peer's messages that may wait in the mailboxes of other threads.
+            let max_queued_bytes = if lane == Lane::Bulk { 64 << 20 } else { 8 << 20 };
+            let quota = QueueQuota::new(max_queued_bytes, metrics.dropped_count.clone());
+            PeerAccounting { metrics, quota }
+        };
+        GroupHandle {
+            group,
+            index: self.identity.groups.partition_point(|&other| other < group),
+            channel_index,
+            index_in_channel,
+            verification: Mailbox::new(register_stage("verification")),
+            execution: Mailbox::new(register_stage("execution")),
+            history: Mailbox::new(register_stage("history")),
+            checkpoints: Mailbox::new(register_stage("checkpoint")),
+            reports: GroupReports::default(),
+            committed_batch_age: self.metrics.register_batch_age("ordering", group.0.into()),
+            executed_batch_age: self.metrics.register_batch_age("execution", group.0.into()),
+            accounting: Lane::ALL.map(|lane| {
+                OperatorId::ALL.map(|peer| {
+                    (peer != self.identity.operator).then(|| create_accounting(lane, peer))
+                })
+            }),
+        }
     }
 
     pub fn add_frontend(&mut self) -> io::Result<Inbox<FrontendCommand>> {
@@ -141,9 +192,19 @@ impl Shared {
     pub fn find_group(&self, group: GroupId) -> Option<&GroupHandle> {
         self.identity.groups.binary_search(&group).ok().map(|index| &self.groups[index])
     }
+
+    pub fn get_group(&self, group: GroupId) -> &GroupHandle {
+        self.find_group(group).expect("stages and links address only the hosted groups")
+    }
 }
 
 impl GroupHandle {
+    pub fn get_accounting(&self, lane: Lane, peer: OperatorId) -> &PeerAccounting {
+        self.accounting[lane as usize][peer.index()].as_ref().expect("a node is not its own peer")
+    }
+}
+
+impl ChannelHandle {
     pub fn send_link_command(&self, lane: Lane, command: LinkCommand, wake_list: &mut WakeList) {
         match lane {
             Lane::Consensus => self.ordering.push(OrderingCommand::Link(command), wake_list),

@@ -4,7 +4,7 @@ use crate::peers::Lane;
 use prometheus::core::{Atomic, Collector, GenericCounter, GenericGauge};
 use prometheus::proto::MetricFamily;
 use prometheus::{Histogram, HistogramOpts, IntCounter, IntGauge, Opts, Registry};
-use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId};
+use qcx_protocol::{GroupId, OperatorId};
 
 const LATENCY_BUCKETS_SECONDS: [f64; 15] = [
     25e-6, 50e-6, 100e-6, 250e-6, 500e-6, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0,
@@ -38,9 +38,6 @@ pub(crate) struct LinkMetrics {
     pub unsent_bytes: IntGauge,
 }
 
-/// In the order of `OperatorId::peers`.
-pub(crate) type LaneMetrics = [LinkMetrics; OPERATOR_COUNT - 1];
-
 pub(crate) struct ClientMetrics {
     pub received_bytes: IntCounter,
     pub invalid_frame_count: IntCounter,
@@ -56,7 +53,7 @@ impl Metrics {
         self.0.gather()
     }
 
-    /// `index` is the group, or the frontend's index.
+    /// `index` is the group, or the index of the frontend or channel.
     pub fn register_thread(&self, stage: &str, index: usize) -> ThreadMetrics {
         let scope = self.create_scope(&[("stage", stage.into()), ("index", index.to_string())]);
         ThreadMetrics {
@@ -89,8 +86,11 @@ impl Metrics {
             dropped_count: scope
                 .add_counter("peer_dropped_messages_total", "Messages above the queue quota."),
             sent_bytes: scope.add_counter("peer_sent_bytes_total", "Payload bytes queued."),
-            received_bytes: scope.add_counter("peer_received_bytes_total", "TLS bytes read."),
-            unsent_bytes: scope.add_gauge("peer_unsent_bytes", "Bytes in the write buffer."),
+            received_bytes: scope.add_counter("peer_received_bytes_total", "Payload bytes read."),
+            unsent_bytes: scope.add_gauge(
+                "peer_unsent_bytes",
+                "Bytes in the write buffer, under its first group.",
+            ),
         }
     }
 

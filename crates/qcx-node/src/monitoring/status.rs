@@ -112,9 +112,10 @@ pub(crate) fn is_node_ready(shared: &Shared) -> bool {
 }
 
 fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
-    let links = &handle.lane_metrics[Lane::Consensus as usize];
-    let connected_peers: Vec<_> = (shared.identity.operator.peers().into_iter().zip(links))
-        .filter_map(|(peer, link)| (link.is_connected.get() == 1).then_some(peer))
+    let connected_peers: Vec<_> = (shared.identity.operator.peers().into_iter())
+        .filter(|&peer| {
+            handle.get_accounting(Lane::Consensus, peer).metrics.is_connected.get() == 1
+        })
         .collect();
     let (ordering, execution) = (handle.reports.ordering.load(), handle.reports.execution.load());
     let is_serving = ordering.is_voting

@@ -1,4 +1,4 @@
-//! The event loop of a group's bulk lane.
+//! The event loop of a channel's bulk lane.
 
 use super::{Lane, LinkCommand, PeerLinks};
 use crate::NodeError;
@@ -8,28 +8,27 @@ use crate::shared::Shared;
 
 pub(crate) fn run_bulk_thread(
     shared: &Shared,
-    group_index: usize,
+    channel_index: usize,
     mut inbox: Inbox<LinkCommand>,
 ) -> Result<(), NodeError> {
-    let group = shared.groups[group_index].group;
-    let mut links = PeerLinks::new(shared, group_index, Lane::Bulk, &inbox.poller)?;
+    let mut links = PeerLinks::new(shared, channel_index, Lane::Bulk, &inbox.poller)?;
     while !shared.lifecycle.is_stopped() {
         inbox.wait(Some(links.get_deadline()))?;
         links.handle_events(&inbox.poller);
         let mut router = Router::new(shared, Lane::Bulk);
-        links.receive_messages(|sender, message, charge, _| {
+        links.receive_messages(|handle, sender, message, charge, _| {
             // In the ordering thread's queue, a clock sample could outlast its sender's key.
             if !message.has_clock_sample()
                 && let Some(permit) = charge.acquire_permit()
             {
-                router.deliver_input(group, message.into_input(sender), Some(permit));
+                router.deliver_input(handle.group, message.into_input(sender), Some(permit));
             }
         });
         drop(router);
         inbox.drain().for_each(|command| links.handle_command(command));
         links.flush();
         // Bulk transfers recover by their own timeouts.
-        links.report_changes(|_, _| {});
+        links.report_changes(|_, _, _| {});
     }
     Ok(())
 }

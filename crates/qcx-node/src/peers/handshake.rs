@@ -1,11 +1,11 @@
-//! Identifies an incoming peer connection and transfers it to the thread of its group and lane.
+//! Identifies an incoming peer connection and transfers it to the thread of its channel and lane.
 
 use super::{Lane, LinkCommand};
 use crate::NodeError;
 use crate::acceptor::{AcceptorSettings, HandshakeError, HandshakePolicy, run_acceptor};
 use crate::identity::NodeIdentity;
 use crate::mailbox::WakeList;
-use crate::shared::{GroupHandle, Shared};
+use crate::shared::{ChannelHandle, Shared};
 use mio::net::TcpListener;
 use qcx_protocol::{Digest, Epoch, GroupId, OperatorId, codec};
 use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
@@ -14,21 +14,22 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 const PEER_PROTOCOL_VERSION: u32 = 2;
-const MAX_HELLO_BYTES: usize = 256;
+const MAX_HELLO_BYTES: usize = 32 * 1024;
 
 /// The sender is not named, because its TLS key identifies it.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Hello {
     protocol_version: u32,
     cluster_id: Digest,
-    pub group: GroupId,
-    pub lane: Lane,
+    /// All of one channel.
+    groups: Vec<GroupId>,
+    lane: Lane,
 }
 
 impl Hello {
-    pub fn new(shared: &Shared, group: GroupId, lane: Lane) -> Self {
+    pub fn new(shared: &Shared, groups: Vec<GroupId>, lane: Lane) -> Self {
         let cluster_id = shared.identity.cluster_id;
-        Self { protocol_version: PEER_PROTOCOL_VERSION, cluster_id, group, lane }
+        Self { protocol_version: PEER_PROTOCOL_VERSION, cluster_id, groups, lane }
     }
 }
 
@@ -61,7 +62,7 @@ struct PeerPolicy<'a> {
 }
 
 impl<'a> HandshakePolicy for PeerPolicy<'a> {
-    type Destination = (&'a GroupHandle, Lane, OperatorId);
+    type Destination = (&'a ChannelHandle, Lane, OperatorId, Vec<GroupId>);
 
     fn select_destination(
         &mut self,
@@ -75,23 +76,30 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
             .ok_or_else(|| HandshakeError::Refused("the lower operator must connect".into()))?;
         let refuse = |cause| HandshakeError::Refused(format!("operator {peer} sent {cause}"));
         let Some(frame) = connection.next_frame()? else { return Ok(None) };
-        let hello: Hello =
-            codec::decode(frame).map_err(|error| refuse(format!("an invalid Hello: {error}")))?;
-        if hello.protocol_version != PEER_PROTOCOL_VERSION {
+        let describe_error = |error| refuse(format!("an invalid Hello: {error}"));
+        // Only the first byte has the same meaning in every version.
+        let version: u32 =
+            codec::decode(frame.get(..1).unwrap_or_default()).map_err(describe_error)?;
+        if version != PEER_PROTOCOL_VERSION {
             return Err(refuse(format!(
-                "peer protocol version {}; expected {PEER_PROTOCOL_VERSION}. All four operators \
-                 must run releases with the same peer protocol",
-                hello.protocol_version
+                "peer protocol version {version}; expected {PEER_PROTOCOL_VERSION}. All four \
+                 operators must run releases with the same peer protocol"
             )));
         }
-        let expected = Hello::new(self.shared, hello.group, hello.lane);
-        if hello != expected {
-            return Err(refuse(format!("{hello:?}; expected {expected:?}")));
+        let Hello { cluster_id, groups: offered, lane, .. } =
+            codec::decode(frame).map_err(describe_error)?;
+        if cluster_id != identity.cluster_id {
+            return Err(refuse(format!(
+                "cluster ID {cluster_id}; expected {}",
+                identity.cluster_id
+            )));
         }
-        match self.shared.find_group(hello.group) {
-            Some(handle) => Ok(Some((handle, hello.lane, peer))),
-            None => Err(refuse(format!("{hello:?}, but this node does not host that group"))),
-        }
+        let Some(handle) = offered.iter().find_map(|&group| self.shared.find_group(group)) else {
+            return Err(refuse("only groups that this node does not host".into()));
+        };
+        let channel = &self.shared.channels[handle.channel_index];
+        let groups = channel.groups.iter().copied().filter(|group| offered.contains(group));
+        Ok(Some((channel, lane, peer, groups.collect())))
     }
 
     fn update_tls(&mut self, tls: &mut TlsAcceptor) {
@@ -101,8 +109,12 @@ impl<'a> HandshakePolicy for PeerPolicy<'a> {
         }
     }
 
-    fn transfer_connection(&self, connection: Connection, (handle, lane, peer): Self::Destination) {
-        let command = LinkCommand::Adopt(peer, connection);
-        handle.send_link_command(lane, command, &mut WakeList::default());
+    fn transfer_connection(
+        &self,
+        connection: Connection,
+        (channel, lane, peer, groups): Self::Destination,
+    ) {
+        let command = LinkCommand::Adopt(peer, groups, connection);
+        channel.send_link_command(lane, command, &mut WakeList::default());
     }
 }

@@ -1,16 +1,14 @@
-//! The connection to one peer on one lane: reconnection, heartbeats, timeouts and fair reading.
+//! The connection to one peer node on one lane: reconnection, heartbeats, timeouts and fair reading.
 
 use super::Lane;
 use super::handshake::Hello;
-use super::quota::{QueueQuota, QuotaCharge};
-use crate::monitoring::metrics::LinkMetrics;
-use crate::shared::Shared;
+use super::quota::QuotaCharge;
+use crate::shared::{GroupHandle, PeerAccounting, Shared};
 use mio::event::Event;
 use mio::{Registry, Token};
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::decode_limit::decode_with_limit;
-use qcx_protocol::topology::Topology;
-use qcx_protocol::{OperatorId, PublicKey, Timestamp};
+use qcx_protocol::{GroupId, OperatorId, PublicKey, Timestamp, codec};
 use qcx_replica::PeerMessage;
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
 use std::time::Duration;
@@ -25,7 +23,7 @@ const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
-enum LinkError {
+pub(super) enum LinkError {
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error(transparent)]
@@ -34,31 +32,43 @@ enum LinkError {
     TimedOut,
     #[error("the peer opened a new connection")]
     Replaced,
-    #[error("the peer's address changed")]
-    AddressChanged,
+    #[error("the peer's address or groups changed")]
+    TopologyChanged,
+    #[error("the peer sent a message of group {0}, which this connection does not carry")]
+    UnexpectedGroup(GroupId),
     #[error("a committee change retired the peer's key")]
     KeyRetired,
 }
 
 pub(super) struct Link<'a> {
     pub peer: OperatorId,
+    /// In ascending order. A peer that is dialed may accept only some of them.
+    pub groups: Vec<GroupId>,
+    /// The unreported groups whose session was confirmed (true) or lost.
+    pub changes: Vec<(&'a GroupHandle, bool)>,
     shared: &'a Shared,
+    lane: Lane,
+    token: Token,
     tls_key: PublicKey,
-    hello: Hello,
     limits: ConnectionLimits,
     timeout: Duration,
-    metrics: &'a LinkMetrics,
-    quota: QueueQuota,
     /// Present if this side connects.
     dialer: Option<Dialer>,
-    session: Option<Session>,
-    /// Whether a session was confirmed or lost since `take_change`.
-    has_changed: bool,
+    session: Option<Session<'a>>,
     next_warning_at: Timestamp,
 }
 
-struct Session {
+/// One group's use of a session.
+struct Route<'a> {
+    group: GroupId,
+    handle: &'a GroupHandle,
+    accounting: &'a PeerAccounting,
+}
+
+struct Session<'a> {
     connection: Connection,
+    /// Ordered by group. Empty until the session is confirmed.
+    routes: Vec<Route<'a>>,
     /// Whether a frame has arrived, which shows that the peer accepted the handshake.
     is_confirmed: bool,
     /// Whether buffered frames may remain from an exhausted time slice.
@@ -72,79 +82,95 @@ struct Session {
 impl<'a> Link<'a> {
     pub fn new(
         shared: &'a Shared,
-        hello: Hello,
+        lane: Lane,
         peer: OperatorId,
-        metrics: &'a LinkMetrics,
+        groups: Vec<GroupId>,
+        token: Token,
     ) -> Self {
         let network = &shared.config.network;
-        // The size of one peer's messages that may wait in the mailboxes of other threads.
-        let max_queued_bytes = if hello.lane == Lane::Bulk { 64 << 20 } else { 8 << 20 };
         Self {
             peer,
+            changes: Vec::new(),
             shared,
+            lane,
+            token,
             tls_key: shared.identity.get_tls_key(peer),
             limits: ConnectionLimits {
-                max_frame_bytes: hello.lane.max_frame_bytes(),
-                max_unsent_bytes: network.max_peer_unsent_bytes,
+                max_frame_bytes: lane.max_frame_bytes(),
+                max_unsent_bytes: network.max_peer_unsent_bytes.saturating_mul(groups.len()),
             },
             timeout: Duration::from_millis(network.peer_timeout_ms),
-            quota: QueueQuota::new(max_queued_bytes, metrics.dropped_count.clone()),
-            hello,
-            metrics,
+            groups,
             dialer: None,
             session: None,
-            has_changed: false,
             next_warning_at: Timestamp::ZERO,
         }
     }
 
-    pub fn set_topology(&mut self, topology: &Topology) {
-        let identity = &self.shared.identity;
-        if identity.operator < self.peer
-            && let Some(node) = topology.find_node(self.hello.group, self.peer)
-            && self.dialer.as_ref().is_none_or(|dialer| dialer.address() != node.peer_address)
-        {
-            self.dialer = Some(self.create_dialer(&node.peer_address));
-            if self.session.is_some() {
-                self.close_session(LinkError::AddressChanged);
-            }
+    pub fn start_dialing(&mut self, address: String) {
+        let connector = TlsConnector::new(self.tls_key, Some(&self.shared.identity.tls));
+        self.dialer = Some(Dialer::new(address, connector, self.limits));
+    }
+
+    pub fn get_dialed_address(&self) -> Option<&str> {
+        self.dialer.as_ref().map(Dialer::address)
+    }
+
+    pub fn shut_down(&mut self, error: LinkError) {
+        self.dialer = None;
+        if self.session.is_some() {
+            self.close_session(error);
         }
     }
 
-    fn create_dialer(&self, address: &str) -> Dialer {
-        let connector = TlsConnector::new(self.tls_key, Some(&self.shared.identity.tls));
-        Dialer::new(address.to_owned(), connector, self.limits)
+    /// An accepted link also ends with its session.
+    pub fn is_shut_down(&self) -> bool {
+        self.dialer.is_none() && self.session.is_none()
     }
 
     /// Disconnects the peer if its seat has a new key.
     pub fn update_tls_key(&mut self) {
         let tls_key = self.shared.identity.get_tls_key(self.peer);
         if std::mem::replace(&mut self.tls_key, tls_key) != tls_key {
-            self.dialer = self.dialer.as_ref().map(|dialer| self.create_dialer(dialer.address()));
+            if let Some(address) = self.get_dialed_address() {
+                self.start_dialing(address.to_owned());
+            }
             self.close_session(LinkError::KeyRetired);
         }
     }
 
-    /// Ignores a connection whose key was retired after its handshake.
-    pub fn adopt_connection(&mut self, connection: Connection, registry: &Registry) {
-        self.update_tls_key();
-        if connection.get_remote_key() == Some(self.tls_key) {
+    /// Returns false if `connection` lacks the peer's current key.
+    pub fn try_adopt_connection(&mut self, connection: Connection, registry: &Registry) -> bool {
+        let is_key_current = connection.get_remote_key() == Some(self.tls_key);
+        if is_key_current {
             self.open_session(connection, registry);
+        }
+        is_key_current
+    }
+
+    fn send_first_frame(
+        &self,
+        connection: &mut Connection,
+        registry: &Registry,
+    ) -> Result<(), TransportError> {
+        connection.set_limits(self.limits);
+        connection.register(registry, self.token)?;
+        match self.dialer {
+            Some(_) => {
+                connection.queue_message(&Hello::new(self.shared, self.groups.clone(), self.lane))
+            }
+            None => connection.queue_message(&self.groups),
         }
     }
 
-    /// Replaces the current session, which the peer has evidently given up.
     fn open_session(&mut self, mut connection: Connection, registry: &Registry) {
-        if self.session.is_some() {
-            self.close_session(LinkError::Replaced);
-        }
-        connection.set_limits(self.limits);
-        if let Err(error) = connection.register(registry, Token(self.peer.index())) {
-            return self.close_session(TransportError::Io(error).into());
+        if let Err(error) = self.send_first_frame(&mut connection, registry) {
+            return self.close_session(error.into());
         }
         let now = self.shared.clock.now();
         self.session = Some(Session {
             connection,
+            routes: Vec::new(),
             is_confirmed: false,
             has_backlog: true,
             // A new attempt recovers from a lost SYN sooner than the kernel's 1 s retransmission.
@@ -156,27 +182,29 @@ impl<'a> Link<'a> {
 
     fn close_session(&mut self, error: LinkError) {
         let now = self.shared.clock.now();
-        let (group, lane, peer) = (self.hello.group.0, self.hello.lane.name(), self.peer.index());
+        let groups = Vec::from_iter(self.groups.iter().map(|group| group.0));
+        let (lane, peer) = (self.lane.name(), self.peer.index());
         if let Some(session) = self.session.take().filter(|session| session.is_confirmed) {
-            tracing::warn!(group, lane, peer, %error, "peer disconnected");
-            self.has_changed = true;
-            self.metrics.is_connected.set(0);
-            self.metrics.unsent_bytes.set(0);
-            self.metrics.disconnect_count.inc();
+            tracing::warn!(?groups, lane, peer, %error, "peer disconnected");
+            for Route { handle, accounting: PeerAccounting { metrics, .. }, .. } in &session.routes
+            {
+                self.changes.push((handle, false));
+                metrics.is_connected.set(0);
+                metrics.unsent_bytes.set(0);
+                metrics.disconnect_count.inc();
+            }
             if let Some(dialer) = self.dialer.as_mut().filter(|_| now >= session.stable_at) {
                 dialer.reset_backoff();
             }
         } else if now >= self.next_warning_at {
             self.next_warning_at = now + WARNING_INTERVAL;
-            let address = self.dialer.as_ref().map(Dialer::address);
-            tracing::warn!(group, lane, peer, address, %error, "cannot connect to peer");
+            let address = self.get_dialed_address();
+            tracing::warn!(?groups, lane, peer, address, %error, "cannot connect to peer");
         }
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        if let Some(session) =
-            self.session.as_mut().filter(|_| event.token().0 == self.peer.index())
-        {
+        if let Some(session) = self.session.as_mut().filter(|_| event.token() == self.token) {
             session.connection.handle_event(event);
         }
     }
@@ -191,7 +219,7 @@ impl<'a> Link<'a> {
             self.close_session(LinkError::TimedOut);
         }
         if let (None, Some(dialer)) = (&self.session, &mut self.dialer) {
-            match dial_peer(dialer, &self.hello, now) {
+            match dialer.poll_connect(now) {
                 Ok(Some(connection)) => self.open_session(connection, registry),
                 Ok(None) => {}
                 Err(error) => self.close_session(error.into()),
@@ -211,7 +239,7 @@ impl<'a> Link<'a> {
 
     pub fn get_deadline(&self) -> Timestamp {
         match &self.session {
-            _ if self.has_changed => Timestamp::ZERO,
+            _ if !self.changes.is_empty() => Timestamp::ZERO,
             Some(session) if session.has_input() => Timestamp::ZERO,
             Some(session) => session.expires_at.min(session.next_heartbeat_at),
             None => self.dialer.as_ref().map_or(Timestamp::MAX, Dialer::next_attempt_at),
@@ -238,71 +266,74 @@ impl<'a> Link<'a> {
         session.has_backlog = true;
         while session.has_backlog && now < slice_end {
             if let Some(frame) = session.connection.next_frame()? {
-                if !std::mem::replace(&mut session.is_confirmed, true) {
-                    let (group, lane) = (self.hello.group.0, self.hello.lane.name());
-                    tracing::info!(group, lane, peer = self.peer.index(), "peer connected");
-                    self.has_changed = true;
-                    self.metrics.is_connected.set(1);
+                let is_first = !std::mem::replace(&mut session.is_confirmed, true);
+                let is_group_list = is_first && self.dialer.is_some();
+                if is_first {
+                    let accepted: Vec<GroupId> =
+                        if is_group_list { codec::decode(frame)? } else { self.groups.clone() };
+                    for &group in
+                        self.groups.iter().filter(|group| accepted.binary_search(group).is_ok())
+                    {
+                        let handle = self.shared.get_group(group);
+                        let accounting = handle.get_accounting(self.lane, self.peer);
+                        accounting.metrics.is_connected.set(1);
+                        self.changes.push((handle, true));
+                        session.routes.push(Route { group, handle, accounting });
+                    }
+                    let groups = Vec::from_iter(session.routes.iter().map(|route| route.group.0));
+                    let (lane, peer) = (self.lane.name(), self.peer.index());
+                    tracing::info!(?groups, lane, peer, "peer connected");
                 }
-                if !frame.is_empty() {
-                    let (message, size) = decode_with_limit(frame, MAX_DECODED_BYTES)?;
-                    let charge = self.quota.create_charge(frame.len().max(size));
-                    handle_message(self.peer, message, charge, now);
+                if !is_group_list && !frame.is_empty() {
+                    let ((group, message), size) = decode_with_limit(frame, MAX_DECODED_BYTES)?;
+                    let Route { handle, accounting, .. } = find_route(&session.routes, group)
+                        .ok_or(LinkError::UnexpectedGroup(group))?;
+                    accounting.metrics.received_bytes.inc_by(frame.len() as u64);
+                    let charge = accounting.quota.create_charge(frame.len().max(size));
+                    handle_message(handle, self.peer, message, charge, now);
                 }
             } else {
-                let size = session.connection.receive(READ_BYTES)?;
-                self.metrics.received_bytes.inc_by(size as u64);
-                session.has_backlog = size > 0;
+                session.has_backlog = session.connection.receive(READ_BYTES)? > 0;
             }
             now = self.shared.clock.now();
         }
         Ok(())
     }
 
-    /// Without a session, the frame is lost.
-    pub fn queue_frame(&mut self, payload: &[u8]) {
+    /// Drops the frame unless a session carries `group`.
+    pub fn queue_frame(&mut self, group: GroupId, payload: &[u8]) {
         let Some(session) = &mut self.session else { return };
+        let Some(route) = find_route(&session.routes, group) else { return };
         match session.connection.queue_frame(payload) {
-            Ok(()) => self.metrics.sent_bytes.inc_by(payload.len() as u64),
+            Ok(()) => route.accounting.metrics.sent_bytes.inc_by(payload.len() as u64),
             Err(error) => self.close_session(error.into()),
         }
     }
 
     pub fn flush(&mut self) {
         let Some(session) = &mut self.session else { return };
-        match session.connection.flush() {
-            Ok(()) => self.metrics.unsent_bytes.set(session.connection.unsent_bytes() as i64),
-            Err(error) => self.close_session(error.into()),
+        if let Err(error) = session.connection.flush() {
+            self.close_session(error.into());
+        } else if let Some(route) = session.routes.first() {
+            route.accounting.metrics.unsent_bytes.set(session.connection.unsent_bytes() as i64);
         }
-    }
-
-    /// Returns whether the link is connected, if a session was confirmed or lost since the last call.
-    pub fn take_change(&mut self) -> Option<bool> {
-        let is_connected = self.session.as_ref().is_some_and(|session| session.is_confirmed);
-        std::mem::take(&mut self.has_changed).then_some(is_connected)
     }
 }
 
-impl Session {
+impl Session<'_> {
     fn has_input(&self) -> bool {
         self.has_backlog || self.connection.is_readable()
     }
 }
 
-fn dial_peer(
-    dialer: &mut Dialer,
-    hello: &Hello,
-    now: Timestamp,
-) -> Result<Option<Connection>, TransportError> {
-    let Some(mut connection) = dialer.poll_connect(now)? else { return Ok(None) };
-    connection.queue_message(hello)?;
-    Ok(Some(connection))
+fn find_route<'a, 'b>(routes: &'b [Route<'a>], group: GroupId) -> Option<&'b Route<'a>> {
+    routes.binary_search_by_key(&group, |route| route.group).ok().map(|index| &routes[index])
 }
 
-/// Receives the sender, its message, the cost of queueing the message, and the current time.
+/// Receives the group, the sender, its message, the cost of queueing the message, and the time.
 pub(crate) trait MessageHandler:
-    FnMut(OperatorId, PeerMessage, QuotaCharge, Timestamp)
+    FnMut(&GroupHandle, OperatorId, PeerMessage, QuotaCharge, Timestamp)
 {
 }
 
-impl<F: FnMut(OperatorId, PeerMessage, QuotaCharge, Timestamp)> MessageHandler for F {}
+impl<F: FnMut(&GroupHandle, OperatorId, PeerMessage, QuotaCharge, Timestamp)> MessageHandler for F {}

@@ -1,15 +1,13 @@
-//! The three links of one group and lane, as one event loop drives them.
+//! The links of one channel and lane, as one event loop drives them.
 
 use super::Lane;
-use super::handshake::Hello;
-use super::link::{Link, MessageHandler};
-use super::quota::QuotaCharge;
-use crate::shared::Shared;
-use mio::Registry;
+use super::link::{Link, LinkError, MessageHandler};
+use crate::shared::{GroupHandle, Shared};
+use mio::{Registry, Token};
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, Timestamp};
-use qcx_replica::SharedCommittees;
-use qcx_transport::{Clock, Connection, Poller};
+use qcx_protocol::{Epoch, GroupId, OperatorId, Timestamp};
+use qcx_transport::{Connection, Poller};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,18 +17,21 @@ pub(crate) enum Recipients {
 }
 
 pub(crate) enum LinkCommand {
-    /// An encoded `PeerMessage`.
-    Send(Recipients, Vec<u8>),
-    /// An authenticated incoming connection.
-    Adopt(OperatorId, Connection),
+    /// An encoded `(GroupId, PeerMessage)`.
+    Send(GroupId, Recipients, Vec<u8>),
+    /// An authenticated incoming connection, for these groups of the channel, in ascending order.
+    Adopt(OperatorId, Vec<GroupId>, Connection),
     SetTopology(Arc<Topology>),
 }
 
 pub(crate) struct PeerLinks<'a> {
-    links: [Link<'a>; OPERATOR_COUNT - 1],
+    shared: &'a Shared,
+    groups: &'a [GroupId],
+    lane: Lane,
+    /// At most one open link carries each pair of a group and a peer.
+    links: Vec<Link<'a>>,
     registry: Registry,
-    clock: Clock,
-    committees: &'a SharedCommittees,
+    last_token: Token,
     /// The links use the keys of this epoch or a later one.
     epoch: Epoch,
 }
@@ -38,42 +39,84 @@ pub(crate) struct PeerLinks<'a> {
 impl<'a> PeerLinks<'a> {
     pub fn new(
         shared: &'a Shared,
-        group_index: usize,
+        channel_index: usize,
         lane: Lane,
         poller: &Poller,
     ) -> std::io::Result<Self> {
-        let (handle, peers) = (&shared.groups[group_index], shared.identity.operator.peers());
-        let links = std::array::from_fn(|index| {
-            let metrics = &handle.lane_metrics[lane as usize][index];
-            Link::new(shared, Hello::new(shared, handle.group, lane), peers[index], metrics)
-        });
         Ok(Self {
-            links,
+            shared,
+            groups: &shared.channels[channel_index].groups,
+            lane,
+            links: Vec::new(),
             registry: poller.registry().try_clone()?,
-            clock: shared.clock,
-            committees: &shared.identity.committees,
+            last_token: Token(0),
             epoch: 0,
         })
     }
 
     pub fn handle_command(&mut self, command: LinkCommand) {
         match command {
-            LinkCommand::Send(recipients, payload) => self.queue_frame(recipients, &payload),
-            LinkCommand::Adopt(peer, connection) => {
-                if let Some(link) = self.links.iter_mut().find(|link| link.peer == peer) {
-                    link.adopt_connection(connection, &self.registry);
-                }
+            LinkCommand::Send(group, recipients, payload) => {
+                self.queue_frame(group, recipients, &payload)
             }
-            LinkCommand::SetTopology(topology) => {
-                self.links.iter_mut().for_each(|link| link.set_topology(&topology));
+            LinkCommand::Adopt(peer, groups, connection) => {
+                self.adopt_connection(peer, groups, connection)
             }
+            LinkCommand::SetTopology(topology) => self.set_topology(&topology),
         }
     }
 
-    /// Applies the events of the last wait and runs the timers. Call it before `handle_command`,
-    /// so that no event of a replaced connection reaches its successor.
+    fn create_link(&mut self, peer: OperatorId, groups: Vec<GroupId>) -> Link<'a> {
+        self.last_token.0 += 1;
+        Link::new(self.shared, self.lane, peer, groups, self.last_token)
+    }
+
+    /// Ignores a connection whose key was retired after its handshake.
+    fn adopt_connection(&mut self, peer: OperatorId, groups: Vec<GroupId>, connection: Connection) {
+        let mut link = self.create_link(peer, groups);
+        if link.try_adopt_connection(connection, &self.registry) {
+            // The peer has evidently given up its other connections for these groups.
+            for other in self.links.iter_mut().filter(|other| other.peer == peer) {
+                if other.groups.iter().any(|group| link.groups.contains(group)) {
+                    other.shut_down(LinkError::Replaced);
+                }
+            }
+            self.links.push(link);
+        }
+    }
+
+    /// Keeps the links whose address and groups are unchanged.
+    fn set_topology(&mut self, topology: &Topology) {
+        let operator = self.shared.identity.operator;
+        let mut destinations = BTreeMap::<_, Vec<_>>::new();
+        for &group in self.groups {
+            let peers = operator.peers().into_iter().filter(|&peer| operator < peer);
+            for node in peers.filter_map(|peer| topology.find_node(group, peer)) {
+                destinations
+                    .entry((node.operator, node.peer_address.clone()))
+                    .or_default()
+                    .push(group);
+            }
+        }
+        for link in &mut self.links {
+            let Some(address) = link.get_dialed_address() else { continue };
+            let destination = (link.peer, address.to_owned());
+            if destinations.get(&destination) == Some(&link.groups) {
+                destinations.remove(&destination);
+            } else {
+                link.shut_down(LinkError::TopologyChanged);
+            }
+        }
+        for ((peer, address), groups) in destinations {
+            let mut link = self.create_link(peer, groups);
+            link.start_dialing(address);
+            self.links.push(link);
+        }
+    }
+
+    /// Applies the events of the last wait and runs the timers.
     pub fn handle_events(&mut self, poller: &Poller) {
-        let (now, epoch) = (self.clock.now(), self.committees.get_epoch());
+        let (now, epoch) = (self.shared.clock.now(), self.shared.identity.committees.get_epoch());
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.links.iter_mut().for_each(Link::update_tls_key);
         }
@@ -86,28 +129,32 @@ impl<'a> PeerLinks<'a> {
     /// Gives each peer one time slice.
     pub fn receive_messages(&mut self, mut handle_message: impl MessageHandler) {
         for link in &mut self.links {
-            link.receive_messages(&mut |sender, message, charge: QuotaCharge, now| {
+            link.receive_messages(|handle, sender, message, charge, now| {
                 // The connection of a retired key stays open until the next `handle_events`.
-                if !self.committees.has_seat_changed(sender, self.epoch) {
-                    handle_message(sender, message, charge, now);
+                if !self.shared.identity.committees.has_seat_changed(sender, self.epoch) {
+                    handle_message(handle, sender, message, charge, now);
                 }
             });
         }
     }
 
-    /// Passes each peer whose connection opened or closed, and whether it is now connected.
-    pub fn report_changes(&mut self, mut handle_change: impl FnMut(OperatorId, bool)) {
-        for link in &mut self.links {
-            if let Some(is_connected) = link.take_change() {
-                handle_change(link.peer, is_connected);
+    /// Passes each group and peer whose connection opened or closed, and whether it opened.
+    pub fn report_changes(
+        &mut self,
+        mut handle_change: impl FnMut(&GroupHandle, OperatorId, bool),
+    ) {
+        self.links.retain_mut(|link| {
+            for (handle, is_connected) in link.changes.drain(..) {
+                handle_change(handle, link.peer, is_connected);
             }
-        }
+            !link.is_shut_down()
+        });
     }
 
-    pub fn queue_frame(&mut self, recipients: Recipients, payload: &[u8]) {
+    pub fn queue_frame(&mut self, group: GroupId, recipients: Recipients, payload: &[u8]) {
         for link in &mut self.links {
             if recipients == Recipients::All || recipients == Recipients::One(link.peer) {
-                link.queue_frame(payload);
+                link.queue_frame(group, payload);
             }
         }
     }

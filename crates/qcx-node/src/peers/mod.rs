@@ -1,15 +1,17 @@
-//! Connections between the replicas of a group: one per peer and lane. The operator with the lower
-//! index connects. Its first frame is a `Hello`; every later frame is a `PeerMessage` or, if empty,
-//! a heartbeat.
+//! Connections between nodes: one per peer node, channel and lane. The operator with the lower index
+//! connects. Its first frame is a `Hello`, and the first frame in reply lists the accepted groups.
+//! Every later frame is a `(GroupId, PeerMessage)` or, if empty, a heartbeat.
 
 mod bulk_thread;
+mod channel;
 mod handshake;
 mod link;
 mod links;
 mod quota;
 
 pub(crate) use bulk_thread::run_bulk_thread;
+pub(crate) use channel::divide_into_channels;
 pub(crate) use handshake::{get_max_peer_handshake_count, run_peer_acceptor};
 pub(crate) use links::{LinkCommand, PeerLinks, Recipients};
 pub(crate) use qcx_replica::stage::Lane;
-pub(crate) use quota::QuotaPermit;
+pub(crate) use quota::{QueueQuota, QuotaPermit};

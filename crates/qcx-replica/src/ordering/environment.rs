@@ -2,6 +2,7 @@
 //!
 //! It holds no signing key.
 
+use super::pacing::Pacing;
 use super::{OrderingConfig, OrderingMessage};
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, SharedCommittees};
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange, CommitteeChange};
@@ -17,6 +18,7 @@ pub(super) struct Environment {
     pub now: Timestamp,
     /// The frontends have delivered every request that they received up to this time.
     pub intake_watermark: Timestamp,
+    pub pacing: Pacing,
     committees: Arc<CommitteeChain>,
     /// May be ahead of `committees`, because any stage of the node can add a change.
     node_committees: SharedCommittees,
@@ -34,6 +36,7 @@ impl Environment {
             config,
             now: Timestamp::ZERO,
             intake_watermark: Timestamp::ZERO,
+            pacing: Pacing::default(),
             committees: context.committees.get_chain(),
             node_committees: context.committees.clone(),
             next_poll_at: Timestamp::MAX,

@@ -16,6 +16,8 @@ pub enum OrderingInput {
     /// From the driver, before each `poll`: every admitted request with a `received_at` up to this
     /// time has been delivered. With idle frontends, it is the current time.
     IntakeWatermark(Timestamp),
+    /// From the driver: how many groups of this node have recently received a request.
+    ActiveGroupCount(usize),
     /// From verification: fetched requests, each with whether its signature is valid.
     Verified(Vec<(RelayedRequest, bool)>),
     Peer(OperatorId, OrderingMessage),

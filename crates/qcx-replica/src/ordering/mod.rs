@@ -29,6 +29,7 @@ mod fixture;
 mod heartbeats;
 mod interface;
 mod message;
+mod pacing;
 mod peer_health;
 mod recovery;
 mod reporter;

@@ -239,6 +239,7 @@ impl Ordering {
             && self.try_charge_segment(author, &signed.segment)
         {
             let Self { env, health, logs, fetcher, .. } = self;
+            env.pacing.record_peer_segment(env.now);
             let fetch_at = fetcher.schedule_segment_fetch(env, health, &signed.segment);
             logs.insert_segment(env, health, author, signed, fetch_at);
         }
@@ -465,6 +466,10 @@ impl Stage for Ordering {
         match input {
             OrderingInput::Admit(requests) => self.admit_requests(requests),
             OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
+            OrderingInput::ActiveGroupCount(group_count) => {
+                let base_interval = Duration::from_micros(env.config.pacing_interval_us);
+                env.pacing.set_active_group_count(group_count, base_interval);
+            }
             OrderingInput::Verified(requests) => self.apply_verdicts(requests),
             OrderingInput::Peer(sender, message) => self.receive_peer_message(sender, message),
             OrderingInput::PeerLink { peer, is_connected: true } => self.send_heartbeats(&[peer]),

@@ -24,7 +24,6 @@ const MAX_SEGMENT_BACKOFF: Duration = Duration::from_millis(25);
 pub(super) struct ArrivalLogs {
     own_log: OwnLog,
     signer: TipSigner,
-    sealed_at: Timestamp,
     /// Indexed by operator. This replica's entry stays empty.
     peer_logs: [PeerLog; OPERATOR_COUNT],
     segments_fetched_at: [Option<Timestamp>; OPERATOR_COUNT],
@@ -43,7 +42,6 @@ impl ArrivalLogs {
         Self {
             own_log: OwnLog::new(incarnation, committed_cut[operator.index()]),
             signer,
-            sealed_at: Timestamp::ZERO,
             peer_logs: Default::default(),
             segments_fetched_at: Default::default(),
             committed_cut,
@@ -211,7 +209,7 @@ impl ArrivalLogs {
                 || self
                     .find_watermark_deadline(chain)
                     .is_some_and(|time| env.poll_intake_deadline(time)))
-            && env.poll_deadline(self.sealed_at + interval)
+            && env.poll_deadline(env.pacing.sealed_at() + interval)
         {
             self.seal_segment(env, health.select_complaint(env));
             if self.own_log.has_unsealed_entries() {
@@ -225,7 +223,8 @@ impl ArrivalLogs {
         let oldest_sealed_at =
             self.own_log.get_successor_time(self.own_log.base_tip()).unwrap_or(env.now);
         let backoff = ((env.now - (oldest_sealed_at + STALL_AGE)) / 8).min(MAX_SEGMENT_BACKOFF);
-        Duration::from_micros(env.config.segment_interval_us) + backoff
+        let unpaced_interval = Duration::from_micros(env.config.segment_interval_us);
+        env.pacing.get_seal_interval().unwrap_or(unpaced_interval) + backoff
     }
 
     /// The local time from which the horizon waits for this log's watermark.
@@ -238,9 +237,8 @@ impl ArrivalLogs {
     /// Publishes pending entries and a changed complaint, because a leader is about to choose its cut.
     pub fn flush_own_log(&mut self, env: &mut Environment, health: &PeerHealth) {
         let (own_log, complaint) = (&self.own_log, health.select_complaint(env));
-        if (own_log.has_unsealed_entries() || own_log.tip().complaint != complaint)
-            && own_log.can_seal()
-        {
+        let has_due_entries = own_log.has_unsealed_entries() && env.pacing.interval().is_none();
+        if (has_due_entries || own_log.tip().complaint != complaint) && own_log.can_seal() {
             self.seal_segment(env, complaint);
         }
     }
@@ -250,7 +248,7 @@ impl ArrivalLogs {
         let complete_until = env.intake_watermark + self.clock.offset();
         let sign_tip = |tip| self.signer.sign_tip(tip);
         let signed = self.own_log.seal_segment(complete_until, complaint, env.now, sign_tip);
-        self.sealed_at = env.now;
+        env.pacing.record_seal(env.now);
         env.broadcast_message(OrderingMessage::Segment(Box::new(signed)));
     }
 

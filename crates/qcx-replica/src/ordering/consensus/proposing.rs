@@ -33,6 +33,16 @@ fn select_signed_extension(
     Some((extension.iter().map(|signed| signed.segment.clone()).collect(), last.signature))
 }
 
+fn count_extended_logs(
+    Dependencies { env, store, logs, sequencer, .. }: &mut Dependencies,
+    parent_cut: &Cut,
+) -> usize {
+    let is_available = |key: &RequestKey| store.is_available(sequencer, key);
+    (OperatorId::ALL.into_iter())
+        .filter(|&author| !logs.select_extension(env, author, parent_cut, is_available).is_empty())
+        .count()
+}
+
 impl Consensus {
     /// Proposes if this replica leads the view and there is work. Returns whether it did.
     pub fn try_propose(&mut self, dependencies: &mut Dependencies) -> bool {
@@ -79,9 +89,11 @@ impl Consensus {
     fn poll_proposal_timer(&mut self, dependencies: &mut Dependencies, parent_cut: &Cut) -> bool {
         // After a restart, no known QC may commit the root. Peers that lack it need further views.
         let is_root_proven = self.pacemaker.commit_target().view >= self.tree.root().view;
-        let has_work = !is_root_proven
-            || self.has_uncommitted_segments(dependencies.sequencer)
-            || self.poll_new_work(dependencies, parent_cut);
+        let needs_view = !is_root_proven || self.has_uncommitted_segments(dependencies.sequencer);
+        if let Some(interval) = dependencies.env.pacing.interval() {
+            return self.poll_round(dependencies, parent_cut, needs_view, interval);
+        }
+        let has_work = needs_view || self.poll_new_work(dependencies, parent_cut);
         let Dependencies { env, store, .. } = dependencies;
         let event_count = store.event_count().min(BUSY_EVENT_COUNT.into()) as u32;
         let max_interval = Duration::from_micros(env.config.block_interval_us);
@@ -91,17 +103,30 @@ impl Consensus {
             )
     }
 
-    fn poll_new_work(
+    /// A paced leader waits for every responsive log. Order votes normally commit the parent
+    /// meanwhile, which spares the empty block.
+    fn poll_round(
         &mut self,
-        Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
+        dependencies: &mut Dependencies,
         parent_cut: &Cut,
+        needs_view: bool,
+        interval: Duration,
     ) -> bool {
-        let is_available = |key: &RequestKey| store.is_available(sequencer, key);
-        let extended_count = (OperatorId::ALL.into_iter())
-            .filter(|&author| {
-                !logs.select_extension(env, author, parent_cut, is_available).is_empty()
-            })
-            .count();
+        let extended_count = count_extended_logs(dependencies, parent_cut);
+        let Dependencies { env, health, .. } = dependencies;
+        if extended_count == 0 && !needs_view && !self.is_view_requested(env, health) {
+            self.view_state.propose_at = None;
+            return false;
+        }
+        let peers = env.operator.peers().into_iter();
+        let log_count = 1 + peers.filter(|&peer| health[peer].is_responsive(env.now)).count();
+        let deadline = *self.view_state.propose_at.get_or_insert(env.now + interval / 2);
+        extended_count >= log_count.max(QUORUM) || env.poll_deadline(deadline)
+    }
+
+    fn poll_new_work(&mut self, dependencies: &mut Dependencies, parent_cut: &Cut) -> bool {
+        let extended_count = count_extended_logs(dependencies, parent_cut);
+        let Dependencies { env, health, .. } = dependencies;
         if extended_count == 0 && !self.is_view_requested(env, health) {
             return false;
         }

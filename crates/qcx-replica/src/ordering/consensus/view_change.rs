@@ -22,7 +22,9 @@ impl Consensus {
         }
         let Dependencies { env, health, .. } = dependencies;
         let started_at = *self.view_state.timer_started_at.get_or_insert(env.now);
-        let deadline = started_at + self.get_view_timeout(env, health);
+        let deadline = started_at
+            + self.get_view_timeout(env, health)
+            + env.pacing.interval().unwrap_or_default();
         if env.poll_deadline(deadline) {
             health[self.pacemaker.leader()].suspect_if_silent(started_at, env.now);
             self.time_out_view(dependencies);

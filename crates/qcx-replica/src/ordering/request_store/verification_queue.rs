@@ -39,7 +39,8 @@ impl VerificationQueue {
     pub fn poll(&mut self, env: &mut Environment) {
         let interval = Duration::from_micros(env.config.verification_interval_us);
         let is_empty = self.requests.is_empty() && self.verified_digests.is_empty();
-        if !is_empty && env.poll_deadline(self.sent_at + interval) {
+        let is_round_due = env.pacing.interval().is_none() || env.pacing.sealed_at() > self.sent_at;
+        if !is_empty && is_round_due && env.poll_deadline(self.sent_at + interval) {
             self.sent_at = env.now;
             let valid = std::mem::take(&mut self.verified_digests);
             for input in [

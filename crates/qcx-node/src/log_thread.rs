@@ -1,0 +1,35 @@
+//! The event loop of all groups' log writers.
+
+use crate::NodeError;
+use crate::mailbox::Inbox;
+use crate::peers::Lane;
+use crate::router::Router;
+use crate::shared::{GroupIndex, Shared};
+use qcx_replica::log_writer::LogInput;
+use qcx_replica::{Outbox, Stage};
+use std::time::Duration;
+
+/// `writers` is in the order of `shared.groups`.
+pub(crate) fn run_log_thread(
+    shared: &Shared,
+    mut writers: Vec<Box<dyn Stage<Input = LogInput>>>,
+    mut inbox: Inbox<(GroupIndex, LogInput)>,
+) -> Result<(), NodeError> {
+    let (mut outbox, thread) = (Outbox::new(), std::thread::current());
+    shared.lifecycle.call_on_stop(move || thread.unpark());
+    while !shared.lifecycle.is_stopped() {
+        let now = shared.clock.now();
+        for (group_index, input) in inbox.drain() {
+            writers[group_index].handle(input, now, &mut outbox);
+        }
+        // The first writer with a record syncs the records of all.
+        for writer in &mut writers {
+            writer.poll(now, &mut outbox);
+        }
+        let mut router = Router::new(shared, Lane::Consensus);
+        outbox.drain(..).try_for_each(|effect| router.route_effect(effect))?;
+        drop(router);
+        inbox.wait_for_items(Duration::MAX);
+    }
+    Ok(())
+}
