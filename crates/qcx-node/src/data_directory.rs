@@ -2,11 +2,13 @@
 
 use crate::identity::NodeIdentity;
 use crate::monitoring::metrics::Metrics;
+use crate::shared_log::{create_shared_log, split_shared_log};
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, ObjectDirectory, StorageLocation};
 use qcx_config::ConfigError;
 use qcx_protocol::{Digest, GroupId, OperatorId};
 use qcx_replica::Replica;
+use qcx_storage::wal::SharedLog;
 use qcx_storage::{DirectoryDisk, Disk};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -62,7 +64,7 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
     })
 }
 
-/// The directory stays locked until the result is dropped.
+/// The directory stays locked until the result is dropped. Each group then has its own log.
 pub(crate) fn lock_data_directory(
     config: &NodeConfig,
     identity: &NodeIdentity,
@@ -79,6 +81,7 @@ pub(crate) fn lock_data_directory(
         let cause = format!("the data directory belongs to {actual}; this node is {expected}");
         return Err(ConfigError::new_invalid(&path, cause).into());
     }
+    split_shared_log(&config.data_directory, &identity.genesis)?;
     Ok(lock)
 }
 
@@ -113,9 +116,14 @@ pub(crate) fn open_replicas(
     identity: &NodeIdentity,
     metrics: &Metrics,
 ) -> Result<Vec<Replica>, NodeError> {
+    let shared_log = (identity.groups.len() > 1)
+        .then(|| create_shared_log(&config.data_directory))
+        .transpose()?;
+    let shared_log = shared_log.as_ref();
     std::thread::scope(|scope| {
-        let spawn_thread =
-            |&group| scope.spawn(move || open_replica(config, identity, metrics, group));
+        let spawn_thread = |&group| {
+            scope.spawn(move || open_replica(config, identity, metrics, shared_log, group))
+        };
         let threads = Vec::from_iter(identity.groups.iter().map(spawn_thread));
         threads
             .into_iter()
@@ -130,6 +138,7 @@ fn open_replica(
     config: &NodeConfig,
     identity: &NodeIdentity,
     metrics: &Metrics,
+    shared_log: Option<&SharedLog>,
     group: GroupId,
 ) -> Result<Replica, NodeError> {
     let failure_count = metrics.register_archive(group);
@@ -146,6 +155,6 @@ fn open_replica(
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
     let context = identity.create_replica_context(group);
-    Replica::open(context, replica_config, disk, rand::random())
+    Replica::open_with_shared_log(context, replica_config, disk, rand::random(), shared_log)
         .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })
 }

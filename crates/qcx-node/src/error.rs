@@ -32,5 +32,7 @@ pub enum NodeError {
     #[error("thread {thread} panicked: {message}")]
     Panicked { thread: String, message: String },
     #[error(transparent)]
+    SharedLog(#[from] qcx_storage::LogError),
+    #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -35,6 +35,7 @@ mod read_progress;
 mod router;
 mod scheduling;
 mod shared;
+mod shared_log;
 
 pub use config::{LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
 pub use data_directory::initialize;

@@ -4,6 +4,7 @@ use crate::data_directory::{
     RECOVERY_FILE, RecoveryAuthorization, join_group_directory, lock_data_directory, open_objects,
 };
 use crate::identity::NodeIdentity;
+use crate::shared_log::split_shared_log;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{ArchivedDisk, CopySummary, StorageLocation};
 use qcx_protocol::{Genesis, GroupId, Height, OperatorId};
@@ -56,6 +57,7 @@ pub fn create_backup(
     // The lock is free only if the node is stopped, and then keeps it stopped.
     let lock = DirectoryDisk::open(&config.data_directory).ok();
     let copy_files = if lock.is_some() {
+        split_shared_log(&config.data_directory, &identity.genesis)?;
         qcx_archive::create_offline_backup
     } else {
         qcx_archive::create_backup

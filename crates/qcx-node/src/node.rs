@@ -14,6 +14,7 @@ use crate::peers::{Lane, LinkCommand, divide_into_channels, run_bulk_thread, run
 use crate::pool::StageRunner;
 use crate::scheduling::Priority::{self, Background, Batch, CommitPath, Device};
 use crate::shared::{ChannelInboxes, GroupIndex, Shared};
+use crate::shared_log::split_shared_log;
 use crate::{NodeConfig, NodeError};
 use qcx_protocol::topology::Topology;
 use qcx_replica::frontend::{Frontend, FrontendContext, FrontendInput};
@@ -213,23 +214,28 @@ impl Node {
     /// Drains the node and joins its threads. If it has failed, returns the cause without joining,
     /// because a thread may be blocked on the failed disk.
     pub fn stop(self) -> Result<(), NodeError> {
-        let lifecycle = self.shared.lifecycle.clone();
+        let Shared { lifecycle, config, identity, .. } = &*self.shared;
         if self.has_failed() {
             drop(lifecycle.take_threads());
-        } else {
-            lifecycle.begin_draining();
-            std::thread::sleep(DRAIN_DURATION);
+            return lifecycle.take_result();
         }
-        drop(self);
-        lifecycle.take_result()
+        lifecycle.begin_draining();
+        std::thread::sleep(DRAIN_DURATION);
+        self.join_threads();
+        lifecycle.take_result()?;
+        split_shared_log(&config.data_directory, &identity.genesis)
+    }
+
+    fn join_threads(&self) {
+        self.shared.lifecycle.request_stop();
+        for thread in self.shared.lifecycle.take_threads() {
+            thread.join().expect("threads catch their panics");
+        }
     }
 }
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.shared.lifecycle.request_stop();
-        for thread in self.shared.lifecycle.take_threads() {
-            thread.join().expect("threads catch their panics");
-        }
+        self.join_threads();
     }
 }

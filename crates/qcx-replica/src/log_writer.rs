@@ -4,8 +4,9 @@ use crate::ordering::OrderingInput;
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, SharedCommittees, Stage};
 use qcx_consensus::{Block, Certificates, Evidence, QuorumCertificate, SafetyState, View};
 use qcx_protocol::{Epoch, GroupId, SignedRequest, Timestamp, codec};
+use qcx_storage::Disk;
 use qcx_storage::committee::write_committee_file;
-use qcx_storage::{Disk, LogError, WriteAheadLog};
+use qcx_storage::wal::RecordLog;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -57,24 +58,32 @@ impl SyncedSequence {
 
 pub struct LogWriter {
     group: GroupId,
-    log: WriteAheadLog,
+    log: Box<dyn RecordLog>,
     disk: Arc<dyn Disk>,
     committees: SharedCommittees,
     stored_epoch: Epoch,
-    buffer: Vec<u8>,
-    /// The sequence number and the byte range in `buffer` of each queued record.
-    queued: Vec<(u64, std::ops::Range<usize>)>,
+    /// Of the latest record, until it is synced.
+    queued_sequence: Option<u64>,
+    has_halted: bool,
 }
 
 impl LogWriter {
     pub fn new(
         context: &ReplicaContext,
-        log: WriteAheadLog,
+        log: impl RecordLog + 'static,
         disk: Arc<dyn Disk>,
         stored_epoch: Epoch,
     ) -> Self {
         let (group, committees) = (context.group, context.committees.clone());
-        Self { group, log, disk, committees, stored_epoch, buffer: Vec::new(), queued: Vec::new() }
+        Self {
+            group,
+            log: Box::new(log),
+            disk,
+            committees,
+            stored_epoch,
+            queued_sequence: None,
+            has_halted: false,
+        }
     }
 
     /// An epoch is durable before any statement that names it, so a restart never lowers it.
@@ -91,42 +100,38 @@ impl LogWriter {
         Ok(())
     }
 
-    fn write_queued(&mut self) -> Result<(), LogError> {
-        self.store_committee_changes()?;
-        let queued = self.queued.drain(..);
-        let records: Vec<_> =
-            queued.map(|(sequence, range)| (sequence, &self.buffer[range])).collect();
-        let result = self.log.write_group(&records);
-        self.buffer.clear();
-        result
+    fn halt_node(&mut self, error: impl std::error::Error, outbox: &mut Outbox) {
+        (self.has_halted, self.queued_sequence) = (true, None);
+        outbox.push(Effect::Halt(format!("write-ahead log of group {}: {error}", self.group)));
     }
 }
 
 impl Stage for LogWriter {
     type Input = LogInput;
 
-    fn handle(&mut self, input: LogInput, _: Timestamp, _: &mut Outbox) {
+    fn handle(&mut self, input: LogInput, _: Timestamp, outbox: &mut Outbox) {
         match input {
+            _ if self.has_halted => {}
             LogInput::Append { sequence, record } => {
-                let start = self.buffer.len();
-                codec::encode_into(&record, &mut self.buffer);
-                self.queued.push((sequence, start..self.buffer.len()));
+                if let Err(error) = self.store_committee_changes() {
+                    return self.halt_node(error, outbox);
+                }
+                self.log.queue_record(sequence, codec::encode(&record));
+                self.queued_sequence = Some(sequence);
             }
-            LogInput::DiscardBefore { sequence } => self.log.discard_before(sequence),
+            LogInput::DiscardBefore { sequence } => self.log.discard_records(sequence),
         }
     }
 
     fn poll(&mut self, _: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
-        let &(sequence, _) = self.queued.last()?;
-        outbox.push(match self.write_queued() {
-            Ok(()) => Effect::Deliver(
-                self.group,
-                ReplicaInput::Ordering(OrderingInput::Durable {
-                    sequence: SyncedSequence(sequence),
-                }),
-            ),
-            Err(error) => Effect::Halt(format!("write-ahead log of group {}: {error}", self.group)),
-        });
+        let sequence = SyncedSequence(self.queued_sequence.take()?);
+        match self.log.sync_records() {
+            Ok(()) => {
+                let input = ReplicaInput::Ordering(OrderingInput::Durable { sequence });
+                outbox.push(Effect::Deliver(self.group, input));
+            }
+            Err(error) => self.halt_node(error, outbox),
+        }
         None
     }
 }

@@ -10,6 +10,7 @@ use crate::verification::{Verification, VerificationInput};
 use crate::{ReplicaContext, Stage};
 use qcx_consensus::Certificates;
 use qcx_protocol::codec::{self, DecodeError};
+use qcx_storage::wal::SharedLog;
 use qcx_storage::{Disk, LogError, WriteAheadLog};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -67,6 +68,17 @@ impl Replica {
         disk: Arc<dyn Disk>,
         seed: [u8; 32],
     ) -> Result<Self, ReplicaError> {
+        Self::open_with_shared_log(context, config, disk, seed, None)
+    }
+
+    /// Like `open`, and moves the write-ahead log into `shared_log` if there is one.
+    pub fn open_with_shared_log(
+        context: ReplicaContext,
+        config: ReplicaConfig,
+        disk: Arc<dyn Disk>,
+        seed: [u8; 32],
+        shared_log: Option<&SharedLog>,
+    ) -> Result<Self, ReplicaError> {
         let group = context.group;
         let (log, encoded_records) = match WriteAheadLog::open(disk.clone()) {
             Err(error @ LogError::Corrupt(_)) => {
@@ -75,12 +87,18 @@ impl Replica {
             }
             result => result?,
         };
-        let records = decode_log_records(encoded_records)?;
+        let records = decode_log_records(encoded_records.clone())?;
 
         let changes = read_stored_changes(&*disk)?;
         context.committees.apply_changes(&changes)?;
         let stored_epoch = changes.last().map_or(0, |certified| certified.change.epoch);
-        let log = LogWriter::new(&context, log, disk.clone(), stored_epoch);
+        let log = match shared_log {
+            Some(shared_log) => {
+                let partition = shared_log.import_log(group.0, &*disk, &encoded_records)?;
+                LogWriter::new(&context, partition, disk.clone(), stored_epoch)
+            }
+            None => LogWriter::new(&context, log, disk.clone(), stored_epoch),
+        };
 
         let restore_state = || -> Result<_, ReplicaError> {
             let (checkpoints, snapshot) =

@@ -1,6 +1,6 @@
 //! A `Disk` on the local file system.
 
-use super::reclaimer::{Reclaimer, lock_contents};
+use super::reclaimer::{lock_contents, reclaim_file};
 use super::{Disk, FileReader, FileWriter};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
@@ -18,7 +18,6 @@ const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
 pub struct DirectoryDisk {
     path: PathBuf,
     directory: File,
-    reclaimer: Reclaimer,
 }
 
 impl DirectoryDisk {
@@ -41,7 +40,7 @@ impl DirectoryDisk {
     pub fn open_unlocked(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
         let directory = File::open(path).map_err(add_context("open", path))?;
-        Ok(Self { path: path.to_owned(), directory, reclaimer: Reclaimer::default() })
+        Ok(Self { path: path.to_owned(), directory })
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -127,7 +126,7 @@ impl Disk for DirectoryDisk {
         let file = OpenOptions::new().write(true).open(&path);
         match fs::remove_file(&path) {
             Ok(()) => self.sync_directory().map(|()| {
-                file.into_iter().for_each(|file| self.reclaimer.queue_file(file));
+                file.into_iter().for_each(reclaim_file);
             }),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             Err(error) => Err(add_context("remove", &path)(error)),

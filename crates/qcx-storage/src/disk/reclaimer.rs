@@ -15,22 +15,16 @@ const STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// Further files are freed at once.
 const MAX_QUEUED_FILE_COUNT: usize = 32;
 
-#[derive(Debug, Default)]
-pub(super) struct Reclaimer {
-    sender: OnceLock<SyncSender<File>>,
-}
-
-impl Reclaimer {
-    /// `file` is unlinked and open for writing. After any failure, closing it frees its blocks.
-    pub fn queue_file(&self, file: File) {
-        let sender = self.sender.get_or_init(|| {
-            let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_FILE_COUNT);
-            let truncate_files = move || receiver.iter().for_each(|file| _ = truncate_file(&file));
-            _ = std::thread::Builder::new().name("reclaimer".to_owned()).spawn(truncate_files);
-            sender
-        });
-        _ = sender.try_send(file);
-    }
+/// `file` is unlinked and open for writing. After any failure, closing it frees its blocks.
+pub(super) fn reclaim_file(file: File) {
+    static SENDER: OnceLock<SyncSender<File>> = OnceLock::new();
+    let sender = SENDER.get_or_init(|| {
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_FILE_COUNT);
+        let truncate_files = move || receiver.iter().for_each(|file| _ = truncate_file(&file));
+        _ = std::thread::Builder::new().name("reclaimer".to_owned()).spawn(truncate_files);
+        sender
+    });
+    _ = sender.try_send(file);
 }
 
 /// Keeps the contents of a newly opened file until it is closed. Fails if it is already removed.

@@ -6,6 +6,9 @@
 
 mod page;
 mod recovery;
+mod shared;
+
+pub use shared::{LogPartition, PartitionId, PartitionRecords, SharedLog};
 
 use crate::disk::{Disk, FileWriter, PAGE_SIZE, PageBuffer};
 use bytes::Bytes;
@@ -41,6 +44,18 @@ pub enum LogError {
     Io(#[from] io::Error),
 }
 
+/// A `WriteAheadLog`, or a partition of a `SharedLog`.
+pub trait RecordLog: Send {
+    /// `sequence` is above that of every earlier record.
+    fn queue_record(&mut self, sequence: u64, record: Vec<u8>);
+
+    /// Makes the queued records durable. After an I/O error, every later call fails.
+    fn sync_records(&mut self) -> Result<(), LogError>;
+
+    /// Allows the log to drop the records below `end_sequence`, except the latest record.
+    fn discard_records(&mut self, end_sequence: u64);
+}
+
 struct Group {
     last_sequence: u64,
     slots: Vec<Slot>,
@@ -57,6 +72,24 @@ pub struct WriteAheadLog {
     discarded_group_count: usize,
     next_group_number: u64,
     is_poisoned: bool,
+    queued: Vec<(u64, Bytes)>,
+}
+
+impl RecordLog for WriteAheadLog {
+    fn queue_record(&mut self, sequence: u64, record: Vec<u8>) {
+        self.queued.push((sequence, record.into()));
+    }
+
+    fn sync_records(&mut self) -> Result<(), LogError> {
+        let queued = std::mem::take(&mut self.queued);
+        self.write_group(&Vec::from_iter(
+            queued.iter().map(|(sequence, record)| (*sequence, &record[..])),
+        ))
+    }
+
+    fn discard_records(&mut self, end_sequence: u64) {
+        self.discard_before(end_sequence);
+    }
 }
 
 impl WriteAheadLog {
@@ -83,6 +116,7 @@ impl WriteAheadLog {
             discarded_group_count: 0,
             next_group_number: recovery.next_group_number,
             is_poisoned: false,
+            queued: Vec::new(),
         };
         log.erase_slots(&recovery.torn_slots)?;
         // The previous process may have exited between its last write and the fsync.

@@ -1,0 +1,55 @@
+//! The directory of the write-ahead log that a node's groups share while it runs.
+
+use crate::NodeError;
+use crate::data_directory::join_group_directory;
+use qcx_protocol::Genesis;
+use qcx_storage::wal::SharedLog;
+use qcx_storage::{DirectoryDisk, Disk, LogError};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Of the log's directory, and of the marker file of the same name in each group's directory.
+const NAME_PREFIX: &str = "shared-log-";
+
+pub(crate) fn create_shared_log(data_directory: &Path) -> Result<SharedLog, NodeError> {
+    let name = format!("{NAME_PREFIX}{:016x}", rand::random::<u64>());
+    let disk = DirectoryDisk::open(data_directory.join(&name))?;
+    Ok(SharedLog::create(Arc::new(disk), name)?)
+}
+
+fn list_shared_log_names(disk: &dyn Disk) -> std::io::Result<Vec<String>> {
+    Ok(disk.list_files()?.into_iter().filter(|name| name.starts_with(NAME_PREFIX)).collect())
+}
+
+/// Gives each group's directory its own log again, and deletes the shared log. The caller holds the
+/// lock of `data_directory`, and no log writer runs.
+pub(crate) fn split_shared_log(data_directory: &Path, genesis: &Genesis) -> Result<(), NodeError> {
+    let mut logs = BTreeMap::new();
+    for name in list_shared_log_names(&DirectoryDisk::open_unlocked(data_directory)?)? {
+        let disk = DirectoryDisk::open_unlocked(data_directory.join(&name))?;
+        let partitions = match SharedLog::read_partitions(&disk) {
+            Err(error @ LogError::Corrupt(_)) => {
+                tracing::error!(name, %error, "discarding the shared write-ahead log");
+                BTreeMap::new()
+            }
+            result => result?,
+        };
+        logs.insert(name, partitions);
+    }
+    for group in genesis.list_groups() {
+        let directory = join_group_directory(data_directory, group);
+        if !directory.try_exists()? {
+            continue;
+        }
+        let disk = Arc::new(DirectoryDisk::open_unlocked(directory)?);
+        for name in list_shared_log_names(&*disk)? {
+            let records = logs.get_mut(&name).and_then(|partitions| partitions.remove(&group.0));
+            if records.is_none() {
+                tracing::warn!(%group, name, "the shared write-ahead log has no record of the group");
+            }
+            SharedLog::export_log(disk.clone(), &name, &records.unwrap_or_default())?;
+        }
+    }
+    Ok(logs.keys().try_for_each(|name| std::fs::remove_dir_all(data_directory.join(name)))?)
+}
