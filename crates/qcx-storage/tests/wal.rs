@@ -1,7 +1,7 @@
 //! Crash and corruption tests of the write-ahead log.
 
 use qcx_storage::disk::PAGE_SIZE;
-use qcx_storage::wal::LOG_FILE_NAME;
+use qcx_storage::wal::{LOG_FILE_NAME, RecordLog, SharedLog};
 use qcx_storage::{DirectoryDisk, Disk, LogError, MemoryDisk, WriteAheadLog};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -143,4 +143,49 @@ fn a_directory_stores_large_records_and_has_one_owner() {
     write_records(&mut WriteAheadLog::open(disk.clone()).unwrap().0, &expected).unwrap();
     let (_, records) = WriteAheadLog::open(disk).unwrap();
     assert!(records == expected.map(|(sequence, bytes)| (sequence, bytes.into())));
+}
+
+/// Partition 0 stays idle, partition 1 retains 50 records, and partition 2 only its latest.
+#[test]
+fn shared_log_stays_small_and_keeps_every_synced_record_of_each_partition() {
+    let disk = MemoryDisk::new();
+    let shared_log = SharedLog::create(Arc::new(disk.clone()), "marker".into()).unwrap();
+    let mut partitions = [0, 1, 2].map(|id| {
+        let records = [(0, create_record(0, 9000).1.into())];
+        shared_log.import_log(id, &MemoryDisk::new(), &records).unwrap()
+    });
+    for sequence in 1..1200 {
+        for (partition, retained_count) in partitions[1..].iter_mut().zip([50, 0]) {
+            partition.queue_record(sequence, create_record(sequence, 9000).1);
+            partition.discard_records((sequence + 1).saturating_sub(retained_count));
+        }
+        if sequence % 100 == 0 {
+            let copy = disk.copy_contents();
+            copy.lose_power(sequence);
+            let recovered = SharedLog::read_partitions(&copy).unwrap();
+            for (id, expected) in (0..).zip([0..1, sequence - 50..sequence, sequence - 1..sequence])
+            {
+                let first_sequence = expected.start.min(*recovered[&id].keys().next().unwrap());
+                let records = recovered[&id].iter().map(|(&key, bytes)| (key, bytes.to_vec()));
+                assert!(
+                    records.eq((first_sequence..expected.end).map(|key| create_record(key, 9000)))
+                );
+            }
+        }
+        partitions[1].sync_records().unwrap();
+    }
+    assert!(disk.get_used_bytes() < 8 << 20, "{} bytes", disk.get_used_bytes());
+}
+
+#[test]
+fn failed_fsync_of_the_shared_log_fails_every_partition() {
+    let disk = MemoryDisk::new();
+    let shared_log = SharedLog::create(Arc::new(disk.clone()), "marker".into()).unwrap();
+    let mut partitions =
+        [0, 1].map(|id| shared_log.import_log(id, &MemoryDisk::new(), &[]).unwrap());
+    partitions.iter_mut().for_each(|partition| partition.queue_record(1, vec![1]));
+    disk.fail_syncs_after(0);
+    assert!(matches!(partitions[0].sync_records(), Err(LogError::Io(_))));
+    disk.clear_faults();
+    assert!(matches!(partitions[1].sync_records(), Err(LogError::Poisoned)));
 }

@@ -5,6 +5,7 @@ mod fixture;
 mod monitoring;
 mod peers;
 mod raw_connection;
+mod shared_log;
 mod startup;
 mod timestamps;
 mod trading;

@@ -13,8 +13,8 @@ use rustix::net;
 use std::io::{ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};
 
-/// The wire form of `Hello`: protocol version, cluster ID, group and lane.
-type Hello = (u32, Digest, u16, u8);
+/// The wire form of `Hello`: protocol version, cluster ID, groups and lane.
+type Hello = (u32, Digest, &'static [u16], u8);
 
 fn connect_peer(cluster: &TestCluster, key_index: u64, hello: Hello) -> RawConnection {
     let identity = TlsIdentity::from_seed(&derive_test_seed("tls", key_index));
@@ -31,24 +31,29 @@ fn handshake_requires_the_key_version_cluster_and_group() {
     cluster.start_node(1);
     let cluster_id = cluster.genesis.compute_cluster_id();
     for (key_index, hello) in [
-        (9, (1, cluster_id, 0, 0)),
-        (2, (1, cluster_id, 0, 0)),
-        (0, (2, cluster_id, 0, 0)),
-        (0, (1, Digest([0; 32]), 0, 0)),
-        (0, (1, cluster_id, 2, 0)),
-        (0, (1, cluster_id, 0, 2)),
+        (9, (2, cluster_id, &[0][..], 0)),
+        (2, (2, cluster_id, &[0], 0)),
+        (0, (1, cluster_id, &[0], 0)),
+        (0, (2, Digest([0; 32]), &[0], 0)),
+        (0, (2, cluster_id, &[2], 0)),
+        (0, (2, cluster_id, &[0], 2)),
     ] {
         assert!(connect_peer(&cluster, key_index, hello).receive_frame().is_err(), "{hello:?}");
     }
-    assert!(connect_peer(&cluster, 0, (1, cluster_id, 1, 1)).receive_frame().unwrap().is_empty());
+    // Group 0 is in another channel than group 1, and the node does not host group 4.
+    let reply = connect_peer(&cluster, 0, (2, cluster_id, &[4, 1, 0], 1)).receive_frame().unwrap();
+    assert_eq!(codec::decode::<Vec<u16>>(&reply).unwrap(), [1]);
 }
 
 #[test]
 fn silent_peer_and_malformed_message_end_the_connection() {
     let mut cluster = TestCluster::create();
     cluster.start_node(1);
-    for (payload, expected_count) in [(&[][..], 1.0), (&[0x7f; 9], 2.0)] {
-        let mut peer = connect_peer(&cluster, 0, (1, cluster.genesis.compute_cluster_id(), 0, 0));
+    let foreign_frame =
+        codec::encode(&(1u16, PeerMessage::Execution(ExecutionMessage::Headers(Vec::new()))));
+    for (payload, expected_count) in [(&[][..], 1.0), (&[0x7f; 9], 2.0), (&foreign_frame, 3.0)] {
+        let mut peer =
+            connect_peer(&cluster, 0, (2, cluster.genesis.compute_cluster_id(), &[0], 0));
         peer.connection.queue_frame(payload).unwrap();
         peer.wait_until_closed();
         assert_eq!(cluster.sum_metric(1, "qcx_peer_disconnects_total"), expected_count);
@@ -62,16 +67,16 @@ fn flooding_peer_does_not_starve_the_quorum() {
     let mut cluster = TestCluster::start(|config| config.network.peer_timeout_ms = 30_000);
     cluster.nodes[0] = None;
     let mut trader = Trader::register(&cluster, "A0-USD");
-    let mut peer = connect_peer(&cluster, 0, (1, cluster.genesis.compute_cluster_id(), 0, 0));
+    let mut peer = connect_peer(&cluster, 0, (2, cluster.genesis.compute_cluster_id(), &[0], 0));
     peer.receive_frame().unwrap();
     let messages = [
         PeerMessage::Execution(ExecutionMessage::Headers(Vec::new())),
         PeerMessage::Ordering(OrderingMessage::Chain { first_height: 1, blocks: Vec::new() }),
     ];
     let mut send_flood = || {
-        messages
-            .iter()
-            .for_each(|message| peer.send_frames(&codec::encode(message), 100_000).unwrap());
+        messages.iter().for_each(|message| {
+            peer.send_frames(&codec::encode(&(0u16, message)), 100_000).unwrap()
+        });
     };
     send_flood();
     std::thread::scope(|scope| {
@@ -91,9 +96,9 @@ fn frame_that_decodes_to_many_times_its_size_ends_the_connection() {
     let mut cluster = TestCluster::create();
     cluster.configs[1].network.peer_timeout_ms = 3_600_000;
     cluster.start_node(1);
-    let mut peer = connect_peer(&cluster, 0, (1, cluster.genesis.compute_cluster_id(), 0, 1));
+    let mut peer = connect_peer(&cluster, 0, (2, cluster.genesis.compute_cluster_id(), &[0], 1));
     let message = HistoryMessage::Batches { first_height: 1, records: Vec::new() };
-    let mut frame = codec::encode(&PeerMessage::History(message));
+    let mut frame = codec::encode(&(0u16, PeerMessage::History(message)));
     frame.pop();
     // Each zero is an empty record, which takes 32 bytes in memory.
     codec::encode_into(&vec![0u8; 9 << 20], &mut frame);
