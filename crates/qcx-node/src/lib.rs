@@ -44,3 +44,4 @@ pub use heap::retain_freed_pages;
 pub use monitoring::status::{GroupStatus, NodeStatus, ThreadStatus};
 pub use node::{BoxedFrontend, Node, StageWrapper};
 pub use process::{run, run_with_wrapper};
+pub use scheduling::Priority;

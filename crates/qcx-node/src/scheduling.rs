@@ -5,7 +5,7 @@ use std::io;
 /// Decides which of two runnable threads runs first. None needs privileges. Since Linux 6.12, a
 /// waking thread preempts one with a longer time slice.
 #[derive(Clone, Copy)]
-pub(crate) enum Priority {
+pub enum Priority {
     /// Runs for microseconds between waits for a device.
     Device,
     /// Handles messages that a receipt waits for.
@@ -17,7 +17,7 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    /// Keeps an inherited policy other than the default.
+    /// Keeps an inherited policy other than the default. Threads spawned later inherit the result.
     #[expect(unsafe_code)]
     pub fn apply_to_current_thread(self) -> io::Result<()> {
         let check_result =
@@ -32,6 +32,7 @@ impl Priority {
         if attributes.sched_policy != libc::SCHED_OTHER.cast_unsigned() {
             return Ok(());
         }
+        attributes.sched_runtime = 0;
         match self {
             Self::Device => attributes.sched_runtime = 100_000,
             Self::CommitPath => attributes.sched_runtime = 400_000,

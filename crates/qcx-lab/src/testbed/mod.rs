@@ -173,6 +173,8 @@ impl Testbed {
         let custodian_keys = &self.cluster.load_authority_keys(AuthorityRole::Custodian)?;
         let target = LoadTarget { genesis, topology, custodian_keys };
         let mut callback_result = Ok(());
+        // Otherwise the nodes' threads would always preempt the load threads.
+        qcx_node::Priority::CommitPath.apply_to_current_thread()?;
         let result = run_load(workload, &target, options, |progress| {
             crate::options::print_finished_phase(progress);
             if callback_result.is_ok() {

@@ -19,7 +19,9 @@ fn endpoints_follow_trading_and_the_loss_of_quorum() {
     let status: NodeStatus =
         serde_json::from_str(&fetch_endpoint(address, "/status").unwrap()).unwrap();
     assert_eq!((status.operator_name.as_str(), status.groups.len()), ("operator-1", 2));
-    assert!(status.memory_bytes > 0 && status.threads.iter().any(|thread| thread.name == "ordering-1"));
+    assert!(
+        status.memory_bytes > 0 && status.threads.iter().any(|thread| thread.name == "ordering-1")
+    );
     assert!(fetch_endpoint(address, "/ready").is_ok());
     cluster.nodes[2..].fill_with(|| None);
     wait_until("the node is not ready", || fetch_endpoint(address, "/ready").is_err());
