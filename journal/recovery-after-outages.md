@@ -18,6 +18,22 @@ The longest wait was 2,426 ms with `split`, 2,384 ms with `crash-all`, and 884 m
 | The view timeout followed averages that move by an eighth per view. | It is at least three times the wait from a replica's own timeout to the TC. Any faster view lowers that bound, so a Byzantine leader cannot keep it high. | Simulated step of the round trip from 0.2 to 300 ms: the first order takes 0.95 to 1.27 s instead of 4.4, with one failed view. Later orders take 1.1 s. |
 | A lookup went to one node, and to the next after 200 ms. | Two nodes at a time look up an outcome, unless more than 128 lookups are pending. | Scripted: within 15 ms, with one silent and one lagging node. Such a lookup costs two history reads. |
 
+## Result
+
+The machine had a load average of up to 160 on 32 cores, so the counts are more reliable than the times. The last two runs before the
+changes were simultaneous with the second and third after them. The build lacked the rule about deadlines below.
+
+| fault | | `Overloaded` refusals | longest wait, ms |
+| --- | --- | --- | --- |
+| `split` | before | 18,861; 17,319; 20,214 | 2,426; 1,336; 1,515 |
+| `split` | after | 0; 0; 0 | 1,525; 1,076; 1,533 |
+| `crash-all` | before | 36,911; 65,426; 65,347 | 2,384; 2,062; 2,312 |
+| `crash-all` | after | 2,915; 6,720; 8,110; 13,331 | **2,243; 2,408; 2,644; 2,778** |
+
+So `crash-all` still failed there, although its p99 including the outages fell from 9.6 and 7.9 s to 4.9 and 4.5 s. In the last three
+runs, the longest wait followed the slowest restart: the nodes served after 1.7, 2.3 and 2.6 s, against a typical 0.5 s. In the last,
+one node's replay ended after 0.05 to 1.8 s, and its connections slowed down too. That suggests CPU starvation, which no quiet run has confirmed.
+
 ## What failed
 
 - The first guess was that shedding and the backoff explained everything. With both fixed, `crash-all` had more refusals than before.
