@@ -134,7 +134,7 @@ BUGS = {
         VOTING,
         "self.write_record(dependencies, header, block);",
         "let epoch = dependencies.env.committees().epoch();"
-        "let message = crate::ordering::OrderingMessage::OrderVote { epoch, block };"
+        "let message = crate::ordering::OrderingMessage::OrderVote { epoch, block, nonce: 0 };"
         "self.write_record(dependencies, header, block);"
         "dependencies.env.broadcast_message(message);",
     ),

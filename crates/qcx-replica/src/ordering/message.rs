@@ -49,6 +49,8 @@ pub enum OrderingMessage {
     OrderVote {
         epoch: Epoch,
         block: BlockId,
+        /// The sender's `Heartbeat::nonce`.
+        nonce: u64,
     },
     /// Asks for a `ProbeReply` with the same fields on `lane`.
     Probe {

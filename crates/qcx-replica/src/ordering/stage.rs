@@ -195,8 +195,8 @@ impl Ordering {
             }
             Message::Proposal(proposal) => consensus.handle_proposal(env, health, *proposal)?,
             Message::Vote(vote) => consensus.handle_vote(env, health, sender, vote)?,
-            Message::OrderVote { epoch, block } => {
-                consensus.handle_order_vote(env, sender, epoch, block)
+            Message::OrderVote { epoch, block, nonce } => {
+                consensus.handle_order_vote(env, sender, epoch, block, nonce)
             }
             Message::Timeout(timeout, certificates) => {
                 consensus.handle_timeout(env, health, sender, timeout, &certificates)?

@@ -22,8 +22,8 @@ impl Consensus {
             OrderingMessage::Timeout(timeout, certificates) => {
                 self.handle_timeout(env, health, sender, timeout, &certificates)
             }
-            OrderingMessage::OrderVote { epoch, block } => {
-                return self.handle_order_vote(env, sender, epoch, block);
+            OrderingMessage::OrderVote { epoch, block, nonce } => {
+                return self.handle_order_vote(env, sender, epoch, block, nonce);
             }
             _ => unreachable!("{message:?} is not a consensus statement"),
         };
@@ -118,8 +118,9 @@ impl Consensus {
         voter: OperatorId,
         epoch: Epoch,
         block: BlockId,
+        nonce: u64,
     ) {
-        self.safety.count_order_vote(env.committees(), voter, epoch, block);
+        self.safety.count_order_vote(env.committees(), voter, epoch, block, nonce);
     }
 
     pub fn handle_timeout(

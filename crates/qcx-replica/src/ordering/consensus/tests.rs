@@ -51,7 +51,8 @@ fn certified_block_commits_only_with_three_order_votes() {
     consensus.process_high_qc(&env, &mut health, &qc).unwrap();
     for voter in PEERS {
         assert_eq!(consensus.find_commit_path(None), []);
-        consensus.handle_order_vote(&env, voter, 0, qc.block());
+        consensus.record_peer_nonce(voter, 1);
+        consensus.handle_order_vote(&env, voter, 0, qc.block(), 1);
     }
     assert_eq!(consensus.find_commit_path(None), [qc.block()]);
 }

@@ -230,7 +230,7 @@ impl SafetyRules {
                     OrderingMessage::Timeout(signed, certificates)
                 }
                 UnsignedStatement::OrderVote { epoch, block } => {
-                    OrderingMessage::OrderVote { epoch, block }
+                    OrderingMessage::OrderVote { epoch, block, nonce: self.nonce }
                 }
             });
         }

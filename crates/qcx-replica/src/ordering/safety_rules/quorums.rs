@@ -65,9 +65,12 @@ impl SafetyRules {
         voter: OperatorId,
         epoch: Epoch,
         block: BlockId,
+        nonce: u64,
     ) {
-        if epoch == committees.epoch() {
-            let vote = Some((epoch, block));
+        let (seat, vote) = (&self.seats[voter.index()], Some((epoch, block)));
+        // A message can be delayed past its sender's restart; see `record_peer_nonce`.
+        let is_current = voter == self.context.operator || seat.nonce == Some(nonce);
+        if is_current && epoch == committees.epoch() && vote > seat.order_vote {
             self.seats[voter.index()].order_vote = vote;
             if self.seats.iter().filter(|seat| seat.order_vote == vote).count() >= QUORUM {
                 self.ordered_block = Some(block).max(self.ordered_block);

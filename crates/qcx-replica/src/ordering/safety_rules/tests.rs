@@ -91,10 +91,13 @@ fn proof_of_a_rollback_discards_the_unsynced_vote() {
 fn order_vote_of_a_restarted_peer_does_not_count() {
     let (mut rules, block) = (start_voting_rules(), create_first_qc().block());
     let committees = rules.context.committees.get_chain();
-    rules.count_order_vote(&committees, PEERS[0], 0, block);
+    assert!(PEERS.into_iter().all(|peer| rules.record_peer_nonce(peer, 1)));
+    rules.count_order_vote(&committees, PEERS[0], 0, block, 1);
     assert!(rules.record_peer_nonce(PEERS[0], 7));
-    for (voter, expected) in [(PEERS[1], None), (PEERS[2], None), (PEERS[0], Some(block))] {
-        rules.count_order_vote(&committees, voter, 0, block);
+    // The third vote is a delayed copy of the one before the restart.
+    for (index, nonce, expected) in [(1, 1, None), (2, 1, None), (0, 1, None), (0, 7, Some(block))]
+    {
+        rules.count_order_vote(&committees, PEERS[index], 0, block, nonce);
         assert_eq!(rules.ordered_block(), expected);
     }
 }
