@@ -1,3 +1,5 @@
+Superseded by [replicated-order-ids.md](replicated-order-ids.md).
+
 # String client order IDs that survive a kill
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded by [replicated-order-ids.md](replicated-order-ids.md).
+
 # Recovering the gateway's store
 
 ## Problem

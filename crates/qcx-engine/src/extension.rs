@@ -5,6 +5,7 @@
 
 use crate::metering::ScanBudget;
 use crate::number_zones::ZoneState;
+use crate::tags::RecentTags;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::rules::RulesVersion;
 use serde::{Deserialize, Serialize};
@@ -27,5 +28,6 @@ impl ShardExtension {
 pub(crate) struct AccountExtension {
     /// A new number space gets an entry with its second zone or its first future number.
     pub number_zones: BTreeMap<Authorizer, Box<ZoneState>>,
+    pub tags: Option<Box<RecentTags>>,
     pub scan_budget: ScanBudget,
 }

@@ -22,6 +22,7 @@ mod output;
 mod parallel;
 mod snapshot;
 mod state_root;
+mod tags;
 mod venue;
 mod waiting;
 

@@ -2,7 +2,6 @@
 
 use crate::config::{ClientSection, read_token_file};
 use crate::error::{ApiResult, ErrorCode};
-use crate::orders::Command;
 use crate::rate_limiter::RateLimiter;
 use qcx_config::{ConfigError, KeyFile};
 use qcx_protocol::{AccountId, SecretKey};
@@ -28,14 +27,9 @@ impl Principal {
     }
 
     /// A client that exceeds its limit with other requests can still lower its exposure.
-    pub fn admit_command(&self, command: &Command) -> ApiResult<()> {
-        use Command::*;
-        let limiter = match command {
-            Cancel(_) | Reduce { .. } | CancelAll { .. } | SetDeadManSwitch { .. } => {
-                &self.cancellation_limiter
-            }
-            _ => &self.request_limiter,
-        };
+    pub fn admit_command(&self, is_cancellation: bool) -> ApiResult<()> {
+        let limiter =
+            if is_cancellation { &self.cancellation_limiter } else { &self.request_limiter };
         limiter.admit_request(Instant::now())
     }
 

@@ -38,17 +38,34 @@ pub enum StoreError {
     Decode(#[from] qcx_protocol::codec::DecodeError),
     #[error("it has another format version, or belongs to a venue with another genesis file")]
     WrongIdentity,
+    #[error("it is damaged: {0}")]
+    Damaged(String),
     #[error(
-        "{0}, so a repeated client_order_id could execute again; \
-         once no client will repeat a request, move the directory away and restart"
+        "cannot import the client order IDs of qcx 0.1.0 ({0}); start that version's gateway once \
+         to repair its store, or move the directory away once no client will repeat those requests"
     )]
-    DataLoss(String),
+    Import(Box<StoreError>),
     #[error("a referenced record is missing")]
     MissingRecord,
     #[error("an update of an account's feed was applied partly")]
     Poisoned,
     #[error("the gateway has pruned the updates of shard {} up to feed_index {}", .0.shard, .0.feed_index)]
     Pruned(ReceiptId),
+}
+
+impl StoreError {
+    /// Whether the files are at fault, and not the machine or the configuration.
+    pub fn is_damage(&self) -> bool {
+        use std::io::ErrorKind::*;
+        match self {
+            Self::Database(
+                fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)),
+            ) => error.raw_os_error().is_none() || matches!(error.kind(), NotFound | AlreadyExists),
+            Self::Database(fjall::Error::Locked | fjall::Error::Poisoned) => false,
+            Self::Database(_) | Self::Decode(_) | Self::Damaged(_) | Self::MissingRecord => true,
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -96,7 +113,7 @@ impl ErrorCode {
     }
 }
 
-/// For reads. `orders::writer` classifies the errors of submissions.
+/// For reads. `orders::submission` classifies the errors of submissions.
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let code = match error {

@@ -4,7 +4,7 @@ use crate::clients::Clients;
 use crate::health::HealthMonitor;
 use crate::listener::{Listener, load_tls_acceptor};
 use crate::market_data::MarketData;
-use crate::orders::{OrderEntry, OrderEntryGuard, Receipts};
+use crate::orders::{OrderEntry, Receipts};
 use crate::{GatewayConfig, GatewayError, fix, http};
 use qcx_client::{Client, ClientConfig};
 use qcx_config::FileWatcher;
@@ -40,7 +40,6 @@ pub struct Gateway {
     pub http_address: SocketAddr,
     pub fix_address: Option<SocketAddr>,
     pub has_tls: bool,
-    _orders: OrderEntryGuard,
     sdk: Client,
     tasks: Tasks,
     signals: [Signal; 2],
@@ -57,6 +56,8 @@ impl Gateway {
         committees: &CommitteeChain,
         topology: &Topology,
     ) -> Result<Self, GatewayError> {
+        // fjall creates its files with the default mode.
+        rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
         let clients = Clients::load(&config.clients)?;
         let runtime = create_runtime("gateway", config.thread_count)?;
         let market_runtime = create_runtime("market-data", 1)?;
@@ -74,7 +75,7 @@ impl Gateway {
         let mut tasks = Tasks::new();
         let orders = OrderEntry::start(config, &sdk, &clients, &mut tasks)?;
         let services = Arc::new(Services {
-            orders: orders.0.clone(),
+            orders,
             receipts: Receipts::new(sdk_config.clone(), timeout),
             market_data: MarketData::start(
                 &sdk,
@@ -99,7 +100,6 @@ impl Gateway {
             http_address,
             fix_address,
             has_tls: config.tls.is_some(),
-            _orders: orders,
             sdk,
             tasks,
             signals,

@@ -120,6 +120,21 @@ export class Venue {
     this.addresses = await this.gateway.readReport();
   }
 
+  /** Starts another gateway with an empty disk, and returns a view of the venue that uses it. */
+  async addGateway(context, editConfig = (text) => text) {
+    const other = new Venue();
+    context.after(async () => {
+      await other.gateway?.sendSignal("SIGKILL");
+      fs.rmSync(other.directory, { recursive: true });
+    });
+    const filter = (source) => !["data", "nodes"].includes(path.basename(source));
+    fs.cpSync(this.getPath(""), other.getPath(""), { recursive: true, filter });
+    const configPath = other.getPath("gateway/gateway.toml");
+    fs.writeFileSync(configPath, editConfig(fs.readFileSync(configPath, "utf8")));
+    await other.startGateway();
+    return other;
+  }
+
   signalNode(index, signal) {
     process.kill(parseInt(fs.readFileSync(this.getPath(`nodes/node-${index}/node.pid`))), signal);
   }

@@ -182,6 +182,8 @@ test("killing the gateway and a node under load duplicates and loses nothing", a
   const statusUrl = `http://${nodeConfig.match(/status_listen_address = "(.+)"/)[1]}/status`;
   const countPendingRequests = async () =>
     (await (await fetch(statusUrl)).json()).groups[0].ordering.pending_request_count;
+  // A restarted gateway sends no order before it has read the account's feeds.
+  await venue.sendRequest(BUYER, "GET", "balances");
   await waitUntil(async () => (await countPendingRequests()) === 0);
   venue.signalNode(0, "SIGSTOP");
   const stalledWorker = assert.rejects(sendUntilKilled(), TypeError);
@@ -211,11 +213,7 @@ test("killing the gateway and a node under load duplicates and loses nothing", a
   assert.deepEqual(await venue.gateway.sendSignal("SIGTERM"), [0, null]);
   fs.rmSync(venue.getPath("gateway/data"), { recursive: true });
   await venue.startGateway();
-  assert.deepEqual(await venue.sendRequest(SELLER, "GET", `orders/${ask.order_id}`), {
-    ...ask,
-    client_order_id: null,
-    source: null,
-  });
+  assert.deepEqual(await venue.sendRequest(SELLER, "GET", `orders/${ask.order_id}`), ask);
 });
 
 test("more connections than the open file limit leave descriptors free", async (context) => {

@@ -2,6 +2,7 @@
 
 use crate::genesis::Market;
 use crate::rules::{MarketRules, RulesVersion};
+use crate::tag::TaggedAction;
 use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -106,6 +107,9 @@ pub enum Action {
     ActivateRules {
         version: RulesVersion,
     },
+    /// Executes the inner action unless its tag's ID is used. The feed gets a `Record::Tagged`, and
+    /// then the records of the inner action under this event's number.
+    Tagged(Box<TaggedAction>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,12 +171,16 @@ impl Action {
             Self::Register { .. } | Self::Deposit { .. } | Self::ApprovedTransferIn(_) => {
                 Authorizer::Custodians
             }
+            Self::Tagged(tagged) => tagged.action.authorizer(),
         }
     }
 
     /// Whether the action only lowers exposure. Admission control refuses these last.
     pub fn is_cancellation(&self) -> bool {
-        matches!(self, Self::Cancel { .. } | Self::Reduce { .. } | Self::CancelAll { .. })
+        matches!(
+            self.get_untagged(),
+            Self::Cancel { .. } | Self::Reduce { .. } | Self::CancelAll { .. }
+        )
     }
 }
 

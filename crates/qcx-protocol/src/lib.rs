@@ -21,6 +21,7 @@ pub mod request;
 pub mod rules;
 pub mod signature;
 pub mod signed_request;
+pub mod tag;
 pub mod testing;
 pub mod time;
 pub mod topology;

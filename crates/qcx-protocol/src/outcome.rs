@@ -2,6 +2,7 @@
 
 use crate::event::{Event, Side};
 use crate::market_data::MarketUpdate;
+use crate::tag::Tag;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,9 @@ pub enum Record {
     /// The event changed nothing and did not use its number. This is not an outcome.
     /// `request` is the digest of its request: another request with the same event may execute.
     Skipped { request: Digest, event: Event, cause: SkipCause },
+    /// The tag of the feed's next `Executed` record, which can be in the next update. `tag_count`
+    /// is the number of tags that the account has used in the shard, including this one.
+    Tagged { number: OrderNumber, event_tag: Tag, tag_count: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +118,16 @@ pub enum SkipCause {
     TooManyWaiting,
     #[error("the account has used too many numbers that are future Unix times in microseconds")]
     TooManyFutureNumbers,
+    #[error("a tag that the sender has not read has the same ID")]
+    DuplicateTag,
+    #[error("the shard no longer has all tags after known_tag_count; read the account's feed")]
+    StaleTagCount,
+    #[error("the tag's size, its known_tag_count or its action is invalid")]
+    InvalidTag,
+    #[error(
+        "tags and client order IDs need rules version 2, which the venue's administrators have not activated in this shard"
+    )]
+    UnsupportedTag,
 }
 
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`

@@ -136,6 +136,7 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             let rules_version = version.to_number();
             describe!("activate rules version {rules_version}", rules_version)
         }
+        Action::Tagged(ref tagged) => describe_action(formatter, &tagged.action),
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);
             describe!("collect the fees in {asset}", asset)
@@ -301,6 +302,10 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
                 cause,
                 sequence
             )
+        }
+        Record::Tagged { number: id, ref event_tag, .. } => {
+            let (tag, metadata) = (event_tag.id.escape_debug().to_string(), &event_tag.metadata);
+            describe!("ID {id}: tagged {tag}", id, tag, metadata)
         }
         Record::Skipped { ref event, cause, .. } => describe_event(formatter, event)
             .merge("\n  ", describe!("NOT EXECUTED: {cause}", cause)),

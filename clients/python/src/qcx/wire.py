@@ -420,6 +420,12 @@ class ActionActivateRules:
     version: RulesVersion
 
 
+@dataclass(frozen=True, slots=True)
+class ActionTagged:
+    tag: ClassVar[str] = "tagged"
+    value: TaggedAction
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -441,12 +447,26 @@ Action: TypeAlias = (
     | ActionApprovedTransferIn
     | ActionConditionalReplace
     | ActionActivateRules
+    | ActionTagged
 )
 
 
 class RulesVersion(StrEnum):
     V1 = "v1"
     V2 = "v2"
+
+
+@dataclass(frozen=True, slots=True)
+class TaggedAction:
+    tag: Tag
+    known_tag_count: U64
+    action: Action
+
+
+@dataclass(frozen=True, slots=True)
+class Tag:
+    id: str
+    metadata: str
 
 
 class Authorizer(StrEnum):
@@ -684,7 +704,17 @@ class RecordSkipped:
     cause: SkipCause
 
 
-Record: TypeAlias = RecordExecuted | RecordMakerFill | RecordOrderRemoved | RecordSkipped
+@dataclass(frozen=True, slots=True)
+class RecordTagged:
+    tag: ClassVar[str] = "tagged"
+    number: OrderNumber
+    event_tag: Tag
+    tag_count: U64
+
+
+Record: TypeAlias = (
+    RecordExecuted | RecordMakerFill | RecordOrderRemoved | RecordSkipped | RecordTagged
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -762,6 +792,10 @@ class SkipCause(StrEnum):
     PREDECESSOR_MISSING = "predecessor_missing"
     TOO_MANY_WAITING = "too_many_waiting"
     TOO_MANY_FUTURE_NUMBERS = "too_many_future_numbers"
+    DUPLICATE_TAG = "duplicate_tag"
+    STALE_TAG_COUNT = "stale_tag_count"
+    INVALID_TAG = "invalid_tag"
+    UNSUPPORTED_TAG = "unsupported_tag"
 
 
 class RejectReason(StrEnum):

@@ -24,6 +24,8 @@ pub(super) enum DetachCause {
     Deadline,
     /// The latest version was skipped as unauthorized, but an earlier one may have executed.
     Unauthorized,
+    /// Like `Unauthorized`, for a refusal of the event's tag.
+    TagRefused(SkipCause),
     /// Created by `look_up_outcome`.
     LookupOnly,
 }
@@ -85,7 +87,7 @@ impl ClientCore {
                 // After a retry, the duplicate may be a later version of the same submission.
                 let is_resubmission = (detached.cause == DetachCause::Duplicate
                     && !detached.was_retried)
-                    || detached.event.is_some_and(|submitted| submitted != *event);
+                    || detached.event.is_some_and(|submitted| !submitted.executes_as(event));
                 self.context
                     .complete_submission(detached.id, create_execution(is_resubmission, None));
             }
@@ -97,7 +99,10 @@ impl ClientCore {
             {
                 self.context.complete_submission(
                     submission.id,
-                    create_execution(submission.event != *event, Some((first_sent_at, sent_at))),
+                    create_execution(
+                        !submission.event.executes_as(event),
+                        Some((first_sent_at, sent_at)),
+                    ),
                 );
             }
         }
@@ -157,8 +162,25 @@ impl ClientCore {
             | SkipCause::TooManyFutureNumbers => {
                 self.submissions.schedule_retry(&self.context, id.space, *request);
             }
+            SkipCause::DuplicateTag
+            | SkipCause::StaleTagCount
+            | SkipCause::InvalidTag
+            | SkipCause::UnsupportedTag => {
+                let is_permanent =
+                    matches!(cause, SkipCause::DuplicateTag | SkipCause::StaleTagCount);
+                match self.submissions.take_denied(&self.context, id, *request) {
+                    Some(sent) if sent.was_retried && !is_permanent => {
+                        self.start_expiry_check(id, sent, DetachCause::TagRefused(*cause));
+                    }
+                    Some(sent) => {
+                        let result = Err(SubmissionFailure::TagRefused(*cause));
+                        self.context.complete_submission(sent.submission.id, result);
+                    }
+                    None => {}
+                }
+            }
             SkipCause::Unauthorized => {
-                match self.submissions.take_unauthorized(&self.context, id, *request) {
+                match self.submissions.take_denied(&self.context, id, *request) {
                     // One expired approval voids a request, although the others may suffice.
                     Some(sent) if sent.was_retried || self.has_valid_approvals(id, &sent) => {
                         self.start_expiry_check(id, sent, DetachCause::Unauthorized);
@@ -262,6 +284,7 @@ impl ClientCore {
             Ok(QueryResult::OrderStatus(OrderStatus::Unused)) => {
                 let time = answer.time;
                 let denial = match detached.cause {
+                    DetachCause::TagRefused(cause) => SubmissionFailure::TagRefused(cause),
                     DetachCause::Unauthorized => SubmissionFailure::Unauthorized,
                     _ => SubmissionFailure::Expired { answer, last_refusal },
                 };

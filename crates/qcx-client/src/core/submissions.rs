@@ -132,7 +132,7 @@ impl Submissions {
     }
 
     /// Removes a submission that the latest version of its request, `digest`, may not execute.
-    pub fn take_unauthorized(
+    pub fn take_denied(
         &mut self,
         context: &Context,
         event: EventId,

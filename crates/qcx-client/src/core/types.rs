@@ -4,7 +4,7 @@ use super::certificate::{Certificate, CertifiedUpdate};
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::market_data::MarketUpdate;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
-use qcx_protocol::outcome::{Outcome, Record};
+use qcx_protocol::outcome::{Outcome, Record, SkipCause};
 use qcx_protocol::query::ReadAnswer;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::*;
@@ -183,7 +183,7 @@ impl Execution {
         self.get_fields().0
     }
 
-    /// The event that executed. For a resubmission, this is the original event.
+    /// The event that executed, without its tag. For a resubmission, this is the original event.
     pub fn event(&self) -> &Event {
         self.get_fields().1
     }
@@ -234,6 +234,9 @@ pub enum SubmissionFailure {
         "the outcome is unknown: the key is not authorized for the account, so it may not read it"
     )]
     OutcomeInaccessible,
+    /// The shard refused the tag of an `Action::Tagged`.
+    #[error(transparent)]
+    TagRefused(SkipCause),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

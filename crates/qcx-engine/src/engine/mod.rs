@@ -8,6 +8,7 @@ mod orders;
 mod prefetch;
 mod queries;
 mod requests;
+mod tagging;
 
 pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests};
 

@@ -122,7 +122,7 @@ struct EventLookup<'a> {
 
 impl<'a> EventLookup<'a> {
     fn new(engine: &'a ShardEngine, account_id: AccountId, event: &Event) -> Option<Self> {
-        let (pair, order, target) = match event.action {
+        let (pair, order, target) = match *event.action.get_untagged() {
             Action::Place(ref order) => (order.pair, Some(order), None),
             Action::Replace { target, ref order }
             | Action::ConditionalReplace { target, ref order, .. } => {

@@ -106,12 +106,14 @@ impl ShardEngine {
             Authorizer::Account => {
                 account.is_some_and(|account| account.get_scopes(&request.key).trade)
             }
-            Authorizer::AccountManagement => account.is_some_and(|account| match action {
-                Action::Withdraw { .. } | Action::TransferOut { .. } | Action::TransferIn(_) => {
-                    account.get_scopes(&request.key).withdraw
-                }
-                _ => account.is_owner(&request.key),
-            }),
+            Authorizer::AccountManagement => {
+                account.is_some_and(|account| match action.get_untagged() {
+                    Action::Withdraw { .. }
+                    | Action::TransferOut { .. }
+                    | Action::TransferIn(_) => account.get_scopes(&request.key).withdraw,
+                    _ => account.is_owner(&request.key),
+                })
+            }
             Authorizer::Custodians => *(context.has_custodian_approval)
                 .get_or_insert_with(|| is_approved(venue, Authorizer::Custodians, request)),
             Authorizer::Administrators => *(context.has_administrator_approval)
@@ -134,6 +136,11 @@ impl ShardEngine {
             self.accounts[index].exceeds_future_quota(authorizer, event.number, self.time, rules)
         }) {
             return Some(SkipCause::TooManyFutureNumbers);
+        }
+        if let Action::Tagged(tagged) = &event.action
+            && let Some(cause) = self.find_tag_skip_cause(context.account, tagged)
+        {
+            return Some(cause);
         }
         let mut approvals = context.request.approvals.iter();
         approvals.any(|approval| approval.expires_at < self.time).then_some(SkipCause::Unauthorized)
@@ -187,7 +194,12 @@ impl ShardEngine {
                 self.extension.rules_version,
             );
             assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
-            self.execute_event(request, account, event);
+            if let Action::Tagged(tagged) = &event.action {
+                let event = self.record_tag(account, event.number, tagged);
+                self.execute_event(request, account, &event);
+            } else {
+                self.execute_event(request, account, event);
+            }
             self.waiting.release_successors(((request.account, authorizer), event.number), ready);
         }
     }
@@ -249,6 +261,7 @@ impl ShardEngine {
             Action::TransferIn(ref proof) => self.credit_transfer(account, proof, false),
             Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
             Action::ActivateRules { version } => self.activate_rules(version),
+            Action::Tagged(_) => unreachable!("record_tag has removed the only tag"),
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {
                 self.markets.add_asset(&self.venue, asset, name).map(|()| Outcome::Applied)

@@ -8,4 +8,5 @@ mod number_zones;
 mod reference;
 mod requests;
 mod state;
+mod tags;
 mod venue_rules;

@@ -160,18 +160,23 @@ fn compare_block(
     let (mut requests, mut expected) = (Vec::new(), reference.advance_time(shard.time));
     for (account, number, mut action) in events {
         resolve_action(&mut action, account, reference, shard.time);
+        if number < 1_000 && number % 3 == 0 {
+            action = crate::tags::add_tag(number % 29, number % 4, action);
+        }
         let event = Event { number: OrderNumber(number), action };
         let request = shard.wrap_events(account, vec![event.clone()]);
-        let record = match reference.execute_event(account, &event) {
-            Some(execution) => {
+        let result = reference.record_tag(account, &event).and_then(|(record, event)| {
+            expected.extend(record.map(|record| (account, record)));
+            Ok((reference.execute_event(account, &event).ok_or(SkipCause::Duplicate)?, event))
+        });
+        let record = match result {
+            Ok((execution, event)) => {
                 expected.extend(execution.notifications);
                 Record::Executed { sequence: execution.sequence, event, outcome: execution.outcome }
             }
-            None => Record::Skipped {
-                request: encode_request(&request).digest(),
-                event,
-                cause: SkipCause::Duplicate,
-            },
+            Err(cause) => {
+                Record::Skipped { request: encode_request(&request).digest(), event, cause }
+            }
         };
         expected.push((account, record));
         expected.extend(reference.advance_time(shard.time));

@@ -172,6 +172,9 @@ fn decode_fields(fields: &Fields) -> DecodeResult<(Echo, Instruction)> {
     };
     let command = match (request_type, &echo.symbol) {
         (NewOrder, _) => Command::Place(fields.decode_terms()?),
+        (Cancel, Some(pair)) if let Some(side) = side => {
+            Command::CancelMatching { target: echo.to_reference(), pair: pair.clone(), side }
+        }
         (Cancel, _) => Command::Cancel(echo.to_reference()),
         (Replace, _) => {
             Command::Amend { target: echo.to_reference(), terms: fields.decode_terms()? }

@@ -38,10 +38,11 @@ pub async fn withdraw_funds(
     Json(Withdrawal { client_order_id, shard, asset, amount, address }): Json<Withdrawal>,
 ) -> ApiResult<Json<Value>> {
     principal.check_withdrawal_permission()?;
-    // A failed read must not report a repeated request as not executed.
-    if !services.orders.is_bound(principal.account, &client_order_id)? {
-        services.sdk.find_asset(shard, &asset).await?;
-    }
+    let check_asset = async { Ok(services.sdk.find_asset(shard, &asset).await.map(drop)?) };
+    services
+        .orders
+        .confirm_refusal(principal.account, shard, &client_order_id, check_asset)
+        .await?;
     let command = Command::Withdraw { shard, asset, amount, address };
     let request = Request { client_order_id: Some(client_order_id), command };
     let Json(debit) = execute_request(&services, &principal, request).await?;
@@ -61,15 +62,23 @@ pub async fn transfer_escrow(
         amount,
     } = transfer;
     principal.check_withdrawal_permission()?;
-    if !services.orders.is_bound(principal.account, &client_order_id)? {
+    let account = principal.account;
+    let check_shards = async {
         for shard in [source, destination] {
             services.sdk.find_asset(shard, &asset).await?;
         }
-        check_withdraw_scope(&services, principal.account, destination).await?;
-    }
+        check_withdraw_scope(&services, account, destination).await
+    };
+    services.orders.confirm_refusal(account, source, &client_order_id, check_shards).await?;
     let command = Command::Transfer { source, destination, asset, amount };
     let request = Request { client_order_id: Some(client_order_id), command };
-    let Json(debit) = execute_request(&services, &principal, request).await?;
+    let result = execute_request(&services, &principal, request).await;
+    if let Err(ApiError { code: ErrorCode::Expired, receipt_id: Some(id), .. }) = result
+        && let Err(error) = credit_transfer(&services, account, id).await
+    {
+        tracing::warn!(%account, receipt_id = %id, error.message, "cannot credit a pruned request");
+    }
+    let Json(debit) = result?;
     let credit = credit_transfer(&services, principal.account, debit.receipt_id).await;
     let credit_receipt_id = credit.map_err(|ApiError { message, .. }| ApiError {
         receipt_id: Some(debit.receipt_id),
@@ -120,7 +129,10 @@ async fn credit_transfer(
     account: AccountId,
     debit_id: ReceiptId,
 ) -> ApiResult<Option<ReceiptId>> {
-    let receipt = services.receipts.get_receipt(services, account, debit_id).await?;
+    let receipt = services
+        .receipts
+        .get_receipt(&services.orders, &services.clients, account, debit_id)
+        .await?;
     let credit = services.orders.get_account(account).credit_transfer(&receipt).await?;
     let update = &credit.update().update;
     let feed_index =

@@ -2,126 +2,96 @@
 
 use super::command::*;
 use super::keys::Key;
+use super::label::Label;
 use super::report::{Completion, iter_event_reports, summarize_reports};
-use super::state::{
-    Binding, State, StoredRequest, describe_expired_request, describe_unknown_order,
-};
-use crate::clients::{Principal, Protocol};
+use super::state::*;
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, scale_step};
 use qcx_client::Client;
 use qcx_protocol::event::{Action, Event, MAX_TEXT_BYTES, Order};
-use qcx_protocol::{AccountId, Amount, OrderNumber, ShardId};
-use std::sync::Arc;
-
-const MAX_PENDING_COUNT: usize = 100_000;
-const MAX_UNCOMMITTED_BYTES: usize = 256 << 20;
-
-pub struct Submission {
-    pub account: AccountId,
-    pub client_order_id: Option<Arc<str>>,
-    pub shard: ShardId,
-    pub event: Event,
-    pub is_duplicate: bool,
-}
-
-impl Submission {
-    pub fn to_event_id(&self) -> OrderId {
-        OrderId { shard: self.shard, number: self.event.number }
-    }
-}
+use qcx_protocol::tag::TaggedAction;
+use qcx_protocol::{Amount, ShardId};
 
 pub enum Admission {
+    New,
+    Pending(OrderId),
     Executed(Box<ApiResult<Completion>>),
-    Unsettled(Submission),
 }
 
 impl State {
-    pub fn admit_request(
-        &mut self,
-        sdk: &Client,
-        principal: &Principal,
-        protocol: Protocol,
-        Request { client_order_id, command }: Request,
-    ) -> ApiResult<Admission> {
-        if let Some(id) = &client_order_id {
-            check_client_order_id(id)?;
-            match self.store.get(Key::Request(self.account, id))? {
-                Some(Binding::Active(stored)) => {
-                    return self.admit_duplicate(id, stored, &command);
-                }
-                Some(Binding::Expired { receipt_id, .. }) => {
-                    return Err(describe_expired_request(id, receipt_id));
-                }
-                None => {}
+    pub fn recognize_repetition(&mut self, request: &Request) -> ApiResult<Admission> {
+        let Some(id) = &request.client_order_id else { return Ok(Admission::New) };
+        let binding = self.store.get(Key::Request(self.account, id))?;
+        let pending_id = self.pending_ids.get(id).copied();
+        if binding.is_none() && pending_id.is_none() {
+            return Ok(Admission::New);
+        }
+        let fingerprint = request.command.compute_fingerprint();
+        let stored = match binding {
+            Some(Binding::Active(stored)) if stored.fingerprint == fingerprint => Some(stored),
+            Some(Binding::Expired { receipt_id, .. }) => {
+                return Err(describe_expired_request(id, receipt_id));
             }
-        }
-        // `Overloaded` means "not executed", so it must never be the answer to a repetition.
-        principal.admit_command(&command)?;
-        if self.pending.len() >= MAX_PENDING_COUNT
-            || self.store.count_uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
-        {
-            let message =
-                "too many requests are waiting for the venue or the disk; nothing was sent";
-            return Err(ErrorCode::Overloaded.with_message(message));
-        }
-        let (shard, action) = self.create_action(sdk, &command)?;
-        // The clock may have stepped back since the previous run.
-        let number = sdk.allocate_number().max(OrderNumber(self.last_number.0 + 1));
-        self.last_number = number;
-        let event = Event { number, action };
-        if let Some(id) = &client_order_id {
-            let source = Source { client: principal.name.clone(), protocol };
-            let request =
-                StoredRequest { command, source, shard, event: event.clone(), feed_index: None };
-            self.store.insert_logged(Key::Request(self.account, id), &Binding::Active(&request));
-            self.store.insert_logged(Key::ClientOrderId(self.account, request.to_event_id()), id);
-            self.store.insert_logged(Key::LastNumber(self.account), &number);
-        } else {
-            self.store.insert(Key::LastNumber(self.account), &number);
-        }
-        let submission = Submission {
-            account: self.account,
-            client_order_id,
-            shard,
-            event,
-            is_duplicate: false,
+            _ => self.store.get(Key::ConflictingRequest(self.account, id, fingerprint))?,
         };
-        Ok(Admission::Unsettled(submission))
+        if let Some(stored) = stored {
+            let original = self.load_outcome(id, &stored);
+            return Ok(Admission::Executed(Box::new(mark_duplicate(original))));
+        }
+        let is_same_request = |event_id: &OrderId| {
+            self.pending[event_id].call.request.command.compute_fingerprint() == fingerprint
+        };
+        pending_id.filter(is_same_request).map(Admission::Pending).ok_or_else(|| {
+            let message = format!("client_order_id {id:?} was used for a different request");
+            ErrorCode::ClientOrderIdConflict.with_message(message)
+        })
     }
 
-    fn admit_duplicate(
-        &mut self,
-        id: &Arc<str>,
-        stored: StoredRequest,
-        command: &Command,
-    ) -> ApiResult<Admission> {
-        if stored.command != *command {
-            let message = format!("client_order_id {id:?} was used for a different request");
-            return Err(ErrorCode::ClientOrderIdConflict.with_message(message));
-        }
-        let Some(receipt_id) = stored.to_receipt_id() else {
-            // Restarts the retention period, because the event is sent again.
-            self.store.insert_logged(Key::Request(self.account, id), &Binding::Active(&stored));
-            let (StoredRequest { shard, event, .. }, client_order_id) = (stored, Some(id.clone()));
-            let submission = Submission {
-                account: self.account,
-                client_order_id,
-                shard,
-                event,
-                is_duplicate: true,
-            };
-            return Ok(Admission::Unsettled(submission));
-        };
-        let update = match self.load_update(receipt_id) {
+    fn load_outcome(&mut self, id: &str, stored: &StoredRequest) -> ApiResult<Completion> {
+        let update = match self.load_update(stored.receipt_id) {
             Err(StoreError::Pruned(_)) => {
-                return Err(describe_expired_request(id, Some(receipt_id)));
+                return Err(describe_expired_request(id, Some(stored.receipt_id)));
             }
             result => result?,
         };
-        let found = iter_event_reports(&update).find(|(id, _)| *id == stored.to_event_id());
-        let (_, reports) = found.ok_or(StoreError::MissingRecord)?;
-        Ok(Admission::Executed(Box::new(summarize_reports(update.receipt_id, reports))))
+        let found = iter_event_reports(&update).find(|(id, _)| id.number == stored.number);
+        summarize_reports(update.receipt_id, found.ok_or(StoreError::MissingRecord)?.1)
+    }
+
+    pub fn create_event(&mut self, sdk: &Client, call: &Call) -> ApiResult<(OrderId, Event)> {
+        let Request { client_order_id, command } = &call.request;
+        let (shard, mut action) = self.create_action(sdk, command)?;
+        if let Some(id) = client_order_id {
+            let label = Label::new(id.clone(), call.source.clone(), command);
+            action = self.add_tag(shard, label, action)?;
+        }
+        let number = sdk.allocate_number();
+        Ok((OrderId { shard, number }, Event { number, action }))
+    }
+
+    /// The caller has checked `label` against the store without releasing the account's lock.
+    pub fn add_tag(
+        &mut self,
+        shard: ShardId,
+        label: Label,
+        action: Action,
+    ) -> Result<Action, StoreError> {
+        let known_tag_count = self.store.get(Key::TagCount(self.account, shard))?.unwrap_or(0);
+        let tag = label.into_tag();
+        Ok(Action::Tagged(Box::new(TaggedAction { tag, known_tag_count, action })))
+    }
+
+    /// Equal commands have the same shard on every gateway. Returns `None` if it is not known.
+    pub fn find_command_shard(&mut self, sdk: &Client, command: &Command) -> Option<ShardId> {
+        match command {
+            Command::Place(OrderTerms { pair, .. })
+            | Command::Amend { terms: OrderTerms { pair, .. }, .. }
+            | Command::CancelAll { pair } => Some(sdk.get_directory().find_pair(pair).ok()?.shard),
+            Command::SetDeadManSwitch { shard, .. }
+            | Command::Withdraw { shard, .. }
+            | Command::Transfer { source: shard, .. } => Some(*shard),
+            _ => self.find_order_shard(command.get_target()?),
+        }
     }
 
     fn create_action(&mut self, sdk: &Client, command: &Command) -> ApiResult<(ShardId, Action)> {
@@ -163,6 +133,14 @@ impl State {
                 let (pair, target, ..) = find_target(target)?;
                 (pair.shard, Action::Cancel { pair: pair.pair, target })
             }
+            Command::CancelMatching { target, pair: name, side } => {
+                let (pair, target, order) = find_target(target)?;
+                if order.side != *side || !pair.name.eq_ignore_ascii_case(name) {
+                    let message = "the cancellation's pair or side differs from the order's";
+                    return Err(ErrorCode::InvalidRequest.with_message(message));
+                }
+                (pair.shard, Action::Cancel { pair: pair.pair, target })
+            }
             Command::Reduce { target, quantity } => {
                 let (pair, target, ..) = find_target(target)?;
                 let quantity = count_lots(pair, *quantity)?;
@@ -200,12 +178,7 @@ impl State {
         if let Some(order) = self.find_order(id)? {
             return Ok((order.sum_chain_fills().0, order.open_quantity));
         }
-        let client_order_id: Arc<str> = self
-            .store
-            .get(Key::ClientOrderId(self.account, id))?
-            .ok_or(StoreError::MissingRecord)?;
-        let request = self.find_request(&client_order_id)?;
-        match request.ok_or(StoreError::MissingRecord)?.command {
+        match &self.pending.get(&id).ok_or(StoreError::MissingRecord)?.call.request.command {
             Command::Place(terms) | Command::Amend { terms, .. } => {
                 let filled_quantity = Amount(terms.quantity.0.saturating_sub(submitted_quantity.0));
                 Ok((filled_quantity, submitted_quantity))

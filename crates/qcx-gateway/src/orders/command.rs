@@ -5,19 +5,22 @@ use crate::error::{ApiResult, ErrorCode};
 use crate::values::{OrderId, Time};
 use qcx_client::Pair;
 use qcx_protocol::event::{self, Order, SelfTradePrevention, Side};
+use qcx_protocol::hash::HashDomain;
 use qcx_protocol::{Amount, Price, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 const MAX_CLIENT_ORDER_ID_LENGTH: usize = 64;
+const FINGERPRINT_DOMAIN: HashDomain = HashDomain::new("qcx/1/gateway-command");
 
+#[derive(Clone)]
 pub struct Request {
     /// Makes the request idempotent. Its scope is the account.
     pub client_order_id: Option<Arc<str>>,
     pub command: Command,
 }
 
-/// Variants are stored by position: only append.
+/// The venue's history holds hashes of this type's encoding: only append variants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     Place(OrderTerms),
@@ -57,6 +60,53 @@ pub enum Command {
         asset: String,
         amount: Amount,
     },
+    /// A `Cancel` that is refused unless the target has this pair and side.
+    CancelMatching {
+        target: OrderReference,
+        pair: String,
+        side: Side,
+    },
+}
+
+impl Command {
+    /// Tells a repetition from an accidental reuse of its client order ID.
+    pub fn compute_fingerprint(&self) -> u64 {
+        if let Self::CancelMatching { target, .. } = self {
+            return Self::Cancel(target.clone()).compute_fingerprint();
+        }
+        u64::from_le_bytes(FINGERPRINT_DOMAIN.hash_value(self).0.as_chunks().0[0])
+    }
+
+    /// Whether the command only lowers exposure.
+    pub fn is_cancellation(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            Cancel(_)
+                | CancelMatching { .. }
+                | Reduce { .. }
+                | CancelAll { .. }
+                | SetDeadManSwitch { .. }
+        )
+    }
+
+    pub fn get_target(&self) -> Option<&OrderReference> {
+        match self {
+            Self::Cancel(target)
+            | Self::CancelMatching { target, .. }
+            | Self::Replace { target, .. }
+            | Self::Amend { target, .. }
+            | Self::Reduce { target, .. } => Some(target),
+            _ => None,
+        }
+    }
+
+    pub fn get_target_client_order_id(&self) -> Option<Arc<str>> {
+        match self.get_target()? {
+            OrderReference::ClientOrderId(id) => Some(id.clone()),
+            OrderReference::OrderId(_) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

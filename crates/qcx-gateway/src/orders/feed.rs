@@ -1,46 +1,25 @@
 //! Follows each account's certified feeds, and streams the resulting reports without gaps.
 
-use super::OrderEntry;
+use super::entry::OrderEntry;
 use super::keys::Key;
 use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
 use super::tracker::Tracker;
+use crate::clients::Principal;
 use crate::error::{GatewayError, StoreError};
+use crate::gateway::iter_shards;
 use crate::values::{ReceiptId, Time};
 use qcx_client::{CertifiedUpdate, ClientError};
 use qcx_protocol::event::{Action, Order};
 use qcx_protocol::outcome::Record;
 use qcx_protocol::query::QueryError;
 use qcx_protocol::{AccountId, PairId, ShardId};
-use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::broadcast;
 
 /// How often a shard is asked whether the account has been registered in it.
 const SUBSCRIBE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECENT_RECEIPTS: usize = 256;
-
-/// One account's feed in one shard.
-pub struct ShardFeed {
-    /// The index of the last update applied.
-    pub index: watch::Sender<u64>,
-    /// The venue's index when this process first read it. No earlier process saw a later update.
-    pub start_index: OnceLock<u64>,
-    /// Ends the wait between two attempts to subscribe.
-    pub activity: Notify,
-    pub recent_receipts: parking_lot::Mutex<VecDeque<Arc<CertifiedUpdate>>>,
-}
-
-impl ShardFeed {
-    pub fn new(index: u64) -> Self {
-        let (start_index, activity, recent_receipts) = Default::default();
-        Self { index: watch::Sender::new(index), start_index, activity, recent_receipts }
-    }
-
-    pub fn has_caught_up(&self) -> bool {
-        self.start_index.get().is_some_and(|&start_index| *self.index.borrow() >= start_index)
-    }
-}
 
 fn find_pair(record: &Record) -> Option<PairId> {
     match record {
@@ -67,7 +46,8 @@ impl OrderEntry {
         loop {
             match self.apply_updates(account, shard).await {
                 Err(GatewayError::Client(ClientError::Query(QueryError::Unauthorized))) => {
-                    feed.start_index.get_or_init(|| *feed.index.borrow());
+                    let index = *feed.index.borrow();
+                    feed.set_start_index(index);
                 }
                 Err(GatewayError::Client(error)) => {
                     tracing::warn!(%account, %shard, %error, "cannot read the account feed");
@@ -84,7 +64,7 @@ impl OrderEntry {
     async fn apply_updates(&self, id: AccountId, shard: ShardId) -> Result<(), GatewayError> {
         let (account, feed) = (&self.accounts[&id].account, self.get_feed(id, shard));
         let latest_index = account.get_summary(shard).await?.value.feed_index;
-        feed.start_index.get_or_init(|| latest_index);
+        feed.set_start_index(latest_index);
         let first_index = *feed.index.borrow() + 1;
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
         loop {
@@ -116,9 +96,7 @@ impl OrderEntry {
         let (directory, time) = (self.sdk.get_directory(), Time(certified.header().time));
         let mut state = self.lock_state(account);
         let mut tracker = Tracker::new(&mut state, &directory, id, time);
-        let records = &certified.update.records;
-        tracker.update.reports.reserve(records.len());
-        let result = records.iter().try_for_each(|record| tracker.apply_record(record));
+        let result = tracker.apply_records(&certified.update.records);
         let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);
         state.is_poisoned |= result.is_err();
         result?;
@@ -131,11 +109,34 @@ impl OrderEntry {
         // This fails only if the account has no subscriber.
         let _ = self.accounts[&account].updates.send(update.clone());
         for (event_id, reports) in iter_event_reports(&update) {
-            if let Some((_, pending)) = completed.pop_front_if(|(id, _)| *id == event_id) {
-                pending.send_result(summarize_reports(id, reports));
+            if let Some((_, call)) = completed.pop_front_if(|(id, _)| *id == event_id) {
+                call.send_result(summarize_reports(id, reports));
             }
         }
         Ok(())
+    }
+
+    /// Whether an earlier run of the gateway may have reported the update.
+    pub fn is_from_earlier_run(&self, account: AccountId, id: ReceiptId) -> bool {
+        let start_index = self.get_feed(account, id.shard).start_index.get();
+        start_index.is_none_or(|&start_index| id.feed_index <= start_index)
+    }
+
+    /// Continues after the last update passed to `save_fix_position`.
+    pub fn resume_fix_reports(
+        self: &Arc<Self>,
+        Principal { account, name, .. }: &Principal,
+    ) -> Result<ReportStream, StoreError> {
+        let mut stream = self.subscribe_reports(*account);
+        for shard in iter_shards(&self.sdk) {
+            let index = self.read_record(*account, Key::FixFeedIndex(*account, name, shard))?;
+            stream.resume_after(shard, index.unwrap_or(0), true)?;
+        }
+        Ok(stream)
+    }
+
+    pub fn save_fix_position(&self, Principal { account, name, .. }: &Principal, id: ReceiptId) {
+        self.write_record(*account, Key::FixFeedIndex(*account, name, id.shard), &id.feed_index);
     }
 
     /// Delivers the updates after the latest ones. See also `ReportStream::resume_after`.

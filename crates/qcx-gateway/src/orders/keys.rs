@@ -7,23 +7,25 @@ use qcx_protocol::{AccountId, OrderNumber, ShardId};
 /// read are therefore kept apart from the larger history.
 pub const KEYSPACE_NAMES: [&str; 3] = ["requests", "orders", "history"];
 pub const OPEN_ORDER_TAG: u8 = 0x10;
-pub const LOG_SEQUENCE_TAG: u8 = 0x13;
+pub const UNPUBLISHED_ID_TAG: u8 = 0x13;
 
 /// Each variant names the type of its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Key<'a> {
     /// `Binding`, by client order ID.
     Request(AccountId, &'a str),
+    /// `StoredRequest`, by client order ID and fingerprint, if another shard has that ID too.
+    ConflictingRequest(AccountId, &'a str, u64),
     /// The same ID.
     OpenOrder(AccountId, OrderId),
     /// The format version and the cluster ID.
     Identity,
-    /// The highest `OrderNumber` allocated.
-    LastNumber(AccountId),
-    /// The sequence number of the account's last log record that the store includes.
-    LogSequence(AccountId),
-    /// The client order ID of an event that has no outcome yet.
-    ClientOrderId(AccountId, OrderId),
+    /// The `tag_count` of the last tag applied.
+    TagCount(AccountId, ShardId),
+    /// The `Label` of an imported client order ID that the venue's history lacks.
+    UnpublishedId(AccountId, &'a str),
+    /// `EventLabel`.
+    EventLabel(AccountId, OrderId),
     /// `OrderState`.
     Order(AccountId, OrderId),
     /// The index of the last update applied.
@@ -54,6 +56,10 @@ pub fn get_marker_tag(keyspace_index: usize) -> u8 {
     (keyspace_index as u8) << 4 | 0x0f
 }
 
+pub fn encode_account_prefix(tag: u8, account: AccountId) -> Vec<u8> {
+    [&[tag][..], &account.0.to_be_bytes()].concat()
+}
+
 pub fn encode_marker_key(keyspace_index: usize, batch_number: u64) -> Vec<u8> {
     [&[get_marker_tag(keyspace_index)][..], &batch_number.to_be_bytes()].concat()
 }
@@ -66,9 +72,10 @@ impl<'a> Key<'a> {
             Self::Request(account, id) => (0x00, account, no_shard, 0, id),
             Self::OpenOrder(account, id) => (OPEN_ORDER_TAG, account, id.shard, id.number.0, ""),
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
-            Self::LastNumber(account) => (0x12, account, no_shard, 0, ""),
-            Self::LogSequence(account) => (LOG_SEQUENCE_TAG, account, no_shard, 0, ""),
-            Self::ClientOrderId(account, id) => (0x14, account, id.shard, id.number.0, ""),
+            Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),
+            Self::TagCount(account, shard) => (0x12, account, shard, 0, ""),
+            Self::UnpublishedId(account, id) => (UNPUBLISHED_ID_TAG, account, no_shard, 0, id),
+            Self::EventLabel(account, id) => (0x14, account, id.shard, id.number.0, ""),
             Self::Order(account, id) => (0x15, account, id.shard, id.number.0, ""),
             Self::FeedIndex(account, shard) => (0x16, account, shard, 0, ""),
             Self::PrunedFeedIndex(account, shard) => (0x17, account, shard, 0, ""),

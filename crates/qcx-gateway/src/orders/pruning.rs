@@ -1,11 +1,11 @@
 //! Deletes history that is older than the retention period. An expired request leaves a short
 //! record of its client order ID, so that a repetition is refused instead of executed again.
 
-use super::OrderEntry;
 use super::database::{compute_age_s, split_value};
+use super::entry::OrderEntry;
 use super::keys::Key;
 use super::state::{Binding, State};
-use crate::GatewayConfig;
+use crate::config::GatewayConfig;
 use crate::error::{GatewayError, StoreError};
 use crate::values::ReceiptId;
 use fjall::{Keyspace, Slice};
@@ -19,48 +19,45 @@ const CHUNK_KEY_COUNT: usize = 1024;
 const CHUNK_INTERVAL: Duration = Duration::from_millis(1);
 /// Pruning pauses while an account's next batch has this size.
 const MAX_BATCH_BYTES: usize = 16 << 20;
-/// A request without an outcome is kept for longer than its event can be in flight.
-const MIN_UNSETTLED_RETENTION_S: u32 = 3600;
 
-pub struct Retention {
+pub struct Pruner {
+    entry: Arc<OrderEntry>,
     history_s: u32,
     expired_id_s: Option<u32>,
     /// An update is kept until it has been reported to these clients' FIX sessions.
     fix_clients: Vec<(AccountId, String)>,
 }
 
-impl Retention {
-    pub fn new(config: &GatewayConfig) -> Self {
+impl Pruner {
+    pub fn new(entry: Arc<OrderEntry>, config: &GatewayConfig) -> Arc<Self> {
         let fix_clients = config.clients.iter().filter(|_| config.fix.is_some());
-        Self {
+        Arc::new(Self {
+            entry,
             history_s: config.history_retention_s,
             expired_id_s: config.expired_id_retention_s,
             fix_clients: fix_clients.map(|client| (client.account, client.name.clone())).collect(),
-        }
+        })
     }
 
     fn find_period_s(&self, key: Key, value: &[u8]) -> Result<u32, StoreError> {
         let Key::Request(..) = key else { return Ok(self.history_s) };
         Ok(match codec::decode::<Binding>(value)? {
-            Binding::Active(request) if request.feed_index.is_some() => self.history_s,
-            Binding::Active(_) => self.history_s.max(MIN_UNSETTLED_RETENTION_S),
+            Binding::Active(_) => self.history_s,
             Binding::Expired { .. } => self.expired_id_s.unwrap_or(u32::MAX),
         })
     }
-}
 
-impl OrderEntry {
-    pub(super) async fn prune_store(self: Arc<Self>) -> Result<(), GatewayError> {
-        let keyspaces = &self.database.keyspaces;
-        let period = Duration::from_secs(self.retention.history_s.into());
+    pub async fn prune_store(self: Arc<Self>) -> Result<(), GatewayError> {
+        let keyspaces = &self.entry.database.keyspaces;
+        let period = Duration::from_secs(self.history_s.into());
         loop {
             let next_scan = tokio::time::sleep(period / SCANS_PER_RETENTION_PERIOD);
             for keyspace in keyspaces {
                 let mut next_start = Some(Bound::Unbounded);
                 while let Some(start) = next_start {
                     tokio::time::sleep(CHUNK_INTERVAL).await;
-                    let (entry, keyspace) = (self.clone(), keyspace.clone());
-                    let prune = move || entry.prune_chunk(&keyspace, start);
+                    let (pruner, keyspace) = (self.clone(), keyspace.clone());
+                    let prune = move || pruner.prune_chunk(&keyspace, start);
                     next_start = tokio::task::spawn_blocking(prune).await??.map(Bound::Included);
                 }
             }
@@ -75,16 +72,16 @@ impl OrderEntry {
         start: Bound<Slice>,
     ) -> Result<Option<Slice>, StoreError> {
         for (index, entry) in keyspace.range((start, Bound::Unbounded)).enumerate() {
-            let (encoded_key, value) = entry.into_inner()?;
+            let (encoded_key, value) = self.entry.database.check_read(entry.into_inner())?;
             if index == CHUNK_KEY_COUNT {
                 return Ok(Some(encoded_key));
             }
             if let Some((account, key)) = Key::decode_prunable(&encoded_key)
-                && self.accounts.contains_key(&account)
+                && self.entry.accounts.contains_key(&account)
                 && let (commit_time, value) = split_value(&value)?
-                && compute_age_s(commit_time) > self.retention.find_period_s(key, value)?
+                && compute_age_s(commit_time) > self.find_period_s(key, value)?
             {
-                let state = &mut *self.lock_state(account);
+                let state = &mut *self.entry.lock_state(account);
                 if state.store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
                     return Ok(Some(encoded_key));
                 }
@@ -114,20 +111,10 @@ impl OrderEntry {
     }
 
     fn prune_binding(&self, state: &mut State, key: Key, binding: Binding) {
-        let account = state.account;
         match binding {
             Binding::Active(request) => {
-                let event_id = request.to_event_id();
-                if request.feed_index.is_none() {
-                    if state.pending.contains_key(&event_id)
-                        || !self.get_feed(account, request.shard).has_caught_up()
-                    {
-                        return;
-                    }
-                    state.store.remove(Key::ClientOrderId(account, event_id));
-                }
-                let (order_id, receipt_id) = (request.to_order_id(), request.to_receipt_id());
-                state.store.insert(key, &Binding::<()>::Expired { order_id, receipt_id });
+                let (order_id, receipt_id) = (request.order_id, Some(request.receipt_id));
+                state.store.insert(key, &Binding::Expired { order_id, receipt_id });
             }
             Binding::Expired { order_id, .. } => {
                 if order_id.is_none_or(|id| !state.open_orders.contains_key(&id)) {
@@ -139,8 +126,7 @@ impl OrderEntry {
 
     fn is_reported(&self, state: &mut State, id: ReceiptId) -> Result<bool, StoreError> {
         let account = state.account;
-        for (_, client) in self.retention.fix_clients.iter().filter(|(owner, _)| *owner == account)
-        {
+        for (_, client) in self.fix_clients.iter().filter(|(owner, _)| *owner == account) {
             if state.store.get(Key::FixFeedIndex(account, client, id.shard))? < Some(id.feed_index)
             {
                 return Ok(false);

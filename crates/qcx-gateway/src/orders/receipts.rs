@@ -1,11 +1,13 @@
 //! Serves receipts: recent ones from memory, and older ones from the venue's history.
 
+use super::entry::OrderEntry;
+use crate::clients::Clients;
 use crate::error::{ApiResult, ErrorCode};
-use crate::gateway::Services;
 use crate::values::ReceiptId;
-use qcx_client::{Client, ClientConfig};
+use qcx_client::{CertifiedUpdate, Client, ClientConfig};
 use qcx_protocol::AccountId;
 use qcx_protocol::receipt::Receipt;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
 
@@ -25,23 +27,24 @@ impl Receipts {
 
     pub async fn get_receipt(
         &self,
-        services: &Services,
+        orders: &OrderEntry,
+        clients: &Clients,
         account: AccountId,
         id: ReceiptId,
     ) -> ApiResult<Receipt> {
-        if let Some(certified) = services.orders.find_recent_receipt(account, id) {
+        if let Some(certified) = orders.find_recent_receipt(account, id) {
             return Ok(certified.to_receipt());
         }
-        let summary = services.orders.synchronize_shard(account, id.shard).await?;
+        let summary = orders.synchronize_shard(account, id.shard).await?;
         if !summary.is_some_and(|summary| (1..=summary.feed_index).contains(&id.feed_index)) {
             return Err(ErrorCode::NotFound.with_message(format!("receipt {id} does not exist")));
         }
         let fetch_receipt = async {
             let _permit = self.lookup_permits.acquire().await;
-            let topology = services.sdk.get_topology().await?;
+            let topology = orders.sdk.get_topology().await?;
             // A subscription on the shared client would rewind the account's live feed.
-            let sdk = Client::new(services.sdk.genesis(), &topology, self.sdk_config.clone())?;
-            let key = services.clients.account_keys[&account].clone();
+            let sdk = Client::new(orders.sdk.genesis(), &topology, self.sdk_config.clone())?;
+            let key = clients.account_keys[&account].clone();
             let account = sdk.with_timeout(self.timeout).open_account(account, key);
             let mut feed = account.subscribe_feed(id.shard, Some(id.feed_index)).await?;
             Ok(feed.next_update().await?.to_receipt())
@@ -49,5 +52,17 @@ impl Receipts {
         tokio::time::timeout(self.timeout, fetch_receipt).await.unwrap_or_else(|_| {
             Err(ErrorCode::Unavailable.with_message(format!("no node delivered receipt {id}")))
         })
+    }
+}
+
+impl OrderEntry {
+    fn find_recent_receipt(
+        &self,
+        account: AccountId,
+        id: ReceiptId,
+    ) -> Option<Arc<CertifiedUpdate>> {
+        let feed = self.accounts[&account].shards.get(usize::from(id.shard.0))?;
+        let receipts = feed.recent_receipts.lock();
+        receipts.iter().find(|receipt| receipt.update.feed_index == Some(id.feed_index)).cloned()
     }
 }

@@ -27,7 +27,7 @@ pub enum OrderStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderState {
     pub order_id: OrderId,
-    /// `None` for an order that was not placed through this gateway.
+    /// `None` for an order that was not placed through a gateway.
     pub client_order_id: Option<Arc<str>>,
     pub source: Option<Source>,
     pub pair: Arc<str>,
@@ -110,8 +110,6 @@ impl OrderState {
     }
 
     pub fn close(&mut self, status: OrderStatus) {
-        // In an order stored by 0.1.0, `quantity` includes the reductions.
-        self.set_open_quantity(self.open_quantity);
         (self.status, self.open_quantity) = (status, Amount::ZERO);
     }
 
@@ -208,7 +206,7 @@ pub struct Completion {
     pub fills: Vec<Fill>,
     pub cancelled_count: Option<u64>,
     pub receipt_id: ReceiptId,
-    /// Whether the gateway had seen the client order ID before.
+    /// Whether an earlier request had the client order ID.
     pub duplicate: bool,
 }
 

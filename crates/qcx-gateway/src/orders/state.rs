@@ -3,6 +3,7 @@
 use super::command::*;
 use super::database::Database;
 use super::keys::Key;
+use super::label::Label;
 use super::report::{Completion, FeedUpdate, OrderState};
 use super::store::Store;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
@@ -16,8 +17,8 @@ use std::time::Instant;
 
 /// What a client order ID is bound to.
 #[derive(Serialize, Deserialize)]
-pub enum Binding<Request = StoredRequest> {
-    Active(Request),
+pub enum Binding {
+    Active(StoredRequest),
     /// The request has been pruned.
     Expired {
         order_id: Option<OrderId>,
@@ -25,59 +26,102 @@ pub enum Binding<Request = StoredRequest> {
     },
 }
 
+/// A request that has executed.
 #[derive(Serialize, Deserialize)]
 pub struct StoredRequest {
-    pub command: Command,
-    pub source: Source,
-    pub shard: ShardId,
-    pub event: Event,
-    /// The update that holds the outcome.
-    pub feed_index: Option<u64>,
+    pub fingerprint: u64,
+    pub number: OrderNumber,
+    /// The order that the request placed, cancelled or reduced.
+    pub order_id: Option<OrderId>,
+    pub receipt_id: ReceiptId,
 }
 
-impl StoredRequest {
-    pub fn to_event_id(&self) -> OrderId {
-        OrderId { shard: self.shard, number: self.event.number }
-    }
+/// A label whose event is in a later update.
+#[derive(Serialize, Deserialize)]
+pub struct EventLabel {
+    pub label: Label,
+    /// Set for an imported request, because another program may have used its number.
+    pub event: Option<Event>,
+    /// Set for a tag, which counts as known only once its client order ID is bound.
+    pub tag_count: Option<u64>,
+}
 
-    pub fn to_receipt_id(&self) -> Option<ReceiptId> {
-        Some(ReceiptId { shard: self.shard, feed_index: self.feed_index? })
-    }
-
-    /// The order that the request places, cancels or reduces.
-    pub fn to_order_id(&self) -> Option<OrderId> {
-        match self.event.action {
-            Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
-                Some(OrderId { shard: self.shard, number: target })
-            }
-            _ => self.to_placed_order().map(|_| self.to_event_id()),
+/// Returns the order that `event` places, cancels or reduces, and its terms if it places it.
+pub fn find_event_order(shard: ShardId, event: &Event) -> Option<(OrderId, Option<Order>)> {
+    match *event.action.get_untagged() {
+        Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
+            Some((OrderId { shard, number: target }, None))
         }
-    }
-
-    fn to_placed_order(&self) -> Option<Order> {
-        match self.event.action {
-            Action::Place(order)
-            | Action::Replace { order, .. }
-            | Action::ConditionalReplace { order, .. } => Some(order),
-            _ => None,
+        Action::Place(order)
+        | Action::Replace { order, .. }
+        | Action::ConditionalReplace { order, .. } => {
+            Some((OrderId { shard, number: event.number }, Some(order)))
         }
+        _ => None,
     }
 }
 
 pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
 
-/// The clients that wait for one event.
-pub struct PendingEvent {
-    pub client_order_id: Option<Arc<str>>,
-    pub event: Event,
+/// A request and the clients that wait for it.
+pub struct Call {
+    pub request: Request,
+    pub source: Source,
     pub replies: Vec<Reply>,
+    /// The request's event expires at this time.
     pub deadline: Instant,
+    /// The answer, unless the request turns out to be a repetition.
+    pub denial: Option<ApiError>,
+    /// Whether the feed of the request's shard has been synchronized for this call.
+    pub is_feed_current: bool,
 }
 
-impl PendingEvent {
+impl Call {
     pub fn send_result(self, result: ApiResult<Completion>) {
         let results = std::iter::repeat_n(result, self.replies.len());
         self.replies.into_iter().zip(results).for_each(|(reply, result)| reply(result));
+    }
+
+    /// Moves the replies to a copy of the call.
+    pub fn take_replies(&mut self) -> Self {
+        let (request, source) = (self.request.clone(), self.source.clone());
+        Self { request, source, replies: std::mem::take(&mut self.replies), denial: None, ..*self }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum EventPhase {
+    InFlight,
+    /// The update with this feed index holds an event with the same number.
+    NumberUsed(u64),
+    /// The SDK has stopped sending the event, and the feed has not shown its outcome yet.
+    Abandoned,
+}
+
+/// An event that may execute, or may have executed.
+pub struct PendingEvent {
+    pub call: Call,
+    pub event: Event,
+    pub phase: EventPhase,
+    pub attempt_index: u32,
+}
+
+impl PendingEvent {
+    pub fn new(call: Call, event: Event) -> Self {
+        Self { call, event, phase: EventPhase::InFlight, attempt_index: 0 }
+    }
+
+    /// Returns whether the caller must send the event again.
+    pub fn add_repetition(&mut self, call: Call) -> bool {
+        for reply in call.replies {
+            self.call.replies.push(Box::new(|result| reply(mark_duplicate(result))));
+        }
+        let is_abandoned = self.phase == EventPhase::Abandoned;
+        if is_abandoned {
+            (self.phase, self.call.deadline) = (EventPhase::InFlight, call.deadline);
+            self.attempt_index += 1;
+        }
+        is_abandoned
     }
 }
 
@@ -86,9 +130,14 @@ pub struct State {
     pub store: Store,
     pub open_orders: BTreeMap<OrderId, Box<OrderState>>,
     pub pending: foldhash::HashMap<OrderId, PendingEvent>,
+    /// The keys of `pending`, by client order ID.
+    pub pending_ids: foldhash::HashMap<Arc<str>, OrderId>,
+    /// Holds requests in arrival order until the account's feeds have been read once.
+    pub startup_queue: Option<Vec<Call>>,
+    /// The number of refused requests that wait for a synchronization.
+    pub deferred_count: usize,
     /// An update was applied partly, so nothing may be committed any more.
     pub is_poisoned: bool,
-    pub last_number: OrderNumber,
 }
 
 impl State {
@@ -98,17 +147,36 @@ impl State {
             let order = store.get(Key::Order(account, id))?.ok_or(StoreError::MissingRecord)?;
             open_orders.insert(id, order);
         }
-        let last_number = store.get(Key::LastNumber(account))?.unwrap_or_default();
-        let (pending, is_poisoned) = Default::default();
-        Ok(Self { account, store, open_orders, pending, is_poisoned, last_number })
+        Ok(Self {
+            account,
+            store,
+            open_orders,
+            pending: Default::default(),
+            pending_ids: Default::default(),
+            startup_queue: Some(Vec::new()),
+            deferred_count: 0,
+            is_poisoned: false,
+        })
     }
 
-    /// Returns `None` also for an expired request.
-    pub fn find_request(&mut self, id: &str) -> Result<Option<StoredRequest>, StoreError> {
-        Ok(match self.store.get(Key::Request(self.account, id))? {
-            Some(Binding::Active(request)) => Some(request),
-            _ => None,
-        })
+    pub fn insert_pending(&mut self, id: OrderId, pending: PendingEvent) {
+        self.pending_ids.extend(pending.call.request.client_order_id.clone().zip(Some(id)));
+        self.pending.insert(id, pending);
+    }
+
+    pub fn remove_pending(&mut self, id: OrderId) -> Option<Call> {
+        let call = self.pending.remove(&id)?.call;
+        if let Some(client_order_id) = &call.request.client_order_id {
+            self.pending_ids.remove(client_order_id);
+        }
+        Some(call)
+    }
+
+    /// Whether a request has used `client_order_id`.
+    pub fn is_bound(&mut self, client_order_id: &str) -> Result<bool, StoreError> {
+        let key = Key::Request(self.account, client_order_id);
+        Ok(self.pending_ids.contains_key(client_order_id)
+            || self.store.read_bytes(key, |_| ())?.is_some())
     }
 
     pub fn save_order(&mut self, order: &OrderState) {
@@ -165,9 +233,8 @@ impl State {
         let receipt_id =
             match self.store.get::<Binding>(Key::Request(self.account, client_order_id))? {
                 Some(Binding::Expired { receipt_id, .. }) => receipt_id,
-                Some(Binding::Active(request))
-                    if let Some(receipt_id) = request.to_receipt_id()
-                        && self.may_have_reported(receipt_id, id)? =>
+                Some(Binding::Active(StoredRequest { receipt_id, .. }))
+                    if self.may_have_reported(receipt_id, id)? =>
                 {
                     Some(receipt_id)
                 }
@@ -193,32 +260,39 @@ impl State {
         &mut self,
         reference: &OrderReference,
     ) -> ApiResult<(OrderId, Option<Order>)> {
-        let id: &Arc<str> = &match reference {
-            // After a restart, an order that was answered may be known only by its request.
-            &OrderReference::OrderId(id) => {
-                match self.store.get(Key::ClientOrderId(self.account, id))? {
-                    Some(client_order_id) => client_order_id,
-                    None => return Ok((id, None)),
-                }
+        let find_pending = |id: &OrderId| find_event_order(id.shard, &self.pending.get(id)?.event);
+        let id = match reference {
+            OrderReference::OrderId(id) => {
+                return Ok((*id, find_pending(id).and_then(|(_, submitted)| submitted)));
             }
-            OrderReference::ClientOrderId(id) => id.clone(),
+            OrderReference::ClientOrderId(id) => id,
         };
         check_client_order_id(id)?;
-        let (order_id, submitted) =
-            match self.store.get::<Binding>(Key::Request(self.account, id))? {
-                Some(Binding::Active(request)) => {
-                    let submitted =
-                        request.to_placed_order().filter(|_| request.feed_index.is_none());
-                    (request.to_order_id(), submitted)
-                }
-                Some(Binding::Expired { order_id, .. }) => (order_id, None),
-                None => (None, None),
-            };
-        Ok((
-            order_id.ok_or_else(|| describe_unknown_order(format_args!("client:{id}")))?,
-            submitted,
-        ))
+        let order = match self.store.get(Key::Request(self.account, id))? {
+            Some(
+                Binding::Active(StoredRequest { order_id, .. }) | Binding::Expired { order_id, .. },
+            ) => order_id.map(|id| (id, None)),
+            None => self.pending_ids.get(id).and_then(find_pending),
+        };
+        order.ok_or_else(|| describe_unknown_order(format_args!("client:{id}")))
     }
+
+    pub fn find_order_shard(&mut self, reference: &OrderReference) -> Option<ShardId> {
+        Some(self.resolve_reference(reference).ok()?.0.shard)
+    }
+}
+
+pub fn mark_duplicate(result: ApiResult<Completion>) -> ApiResult<Completion> {
+    match result {
+        Ok(completion) => Ok(Completion { duplicate: true, ..completion }),
+        Err(error) => Err(ApiError { duplicate: true, ..error }),
+    }
+}
+
+pub fn describe_unknown_outcome(cause: impl std::fmt::Display) -> ApiError {
+    ErrorCode::Unknown.with_message(format!(
+        "the outcome is unknown ({cause}); repeat the request with the same client_order_id"
+    ))
 }
 
 pub fn describe_expired_request(id: &str, receipt_id: Option<ReceiptId>) -> ApiError {

@@ -1,30 +1,30 @@
 //! Derives order states and reports from an account's certified updates.
 //!
-//! The result depends only on the feed and the stored requests, so updates that a crash removed
-//! from the store produce the same reports again.
+//! The result depends only on the feed, so every gateway derives the same reports.
 
-use super::command::{Command, OrderReference};
 use super::keys::Key;
+use super::label::{ImportedEvent, Label};
 use super::report::*;
-use super::state::{Binding, PendingEvent, State};
+use super::state::{Binding, Call, EventLabel, State, StoredRequest, find_event_order};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time, scale_step};
 use qcx_client::MarketDirectory;
-use qcx_protocol::event::{Action, Authorizer, Event, Order};
+use qcx_protocol::event::{Action, Event, Order};
 use qcx_protocol::outcome::{Outcome, Record, RemovalCause};
 use qcx_protocol::{OrderNumber, PairId};
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
-use std::sync::Arc;
 
 pub struct Tracker<'a> {
     state: &'a mut State,
     directory: &'a MarketDirectory,
     /// The request of the current record.
     request: Option<RequestInfo>,
+    /// The label of the next event, and the number of that event.
+    label: Option<(OrderNumber, EventLabel)>,
+    known_tag_count: Option<u64>,
     pub update: FeedUpdate,
     /// The pending events that the update settles, in record order.
-    pub completed: VecDeque<(OrderId, PendingEvent)>,
+    pub completed: VecDeque<(OrderId, Call)>,
 }
 
 impl<'a> Tracker<'a> {
@@ -35,7 +35,15 @@ impl<'a> Tracker<'a> {
         time: Time,
     ) -> Self {
         let update = FeedUpdate { receipt_id, time, reports: Vec::new() };
-        Self { state, directory, request: None, update, completed: VecDeque::new() }
+        Self {
+            state,
+            directory,
+            request: None,
+            label: None,
+            known_tag_count: None,
+            update,
+            completed: VecDeque::new(),
+        }
     }
 
     fn to_id(&self, number: OrderNumber) -> OrderId {
@@ -46,14 +54,44 @@ impl<'a> Tracker<'a> {
         self.directory.get_pair(self.update.receipt_id.shard, pair)
     }
 
-    pub fn apply_record(&mut self, record: &Record) -> Result<(), StoreError> {
+    pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
+        self.update.reports.reserve(records.len());
+        records.iter().try_for_each(|record| self.apply_record(record))?;
+        let account = self.state.account;
+        if let Some(tag_count) = self.known_tag_count {
+            self.state
+                .store
+                .insert(Key::TagCount(account, self.update.receipt_id.shard), &tag_count);
+        }
+        if let Some((number, label)) = self.label.take() {
+            let key = Key::EventLabel(account, self.to_id(number));
+            self.state.store.insert(key, &label);
+        }
+        Ok(())
+    }
+
+    fn apply_record(&mut self, record: &Record) -> Result<(), StoreError> {
         self.request = None;
         match record {
+            &Record::Tagged { number, ref event_tag, tag_count } => {
+                match Label::from_tag(event_tag) {
+                    Some(label) => {
+                        let label = EventLabel { label, event: None, tag_count: Some(tag_count) };
+                        self.label = Some((number, label));
+                    }
+                    None => self.known_tag_count = Some(tag_count),
+                }
+            }
             Record::Executed { event, outcome, .. } => {
-                if event.action.authorizer() == Authorizer::Account
-                    || matches!(event.action, Action::Withdraw { .. } | Action::TransferOut { .. })
-                {
-                    self.request = Some(self.record_execution(event)?);
+                if event.action.can_be_tagged() {
+                    let mut label = self.take_label(event)?;
+                    if let Some(label) = label.take_if(|label| label.import.is_some()) {
+                        self.import_label(label)?;
+                        if matches!(outcome, Outcome::Rejected(_)) {
+                            return Ok(());
+                        }
+                    }
+                    self.request = Some(self.record_execution(event, label)?);
                 }
                 self.apply_outcome(event, outcome)?;
             }
@@ -75,41 +113,95 @@ impl<'a> Tracker<'a> {
         Ok(())
     }
 
-    /// Marks the gateway's request for `event` as executed. It compares whole events, because
-    /// another program may have used the number.
-    fn record_execution(&mut self, event: &Event) -> Result<RequestInfo, StoreError> {
-        let event_id = self.to_id(event.number);
-        let (client_order_id, target_client_order_id, source) = Default::default();
-        let mut info = RequestInfo { event_id, client_order_id, target_client_order_id, source };
-        let id_key = Key::ClientOrderId(self.state.account, event_id);
-        let id = match self.state.pending.entry(event_id) {
-            Entry::Occupied(pending) if pending.get().event == *event => {
-                let id = pending.get().client_order_id.clone();
-                self.completed.push_back((event_id, pending.remove()));
-                id
-            }
-            _ => self.state.store.get::<Arc<str>>(id_key)?,
-        };
-        if let Some(id) = id
-            && let Some(mut stored) = self.state.find_request(&id)?
-            && stored.event == *event
+    fn take_label(&mut self, event: &Event) -> Result<Option<Label>, StoreError> {
+        let mut found = self.label.take().map(|(_, label)| label);
+        if found.is_none() {
+            let key = Key::EventLabel(self.state.account, self.to_id(event.number));
+            found = (self.state.store.get::<EventLabel>(key)?)
+                .filter(|stored| stored.event.as_ref().is_none_or(|sent| sent == event))
+                .inspect(|_| self.state.store.remove(key));
+        }
+        let Some(EventLabel { label, tag_count, .. }) = found else { return Ok(None) };
+        self.known_tag_count = self.known_tag_count.max(tag_count);
+        Ok(Some(label))
+    }
+
+    /// Binds the event's client order ID, and completes this gateway's request for it.
+    fn record_execution(
+        &mut self,
+        event: &Event,
+        label: Option<Label>,
+    ) -> Result<RequestInfo, StoreError> {
+        let (event_id, receipt_id) = (self.to_id(event.number), self.update.receipt_id);
+        if let Some(Label { client_order_id, fingerprint: Some(fingerprint), .. }) = &label {
+            let order_id = find_event_order(event_id.shard, event).map(|(id, _)| id);
+            let (fingerprint, number) = (*fingerprint, event.number);
+            let request = StoredRequest { fingerprint, number, order_id, receipt_id };
+            self.bind_request(client_order_id, request)?;
+        }
+        let info = describe_request(event_id, label);
+        // Another program may have used the number.
+        if let Some(pending) = self.state.pending.get(&event_id)
+            && pending.event.executes_as(event)
+            && pending.call.request.client_order_id == info.client_order_id
         {
-            stored.feed_index = Some(self.update.receipt_id.feed_index);
-            self.state
-                .store
-                .insert(Key::Request(self.state.account, &id), &Binding::Active(&stored));
-            self.state.store.remove(id_key);
-            if let Command::Cancel(target)
-            | Command::Replace { target, .. }
-            | Command::Amend { target, .. }
-            | Command::Reduce { target, .. } = stored.command
-                && let OrderReference::ClientOrderId(target) = target
-            {
-                info.target_client_order_id = Some(target);
-            }
-            (info.client_order_id, info.source) = (Some(id), Some(stored.source));
+            self.completed.extend(Some(event_id).zip(self.state.remove_pending(event_id)));
         }
         Ok(info)
+    }
+
+    fn bind_request(&mut self, id: &str, request: StoredRequest) -> Result<(), StoreError> {
+        let State { account, store, .. } = &mut *self.state;
+        // Two gateways can accept different requests with one ID for different shards at once.
+        if let Some(Binding::Active(other)) = store.get(Key::Request(*account, id))?
+            && other.receipt_id.shard != request.receipt_id.shard
+        {
+            store.insert(Key::ConflictingRequest(*account, id, other.fingerprint), &other);
+        }
+        store.insert(Key::Request(*account, id), &Binding::Active(request));
+        Ok(())
+    }
+
+    /// Applies a label to an earlier event, unless this gateway has imported the label itself.
+    fn import_label(&mut self, label: Label) -> Result<(), StoreError> {
+        let Some(ImportedEvent { number, order, feed_index }) = label.import else { return Ok(()) };
+        let account = self.state.account;
+        let key = Key::Request(account, &label.client_order_id);
+        if self.state.store.read_bytes(key, |_| ())?.is_some() {
+            return Ok(());
+        }
+        let receipt_id = ReceiptId { feed_index, ..self.update.receipt_id };
+        let order_id = order.map(|number| self.to_id(number));
+        let binding = match label.fingerprint.zip(number) {
+            Some((fingerprint, number)) => {
+                Binding::Active(StoredRequest { fingerprint, number, order_id, receipt_id })
+            }
+            None => Binding::Expired { order_id, receipt_id: Some(receipt_id) },
+        };
+        self.state.store.insert(key, &binding);
+        let Some(event_id) = number.map(|number| self.to_id(number)) else { return Ok(()) };
+        let info = describe_request(event_id, Some(label));
+        let apply_label = |order: &mut OrderState| {
+            if order.order_id == event_id && order.client_order_id.is_none() {
+                order.client_order_id.clone_from(&info.client_order_id);
+                order.source.clone_from(&info.source);
+            }
+        };
+        if let Some(mut order) = self.state.find_order(event_id)? {
+            apply_label(&mut order);
+            self.state.save_order(&order);
+        }
+        let key = Key::Update(account, receipt_id);
+        if let Some(mut update) = self.state.store.get::<FeedUpdate>(key)? {
+            for report in &mut update.reports {
+                report.order.iter_mut().for_each(apply_label);
+                if report.request.as_ref().is_some_and(|request| request.event_id == event_id) {
+                    report.request = Some(info.clone());
+                }
+            }
+            self.state.store.insert(key, &update);
+        }
+        Ok(())
     }
 
     fn apply_outcome(&mut self, event: &Event, outcome: &Outcome) -> Result<(), StoreError> {
@@ -246,4 +338,11 @@ impl<'a> Tracker<'a> {
         let report = Report { kind, request, order, fill, cancelled_count, reject_reason };
         self.update.reports.push_mut(report)
     }
+}
+
+fn describe_request(event_id: OrderId, label: Option<Label>) -> RequestInfo {
+    let (client_order_id, target_client_order_id, source) = label
+        .map(|label| (Some(label.client_order_id), label.target_client_order_id, label.source))
+        .unwrap_or_default();
+    RequestInfo { event_id, client_order_id, target_client_order_id, source }
 }

@@ -69,7 +69,14 @@ impl History {
         let mut heights = Vec::new();
         let (mut latest_index, mut latest_sequence) = (0, 0);
         for received in updates {
-            let sequences = || received.update.records.iter().map(get_sequence);
+            let sequences = || {
+                received
+                    .update
+                    .records
+                    .iter()
+                    .filter(|record| !matches!(record, Record::Tagged { .. }))
+                    .map(get_sequence)
+            };
             let is_valid = match received.update.feed_index {
                 None => sequences().all(|sequence| sequence.is_none()),
                 Some(index) => {
@@ -117,7 +124,7 @@ impl History {
                 Record::Skipped { event, cause: SkipCause::Duplicate, .. } => {
                     self.duplicates.push((get_event_id(account, &event), height));
                 }
-                Record::Skipped { .. } => {}
+                Record::Skipped { .. } | Record::Tagged { .. } => {}
             }
         }
     }
@@ -156,6 +163,6 @@ fn get_sequence(record: &Record) -> Option<Sequence> {
         Record::Executed { sequence, .. }
         | Record::MakerFill { sequence, .. }
         | Record::OrderRemoved { sequence, .. } => Some(*sequence),
-        Record::Skipped { .. } => None,
+        Record::Skipped { .. } | Record::Tagged { .. } => None,
     }
 }

@@ -15,7 +15,7 @@ impl ReferenceShard {
         let is_owner = keys.is_some_and(|keys| keys.owner_key == request.key);
         let scopes =
             keys.and_then(|keys| keys.api_keys.get(&request.key).copied()).unwrap_or_default();
-        match (action.authorizer(), action) {
+        match (action.authorizer(), action.get_untagged()) {
             (Authorizer::Custodians, _) => self.is_approved(&genesis.custodians, request),
             (Authorizer::Administrators, _) => self.is_approved(&genesis.administrators, request),
             (_, Action::SetKey(_) | Action::RevokeKey { .. }) => is_owner,

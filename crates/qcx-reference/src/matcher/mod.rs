@@ -7,6 +7,7 @@ mod ledger;
 mod listing;
 mod placement;
 mod queries;
+mod tags;
 mod timers;
 mod venue;
 
@@ -51,6 +52,7 @@ pub struct ReferenceShard {
     accounts: HashMap<AccountId, AccountKeys>,
     /// Unbounded, unlike the engine's window, so the reference has no deduplication floor.
     used_numbers: HashMap<(AccountId, Authorizer), BTreeSet<OrderNumber>>,
+    tag_ids: HashMap<AccountId, Vec<String>>,
     sent_transfer_counts: HashMap<ShardId, u64>,
     received_transfers: BTreeSet<(ShardId, u64)>,
     dead_man_deadlines: BTreeMap<AccountId, Timestamp>,
@@ -86,6 +88,7 @@ impl ReferenceShard {
             ledger: Ledger::default(),
             accounts: HashMap::default(),
             used_numbers: HashMap::default(),
+            tag_ids: HashMap::default(),
             sent_transfer_counts: HashMap::default(),
             received_transfers: BTreeSet::new(),
             dead_man_deadlines: BTreeMap::new(),
@@ -138,6 +141,7 @@ impl ReferenceShard {
                 let asset_name = self.assets[&asset].clone();
                 return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
+            Action::Tagged(_) => unreachable!("the caller must call record_tag first"),
             Action::CollectFees { asset } => {
                 return Ok(Outcome::FeesCollected { amount: self.collect_fees(account, asset)? });
             }

@@ -32,7 +32,7 @@ impl Overtaking {
 }
 
 fn iter_referenced_numbers(submission: &Submission) -> impl Iterator<Item = OrderNumber> {
-    let target = match submission.event.action {
+    let target = match *submission.event.action.get_untagged() {
         Action::Cancel { target, .. }
         | Action::Reduce { target, .. }
         | Action::Replace { target, .. }
@@ -52,7 +52,7 @@ impl Pipeline {
     /// Takes a new submission out of the chain if it may overtake.
     pub(super) fn unchain_if_independent(&mut self, submission: &mut Submission) {
         let is_candidate = submission.options.can_overtake
-            && matches!(submission.event.action, Action::Cancel { .. })
+            && matches!(submission.event.action.get_untagged(), Action::Cancel { .. })
             && self.is_chain_refused();
         if is_candidate && self.overtaking.reference_counts.is_none() {
             let counts = self.overtaking.reference_counts.insert(Default::default());

@@ -1,0 +1,42 @@
+//! Checks and records the tag of an event.
+
+use super::ShardEngine;
+use crate::account::AccountIndex;
+use crate::output::Routing;
+use crate::tags::RecentTags;
+use qcx_protocol::OrderNumber;
+use qcx_protocol::event::Event;
+use qcx_protocol::outcome::{Record, SkipCause};
+use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::tag::TaggedAction;
+
+impl ShardEngine {
+    pub(super) fn find_tag_skip_cause(
+        &self,
+        account: Option<AccountIndex>,
+        tagged: &TaggedAction,
+    ) -> Option<SkipCause> {
+        if self.rules_version() == RulesVersion::V1 {
+            return Some(SkipCause::UnsupportedTag);
+        }
+        match account.and_then(|index| self.accounts[index].settings.extension.tags.as_ref()) {
+            Some(tags) => tags.find_skip_cause(tagged),
+            None => RecentTags::default().find_skip_cause(tagged),
+        }
+    }
+
+    /// Returns the event to execute. Its receipt, which custodians and other shards verify, is
+    /// that of an untagged event.
+    pub(super) fn record_tag(
+        &mut self,
+        account: AccountIndex,
+        number: OrderNumber,
+        tagged: &TaggedAction,
+    ) -> Event {
+        let tags = self.accounts[account].settings_mut().extension.tags.get_or_insert_default();
+        let tag_count = tags.insert_tag(tagged, self.time);
+        let record = Record::Tagged { number, event_tag: tagged.tag.clone(), tag_count };
+        self.output.push_record(Routing::to_readers(account), &record);
+        Event { number, action: tagged.action.clone() }
+    }
+}

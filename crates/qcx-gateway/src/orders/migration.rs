@@ -1,0 +1,134 @@
+//! Imports what the feeds cannot supply from a store of format version 1: the client order IDs of
+//! its untagged events, and its FIX sessions. That store stays in place.
+
+use super::command::{Command, Source};
+use super::database::{Database, split_value};
+use super::keys::{Key, get_marker_tag};
+use super::label::Label;
+use super::state::{Binding, EventLabel};
+use super::store::Store;
+use crate::error::StoreError;
+use crate::values::{OrderId, ReceiptId};
+use qcx_protocol::event::Event;
+use qcx_protocol::{AccountId, Digest, ShardId, codec};
+use qcx_storage::{Disk, WriteAheadLog};
+use serde::Deserialize;
+use std::path::Path;
+use std::sync::Arc;
+
+const DATABASE_NAME: &str = "orders";
+const MAX_BATCH_BYTES: usize = 16 << 20;
+/// The first bytes of the keys of FIX sessions, whose format is unchanged.
+const FIX_KEY_TAGS: [u8; 4] = [0x18, 0x19, 0x1a, 0x21];
+
+#[derive(Deserialize)]
+enum BindingV1 {
+    Active {
+        command: Box<Command>,
+        source: Source,
+        shard: ShardId,
+        event: Event,
+        _index: Option<u64>,
+    },
+    Expired {
+        order_id: Option<OrderId>,
+        receipt_id: Option<ReceiptId>,
+    },
+}
+
+/// The first fields of an order's state.
+type OrderPrefixV1 = (OrderId, Option<Arc<str>>, Option<Source>);
+/// An account, and keys with their values.
+type LogRecordV1<'a> = (AccountId, Vec<[&'a [u8]; 2]>);
+
+/// Does nothing if `directory` has no such store.
+pub fn import_version_1(
+    disk: Arc<dyn Disk>,
+    directory: &Path,
+    cluster_id: Digest,
+    cache: &Arc<Database>,
+) -> Result<(), StoreError> {
+    let path = directory.join(DATABASE_NAME);
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    import_store(disk, &path, cluster_id, cache).map_err(|cause| StoreError::Import(cause.into()))
+}
+
+fn import_store(
+    disk: Arc<dyn Disk>,
+    path: &Path,
+    cluster_id: Digest,
+    cache: &Arc<Database>,
+) -> Result<(), StoreError> {
+    let database = Database::open_existing(path, (1, cluster_id))?;
+    let mut store = Store::new(cache, AccountId::default());
+    for entry in database.keyspaces.iter().flat_map(|keyspace| keyspace.iter()) {
+        let (key, value) = entry.into_inner()?;
+        import_entry(&mut store, &key, split_value(&value)?.1)?;
+        if store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
+            cache.commit_batch(store.take_changes().as_slice())?;
+        }
+    }
+    // A marker holds its batch's number, and the last log record that the batch includes.
+    let markers: Vec<(u64, u64)> = database.list_values(&[get_marker_tag(0)], usize::MAX)?;
+    let committed_sequence = markers.last().map_or(0, |marker| marker.1);
+    let (_, records) = WriteAheadLog::open(disk)?;
+    if records.is_empty() {
+        return Err(StoreError::Damaged("the write-ahead log has no records".to_owned()));
+    }
+    let records = records.iter().filter(|(sequence, _)| *sequence > committed_sequence);
+    for (expected, (sequence, record)) in (committed_sequence + 1..).zip(records) {
+        if *sequence != expected {
+            return Err(StoreError::Damaged(format!("log record {expected} is lost")));
+        }
+        for [key, value] in codec::decode::<LogRecordV1>(record)?.1 {
+            import_entry(&mut store, key, value)?;
+        }
+    }
+    cache.commit_batch(store.take_changes().as_slice())
+}
+
+fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+    let create_pruned_label = |client_order_id, source| {
+        let (fingerprint, target_client_order_id, import) = Default::default();
+        Label { client_order_id, source, fingerprint, target_client_order_id, import }
+    };
+    match Key::decode_prunable(key) {
+        _ if FIX_KEY_TAGS.contains(&key[0]) => store.insert_encoded(key, value),
+        Some((account, key @ Key::Request(_, id))) => {
+            let label = match codec::decode(value)? {
+                BindingV1::Active { command, source, shard, event, .. } => {
+                    let label = Label::new(id.into(), source, &command);
+                    let key = Key::EventLabel(account, OrderId { shard, number: event.number });
+                    store.insert(
+                        key,
+                        &EventLabel { label: label.clone(), event: Some(event), tag_count: None },
+                    );
+                    label
+                }
+                BindingV1::Expired { order_id, receipt_id } => {
+                    store.insert(key, &Binding::Expired { order_id, receipt_id });
+                    create_pruned_label(id.into(), None)
+                }
+            };
+            store.insert(Key::UnpublishedId(account, id), &label);
+        }
+        // An order can outlive the request that placed it.
+        Some((account, Key::Order(..))) => {
+            let prefix = postcard::from_bytes::<OrderPrefixV1>(value);
+            if let (order_id, Some(id), source) = prefix.map_err(codec::DecodeError::from)?
+                && store.read_bytes(Key::EventLabel(account, order_id), |_| ())?.is_none()
+            {
+                let label = create_pruned_label(id.clone(), source);
+                store.insert(Key::UnpublishedId(account, &id), &label);
+                store.insert(
+                    Key::EventLabel(account, order_id),
+                    &EventLabel { label, event: None, tag_count: None },
+                );
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! Writes imported client order IDs into the venue's history, so that every gateway learns them.
+
+use super::entry::OrderEntry;
+use super::keys::{Key, UNPUBLISHED_ID_TAG, encode_account_prefix};
+use super::label::{ImportedEvent, Label};
+use super::state::Binding;
+use crate::error::StoreError;
+use futures_util::future::join_all;
+use qcx_protocol::event::Action;
+use qcx_protocol::{AccountId, OrderNumber, PairId, Quantity};
+use std::time::Duration;
+
+const CHUNK_ID_COUNT: usize = 1024;
+/// Each chunk is read after the previous one's removals have been committed.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Carries a tag and changes nothing, because a reduction by zero is always rejected.
+const CARRIER_ACTION: Action =
+    Action::Reduce { pair: PairId(0), target: OrderNumber(0), quantity: Quantity(0) };
+
+impl OrderEntry {
+    pub(super) async fn publish_imported_ids(&self, account: AccountId) -> Result<(), StoreError> {
+        let prefix = encode_account_prefix(UNPUBLISHED_ID_TAG, account);
+        let list_labels = || self.database.list_values::<Label>(&prefix, CHUNK_ID_COUNT);
+        if list_labels()?.is_empty() {
+            return Ok(());
+        }
+        for feed in &self.accounts[&account].shards {
+            feed.wait_until(|index| feed.start_index.get().is_some_and(|&start| index >= start))
+                .await;
+        }
+        while let labels = list_labels()?
+            && !labels.is_empty()
+        {
+            let results = join_all(labels.into_iter().map(|label| self.publish_id(account, label)));
+            let errors = results.await.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let mut interval = CHUNK_INTERVAL;
+            if let Some(error) = errors.into_iter().flatten().next() {
+                tracing::warn!(%account, %error, "an imported client order ID is not published yet");
+                interval = RETRY_INTERVAL;
+            }
+            tokio::time::sleep(interval).await;
+        }
+        tracing::info!(%account, "published all imported client order IDs");
+        Ok(())
+    }
+
+    /// Returns the venue's refusal, if there is one. A request that never executed is dropped.
+    async fn publish_id(
+        &self,
+        account: AccountId,
+        label: Label,
+    ) -> Result<Option<qcx_client::ClientError>, StoreError> {
+        let id = label.client_order_id.clone();
+        let (number, order_id, receipt_id) =
+            match self.read_record(account, Key::Request(account, &id))? {
+                Some(Binding::Active(request)) => {
+                    (Some(request.number), request.order_id, Some(request.receipt_id))
+                }
+                Some(Binding::Expired { order_id, receipt_id }) => (None, order_id, receipt_id),
+                None => (None, None, None),
+            };
+        if let Some(receipt_id) = receipt_id {
+            let action = {
+                let mut state = self.lock_state(account);
+                let order = order_id.map(|id| state.find_order(id)).transpose()?.flatten();
+                let placed = order.filter(|order| order.client_order_id.as_ref() == Some(&id));
+                let import = Some(ImportedEvent {
+                    number: number.or(placed.map(|order| order.order_id.number)),
+                    order: order_id.map(|id| id.number),
+                    feed_index: receipt_id.feed_index,
+                });
+                state.add_tag(receipt_id.shard, Label { import, ..label }, CARRIER_ACTION)?
+            };
+            let sender = self.get_account(account).without_chaining();
+            if let Err(error) = sender.submit_action(receipt_id.shard, action).await {
+                return Ok(Some(error));
+            }
+        }
+        self.lock_state(account).store.remove(Key::UnpublishedId(account, &id));
+        Ok(None)
+    }
+}

@@ -1,0 +1,86 @@
+//! Opens the store and starts the tasks of order entry.
+
+use super::cache::open_cache;
+use super::entry::{AccountEntry, OrderEntry, ShardFeed};
+use super::keys::Key;
+use super::pruning::Pruner;
+use super::state::State;
+use crate::clients::Clients;
+use crate::config::GatewayConfig;
+use crate::error::GatewayError;
+use crate::gateway::{Tasks, iter_shards};
+use futures_util::future::{join_all, select_all};
+use qcx_client::Client;
+use qcx_protocol::AccountId;
+use qcx_storage::disk::{DirectoryDisk, make_private_directory};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{broadcast, watch};
+
+const UPDATE_QUEUE_CAPACITY: usize = 256;
+/// How long an account's first requests wait for the other shards once one shard has answered.
+const SHARD_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl OrderEntry {
+    pub fn start(
+        config: &GatewayConfig,
+        sdk: &Client,
+        clients: &Clients,
+        tasks: &mut Tasks,
+    ) -> Result<Arc<Self>, GatewayError> {
+        let path = config.data_directory.clone();
+        make_private_directory(&path)?;
+        let disk = Arc::new(DirectoryDisk::open(&path)?);
+        let database = open_cache(disk.clone(), &path, sdk.cluster_id())
+            .map_err(|cause| GatewayError::OpenStore { path, cause })?;
+        let mut accounts = BTreeMap::new();
+        for (&id, key) in &clients.account_keys {
+            let mut state = State::load(&database, id)?;
+            let mut shards = Vec::new();
+            for shard in iter_shards(sdk) {
+                let index = state.store.get(Key::FeedIndex(id, shard))?.unwrap_or(0);
+                shards.push(ShardFeed { index: watch::Sender::new(index), ..Default::default() });
+            }
+            let account = sdk.open_account(id, key.clone());
+            let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
+            accounts.insert(id, AccountEntry { account, state: state.into(), updates, shards });
+        }
+        let entry = Arc::new(Self {
+            sdk: sdk.clone(),
+            accounts,
+            database,
+            commits: Default::default(),
+            timeout: Duration::from_millis(config.request_timeout_ms.into()),
+            _disk: disk,
+        });
+        for &account in entry.accounts.keys() {
+            for shard in iter_shards(sdk) {
+                tasks.spawn(entry.clone().follow_feed(account, shard));
+            }
+            tokio::spawn(entry.clone().start_account(account));
+        }
+        tasks.spawn(entry.clone().expire_requests());
+        tasks.spawn(entry.clone().commit_store());
+        tasks.spawn(Pruner::new(entry.clone(), config).prune_store());
+        Ok(entry)
+    }
+
+    /// Holds the account's requests until it has read the feeds of all reachable shards, so that a
+    /// client order ID of one shard is not accepted for another.
+    async fn start_account(self: Arc<Self>, account: AccountId) {
+        let feeds = &self.accounts[&account].shards;
+        let wait_for_answers = || {
+            feeds.iter().map(|feed| Box::pin(feed.wait_until(|_| feed.start_index.get().is_some())))
+        };
+        select_all(wait_for_answers()).await;
+        let _ = tokio::time::timeout(SHARD_ANSWER_TIMEOUT, join_all(wait_for_answers())).await;
+        for feed in feeds {
+            feed.wait_until(|index| Some(&index) >= feed.start_index.get()).await;
+        }
+        self.admit_startup_queue(account);
+        if let Err(error) = self.publish_imported_ids(account).await {
+            tracing::error!(%account, %error, "cannot publish the imported client order IDs");
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Idempotency keys in the replicated history.
+//!
+//! A sender checks a new tag against those that it has read from the account's feed, and states how
+//! many that were. The shard checks it against the others, so it needs only the recent ones.
+
+use crate::event::{Action, Event};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::cell::Cell;
+
+pub const MAX_TAG_ID_BYTES: usize = 64;
+pub const MAX_TAG_METADATA_BYTES: usize = 384;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag {
+    pub id: String,
+    /// Opaque to the shard.
+    pub metadata: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaggedAction {
+    pub tag: Tag,
+    /// The sender has checked `tag.id` against this many of the account's first tags in the shard.
+    pub known_tag_count: u64,
+    #[serde(deserialize_with = "deserialize_untagged")]
+    pub action: Action,
+}
+
+/// Refuses nested tags, so that the decoding depth is bounded.
+fn deserialize_untagged<'de, D: Deserializer<'de>>(source: D) -> Result<Action, D::Error> {
+    thread_local! {
+        /// Serde passes no context to a nested decoder.
+        static IS_INSIDE_TAG: Cell<bool> = const { Cell::new(false) };
+    }
+    if IS_INSIDE_TAG.replace(true) {
+        return Err(serde::de::Error::custom("a tagged action contains another tag"));
+    }
+    let action = Action::deserialize(source);
+    IS_INSIDE_TAG.set(false);
+    action
+}
+
+impl TaggedAction {
+    pub fn is_valid(&self) -> bool {
+        (1..=MAX_TAG_ID_BYTES).contains(&self.tag.id.len())
+            && self.tag.metadata.len() <= MAX_TAG_METADATA_BYTES
+            && self.action.can_be_tagged()
+    }
+}
+
+impl Action {
+    /// Returns the action that executes.
+    #[inline]
+    pub fn get_untagged(&self) -> &Self {
+        if let Self::Tagged(tagged) = self { &tagged.action } else { self }
+    }
+
+    pub fn can_be_tagged(&self) -> bool {
+        matches!(
+            self,
+            Self::Place(_)
+                | Self::Cancel { .. }
+                | Self::Reduce { .. }
+                | Self::Replace { .. }
+                | Self::ConditionalReplace { .. }
+                | Self::CancelAll { .. }
+                | Self::SetDeadManSwitch { .. }
+                | Self::Withdraw { .. }
+                | Self::TransferOut { .. }
+        )
+    }
+}
+
+impl Event {
+    /// Whether `executed`, from a `Record::Executed`, is this event without its tag.
+    pub fn executes_as(&self, executed: &Self) -> bool {
+        self.number == executed.number && *self.action.get_untagged() == executed.action
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PairId, codec};
+
+    fn add_tag(action: Action) -> Action {
+        let tag = Tag { id: "a".into(), metadata: String::new() };
+        Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action }))
+    }
+
+    #[test]
+    fn nested_tags_do_not_decode() {
+        let action = add_tag(Action::CancelAll { pair: PairId(0) });
+        let bytes = codec::encode(&action);
+        let (tag_bytes, action_bytes) = bytes.split_at(bytes.len() - 2);
+        for depth in [2, 100_000] {
+            let nested = [&tag_bytes.repeat(depth), action_bytes].concat();
+            assert!(codec::decode::<Action>(&nested).is_err());
+        }
+        assert_eq!(codec::decode(&bytes), Ok(action));
+    }
+}
