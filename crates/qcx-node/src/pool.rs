@@ -25,7 +25,6 @@ use std::time::Duration;
 const MAX_WAKE_UPS_PER_TASK: usize = 2;
 
 thread_local! {
-    static INDEX: Cell<usize> = const { Cell::new(999) };
     /// The pool whose queue this thread checks after its current task.
     static CURRENT_POOL: Cell<*const Pool> = const { Cell::new(std::ptr::null()) };
 }
@@ -45,8 +44,7 @@ struct PoolState {
     stages: VecDeque<StageIndex>,
     jobs: VecDeque<(GroupId, Job)>,
     /// The last one has the warmest cache.
-    parked_threads: Vec<(usize, Thread)>,
-    assigned: std::collections::BTreeMap<usize, (GroupId, Job)>,
+    parked_threads: Vec<Thread>,
     /// Threads that were unparked and have not looked at the queues yet.
     waking_count: usize,
     deadlines: BTreeSet<(Timestamp, StageIndex)>,
@@ -103,7 +101,6 @@ impl Pool {
         for index in 0..=thread_count {
             let (pool, node, stages) = (self.clone(), shared.clone(), stages.clone());
             shared.lifecycle.spawn_thread(format!("{name}-{index}"), priority, move || {
-                INDEX.set(index);
                 CURRENT_POOL.set(Arc::as_ptr(&pool));
                 pool.run_tasks(&node, &stages, index == thread_count)
             })?;
@@ -116,22 +113,6 @@ impl Pool {
     }
 
     pub fn spawn_job(&self, group: GroupId, job: Job) {
-        if let Some(index) = job.affinity {
-            let mut state = self.lock_state();
-            if !state.assigned.contains_key(&index) {
-                if index == INDEX.get() {
-                    state.assigned.insert(index, (group, job));
-                    return;
-                }
-                if let Some(position) = state.parked_threads.iter().position(|t| t.0 == index) {
-                    let (_, thread) = state.parked_threads.remove(position);
-                    state.waking_count += 1;
-                    state.assigned.insert(index, (group, job));
-                    drop(state);
-                    return thread.unpark();
-                }
-            }
-        }
         self.push_task(|state| state.jobs.push_back((group, job)));
     }
 
@@ -170,30 +151,20 @@ impl Pool {
     /// A worker without a task sleeps before it returns `None`.
     fn take_task(&self, is_timer_thread: bool) -> Option<Task> {
         let mut state = self.lock_state();
-        let task = state
-            .assigned
-            .remove(&INDEX.get())
-            .map(|(group, job)| Task::Job(group, job))
-            .or_else(|| state.stages.pop_front().map(Task::Stage))
-            .or_else(|| {
-                let (group, job) = state.jobs.pop_front_if(|_| !is_timer_thread)?;
-                Some(Task::Job(group, job))
-            });
+        let task = state.stages.pop_front().map(Task::Stage).or_else(|| {
+            let (group, job) = state.jobs.pop_front_if(|_| !is_timer_thread)?;
+            Some(Task::Job(group, job))
+        });
         if task.is_some() || is_timer_thread {
             wake_threads(state);
             return task;
         }
         let current = thread::current();
-        state.parked_threads.push((INDEX.get(), current.clone()));
-        static MODE: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("AFF").is_ok());
-        if *MODE {
-            state.parked_threads.sort_by_key(|t| if t.0 == 0 { 100 } else { t.0 });
-        }
+        state.parked_threads.push(current.clone());
         drop(state);
         thread::park();
         let mut state = self.lock_state();
-        match state.parked_threads.iter().position(|thread| thread.1.id() == current.id()) {
+        match state.parked_threads.iter().position(|thread| thread.id() == current.id()) {
             Some(index) => drop(state.parked_threads.remove(index)),
             None => state.waking_count -= 1,
         }
@@ -250,12 +221,11 @@ impl Pool {
 /// Wakes threads for the queued tasks that no waking thread will take.
 fn wake_threads(mut state: MutexGuard<PoolState>) {
     let threads: [_; MAX_WAKE_UPS_PER_TASK] = std::array::from_fn(|_| {
-        let has_task =
-            state.stages.len() + state.jobs.len() + state.assigned.len() > state.waking_count;
+        let has_task = state.stages.len() + state.jobs.len() > state.waking_count;
         state.parked_threads.pop_if(|_| has_task).inspect(|_| state.waking_count += 1)
     });
     drop(state);
-    threads.iter().flatten().for_each(|t| t.1.unpark());
+    threads.iter().flatten().for_each(Thread::unpark);
 }
 
 impl<T: Send + 'static> StageRunner<T> {

@@ -64,19 +64,15 @@ pub trait Stage: Send {
 pub type Outbox = Vec<Effect>;
 
 /// A computation that owns its data, so that its stage stays responsive while it runs.
-pub struct Job {
-    compute_input: Box<dyn FnOnce() -> ReplicaInput + Send>,
-    /// Jobs of a group with equal values use the same data, so they should run on one thread.
-    pub affinity: Option<usize>,
-}
+pub struct Job(Box<dyn FnOnce() -> ReplicaInput + Send>);
 
 impl Job {
     pub fn new(compute_input: impl FnOnce() -> ReplicaInput + Send + 'static) -> Self {
-        Self { compute_input: Box::new(compute_input), affinity: None }
+        Self(Box::new(compute_input))
     }
 
     pub fn run(self) -> ReplicaInput {
-        (self.compute_input)()
+        self.0()
     }
 }
 

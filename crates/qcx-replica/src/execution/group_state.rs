@@ -129,35 +129,17 @@ impl GroupState {
             let event_count: usize = shards.iter().map(|&(_, Reverse(count), _)| count).sum();
             let job_count = (event_count / min_events_per_job.max(1))
                 .clamp(1, MAX_JOBS_PER_BLOCK.min(shards.len()));
-            static MODE: std::sync::LazyLock<usize> =
-                std::sync::LazyLock::new(|| std::env::var("AFF").map_or(0, |v| v.parse().unwrap()));
-            let job_count = if *MODE > 0 { *MODE } else { job_count };
             let mut selections = vec![(0, Vec::new()); job_count];
             for &(_, Reverse(event_count), index) in shards {
-                let mut smallest = (0..job_count).min_by_key(|&job| selections[job].0).unwrap_or(0);
-                let lane = &mut self.lanes[index];
-                if *MODE > 0
-                    && lane.partition < job_count
-                    && !(block.height % 256 == 0 && shards.len() > 30)
-                {
-                    smallest = lane.partition
-                }
-                lane.partition = smallest;
-                let (load, indexes) = &mut selections[smallest];
+                let smallest = selections.iter_mut().min_by_key(|(load, _)| *load);
+                let (load, indexes) = smallest.expect("job_count is at least 1");
                 *load += event_count + 1;
                 indexes.push(index);
             }
-            for (partition, (_, indexes)) in
-                selections.into_iter().enumerate().filter(|s| s.1.0 > 0)
-            {
+            for (_, indexes) in selections {
                 let engines =
                     indexes.iter().map(|&index| (index, self.lanes[index].take_engine(block)));
-                let job = ShardJob::new(
-                    self.generation,
-                    (*MODE > 0).then_some(partition),
-                    block.clone(),
-                    engines.collect(),
-                );
+                let job = ShardJob::new(self.generation, block.clone(), engines.collect());
                 if indexes.len() > 1 {
                     indexes
                         .iter()

@@ -19,8 +19,6 @@ const JOB_HANDOVER_DURATION: Duration = Duration::from_millis(1);
 pub struct Lane {
     pub shard: ShardId,
     index: LaneIndex,
-    /// The position of its latest job among those of a block.
-    pub partition: usize,
     /// `None` while a job executes the block after `executed_height`.
     engine: Option<Box<ShardEngine>>,
     /// That job, if it has other shards and has not been handed over.
@@ -55,7 +53,6 @@ impl Lane {
         Self {
             shard: engine.shard(),
             index,
-            partition: usize::MAX,
             shared_job: None,
             work_progress: engine.work_progress().clone(),
             rules_version: engine.rules_version(),

@@ -26,7 +26,6 @@ pub(super) type LaneEngine = (LaneIndex, Box<ShardEngine>);
 pub struct ShardJob(Arc<SharedJob>);
 
 struct SharedJob {
-    partition: Option<usize>,
     generation: u64,
     block: Arc<RoutedBlock>,
     engines: Mutex<JobEngines>,
@@ -54,19 +53,10 @@ impl std::fmt::Debug for FinishedJob {
 }
 
 impl ShardJob {
-    pub(super) fn new(
-        generation: u64,
-        partition: Option<usize>,
-        block: Arc<RoutedBlock>,
-        engines: Vec<LaneEngine>,
-    ) -> Self {
+    pub(super) fn new(generation: u64, block: Arc<RoutedBlock>, engines: Vec<LaneEngine>) -> Self {
         let matched = Vec::with_capacity(engines.len());
         let engines = JobEngines { unmatched: engines.into(), prefetched_count: 0, matched }.into();
-        Self(Arc::new(SharedJob { partition, generation, block, engines }))
-    }
-
-    pub fn partition(&self) -> Option<usize> {
-        self.0.partition
+        Self(Arc::new(SharedJob { generation, block, engines }))
     }
 
     pub fn run(self) -> FinishedJob {

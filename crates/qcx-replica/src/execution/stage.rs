@@ -298,10 +298,7 @@ impl Execution {
         let needs_all_shards = self.needs_key_publication();
         let has_reader = |shard| needs_all_shards || self.reads.has_waiting_reads(shard);
         for job in self.state.take_jobs(self.config.min_events_per_thread, has_reader) {
-            let affinity = job.partition();
-            let mut job =
-                Job::new(|| ReplicaInput::Execution(ExecutionInput::JobFinished(job.run())));
-            job.affinity = affinity;
+            let job = Job::new(|| ReplicaInput::Execution(ExecutionInput::JobFinished(job.run())));
             outbox.push(Effect::Spawn(self.context.group, job));
         }
         Ok(())
