@@ -34,6 +34,9 @@ So `crash-all` still failed there, although its p99 including the outages fell f
 runs, the longest wait followed the slowest restart: the nodes served after 1.7, 2.3 and 2.6 s, against a typical 0.5 s. In the last,
 one node's replay ended after 0.05 to 1.8 s, and its connections slowed down too. That suggests CPU starvation, which no quiet run has confirmed.
 
+The 30-minute command ran on the same machine, with a build that still sent the backlog twice. It had no wrong answer in 250 faults, but
+**failed** with a wait of 2,495 ms, after a `crash-all` whose restart took 1.94 s.
+
 ## What failed
 
 - The first guess was that shedding and the backoff explained everything. With both fixed, `crash-all` had more refusals than before.
