@@ -1,11 +1,10 @@
 //! Measures the CPU time of `ClientCore` per event, without sockets: 64 clients with a shared
-//! cache, batches of 1,024 events, and four encoded copies of each request and result.
+//! cache, batches of 1,024 events, four encoded copies of each request and two of each result.
 //!
 //!     cargo run --release -p qcx-client --example event_cost
 
 use qcx_client::*;
-use qcx_protocol::committee::OperatorSignature;
-use qcx_protocol::header::{Header, SignedHeader};
+use qcx_protocol::header::Header;
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::signature::SignatureDomain;
 use qcx_protocol::testing::{create_test_genesis, derive_test_key};
@@ -115,19 +114,30 @@ fn encode_results(
         outcomes_root,
         state_root,
     };
-    let shares = OperatorId::ALL.map(|operator| {
-        let signature =
-            derive_test_key("operator", operator.index() as u64).sign(cluster_id, &header);
-        SignedHeader { header, signatures: vec![OperatorSignature { operator, signature }] }
-    });
+    let signatures =
+        [0, 1, 2, 3].map(|index| derive_test_key("operator", index).sign(cluster_id, &header));
     let mut leaves_by_client = vec![Vec::new(); CLIENT_COUNT];
-    for (index, ((client, _), bytes)) in (0..).zip(requests.iter().zip(encoded)) {
-        leaves_by_client[*client]
-            .push(ProvenLeaf { bytes: bytes.into(), proof: tree.prove_leaf(index) });
+    for (index, (client, _)) in (0..).zip(requests) {
+        leaves_by_client[*client].push(index);
     }
-    let encode_frames = |leaves: Vec<ProvenLeaf>| {
-        shares.clone().map(|header| {
-            codec::encode(&NodeMessage::Batch(ProvenLeaves { header, leaves: leaves.clone() }))
+    let encoded = Vec::from_iter(encoded.into_iter().map(Into::into));
+    let encode_frames = |indexes: Vec<u32>| {
+        std::array::from_fn(|node| {
+            let signature = signatures[node];
+            codec::encode(&if node < WEAK_QUORUM {
+                let leaves =
+                    multi_proof::encode_multi_proof(&tree, &encoded, indexes.iter().copied())
+                        .into();
+                NodeMessage::CompactBatch { header, signature, leaves }
+            } else {
+                let (header_digest, leaf_count) = (header.compute_digest(), indexes.len() as u32);
+                NodeMessage::BatchSignature {
+                    group: header.group,
+                    header_digest,
+                    signature,
+                    leaf_count,
+                }
+            })
         })
     };
     leaves_by_client.into_iter().map(encode_frames).collect()

@@ -13,6 +13,7 @@ pub mod ids;
 pub mod market_data;
 pub mod merkle;
 pub mod message;
+pub mod multi_proof;
 pub mod outcome;
 pub mod query;
 pub mod rate_limit;

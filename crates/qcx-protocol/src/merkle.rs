@@ -40,6 +40,15 @@ impl MerkleTree {
         self.root
     }
 
+    /// The number of levels below the root.
+    pub fn depth(&self) -> usize {
+        self.levels.len()
+    }
+
+    pub(crate) fn get_node(&self, level: usize, index: u32) -> &[u8; 32] {
+        &self.levels[level][index as usize]
+    }
+
     /// `leaf_index` must be less than the number of leaves.
     pub fn prove_leaf(&self, leaf_index: u32) -> MerkleProof {
         let levels = self.levels.iter().enumerate();

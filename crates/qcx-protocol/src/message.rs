@@ -3,7 +3,7 @@
 
 use crate::committee::CertifiedCommitteeChange;
 use crate::event::Authorizer;
-use crate::header::SignedHeader;
+use crate::header::{Header, SignedHeader};
 use crate::merkle::MerkleProof;
 use crate::query::{Read, ReadAnswer};
 use crate::signature::{SignatureDomain, Statement};
@@ -48,6 +48,19 @@ pub enum ClientMessage {
         shard: ShardId,
         is_enabled: bool,
     },
+    /// Selects the message that delivers the connection's leaves of each later batch.
+    SetDelivery(DeliveryMode),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DeliveryMode {
+    /// `NodeMessage::Batch`.
+    #[default]
+    Paths,
+    /// `NodeMessage::CompactBatch`.
+    Compact,
+    /// `NodeMessage::BatchSignature`, except shortly after a login or subscription.
+    Signatures,
 }
 
 /// Binds a login to one connection to one operator, so that no operator can replay it to another.
@@ -139,6 +152,20 @@ pub enum NodeMessage {
     },
     /// The node has learned of a change since `Welcome`. Lists all changes from genesis.
     CommitteeChanged(Vec<CertifiedCommitteeChange>),
+    /// Like `Batch`. `leaves` is an encoded `MultiProof`.
+    CompactBatch {
+        header: Header,
+        signature: Signature,
+        leaves: Bytes,
+    },
+    /// This operator's signature on a header under which the connection has `leaf_count` leaves.
+    /// The counts of several messages for one header add up.
+    BatchSignature {
+        group: GroupId,
+        header_digest: Digest,
+        signature: Signature,
+        leaf_count: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

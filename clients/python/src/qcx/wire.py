@@ -99,6 +99,12 @@ class ClientMessageSubscribeMarket:
     is_enabled: bool
 
 
+@dataclass(frozen=True, slots=True)
+class ClientMessageSetDelivery:
+    tag: ClassVar[str] = "SetDelivery"
+    value: DeliveryMode
+
+
 ClientMessage: TypeAlias = (
     ClientMessageSubmit
     | ClientMessageLogin
@@ -106,7 +112,14 @@ ClientMessage: TypeAlias = (
     | ClientMessageRead
     | ClientMessageLookup
     | ClientMessageSubscribeMarket
+    | ClientMessageSetDelivery
 )
+
+
+class DeliveryMode(StrEnum):
+    PATHS = "Paths"
+    COMPACT = "Compact"
+    SIGNATURES = "Signatures"
 
 
 @dataclass(frozen=True, slots=True)
@@ -228,6 +241,23 @@ class NodeMessageCommitteeChanged:
     value: tuple[CertifiedCommitteeChange, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class NodeMessageCompactBatch:
+    tag: ClassVar[str] = "CompactBatch"
+    header: Header
+    signature: Signature
+    leaves: Bytes
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageBatchSignature:
+    tag: ClassVar[str] = "BatchSignature"
+    group: GroupId
+    header_digest: Digest
+    signature: Signature
+    leaf_count: U32
+
+
 NodeMessage: TypeAlias = (
     NodeMessageWelcome
     | NodeMessageBatch
@@ -238,6 +268,8 @@ NodeMessage: TypeAlias = (
     | NodeMessageCallRefused
     | NodeMessageError
     | NodeMessageCommitteeChanged
+    | NodeMessageCompactBatch
+    | NodeMessageBatchSignature
 )
 
 

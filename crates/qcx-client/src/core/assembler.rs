@@ -4,7 +4,7 @@
 
 use super::certificate::{Certificate, CertifiedUpdate};
 use super::context::Context;
-use super::leaves::verify_leaves;
+use super::leaves::LeafFormat;
 use super::types::{NodeFault, NodeIndex};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
@@ -15,7 +15,7 @@ use qcx_protocol::message::{
 };
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::*;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ const MAX_BATCHES_PER_NODE: usize = 8192;
 const MAX_BYTES_PER_NODE: usize = 2 * MAX_NODE_FRAME_BYTES;
 /// After this time, a header with two signatures is presumed not to receive a third.
 const STALL_TIMEOUT: Duration = Duration::from_millis(400);
+/// After this further time, leaves that two operators have announced are presumed not to arrive.
+const LOSS_TIMEOUT: Duration = Duration::from_millis(600);
 const RETENTION: Duration = Duration::from_secs(5);
 /// Certified headers that are remembered, so that the fourth copy needs no verification.
 const MAX_CERTIFIED_HEADERS: usize = 256;
@@ -32,19 +34,56 @@ pub(super) enum VerifiedLeaf {
     Market(Arc<MarketUpdate>, Arc<Certificate>),
 }
 
-/// The leaves of one `Batch` message.
+/// One node's message about a batch.
+pub(super) struct BatchMessage<'a> {
+    pub group: GroupId,
+    pub header_digest: Digest,
+    /// `None` with `LeafFormat::Count`.
+    pub header: Option<Header>,
+    /// `None` if the message has no signature of the node's operator.
+    pub signature: Option<Signature>,
+    pub format: LeafFormat,
+    pub leaves: &'a [u8],
+}
+
 struct BufferedBatch {
     node: NodeIndex,
     batch_id: u64,
     share: OperatorSignature,
-    /// An encoded `Vec<ProvenLeaf>`.
+    format: LeafFormat,
     leaves: Box<[u8]>,
-    byte_count: usize,
 }
+
+impl BufferedBatch {
+    fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.leaves.len()
+    }
+}
+
+/// The leaves that each operator has announced without sending them.
+#[derive(Clone, Copy, Default)]
+struct AnnouncedCounts([u32; OPERATOR_COUNT]);
+
+impl AnnouncedCounts {
+    fn add_message(&mut self, operator: OperatorId, format: LeafFormat) {
+        if let LeafFormat::Count(leaf_count) = format {
+            self.0[operator.index()] = self.0[operator.index()].saturating_add(leaf_count);
+        }
+    }
+
+    /// Whether an honest operator has announced more than `leaf_count`.
+    fn exceeds_count(&self, leaf_count: usize) -> bool {
+        self.0.iter().filter(|&&count| count as usize > leaf_count).count() >= WEAK_QUORUM
+    }
+}
+
+/// A header's group and digest. The group is part of it so that two signers agree on the group.
+type HeaderId = (GroupId, Digest);
 
 /// A header without a quorum.
 #[derive(Default)]
 struct Candidate {
+    header: Option<Header>,
     /// Indexed by operator, in arrival order. A node splits a large batch into several messages.
     batches: [VecDeque<BufferedBatch>; OPERATOR_COUNT],
 }
@@ -58,22 +97,26 @@ impl Candidate {
 struct CertifiedHeader {
     certificate: Arc<Certificate>,
     verified_leaf_indexes: HashSet<u32>,
+    announced_counts: AnnouncedCounts,
 }
 
 #[derive(Clone, Default)]
 struct Quota {
     /// Arrival time, batch ID and header, oldest first. Includes batches that have been released.
-    arrivals: VecDeque<(Timestamp, u64, Header)>,
+    arrivals: VecDeque<(Timestamp, u64, HeaderId)>,
     byte_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Assembler {
-    candidates: HashMap<Header, Candidate>,
-    certified: HashMap<Header, CertifiedHeader>,
-    certification_order: VecDeque<Header>,
-    /// Headers with two shares, and when they stall.
-    stall_deadlines: VecDeque<(Timestamp, Header)>,
+    candidates: HashMap<HeaderId, Box<Candidate>>,
+    certified: HashMap<HeaderId, CertifiedHeader>,
+    /// With the time of certification.
+    certification_order: VecDeque<(Timestamp, HeaderId)>,
+    /// Headers with two shares or with missing leaves, and when they stall.
+    stall_deadlines: VecDeque<(Timestamp, HeaderId)>,
+    /// Stalled headers with missing leaves, and when those count as lost.
+    loss_deadlines: BTreeMap<HeaderId, Timestamp>,
     quotas: Vec<Quota>,
     next_batch_id: u64,
 }
@@ -89,49 +132,55 @@ impl Assembler {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.candidates.is_empty()
+        self.candidates.is_empty() && self.stall_deadlines.is_empty() && !self.has_overdue_leaves()
     }
 
     pub fn count_buffered_bytes(&self) -> usize {
         self.quotas.iter().map(|quota| quota.byte_count).sum()
     }
 
-    /// Appends the leaves that become final to `output`. `leaves` is an encoded `Vec<ProvenLeaf>`.
+    /// Appends the leaves that become final to `output`.
     pub fn add_batch(
         &mut self,
         context: &mut Context,
         node: NodeIndex,
-        SignedHeader { header, signatures }: SignedHeader,
-        leaves: &[u8],
+        BatchMessage { group, header_digest, header, signature, format, leaves }: BatchMessage,
         output: &mut Vec<VerifiedLeaf>,
     ) {
-        if let Some(certified) = self.certified.get_mut(&header) {
-            return certified.verify_new_leaves(context, node, leaves, output);
+        let id = (group, header_digest);
+        if let Some(certified) = self.certified.get_mut(&id) {
+            let had_missing_leaves = certified.has_missing_leaves();
+            certified.verify_new_leaves(context, node, format, leaves, output);
+            if !certified.has_missing_leaves() {
+                self.loss_deadlines.remove(&id);
+            } else if !had_missing_leaves {
+                self.stall_deadlines.push_back((context.now + STALL_TIMEOUT, id));
+            }
+            return;
         }
         let operator = context.sessions.get_operator(node);
-        let share = signatures.into_iter().find(|share| share.operator == operator);
-        let Some(share) = share.filter(|_| context.sessions.hosts_group(node, header.group)) else {
+        let Some(signature) = signature.filter(|_| context.sessions.hosts_group(node, group))
+        else {
             return context.report_fault(node, NodeFault::InvalidSignature);
         };
-        let byte_count = size_of::<BufferedBatch>() + leaves.len();
-        let batch_id = self.next_batch_id;
+        let (batch_id, share) = (self.next_batch_id, OperatorSignature { operator, signature });
         self.next_batch_id += 1;
-        self.quotas[node].byte_count += byte_count;
-        self.quotas[node].arrivals.push_back((context.now, batch_id, header));
-        let candidate = self.candidates.entry(header).or_default();
+        let batch = BufferedBatch { node, batch_id, share, format, leaves: leaves.into() };
+        let quota = &mut self.quotas[node];
+        if quota.byte_count == 0 {
+            quota.arrivals.clear();
+        }
+        quota.byte_count += batch.count_bytes();
+        quota.arrivals.push_back((context.now, batch_id, id));
+        let candidate = self.candidates.entry(id).or_default();
+        candidate.header = header.or(candidate.header);
         let batches = &mut candidate.batches[operator.index()];
-        batches.push_back(BufferedBatch {
-            node,
-            batch_id,
-            share,
-            leaves: leaves.into(),
-            byte_count,
-        });
+        batches.push_back(batch);
         let is_new_share = batches.len() == 1;
-        match candidate.iter_shares().count() {
-            QUORUM.. => self.certify_candidate(context, header, output),
-            WEAK_QUORUM if is_new_share => {
-                self.stall_deadlines.push_back((context.now + STALL_TIMEOUT, header));
+        match (candidate.iter_shares().count(), candidate.header) {
+            (QUORUM.., Some(header)) => self.certify_candidate(context, id, header, output),
+            (WEAK_QUORUM, _) if is_new_share => {
+                self.stall_deadlines.push_back((context.now + STALL_TIMEOUT, id));
             }
             _ => {}
         }
@@ -141,23 +190,29 @@ impl Assembler {
     fn certify_candidate(
         &mut self,
         context: &mut Context,
+        id: HeaderId,
         header: Header,
         output: &mut Vec<VerifiedLeaf>,
     ) {
-        let Some(mut candidate) = self.candidates.remove(&header) else { return };
-        let signed_header = SignedHeader { header, signatures: candidate.iter_shares().collect() };
-        match context.verifier.certify_header(signed_header, &mut context.statistics) {
-            Ok(certificate) => self.release_candidate(context, candidate, certificate, output),
-            Err(error) => {
-                if let CertificateError::InvalidSignature(operator) = error {
+        let Some(mut candidate) = self.candidates.remove(&id) else { return };
+        // There are four shares if the header came with the last one.
+        while candidate.iter_shares().count() >= QUORUM {
+            let signatures = candidate.iter_shares().take(QUORUM).collect();
+            let signed_header = SignedHeader { header, signatures };
+            match context.verifier.certify_header(signed_header, &mut context.statistics) {
+                Ok(certificate) => {
+                    return self.release_candidate(context, id, &candidate, certificate, output);
+                }
+                Err(CertificateError::InvalidSignature(operator)) => {
                     for batch in candidate.batches[operator.index()].drain(..) {
-                        self.quotas[batch.node].byte_count -= batch.byte_count;
+                        self.quotas[batch.node].byte_count -= batch.count_bytes();
                         context.report_fault(batch.node, NodeFault::InvalidSignature);
                     }
                 }
-                self.candidates.insert(header, candidate);
+                Err(_) => break,
             }
         }
+        self.candidates.insert(id, candidate);
     }
 
     /// Appends the buffered leaves that a certificate from history makes final to `output`.
@@ -167,39 +222,47 @@ impl Assembler {
         certificate: Arc<Certificate>,
         output: &mut Vec<VerifiedLeaf>,
     ) {
-        if let Some(candidate) = self.candidates.remove(certificate.header()) {
-            self.release_candidate(context, candidate, certificate, output);
+        let id = (certificate.header().group, certificate.header().compute_digest());
+        if let Some(candidate) = self.candidates.remove(&id) {
+            self.release_candidate(context, id, &candidate, certificate, output);
         }
     }
 
     fn release_candidate(
         &mut self,
         context: &mut Context,
-        candidate: Candidate,
+        id: HeaderId,
+        candidate: &Candidate,
         certificate: Arc<Certificate>,
         output: &mut Vec<VerifiedLeaf>,
     ) {
-        let header = *certificate.header();
         let mut certified = CertifiedHeader::new(certificate);
-        for batch in candidate.batches.into_iter().flatten() {
-            self.quotas[batch.node].byte_count -= batch.byte_count;
-            certified.verify_new_leaves(context, batch.node, &batch.leaves, output);
+        for batch in candidate.batches.iter().flatten() {
+            self.quotas[batch.node].byte_count -= batch.count_bytes();
+            certified.verify_new_leaves(context, batch.node, batch.format, &batch.leaves, output);
         }
-        self.certified.insert(header, certified);
-        self.certification_order.push_back(header);
-        if self.certification_order.len() > MAX_CERTIFIED_HEADERS
-            && let Some(oldest) = self.certification_order.pop_front()
+        if !certified.has_missing_leaves() {
+            self.stall_deadlines.pop_front_if(|(_, stalled)| *stalled == id);
+            self.loss_deadlines.remove(&id);
+        }
+        self.certified.insert(id, certified);
+        self.certification_order.push_back((context.now, id));
+        while let Some(&(certified_at, oldest)) = self.certification_order.front()
+            && (self.certification_order.len() > MAX_CERTIFIED_HEADERS
+                || certified_at + RETENTION <= context.now)
         {
-            self.certified.remove(&oldest);
+            self.certification_order.pop_front();
+            if self.certified.remove(&oldest).is_some_and(|header| header.has_missing_leaves()) {
+                self.loss_deadlines.entry(oldest).or_insert(context.now + LOSS_TIMEOUT);
+            }
         }
-        self.stall_deadlines.pop_front_if(|(_, stalled)| *stalled == header);
     }
 
     fn enforce_quota(&mut self, context: &Context, node: NodeIndex) {
         let operator_index = context.sessions.get_operator(node).index();
         let quota = &mut self.quotas[node];
-        while let Some((arrived_at, batch_id, header)) = quota.arrivals.front() {
-            if let Some(candidate) = self.candidates.get_mut(header)
+        while let Some((arrived_at, batch_id, id)) = quota.arrivals.front() {
+            if let Some(candidate) = self.candidates.get_mut(id)
                 && let Some(batch) = candidate.batches[operator_index].front()
                 && batch.batch_id == *batch_id
             {
@@ -209,10 +272,10 @@ impl Assembler {
                 {
                     return;
                 }
-                quota.byte_count -= batch.byte_count;
+                quota.byte_count -= batch.count_bytes();
                 candidate.batches[operator_index].pop_front();
                 if candidate.iter_shares().next().is_none() {
-                    self.candidates.remove(header);
+                    self.candidates.remove(id);
                 }
             }
             quota.arrivals.pop_front();
@@ -223,45 +286,80 @@ impl Assembler {
     /// signer is honest, so these leaves are committed and history will have their certificates.
     pub fn collect_stalled_leaves(&mut self, context: &Context) -> Vec<Leaf> {
         let mut leaves = Vec::new();
-        while let Some((_, header)) =
+        while let Some((_, id)) =
             self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= context.now)
         {
-            let Some(candidate) = self.candidates.get(&header) else { continue };
-            let committee = context.verifier.committees.latest();
-            let valid_shares = candidate.iter_shares().filter(|share| {
-                committee.verify_signature(share.operator, &header, &share.signature).is_ok()
-            });
-            if valid_shares.count() < WEAK_QUORUM {
-                continue;
-            }
-            let mut leaf_indexes = HashSet::default();
-            for batch in candidate.batches.iter().flatten() {
-                let verified = verify_leaves(&batch.leaves, &header.outcomes_root, |_| true);
-                for (leaf, proof) in verified.into_iter().flatten() {
-                    leaves.extend(leaf_indexes.insert(proof.leaf_index).then_some(leaf));
-                }
+            let has_missing_leaves = match self.candidates.get(&id) {
+                Some(candidate) => candidate.collect_leaves(context, &mut leaves),
+                None => self.certified.get(&id).is_some_and(CertifiedHeader::has_missing_leaves),
+            };
+            if has_missing_leaves {
+                self.loss_deadlines.entry(id).or_insert(context.now + LOSS_TIMEOUT);
             }
         }
         (0..self.quotas.len()).for_each(|node| self.enforce_quota(context, node));
         leaves
     }
+
+    /// Whether announced leaves are overdue.
+    pub fn has_overdue_leaves(&self) -> bool {
+        !self.loss_deadlines.is_empty()
+    }
+
+    /// Returns a group of which the client has lost leaves, and forgets all its overdue ones.
+    pub fn take_group_with_losses(&mut self, now: Timestamp) -> Option<GroupId> {
+        let (&(group, _), _) =
+            self.loss_deadlines.iter().find(|(_, deadline)| **deadline <= now)?;
+        self.loss_deadlines.retain(|id, _| id.0 != group);
+        Some(group)
+    }
+}
+
+impl Candidate {
+    /// Appends the leaves under two valid signatures, and returns whether announced ones are missing.
+    fn collect_leaves(&self, context: &Context, leaves: &mut Vec<Leaf>) -> bool {
+        let committee = context.verifier.committees.latest();
+        let header = self.header.filter(|header| {
+            let valid_shares = self.iter_shares().filter(|share| {
+                committee.verify_signature(share.operator, header, &share.signature).is_ok()
+            });
+            valid_shares.count() >= WEAK_QUORUM
+        });
+        let (mut leaf_indexes, mut counts) = (HashSet::default(), AnnouncedCounts::default());
+        for batch in self.batches.iter().flatten() {
+            counts.add_message(batch.share.operator, batch.format);
+            let Some(Header { outcomes_root, .. }) = &header else { continue };
+            let verified = batch.format.verify_leaves(&batch.leaves, outcomes_root, |_| true);
+            for (leaf, proof) in verified.into_iter().flatten() {
+                leaves.extend(leaf_indexes.insert(proof.leaf_index).then_some(leaf));
+            }
+        }
+        counts.exceeds_count(leaf_indexes.len())
+    }
 }
 
 impl CertifiedHeader {
     fn new(certificate: Arc<Certificate>) -> Self {
-        Self { certificate, verified_leaf_indexes: HashSet::default() }
+        let (verified_leaf_indexes, announced_counts) = Default::default();
+        Self { certificate, verified_leaf_indexes, announced_counts }
+    }
+
+    fn has_missing_leaves(&self) -> bool {
+        self.announced_counts.exceeds_count(self.verified_leaf_indexes.len())
     }
 
     fn verify_new_leaves(
         &mut self,
         context: &mut Context,
         node: NodeIndex,
+        format: LeafFormat,
         encoded: &[u8],
         output: &mut Vec<VerifiedLeaf>,
     ) {
+        self.announced_counts.add_message(context.sessions.get_operator(node), format);
         let is_new = |index| !self.verified_leaf_indexes.contains(&index);
-        let Some(leaves) = verify_leaves(encoded, &self.certificate.header().outcomes_root, is_new)
-        else {
+        let root = &self.certificate.header().outcomes_root;
+        let Some(leaves) = format.verify_leaves(encoded, root, is_new) else {
             return context.report_fault(node, NodeFault::InvalidProof);
         };
         context.statistics.verified_leaf_count += leaves.len() as u64;
@@ -309,6 +407,7 @@ pub(super) fn verify_history(
         CertifiedHeader::new(certificate).verify_new_leaves(
             context,
             node,
+            LeafFormat::Paths,
             &codec::encode(&leaves),
             output,
         );

@@ -230,6 +230,18 @@ impl Feeds {
         }
     }
 
+    pub fn synchronize_group(
+        &mut self,
+        context: &mut Context,
+        lookups: &mut Lookups,
+        group: GroupId,
+    ) {
+        let is_member = |id: &FeedId| context.sessions.get_group(id.shard()) == group;
+        for id in self.feed_ids.iter().copied().filter(is_member).collect::<Vec<_>>() {
+            self.synchronize_feed(context, lookups, id);
+        }
+    }
+
     /// Synchronizes one feed, in rotation. This finds a last update that only one node delivered.
     pub fn poll_next_feed(&mut self, context: &mut Context, lookups: &mut Lookups) {
         let start = self.last_polled.map_or(Bound::Unbounded, Bound::Excluded);

@@ -1,8 +1,9 @@
 //! Verifies the leaves of a batch directly in their wire encoding.
 //!
-//! Each leaf arrives four times, so a copy is only scanned until it is known to be needed.
+//! Each leaf arrives several times, so a copy is only scanned until it is known to be needed.
 
 use qcx_protocol::merkle::{MerkleProof, NODE_DOMAIN, hash_leaf};
+use qcx_protocol::multi_proof::MultiProof;
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::{Digest, codec};
 
@@ -11,6 +12,41 @@ const MAX_PROOF_DEPTH: usize = 32;
 const ENCODED_DIGEST_BYTES: usize = 1 + size_of::<Digest>();
 /// Paths that are hashed together, one level at a time, in SIMD lanes.
 const LANE_COUNT: usize = 16;
+
+/// What a message holds of the connection's leaves.
+#[derive(Clone, Copy)]
+pub(super) enum LeafFormat {
+    /// An encoded `Vec<ProvenLeaf>`.
+    Paths,
+    MultiProof,
+    /// Only their number.
+    Count(u32),
+}
+
+impl LeafFormat {
+    /// Verifies and decodes the leaves whose index `is_needed`. A repeated leaf is decoded once.
+    /// Returns `None` if `encoded` is malformed or such a leaf does not lead to `root`.
+    pub fn verify_leaves(
+        self,
+        encoded: &[u8],
+        root: &Digest,
+        is_needed: impl Fn(u32) -> bool,
+    ) -> Option<Vec<(Leaf, MerkleProof)>> {
+        let proof = match self {
+            Self::Paths => return verify_leaves(encoded, root, is_needed),
+            Self::MultiProof => MultiProof::parse(encoded)?,
+            Self::Count(_) => return Some(Vec::new()),
+        };
+        let needed_count = proof.iter_indexes().filter(|&index| is_needed(index)).count();
+        let mut leaves = Vec::with_capacity(needed_count);
+        if needed_count > 0 {
+            for (bytes, path) in proof.verify(root)?.filter(|leaf| is_needed(leaf.1.leaf_index)) {
+                leaves.push((codec::decode(bytes).ok()?, path));
+            }
+        }
+        Some(leaves)
+    }
+}
 
 /// An encoded `ProvenLeaf`.
 #[derive(Clone, Copy, Default)]
@@ -38,10 +74,8 @@ impl<'a> LeafView<'a> {
     }
 }
 
-/// Verifies and decodes those leaves of an encoded `Vec<ProvenLeaf>` whose index `is_needed`.
-/// A repeated leaf is decoded once.
-/// Returns `None` if the list is malformed or the path of such a leaf does not lead to `root`.
-pub(super) fn verify_leaves(
+/// Implements `LeafFormat::Paths`.
+fn verify_leaves(
     encoded: &[u8],
     root: &Digest,
     is_needed: impl Fn(u32) -> bool,

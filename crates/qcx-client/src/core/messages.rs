@@ -1,19 +1,20 @@
 //! Dispatches the messages of nodes.
 
 use super::ClientCore;
-use super::assembler::{VerifiedLeaf, verify_history};
+use super::assembler::{BatchMessage, VerifiedLeaf, verify_history};
+use super::leaves::LeafFormat;
 use super::lookups::{LookupMiss, LookupTarget};
 use super::reads::ReadPurpose;
 use super::types::*;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
-use qcx_protocol::header::SignedHeader;
+use qcx_protocol::header::Header;
 use qcx_protocol::message::{CallId, NodeMessage, PROTOCOL_VERSION, RefusalCause};
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::*;
 
-/// The first byte of an encoded `NodeMessage::Batch`.
-const BATCH_VARIANT_INDEX: u8 = 1;
+/// The first byte of an encoded `NodeMessage::CompactBatch`.
+const COMPACT_BATCH_VARIANT_INDEX: u8 = 9;
 const MAX_DESCRIPTION_CHARACTERS: usize = 256;
 /// Over twice the size of the largest honest reply.
 const MAX_DECODED_BYTES: usize = 64 << 20;
@@ -51,7 +52,26 @@ impl ClientCore {
                 }
             },
             NodeMessage::Batch(batch) => {
-                self.on_batch(node, batch.header, &codec::encode(&batch.leaves))
+                let operator = context.sessions.get_operator(node);
+                let share = batch.header.signatures.iter().find(|share| share.operator == operator);
+                let (signature, leaves) =
+                    (share.map(|share| share.signature), codec::encode(&batch.leaves));
+                self.on_leaves(node, batch.header.header, signature, LeafFormat::Paths, &leaves);
+            }
+            NodeMessage::CompactBatch { header, signature, leaves } => {
+                self.on_leaves(node, header, Some(signature), LeafFormat::MultiProof, &leaves);
+            }
+            NodeMessage::BatchSignature { group, header_digest, signature, leaf_count } => {
+                let (signature, format) = (Some(signature), LeafFormat::Count(leaf_count));
+                let batch = BatchMessage {
+                    group,
+                    header_digest,
+                    header: None,
+                    signature,
+                    format,
+                    leaves: &[],
+                };
+                self.on_batch(node, batch);
             }
             NodeMessage::Refused { request, cause } => {
                 context.sessions.on_refusal(now, cause);
@@ -110,28 +130,37 @@ impl ClientCore {
         node: NodeIndex,
         frame: &[u8],
     ) -> Result<(), DecodeError> {
-        let [BATCH_VARIANT_INDEX, batch @ ..] = frame else {
+        let [COMPACT_BATCH_VARIANT_INDEX, batch @ ..] = frame else {
             return decode_frame(frame).map(|message| self.on_message(now, node, message));
         };
-        let (header, leaves) = postcard::take_from_bytes(batch)?;
+        let (header, signature, leaves) = codec::decode(batch)?;
         self.context.now = now;
         if self.context.sessions.record_activity(node) {
-            self.on_batch(node, header, leaves);
+            self.on_leaves(node, header, Some(signature), LeafFormat::MultiProof, leaves);
         }
         Ok(())
     }
 
-    fn on_batch(&mut self, node: NodeIndex, header: SignedHeader, leaves: &[u8]) {
-        if self.context.check_epoch(node, header.header.epoch) {
-            self.assembler.add_batch(
-                &mut self.context,
-                node,
-                header,
-                leaves,
-                &mut self.leaf_buffer,
-            );
-            self.dispatch_leaves(false);
+    fn on_leaves(
+        &mut self,
+        node: NodeIndex,
+        header: Header,
+        signature: Option<Signature>,
+        format: LeafFormat,
+        leaves: &[u8],
+    ) {
+        if self.context.check_epoch(node, header.epoch) {
+            let (group, header_digest, header) =
+                (header.group, header.compute_digest(), Some(header));
+            let batch = BatchMessage { group, header_digest, header, signature, format, leaves };
+            self.on_batch(node, batch);
         }
+    }
+
+    fn on_batch(&mut self, node: NodeIndex, batch: BatchMessage) {
+        self.context.sessions.record_delivery(node);
+        self.assembler.add_batch(&mut self.context, node, batch, &mut self.leaf_buffer);
+        self.dispatch_leaves(false);
     }
 
     /// Reports input from `node`, so that a frame that arrives slowly is not taken for silence.
@@ -142,6 +171,7 @@ impl ClientCore {
     /// Must precede the `Welcome` of the next connection to `node`.
     pub fn on_disconnected(&mut self, node: NodeIndex) {
         self.context.sessions.close_session(node);
+        self.delivery_modes.update_modes(self.context.now, &mut self.context.sessions);
     }
 
     fn check_welcome(
@@ -186,6 +216,8 @@ impl ClientCore {
     ) {
         let context = &mut self.context;
         context.sessions.open_session(context.now, node, challenge, node_time);
+        self.delivery_modes.on_session_opened(context.now, node, challenge);
+        self.delivery_modes.update_modes(context.now, &mut context.sessions);
         self.feeds.on_session_opened(context, &mut self.lookups, node);
         self.submissions.on_session_opened(context, node);
         // Calls that found no session or no shard time are waiting for a tick.

@@ -6,6 +6,7 @@ mod calls;
 mod certificate;
 mod config;
 mod context;
+mod delivery_modes;
 mod feeds;
 mod leaves;
 mod lookups;
@@ -29,6 +30,7 @@ pub use types::*;
 use assembler::{Assembler, VerifiedLeaf};
 use certificate::Verifier;
 use context::Context;
+use delivery_modes::DeliveryModes;
 use feeds::Feeds;
 use lookups::Lookups;
 use outcomes::{DetachCause, DetachedSubmission};
@@ -60,6 +62,7 @@ pub struct ClientCore {
     context: Context,
     topology: Topology,
     assembler: Assembler,
+    delivery_modes: DeliveryModes,
     submissions: Submissions,
     detached: BTreeMap<EventId, Vec<DetachedSubmission>>,
     reads: Reads,
@@ -100,6 +103,7 @@ impl ClientCore {
             context,
             topology: topology.clone(),
             assembler: Assembler::new(topology.nodes.len()),
+            delivery_modes: DeliveryModes::default(),
             submissions: Submissions::default(),
             detached: BTreeMap::new(),
             reads: Reads::default(),
@@ -311,12 +315,13 @@ impl ClientCore {
         }
         if self.next_clock_sample_at <= now && self.context.pending_submission_count > 0 {
             self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
-            self.context.sessions.resample_clocks(now);
+            self.context.sessions.ping_nodes_without_deliveries(now);
         }
         if self.next_tick_at <= now {
             self.next_tick_at = now + TICK_INTERVAL;
             self.on_tick();
         }
+        self.delivery_modes.update_modes(now, &mut self.context.sessions);
         self.submissions.send_queued(&mut self.context);
         self.reads.send_reads(&mut self.context);
         self.lookups.send_lookups(&mut self.context, &self.feeds);
@@ -328,6 +333,13 @@ impl ClientCore {
         }
         for leaf in self.assembler.collect_stalled_leaves(&self.context) {
             self.on_stalled_leaf(&leaf);
+        }
+        if self.assembler.has_overdue_leaves() {
+            self.delivery_modes.request_all_leaves(self.context.now);
+        }
+        while let Some(group) = self.assembler.take_group_with_losses(self.context.now) {
+            self.submissions.retry_group(&self.context, group);
+            self.feeds.synchronize_group(&mut self.context, &mut self.lookups, group);
         }
         for (space, sent) in self.submissions.on_tick(&mut self.context) {
             let id = EventId { space, number: sent.submission.event.number };

@@ -36,12 +36,16 @@ struct Session {
     silence: Duration,
     /// How much longer the node may be verifying logins, which it does not acknowledge.
     login_allowance: Duration,
+    /// Whether a batch has arrived since the last `ping_nodes_without_deliveries`.
+    has_delivered: bool,
 }
 
 struct Node {
     operator: OperatorId,
     groups: Vec<GroupId>,
     session: Option<Session>,
+    /// The number of open sessions in the node's group that has the fewest.
+    min_session_count: usize,
     /// Set between a `Welcome` and its deferred session.
     paced_logins: Option<PacedLogins>,
     has_reported_fault: bool,
@@ -124,6 +128,7 @@ impl Sessions {
             operator: address.operator,
             groups: Vec::new(),
             session: None,
+            min_session_count: 0,
             paced_logins: None,
             has_reported_fault: false,
             clock_offset: None,
@@ -132,6 +137,7 @@ impl Sessions {
         }));
         self.nodes.iter_mut().zip(hosted_groups).for_each(|(node, groups)| node.groups = groups);
         self.groups.iter_mut().zip(routes).for_each(|(group, nodes)| group.nodes = nodes);
+        self.count_sessions();
         Ok(())
     }
 
@@ -251,11 +257,26 @@ impl Sessions {
         keys
     }
 
+    fn count_sessions(&mut self) {
+        for node in 0..self.nodes.len() {
+            let counts = self.nodes[node].groups.iter().map(|group| {
+                let nodes = self.groups[usize::from(group.0)].nodes.into_iter().flatten();
+                nodes.filter(|&index| self.has_session(index)).count()
+            });
+            self.nodes[node].min_session_count = counts.min().unwrap_or(OPERATOR_COUNT);
+        }
+    }
+
+    pub fn has_session(&self, node: NodeIndex) -> bool {
+        self.nodes[node].session.is_some()
+    }
+
+    pub fn get_min_session_count(&self, node: NodeIndex) -> usize {
+        self.nodes[node].min_session_count
+    }
+
     fn has_quorum_in_each_group(&self, node: NodeIndex) -> bool {
-        self.nodes[node].groups.iter().all(|group| {
-            let nodes = self.groups[usize::from(group.0)].nodes.into_iter().flatten();
-            nodes.filter(|&index| self.nodes[index].session.is_some()).count() >= QUORUM
-        })
+        self.get_min_session_count(node) >= QUORUM
     }
 
     /// Returns whether the session of this `Welcome` waits for `send_paced_logins`.
@@ -312,10 +333,12 @@ impl Sessions {
             silent_ping_count: 0,
             silence: Duration::ZERO,
             login_allowance,
+            has_delivered: false,
         });
         entry.first_welcome_at.get_or_insert(now);
         entry.has_reported_fault = false;
         entry.clock_offset = Some(i128::from(node_time.0) - i128::from(now.0));
+        self.count_sessions();
         self.send_ping(now, node);
         self.list_keys(node).into_iter().for_each(|key| self.send_login(node, key));
     }
@@ -325,6 +348,7 @@ impl Sessions {
         if session.take().is_some() || paced_logins.take().is_some() {
             self.outputs
                 .retain(|output| !matches!(output, ClientOutput::Send(to, _) if *to == node));
+            self.count_sessions();
         }
     }
 
@@ -379,6 +403,24 @@ impl Sessions {
 
     pub fn ping_nodes(&mut self, now: Timestamp) {
         (0..self.nodes.len()).for_each(|node| self.send_ping(now, node));
+    }
+
+    pub fn record_delivery(&mut self, node: NodeIndex) {
+        if let Some(session) = &mut self.nodes[node].session {
+            session.has_delivered = true;
+        }
+    }
+
+    /// A delivery shows that the connection works and that the node accepts the client's expiries.
+    pub fn ping_nodes_without_deliveries(&mut self, now: Timestamp) {
+        for node in 0..self.nodes.len() {
+            if let Some(session) = &mut self.nodes[node].session
+                && !std::mem::take(&mut session.has_delivered)
+                && session.ping.is_none()
+            {
+                self.send_ping(now, node);
+            }
+        }
     }
 
     /// Pings the nodes that have no ping outstanding.

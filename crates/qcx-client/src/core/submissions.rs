@@ -195,6 +195,15 @@ impl Submissions {
         }
     }
 
+    /// Sends a new version of each request in flight, because its result may have been lost.
+    pub fn retry_group(&mut self, context: &Context, group: GroupId) {
+        for space in self.list_spaces(|_| true) {
+            if context.sessions.get_group(space.shard) == group {
+                self.update_pipeline(space, |pipeline, _| pipeline.retry_all(context.now));
+            }
+        }
+    }
+
     /// The pipelines of the groups of `node` whose number of open sessions is in `session_counts`.
     fn list_hosted_spaces(
         &self,

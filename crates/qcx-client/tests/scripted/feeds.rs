@@ -77,7 +77,7 @@ fn one_lookup_certifies_every_leaf_of_a_batch_with_two_signatures() {
     for (node, replica) in venue.replicas.iter_mut().enumerate() {
         let has_replied = has_replied.clone();
         replica.set_filter(move |message| match &message {
-            NodeMessage::Batch(_) if node < 2 => None,
+            batch if is_batch(batch) && node < 2 => None,
             NodeMessage::LookupReply { batches, .. }
                 if batches.is_empty() || has_replied.replace(true) =>
             {

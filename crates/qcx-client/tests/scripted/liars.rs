@@ -57,6 +57,7 @@ fn corrupted_batch_from_any_operator_delays_nothing() {
         (0..OPERATOR_COUNT).flat_map(|node| corruptions.map(|corruption| (node, corruption)))
     {
         let mut venue = Venue::new();
+        venue.replicas[node].ignores_delivery_mode = true;
         venue.replicas[node].set_filter(move |mut message| {
             if let NodeMessage::Batch(batch) = &mut message {
                 corrupt_batch(batch);
@@ -232,6 +233,7 @@ fn frame_that_decodes_to_many_times_its_size_is_refused() {
 fn repeated_leaves_and_batches_are_not_all_decoded() {
     let mut venue = Venue::new();
     venue.update_replicas(|replica| {
+        replica.ignores_delivery_mode = true;
         replica.set_filter(|mut message| {
             match &mut message {
                 NodeMessage::Batch(batch) => batch.leaves = vec![batch.leaves[0].clone(); 2000],

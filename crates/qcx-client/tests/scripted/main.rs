@@ -1,6 +1,7 @@
 //! Tests `ClientCore` against scripted replicas, honest and lying, in simulated time.
 
 mod connections;
+mod delivery_modes;
 mod feeds;
 mod liars;
 mod markets;

@@ -42,6 +42,11 @@ pub fn create_topology() -> Topology {
     Topology { nodes: nodes.into() }
 }
 
+pub fn is_batch(message: &NodeMessage) -> bool {
+    use NodeMessage::*;
+    matches!(message, Batch(_) | CompactBatch { .. } | BatchSignature { .. })
+}
+
 type MessageFilter = Box<dyn FnMut(NodeMessage) -> Option<NodeMessage>>;
 
 #[derive(Default)]
@@ -52,6 +57,7 @@ pub struct Replica {
     pub refusal: Option<RefusalCause>,
     /// Accepts requests and never orders them.
     pub is_censoring: bool,
+    pub ignores_delivery_mode: bool,
     pub received_requests: Vec<RequestPart>,
     pub connection_count: usize,
     filter: Option<MessageFilter>,
@@ -62,6 +68,9 @@ pub struct Replica {
 struct Connection {
     keys: BTreeSet<PublicKey>,
     is_subscribed: bool,
+    delivery_mode: DeliveryMode,
+    /// Since the last login or subscription.
+    delivery_count: usize,
     reads: Vec<(CallId, Read)>,
     outbox: VecDeque<NodeMessage>,
 }
@@ -73,7 +82,11 @@ impl Replica {
     }
 
     pub fn withhold_batches(&mut self) {
-        self.set_filter(|message| (!matches!(message, NodeMessage::Batch(_))).then_some(message));
+        self.set_filter(|message| (!is_batch(&message)).then_some(message));
+    }
+
+    pub fn get_delivery_mode(&self) -> Option<DeliveryMode> {
+        Some(self.connection.as_ref()?.delivery_mode)
     }
 }
 
@@ -323,6 +336,7 @@ impl Venue {
                 let statement = LoginStatement { operator: OperatorId::ALL[node], challenge };
                 assert!(key.verify(&self.committee.cluster_id, &statement, &signature));
                 assert!(connection.keys.insert(key), "the key logged in twice");
+                connection.delivery_count = 0;
             }
             ClientMessage::Ping { call } => {
                 connection.outbox.push_back(NodeMessage::Pong { call, time: self.time })
@@ -332,8 +346,9 @@ impl Venue {
                 connection.outbox.push_back(self.search_history(call, &lookup))
             }
             ClientMessage::SubscribeMarket { is_enabled, .. } => {
-                connection.is_subscribed = is_enabled
+                (connection.is_subscribed, connection.delivery_count) = (is_enabled, 0);
             }
+            ClientMessage::SetDelivery(mode) => connection.delivery_mode = mode,
         }
         self.replicas[node].connection = Some(connection);
     }
@@ -443,10 +458,35 @@ impl Venue {
                 Recipients::MarketSubscribers => connection.is_subscribed,
             });
             let leaves: Vec<_> = selected.map(|(_, leaf)| leaf.clone()).collect();
-            if !leaves.is_empty() {
-                let header = SignedHeader { header, signatures: vec![signature] };
-                connection.outbox.push_back(NodeMessage::Batch(ProvenLeaves { header, leaves }));
+            if leaves.is_empty() {
+                continue;
             }
+            connection.delivery_count += 1;
+            if replica.ignores_delivery_mode {
+                connection.delivery_mode = DeliveryMode::Paths;
+            }
+            connection.outbox.push_back(match connection.delivery_mode {
+                DeliveryMode::Paths => {
+                    let header = SignedHeader { header, signatures: vec![signature] };
+                    NodeMessage::Batch(ProvenLeaves { header, leaves })
+                }
+                DeliveryMode::Signatures if connection.delivery_count > 8 => {
+                    NodeMessage::BatchSignature {
+                        group: header.group,
+                        header_digest: header.compute_digest(),
+                        signature: signature.signature,
+                        leaf_count: leaves.len() as u32,
+                    }
+                }
+                _ => {
+                    let all_leaves =
+                        Vec::from_iter(proven.iter().map(|(_, leaf)| leaf.bytes.clone()));
+                    let indexes = leaves.iter().map(|leaf| leaf.proof.leaf_index);
+                    let leaves =
+                        multi_proof::encode_multi_proof(&tree, &all_leaves, indexes).into();
+                    NodeMessage::CompactBatch { header, signature: signature.signature, leaves }
+                }
+            });
         }
     }
 

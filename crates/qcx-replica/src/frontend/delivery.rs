@@ -3,9 +3,14 @@
 use super::sessions::Sessions;
 use crate::execution::ExecutedBatch;
 use crate::{ConnectionId, Effect, Outbox};
+use qcx_protocol::Digest;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::header::SignedHeader;
-use qcx_protocol::message::{MAX_NODE_FRAME_BYTES, NodeMessage, ProvenLeaf, ProvenLeaves};
+use qcx_protocol::message::{
+    DeliveryMode, MAX_NODE_FRAME_BYTES, NodeMessage, ProvenLeaf, ProvenLeaves,
+};
+use qcx_protocol::multi_proof::{MAX_LEAF_COUNT, encode_multi_proof};
+use std::collections::BTreeMap;
 
 /// A connection's leaves are split into several messages above this size.
 const MAX_MESSAGE_BYTES: usize = MAX_NODE_FRAME_BYTES / 8;
@@ -15,14 +20,14 @@ const MAX_PROOF_BYTES: usize = 1_100;
 /// ones are copied into each connection's own message, which saves it a frame and a header.
 const MIN_SHARED_BYTES: usize = 4096;
 
-/// Returns the number of leaves sent.
+/// Returns the number of leaves sent or announced.
 pub fn deliver_batch(
     batch: &ExecutedBatch,
     signature: OperatorSignature,
-    sessions: &Sessions,
+    sessions: &mut Sessions,
     outbox: &mut Outbox,
 ) -> usize {
-    let mut deliveries = Vec::new();
+    let mut deliveries = Vec::with_capacity(batch.recipients.len());
     let mut add_deliveries = |connections: &[ConnectionId], leaf_index: u32| {
         deliveries.extend(connections.iter().map(|&connection| (connection, leaf_index)));
     };
@@ -34,44 +39,92 @@ pub fn deliver_batch(
         let subscribers = sessions.find_subscribers(leaves[0].0);
         let sizes = leaves.iter().map(|&(_, leaf_index)| batch.leaves[leaf_index as usize].len());
         if subscribers.len() > 1 && sizes.sum::<usize>() >= MIN_SHARED_BYTES {
-            shared_updates.push((subscribers, leaves));
+            shared_updates.push((subscribers.to_vec(), leaves));
         } else {
             leaves.iter().for_each(|&(_, leaf_index)| add_deliveries(subscribers, leaf_index));
         }
     }
     deliveries.sort_unstable();
     deliveries.dedup();
+    let encoder = BatchEncoder { batch, header_digest: batch.header.compute_digest(), signature };
     for leaves in deliveries.chunk_by(|left, right| left.0 == right.0) {
-        let messages = create_messages(batch, signature, leaves);
-        outbox.extend(messages.map(|message| Effect::SendToClient(leaves[0].0, message)));
+        let connection = leaves[0].0;
+        let messages = encoder.create_messages(sessions.start_delivery(connection), leaves);
+        outbox.extend(messages.map(|message| Effect::SendToClient(connection, message)));
     }
     let mut leaf_count = deliveries.len();
     for (subscribers, leaves) in shared_updates {
         leaf_count += subscribers.len() * leaves.len();
-        let messages = create_messages(batch, signature, leaves);
-        outbox.extend(messages.map(|message| Effect::SendToClients(subscribers.to_vec(), message)));
+        let mut subscribers_by_mode = BTreeMap::<_, Vec<_>>::new();
+        for connection in subscribers {
+            let mode = sessions.start_delivery(connection);
+            subscribers_by_mode.entry(mode).or_default().push(connection);
+        }
+        for (mode, subscribers) in subscribers_by_mode {
+            let messages = encoder.create_messages(mode, leaves);
+            outbox.extend(
+                messages.map(|message| Effect::SendToClients(subscribers.clone(), message)),
+            );
+        }
     }
     leaf_count
 }
 
-/// `remaining` holds pairs of a recipient and the index of a leaf.
-fn create_messages<R>(
-    batch: &ExecutedBatch,
+struct BatchEncoder<'a> {
+    batch: &'a ExecutedBatch,
+    header_digest: Digest,
     signature: OperatorSignature,
-    mut remaining: &[(R, u32)],
-) -> impl Iterator<Item = NodeMessage> {
-    std::iter::from_fn(move || {
-        let (mut leaves, mut byte_count) = (Vec::with_capacity(remaining.len()), 0);
-        while byte_count < MAX_MESSAGE_BYTES
-            && let Some(&(_, leaf_index)) = remaining.split_off_first()
-        {
-            let bytes = batch.leaves[leaf_index as usize].clone();
-            byte_count += bytes.len() + MAX_PROOF_BYTES;
-            leaves.push(ProvenLeaf { bytes, proof: batch.tree.prove_leaf(leaf_index) });
-        }
-        (!leaves.is_empty()).then(|| {
-            let header = SignedHeader { header: batch.header, signatures: vec![signature] };
-            NodeMessage::Batch(ProvenLeaves { header, leaves })
+}
+
+impl BatchEncoder<'_> {
+    /// `remaining` holds pairs of a recipient and the index of a leaf, in ascending order.
+    fn create_messages<R>(
+        &self,
+        mode: DeliveryMode,
+        mut remaining: &[(R, u32)],
+    ) -> impl Iterator<Item = NodeMessage> {
+        std::iter::from_fn(move || {
+            let mut byte_count = 0;
+            let fitting_leaves = remaining.iter().take(MAX_LEAF_COUNT).take_while(|(_, index)| {
+                let has_space = byte_count < MAX_MESSAGE_BYTES;
+                byte_count += self.batch.leaves[*index as usize].len() + MAX_PROOF_BYTES;
+                has_space
+            });
+            let leaf_count = match mode {
+                DeliveryMode::Signatures => remaining.len(),
+                _ => fitting_leaves.count(),
+            };
+            let leaves = remaining.split_off(..leaf_count).filter(|leaves| !leaves.is_empty())?;
+            Some(self.create_message(mode, leaves.iter().map(|&(_, index)| index)))
         })
-    })
+    }
+
+    fn create_message(
+        &self,
+        mode: DeliveryMode,
+        indexes: impl ExactSizeIterator<Item = u32>,
+    ) -> NodeMessage {
+        let ExecutedBatch { header, ref tree, ref leaves, .. } = *self.batch;
+        let signature = self.signature.signature;
+        match mode {
+            DeliveryMode::Paths => {
+                let leaves = indexes.map(|index| ProvenLeaf {
+                    bytes: leaves[index as usize].clone(),
+                    proof: tree.prove_leaf(index),
+                });
+                let header = SignedHeader { header, signatures: vec![self.signature] };
+                NodeMessage::Batch(ProvenLeaves { header, leaves: leaves.collect() })
+            }
+            DeliveryMode::Compact => {
+                let leaves = encode_multi_proof(tree, leaves, indexes).into();
+                NodeMessage::CompactBatch { header, signature, leaves }
+            }
+            DeliveryMode::Signatures => NodeMessage::BatchSignature {
+                group: header.group,
+                header_digest: self.header_digest,
+                signature,
+                leaf_count: indexes.len() as u32,
+            },
+        }
+    }
 }

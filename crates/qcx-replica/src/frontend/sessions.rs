@@ -2,12 +2,17 @@
 
 use crate::ConnectionId;
 use foldhash::{HashMap, HashSet};
+use qcx_protocol::message::DeliveryMode;
 use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::{Digest, GroupId, PublicKey, ShardId};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
+
+/// Deliveries that keep their leaves after a login or subscription, which the nodes that the client
+/// has chosen for its leaves may not have processed yet.
+const INITIAL_LEAF_DELIVERY_COUNT: u8 = 8;
 
 pub struct Session {
     pub challenge: Digest,
@@ -18,6 +23,8 @@ pub struct Session {
     pub has_account: bool,
     /// The groups to which the connection has sent a read.
     pub read_groups: BTreeSet<GroupId>,
+    pub delivery_mode: DeliveryMode,
+    remaining_leaf_delivery_count: u8,
     keys: Vec<PublicKey>,
     subscribed_shards: HashSet<ShardId>,
 }
@@ -68,6 +75,8 @@ impl Sessions {
             invalid_signature_count: 0,
             has_account: false,
             read_groups: BTreeSet::new(),
+            delivery_mode: DeliveryMode::default(),
+            remaining_leaf_delivery_count: 0,
             keys: Vec::new(),
             subscribed_shards: HashSet::default(),
         };
@@ -101,6 +110,7 @@ impl Sessions {
             && add_to_index(&mut self.connections_by_key, key, connection)
         {
             session.keys.push(key);
+            session.remaining_leaf_delivery_count = INITIAL_LEAF_DELIVERY_COUNT;
             self.login_count += 1;
         }
     }
@@ -112,9 +122,21 @@ impl Sessions {
     pub fn set_subscription(&mut self, connection: ConnectionId, shard: ShardId, is_enabled: bool) {
         let Some(session) = self.get_mut(connection) else { return };
         if is_enabled && session.subscribed_shards.insert(shard) {
+            session.remaining_leaf_delivery_count = INITIAL_LEAF_DELIVERY_COUNT;
             add_to_index(&mut self.subscribers_by_shard, shard, connection);
         } else if !is_enabled && session.subscribed_shards.remove(&shard) {
             remove_from_index(&mut self.subscribers_by_shard, shard, connection);
+        }
+    }
+
+    /// Counts a delivery to the open `connection`, and returns its mode.
+    pub fn start_delivery(&mut self, connection: ConnectionId) -> DeliveryMode {
+        let session = self.get_mut(connection).expect("the indexes list only open connections");
+        let needs_leaves = session.remaining_leaf_delivery_count > 0;
+        session.remaining_leaf_delivery_count -= u8::from(needs_leaves);
+        match session.delivery_mode {
+            DeliveryMode::Signatures if needs_leaves => DeliveryMode::Compact,
+            mode => mode,
         }
     }
 

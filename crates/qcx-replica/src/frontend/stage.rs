@@ -144,7 +144,7 @@ impl Frontend {
                 self.admission.record_batch(group, &batch, now);
                 // A login that arrived before the batch must receive the batch's leaves.
                 self.process_logins(outbox);
-                let leaf_count = deliver_batch(&batch, signature, &self.sessions, outbox);
+                let leaf_count = deliver_batch(&batch, signature, &mut self.sessions, outbox);
                 self.status.delivered_leaf_count += leaf_count as u64;
             }
         }
@@ -236,6 +236,7 @@ impl Frontend {
             }
             ClientMessage::Submit(_)
             | ClientMessage::Login { .. }
+            | ClientMessage::SetDelivery(_)
             | ClientMessage::SubscribeMarket { .. } => return,
         };
         outbox.push(match route {
@@ -464,6 +465,11 @@ impl Stage for Frontend {
                 ClientMessage::SubscribeMarket { shard, is_enabled } => {
                     let is_hosted = self.admission.find_group(shard).is_ok();
                     self.sessions.set_subscription(connection, shard, is_enabled && is_hosted);
+                }
+                ClientMessage::SetDelivery(mode) => {
+                    if let Some(session) = self.sessions.get_mut(connection) {
+                        session.delivery_mode = mode;
+                    }
                 }
                 message => self.queued_messages.push((connection, message, now)),
             },

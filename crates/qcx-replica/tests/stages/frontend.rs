@@ -262,3 +262,30 @@ fn large_market_update_is_one_message_for_all_subscribers() {
     let effects = harness.poll_effects();
     assert!(matches!(&effects[..], [Effect::SendToClients(actual, _)] if *actual == subscribers));
 }
+
+#[test]
+fn signature_mode_starts_eight_deliveries_after_a_login() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let venue = &harness.venue;
+    let block = create_block(1, vec![venue.sign_registration(0, 1)]);
+    let batch = Arc::new(execute_block(venue, &mut GroupState::new(&venue.genesis, GROUP), &block));
+    let context = venue.create_replica_context(0);
+    let share =
+        OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };
+    let connection = harness.log_in_accounts(vec![1]);
+    harness.send_message(connection, ClientMessage::SetDelivery(message::DeliveryMode::Signatures));
+    (0..9).for_each(|_| harness.send_notice(0, FrontendNotice::Batch(batch.clone(), share)));
+    let effects = harness.poll_effects();
+    let mut leaf_count = 0;
+    for effect in &effects[..8] {
+        let Effect::SendToClient(_, NodeMessage::CompactBatch { leaves, .. }) = effect else {
+            panic!("unexpected effect {effect:?}");
+        };
+        let proof = multi_proof::MultiProof::parse(leaves).unwrap();
+        leaf_count = proof.verify(&batch.header.outcomes_root).unwrap().count() as u32;
+    }
+    let (header_digest, signature) = (batch.header.compute_digest(), share.signature);
+    let expected =
+        NodeMessage::BatchSignature { group: GROUP, header_digest, signature, leaf_count };
+    assert!(matches!(&effects[8..], [Effect::SendToClient(_, actual)] if *actual == expected));
+}
