@@ -52,6 +52,7 @@ pub(crate) trait HandshakePolicy {
 
 pub(crate) struct AcceptorSettings {
     pub listener_name: &'static str,
+    pub failure_count: prometheus::IntCounter,
     pub tls: TlsAcceptor,
     pub limits: ConnectionLimits,
     pub handshake_timeout: Duration,
@@ -72,7 +73,6 @@ struct Acceptor<'a, P> {
     policy: P,
     handshakes: HandshakeTable<Handshake>,
     last_token: Token,
-    failure_count: prometheus::IntCounter,
     next_warning_at: Timestamp,
 }
 
@@ -95,7 +95,6 @@ pub(crate) fn run_acceptor(
     shared.lifecycle.wake_on_stop(poller.waker());
     poller.registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
     let mut acceptor = Acceptor {
-        failure_count: shared.metrics.register_listener(settings.listener_name),
         shared,
         settings,
         policy,
@@ -209,7 +208,7 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
 
     /// Logs at most one failure per second, because anyone can cause them.
     fn record_failure(&mut self, address: SocketAddr, error: &HandshakeError) {
-        self.failure_count.inc();
+        self.settings.failure_count.inc();
         let (now, listener) = (self.shared.clock.now(), self.settings.listener_name);
         if now >= self.next_warning_at {
             self.next_warning_at = now + Duration::from_secs(1);

@@ -114,9 +114,13 @@ impl Node {
         node.spawn_thread("accept-peers".into(), CommitPath, |shared| {
             run_peer_acceptor(shared, peer_listener)
         })?;
-        node.spawn_thread("accept-clients".into(), Background, move |shared| {
-            run_client_acceptor(shared, client_listener, capacity)
-        })?;
+        let client_listener = std::net::TcpListener::from(client_listener);
+        for _ in 0..capacity.acceptor_count {
+            let (listener, capacity) = (client_listener.try_clone()?, capacity.clone());
+            node.spawn_thread("accept-clients".into(), Background, move |shared| {
+                run_client_acceptor(shared, mio::net::TcpListener::from_std(listener), capacity)
+            })?;
+        }
         node.spawn_thread("committee".into(), Background, |shared| run_committee_watcher(shared))?;
         node.spawn_thread("status".into(), Background, |shared| {
             run_status_server(shared, status_listener.into())

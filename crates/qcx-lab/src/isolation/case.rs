@@ -39,6 +39,8 @@ pub enum Case {
     WaitingReads,
     /// A cancel_all of 100,000 orders, with 1,000 subscribers per node that do not read
     MassCancel,
+    /// 14,000 clients reconnect to a restarted node
+    Reconnects,
 }
 
 fn create_order(time_us: i64, account: AccountId, pair: PairId, number: u64) -> Row {
@@ -54,7 +56,7 @@ impl Case {
             Self::OversizedFok | Self::DepthReads => 270_000,
             Self::BookReads => 500_000,
             Self::MassCancel => ORDERS_PER_ACCOUNT * scale,
-            Self::OpenOrders | Self::WaitingReads => 0,
+            Self::OpenOrders | Self::WaitingReads | Self::Reconnects => 0,
         };
         let mut rows = Vec::from_iter((0..preload_count).map(|index| {
             let account = SENDER.0 + index / ORDERS_PER_ACCOUNT;

@@ -69,7 +69,7 @@ pub fn start_flood(
         Case::OversizedFok => {
             (1, create_fok_orders(2_560 * scale, Quantity(1 << 30), &cluster_id, &key)?)
         }
-        Case::OpenOrders => (0, Vec::new()),
+        Case::OpenOrders | Case::Reconnects => (0, Vec::new()),
         Case::BookReads => (1, create_reads(READ_COUNT * scale, 0, last_page)),
         Case::DepthReads => (1, create_reads(READ_COUNT * scale, 0, depth)),
         Case::WaitingReads => (16 * scale, create_reads(READ_COUNT, Height::MAX, Query::Markets)),

@@ -2,6 +2,7 @@
 
 mod case;
 mod flood;
+mod reconnects;
 
 use crate::report::OutputOptions;
 use crate::testbed::resources::ResourceMonitor;
@@ -12,6 +13,7 @@ use qcx_cluster::Node;
 use qcx_protocol::OperatorId;
 use qcx_workload::Workload;
 use qcx_workload::driver::{LatencySummary, LoadOptions, LoadResult, Phase};
+use reconnects::ReconnectingClients;
 use serde::Serialize;
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
@@ -46,6 +48,8 @@ struct IsolationReport {
     other_shard: ProbeReport,
     node_memory_bytes: u64,
     restart_seconds: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reconnect_seconds: Option<f64>,
 }
 
 fn summarize_probes(workload: &Workload, result: &LoadResult) -> [ProbeReport; 2] {
@@ -88,7 +92,14 @@ pub fn run_case(
 ) -> Result<()> {
     output.create_files()?;
     let (workload, operator) = (case.create_workload(scale), OperatorId::ALL[0]);
-    let mut testbed = Testbed::create(cluster, &workload.listing, |_| false)?;
+    let mut cluster = cluster.clone();
+    if case == Case::Reconnects {
+        // All clients of the testbed have one address.
+        let limit = 2 * reconnects::CLIENT_COUNT;
+        cluster.overrides.push(format!("network.max_clients_per_address={limit}"));
+    }
+    let mut reconnecting_clients = None;
+    let mut testbed = Testbed::create(&cluster, &workload.listing, |_| false)?;
     let options = LoadOptions {
         has_client_per_account: true,
         thread_count: const { NonZeroUsize::new(3).unwrap() },
@@ -102,11 +113,17 @@ pub fn run_case(
             None => monitor = Some(ResourceMonitor::start(testbed, operator, false)?),
             Some(monitor) => monitor.take_sample_if_due(&mut testbed.cluster),
         }
+        match &mut reconnecting_clients {
+            None if case != Case::Reconnects => {}
+            None => reconnecting_clients = Some(ReconnectingClients::start(testbed, operator)?),
+            Some(clients) => clients.poll_progress(testbed)?,
+        }
         if flood_thread.is_none() && (case == Case::MassCancel || progress.elapsed >= START_TIME) {
             flood_thread = Some(flood::start_flood(testbed, case, scale)?);
         }
         Ok(())
     })?;
+    let reconnect_seconds = reconnecting_clients.map(ReconnectingClients::finish).transpose()?;
     let resources = monitor.context("the timed phase did not start")?.finish(&mut testbed, 1)?;
     if let Some(thread) = flood_thread {
         thread.join().expect("the flood does not panic")?;
@@ -122,6 +139,9 @@ pub fn run_case(
             probe;
         print!(" {name} shard order {order:.0} ms, read {read:.0} ms, {events_refused} refused;");
     }
+    if let Some(seconds) = reconnect_seconds {
+        print!(" reconnects {seconds:.2} s;");
+    }
     println!(" {} MiB; restart {restart_seconds:.1} s", node_memory_bytes >> 20);
     output.write_report(&IsolationReport {
         case,
@@ -130,6 +150,7 @@ pub fn run_case(
         other_shard,
         node_memory_bytes,
         restart_seconds,
+        reconnect_seconds,
     })?;
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())

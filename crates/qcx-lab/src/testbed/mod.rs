@@ -42,7 +42,7 @@ pub struct ClusterOptions {
     checkpoint_interval: u64,
     /// Override a node setting, such as threads.frontend_count=2. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
-    overrides: Vec<String>,
+    pub overrides: Vec<String>,
     /// Parent of the cluster's temporary directory. It determines the disk under test
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,

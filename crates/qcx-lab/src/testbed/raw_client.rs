@@ -8,7 +8,7 @@ use qcx_protocol::{Digest, Genesis, SecretKey, codec};
 use qcx_transport::{Clock, Connection, ConnectionLimits, Poller, TlsConnector};
 use std::time::Duration;
 
-const LIMITS: ConnectionLimits =
+pub const LIMITS: ConnectionLimits =
     ConnectionLimits { max_frame_bytes: MAX_NODE_FRAME_BYTES, max_unsent_bytes: usize::MAX };
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_COUNT: u64 = 25;

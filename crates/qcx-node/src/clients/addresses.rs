@@ -6,22 +6,29 @@ use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 
 /// Counts as one connection until it is dropped.
-pub(crate) type AddressPermit = Arc<()>;
+pub(crate) type AddressPermit = [Arc<()>; 2];
 
 #[derive(Default)]
-pub(super) struct AddressCounts(HashMap<IpAddr, Weak<()>>);
+pub(super) struct AddressCounts {
+    by_prefix: HashMap<IpAddr, Weak<()>>,
+    total: Arc<()>,
+}
 
 impl AddressCounts {
+    pub fn count_permits(&self) -> usize {
+        Arc::strong_count(&self.total) - 1
+    }
+
     pub fn acquire_permit(&mut self, address: IpAddr, max_count: usize) -> Option<AddressPermit> {
-        if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, permits| permits.strong_count() > 0);
-            self.0.reserve(self.0.len());
+        if self.by_prefix.len() == self.by_prefix.capacity() {
+            self.by_prefix.retain(|_, permits| permits.strong_count() > 0);
+            self.by_prefix.reserve(self.by_prefix.len());
         }
-        let permits = self.0.entry(get_address_prefix(address)).or_default();
+        let permits = self.by_prefix.entry(get_address_prefix(address)).or_default();
         (permits.strong_count() < max_count).then(|| {
             let permit = permits.upgrade().unwrap_or_default();
             *permits = Arc::downgrade(&permit);
-            permit
+            [permit, self.total.clone()]
         })
     }
 }

@@ -13,6 +13,7 @@ use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 const RESERVED_FILES_PER_NODE: usize = 256;
@@ -21,9 +22,14 @@ const MIN_CLIENT_FILES: usize = 256;
 const MAX_HANDSHAKE_COUNT: usize = 16_384;
 
 /// Keeps clients from using the descriptors that storage and peers need.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct ClientCapacity {
+    /// Handshakes are the largest cost when all clients reconnect to a restarted node.
+    pub acceptor_count: usize,
+    failure_count: prometheus::IntCounter,
+    addresses: Arc<Mutex<AddressCounts>>,
     max_client_count: usize,
+    /// Per acceptor.
     max_handshake_count: usize,
 }
 
@@ -47,18 +53,27 @@ impl ClientCapacity {
         if max_client_count < configured_count {
             tracing::warn!(limit, max_client_count, "the open file limit reduces max_client_count");
         }
-        Ok(Self { max_client_count, max_handshake_count })
+        let acceptor_count = 2 * shared.config.threads.get_frontend_count();
+        let max_handshake_count = max_handshake_count.div_ceil(acceptor_count);
+        Ok(Self {
+            acceptor_count,
+            failure_count: shared.metrics.register_listener("client"),
+            addresses: Arc::default(),
+            max_client_count,
+            max_handshake_count,
+        })
     }
 }
 
 pub(crate) fn run_client_acceptor(
     shared: &Shared,
     listener: TcpListener,
-    ClientCapacity { max_client_count, max_handshake_count }: ClientCapacity,
+    ClientCapacity { failure_count, addresses, max_client_count, max_handshake_count, .. }: ClientCapacity,
 ) -> Result<(), NodeError> {
     let network = &shared.config.network;
     let settings = AcceptorSettings {
         listener_name: "client",
+        failure_count,
         tls: TlsAcceptor::for_clients(&shared.identity.tls),
         limits: ConnectionLimits {
             max_frame_bytes: MAX_CLIENT_FRAME_BYTES,
@@ -67,13 +82,13 @@ pub(crate) fn run_client_acceptor(
         handshake_timeout: Duration::from_millis(network.client_handshake_timeout_ms),
         max_handshake_count,
     };
-    let policy = ClientPolicy { shared, max_client_count, addresses: AddressCounts::default() };
+    let policy = ClientPolicy { shared, max_client_count, addresses };
     run_acceptor(shared, listener, settings, policy)
 }
 
 struct ClientPolicy<'a> {
     shared: &'a Shared,
-    addresses: AddressCounts,
+    addresses: Arc<Mutex<AddressCounts>>,
     max_client_count: usize,
 }
 
@@ -86,9 +101,10 @@ impl<'a> HandshakePolicy for ClientPolicy<'a> {
         address: SocketAddr,
     ) -> Result<Option<Self::Destination>, HandshakeError> {
         let address_limit = self.shared.config.network.max_clients_per_address;
-        let description = if self.shared.count_clients() >= self.max_client_count {
+        let mut addresses = self.addresses.lock().unwrap_or_else(PoisonError::into_inner);
+        let description = if addresses.count_permits() >= self.max_client_count {
             format!("the node is at its limit of {} clients", self.max_client_count)
-        } else if let Some(permit) = self.addresses.acquire_permit(address.ip(), address_limit) {
+        } else if let Some(permit) = addresses.acquire_permit(address.ip(), address_limit) {
             let frontends = self.shared.frontends.iter();
             return Ok(frontends
                 .min_by_key(|frontend| frontend.client_count.load(Relaxed))
@@ -96,6 +112,7 @@ impl<'a> HandshakePolicy for ClientPolicy<'a> {
         } else {
             format!("{} is at its limit of {address_limit} connections", address.ip())
         };
+        drop(addresses);
         connection.queue_message(&NodeMessage::Error { description: description.clone() })?;
         connection.flush()?;
         Err(HandshakeError::Refused(description))

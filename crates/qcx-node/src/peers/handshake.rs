@@ -47,6 +47,7 @@ pub(crate) fn run_peer_acceptor(shared: &Shared, listener: TcpListener) -> Resul
     let policy = PeerPolicy { shared, tls_epoch: shared.identity.committees.get_epoch() };
     let settings = AcceptorSettings {
         listener_name: "peer",
+        failure_count: shared.metrics.register_listener("peer"),
         tls: create_tls_acceptor(&shared.identity),
         limits: ConnectionLimits { max_frame_bytes: MAX_HELLO_BYTES, max_unsent_bytes: 0 },
         handshake_timeout: Duration::from_millis(shared.config.network.peer_timeout_ms),
