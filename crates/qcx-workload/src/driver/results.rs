@@ -19,7 +19,7 @@ impl Worker<'_> {
         match event {
             ClientEvent::Completed(id, result) => {
                 self.last_completion_at = now;
-                let submission = self.submissions.remove(&(client, id));
+                let submission = self.submissions.remove((client, id));
                 self.on_completed(
                     client,
                     submission.expect("each submission completes once"),
@@ -132,7 +132,7 @@ impl Worker<'_> {
     }
 
     fn on_refused(&mut self, id: (CoreIndex, SubmissionId), operator: OperatorId) {
-        let Some(PendingSubmission::Row(pending)) = self.submissions.get_mut(&id) else { return };
+        let Some(PendingSubmission::Row(pending)) = self.submissions.get_mut(id) else { return };
         pending.refusers.insert(operator);
         pending.sample.refusal_count = pending.sample.refusal_count.saturating_add(1);
         // A single refusal may come from a faulty operator and delays nothing.

@@ -1,5 +1,6 @@
 //! One load thread: its clients, its event loop and the submission of rows.
 
+use super::pending::PendingTable;
 use super::phases::{self, TaskSource};
 use super::plan::ThreadPlan;
 use super::*;
@@ -10,7 +11,6 @@ use qcx_protocol::query::{AccountQuery, Query};
 use qcx_reference::SendInterval;
 use qcx_reference::log::ClientId;
 use rustix::time::{ClockId, clock_gettime};
-use std::collections::BTreeMap;
 
 /// The longest wait of the event loop, which bounds the delay at the end of a phase.
 const MAX_WAIT: Duration = Duration::from_millis(10);
@@ -29,8 +29,6 @@ pub struct OriginState {
     /// When a row last completed, or became the only pending one.
     pub last_progress_at: Timestamp,
     may_be_queueing: bool,
-    /// The rows that the SDK did not accept.
-    unsent_numbers: foldhash::HashSet<OrderNumber>,
 }
 
 impl OriginState {
@@ -73,8 +71,9 @@ pub struct Worker<'a> {
     pub driver: Driver,
     topology_watcher: Option<FileWatcher>,
     pub origins: HashMap<OriginId, OriginState>,
-    /// IDs are consecutive, so a tree has fewer cache misses than a hash table.
-    pub submissions: BTreeMap<(CoreIndex, SubmissionId), PendingSubmission>,
+    pub submissions: PendingTable<PendingSubmission>,
+    /// The rows that the SDK did not accept.
+    unsent_rows: foldhash::HashSet<(OriginId, OrderNumber)>,
     /// The start time of each pending read.
     pub reads: HashMap<(CoreIndex, ReadId), Timestamp>,
     /// The latest feed index and sequence numbers that reads have shown.
@@ -105,7 +104,8 @@ impl<'a> Worker<'a> {
             driver: Driver::with_clock(context.clock)?,
             topology_watcher: context.options.topology_file.clone().map(FileWatcher::new),
             origins: HashMap::default(),
-            submissions: BTreeMap::new(),
+            submissions: PendingTable::new(plan.client_count),
+            unsent_rows: Default::default(),
             reads: HashMap::default(),
             feed_ends: HashMap::default(),
             sequences: HashMap::default(),
@@ -162,7 +162,6 @@ impl<'a> Worker<'a> {
                     was_refused: false,
                     last_progress_at: Timestamp::ZERO,
                     may_be_queueing: false,
-                    unsent_numbers: Default::default(),
                 };
                 self.origins.insert((shard, plan.account), state);
             }
@@ -280,12 +279,13 @@ impl<'a> Worker<'a> {
     pub fn submit_row(&mut self, row_index: u32, scheduled_at: Timestamp, now: Timestamp) {
         let event = self.context.workload.rows[row_index as usize].to_event();
         let max_requests_in_flight = self.context.options.max_requests_in_flight;
-        let state = self.get_origin_mut(self.get_row_origin(row_index));
+        let origin_id = self.get_row_origin(row_index);
+        let state = self.get_origin_mut(origin_id);
         let is_repeated = state.highest_number >= Some(event.number);
         let is_sent_at_once = state.add_pending_row(event.number, max_requests_in_flight, now);
         let OriginState { client, origin, .. } = *state;
         let number = event.number;
-        let has_unsent_target = matches!(event.action, Action::Cancel { target, .. } if state.unsent_numbers.remove(&target));
+        let has_unsent_target = matches!(event.action, Action::Cancel { target, .. } if self.unsent_rows.remove(&(origin_id, target)));
         let is_sent_at_once = is_sent_at_once
             && self.driver.core(client).list_connected_operators(origin.shard).len() >= QUORUM;
         let send_lag_us = to_latency_us(now - scheduled_at);
@@ -308,7 +308,7 @@ impl<'a> Worker<'a> {
             }
             Err(InputError::TooManyPending(_)) => {
                 self.count_refusal("TooManyPending");
-                self.get_origin_mut((origin.shard, origin.account)).unsent_numbers.insert(number);
+                self.unsent_rows.insert((origin_id, number));
                 self.complete_row(EventSample { is_refused: true, ..sample });
             }
             Err(error) => {
@@ -367,7 +367,9 @@ impl<'a> Worker<'a> {
     }
 
     pub fn into_result(mut self) -> LoadResult {
-        for submission in std::mem::take(&mut self.submissions).into_values() {
+        for submission in
+            std::mem::replace(&mut self.submissions, PendingTable::new(0)).into_values()
+        {
             if let PendingSubmission::Row(pending) = submission {
                 self.complete_row(pending.sample);
             }
