@@ -63,13 +63,13 @@ impl Submissions {
             let mut drafts = self.draft_requests(context).into_iter();
             while let count @ 1.. = count_joinable_drafts(context, drafts.as_slice()) {
                 for Draft { space, request, submissions, .. } in drafts.by_ref().take(count) {
+                    owners.push((space, submissions, request.after));
                     parts.push(request);
-                    owners.push((space, submissions));
                 }
                 let request = send_request(context, &mut parts, &owners[0].1[0]);
                 let mut locations = PartLocations::with_capacity(count);
-                for (part_index, (space, submissions)) in owners.drain(..).enumerate() {
-                    let signed = SignedPart { request: request.clone(), part_index };
+                for (space, submissions, after) in owners.drain(..) {
+                    let signed = SignedPart { request: request.clone(), shard: space.shard, after };
                     locations.extend(self.update_pipeline(space, |pipeline, _| {
                         (space, pipeline.add_sent_request(signed, submissions, context.now))
                     }));

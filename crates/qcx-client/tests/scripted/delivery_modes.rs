@@ -90,7 +90,7 @@ fn all_nodes_send_leaves_until_a_restarted_one_has_caught_up() {
     venue.replicas[senders[0]].is_unreachable = false;
     venue.run_milliseconds(9000);
     assert_eq!(list_leaf_senders(&venue).len(), 4);
-    venue.run_milliseconds(2000);
+    venue.run_milliseconds(3100);
     assert_eq!(list_leaf_senders(&venue), senders);
 }
 

@@ -77,14 +77,15 @@ pub(super) struct SentSubmission {
 /// A pipeline's part of a signed request.
 pub(super) struct SignedPart {
     pub request: SignedRequest,
-    pub part_index: usize,
+    pub shard: ShardId,
+    pub after: Option<OrderNumber>,
 }
 
 impl std::ops::Deref for SignedPart {
-    type Target = RequestPart;
+    type Target = SignedRequest;
 
-    fn deref(&self) -> &RequestPart {
-        &self.request.parts()[self.part_index]
+    fn deref(&self) -> &SignedRequest {
+        &self.request
     }
 }
 

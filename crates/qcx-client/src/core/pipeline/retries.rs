@@ -220,7 +220,7 @@ impl Pipeline {
         let request = &mut self.requests[serial];
         let draft = create_request(context, space, shard_time, &request.submissions, after);
         let signed = send_request(context, &mut vec![draft], &request.submissions[0]);
-        let signed = SignedPart { request: signed, part_index: 0 };
+        let signed = SignedPart { request: signed, shard: space.shard, after };
         digests.remove(request.signed.digest(), space.shard);
         digests.insert(signed.digest(), [(space, serial)].into());
         *request = InFlightRequest {

@@ -1,9 +1,11 @@
-//! A pipeline's requests in flight. Every search and removal takes amortized logarithmic time.
+//! A pipeline's requests in flight. Every search takes amortized logarithmic time. A removal moves
+//! the requests between it and the nearer end, and is nearly always at the front.
 
 use super::{InFlightRequest, RequestState, SentSubmission, Submission};
 use crate::core::types::SubmissionId;
 use qcx_protocol::OrderNumber;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Bound, RangeBounds};
 
 /// Orders a pipeline's requests by their first versions.
 pub(in crate::core) type RequestSerial = u64;
@@ -13,7 +15,8 @@ const LINEAR_SEARCH_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct RequestTable {
-    requests: BTreeMap<RequestSerial, Box<InFlightRequest>>,
+    /// In ascending order.
+    requests: VecDeque<(RequestSerial, InFlightRequest)>,
     next_serial: RequestSerial,
     /// The submissions of the requests below `first_unindexed_serial`.
     number_index: BTreeSet<(OrderNumber, RequestSerial, SubmissionId)>,
@@ -34,18 +37,42 @@ impl RequestTable {
 
     pub fn range(
         &self,
-        serials: impl std::ops::RangeBounds<RequestSerial>,
+        serials: impl RangeBounds<RequestSerial>,
     ) -> impl DoubleEndedIterator<Item = (RequestSerial, &InFlightRequest)> {
-        self.requests.range(serials).map(|(&serial, request)| (serial, &**request))
+        let start = match serials.start_bound() {
+            Bound::Included(&serial) => self.count_requests_before(serial),
+            Bound::Excluded(&serial) => self.count_requests_before(serial.saturating_add(1)),
+            Bound::Unbounded => 0,
+        };
+        let end = match serials.end_bound() {
+            Bound::Included(&serial) => self.count_requests_before(serial.saturating_add(1)),
+            Bound::Excluded(&serial) => self.count_requests_before(serial),
+            Bound::Unbounded => self.len(),
+        };
+        self.requests.range(start..end).map(|(serial, request)| (*serial, request))
+    }
+
+    fn count_requests_before(&self, serial: RequestSerial) -> usize {
+        match self.requests.front() {
+            Some((first, _)) if serial <= *first => 0,
+            _ if serial >= self.next_serial => self.len(),
+            _ => self.requests.partition_point(|entry| entry.0 < serial),
+        }
+    }
+
+    fn get_position(&self, serial: RequestSerial) -> usize {
+        let position = self.count_requests_before(serial);
+        assert_eq!(self.requests[position].0, serial, "the serial is that of a request in flight");
+        position
     }
 
     pub fn iter_submissions(&self) -> impl Iterator<Item = &Submission> {
-        self.requests.values().flat_map(|request| &request.submissions)
+        self.requests.iter().flat_map(|(_, request)| &request.submissions)
     }
 
     /// The caller may change deadlines.
     pub fn iter_submissions_mut(&mut self) -> impl Iterator<Item = &mut Submission> {
-        self.requests.values_mut().flat_map(|request| &mut request.submissions)
+        self.requests.iter_mut().flat_map(|(_, request)| &mut request.submissions)
     }
 
     pub fn list_serials(&self, is_match: impl Fn(&InFlightRequest) -> bool) -> Vec<RequestSerial> {
@@ -53,7 +80,7 @@ impl RequestTable {
     }
 
     pub fn push(&mut self, request: InFlightRequest) -> RequestSerial {
-        self.requests.insert(self.next_serial, Box::new(request));
+        self.requests.push_back((self.next_serial, request));
         self.next_serial += 1;
         self.next_serial - 1
     }
@@ -85,7 +112,8 @@ impl RequestTable {
         if found.is_some() || self.len() <= LINEAR_SEARCH_COUNT {
             return found.map(|(serial, _)| serial);
         }
-        for (&serial, request) in self.requests.range(self.first_unindexed_serial..) {
+        let indexed_count = self.count_requests_before(self.first_unindexed_serial);
+        for &(serial, ref request) in self.requests.range(indexed_count..) {
             let submissions = request.submissions.iter();
             self.number_index.extend(submissions.map(|item| (item.event.number, serial, item.id)));
         }
@@ -99,7 +127,7 @@ impl RequestTable {
         &mut self,
         serial: RequestSerial,
         index: usize,
-    ) -> (SentSubmission, Option<Box<InFlightRequest>>) {
+    ) -> (SentSubmission, Option<InFlightRequest>) {
         let request = &mut self[serial];
         let submission = request.submissions.remove(index).expect("index is in bounds");
         let (sent, is_empty) = (request.to_sent(submission), request.submissions.is_empty());
@@ -112,7 +140,7 @@ impl RequestTable {
         }
         self.blocking_serials.remove(&serial);
         self.throttled_serials.remove(&serial);
-        (sent, self.requests.remove(&serial))
+        (sent, self.requests.remove(self.get_position(serial)).map(|(_, request)| request))
     }
 
     /// Moves the submissions of `source` to the end of `destination`. Returns the emptied request.
@@ -120,7 +148,7 @@ impl RequestTable {
         &mut self,
         destination: RequestSerial,
         source: RequestSerial,
-    ) -> Box<InFlightRequest> {
+    ) -> InFlightRequest {
         loop {
             let (SentSubmission { submission, .. }, removed) = self.remove_submission(source, 0);
             if destination < self.first_unindexed_serial {
@@ -138,13 +166,14 @@ impl std::ops::Index<RequestSerial> for RequestTable {
     type Output = InFlightRequest;
 
     fn index(&self, serial: RequestSerial) -> &InFlightRequest {
-        &self.requests[&serial]
+        &self.requests[self.get_position(serial)].1
     }
 }
 
 /// Change a request's `state` and `submissions` only through the table's methods.
 impl std::ops::IndexMut<RequestSerial> for RequestTable {
     fn index_mut(&mut self, serial: RequestSerial) -> &mut InFlightRequest {
-        self.requests.get_mut(&serial).expect("the serial is that of a request in flight")
+        let position = self.get_position(serial);
+        &mut self.requests[position].1
     }
 }
