@@ -224,11 +224,12 @@ fn send_scanning_batch(harness: &mut FrontendHarness, fok_count: usize) {
         let request = create_request(0, 1, 256 * index, orders.iter().copied().map(Action::Place));
         requests.push(venue.sign_request(request, &derive_account_key(1)));
     }
-    execute_block(venue, &mut state, &create_block(1, requests));
+    let first_batch = execute_block(venue, &mut state, &create_block(1, requests));
     // The scans make the shard lag, so a later header covers them.
     let mut later_block = create_block(2, Vec::new());
     later_block.time = compute_block_time(1000);
-    let batch = Arc::new(execute_block(venue, &mut state, &later_block));
+    let later_batch = execute_block(venue, &mut state, &later_block);
+    let batch = Arc::new(if first_batch.leaves.is_empty() { later_batch } else { first_batch });
     let context = venue.create_replica_context(0);
     let signature =
         OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };
