@@ -118,7 +118,7 @@ fn encode_results(
         [0, 1, 2, 3].map(|index| derive_test_key("operator", index).sign(cluster_id, &header));
     let mut leaves_by_client = vec![Vec::new(); CLIENT_COUNT];
     for (index, (client, _)) in (0..).zip(requests) {
-        leaves_by_client[*client].push(index);
+        leaves_by_client[client].push(index);
     }
     let encoded = Vec::from_iter(encoded.into_iter().map(Into::into));
     let encode_frames = |indexes: Vec<u32>| {
