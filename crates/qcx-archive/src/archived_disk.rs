@@ -127,11 +127,6 @@ impl Disk for ArchivedDisk {
         self.local.rename_file(old_name, new_name)
     }
 
-    fn rename_unread_file(&self, old_name: &str, new_name: &str) -> io::Result<bool> {
-        let is_archived = self.catalog.get_size(old_name).is_some();
-        Ok(!is_archived && self.local.rename_unread_file(old_name, new_name)?)
-    }
-
     /// An archived file is only removed from the catalog. A node deletes nothing in the archive.
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.local.remove_file(name)?;

@@ -24,7 +24,7 @@ fn write_replica(disk: &Arc<MemoryDisk>, heights: Range<u64>) {
         .for_each(|height| history.append_record(height, &create_record(height)).unwrap());
     history.sync_data().unwrap();
     let mut checkpoints = CheckpointStore::open(disk.clone()).unwrap();
-    let mut writer = checkpoints.create_checkpoint(0).unwrap();
+    let mut writer = checkpoints.create_checkpoint().unwrap();
     writer.append_record(&vec![1; 9 << 20]).unwrap();
     checkpoints.publish_checkpoint(writer, heights.start.midpoint(heights.end)).unwrap();
 }
@@ -143,7 +143,6 @@ fn a_backup_is_incremental_and_restores_without_a_log() {
     restore_backup(&backup, &*restored, None).unwrap();
     let mut expected_names = source.list_files().unwrap();
     assert_eq!(expected_names.pop().unwrap(), qcx_storage::wal::LOG_FILE_NAME);
-    assert_eq!(expected_names.remove(0), "0.checkpoint-spare");
     assert_eq!(restored.list_files().unwrap(), expected_names);
     for name in expected_names {
         assert!(restored.read_file(&name).unwrap() == source.read_file(&name).unwrap());

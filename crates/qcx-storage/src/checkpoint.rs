@@ -4,7 +4,6 @@ use crate::Disk;
 use crate::names::FileName;
 pub use crate::record_file::RecordReader as CheckpointReader;
 use crate::record_file::RecordWriter;
-use crate::spare_files::SpareFiles;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -16,7 +15,6 @@ pub const RETAINED_CHECKPOINT_COUNT: usize = 2;
 pub struct CheckpointStore {
     disk: Arc<dyn Disk>,
     record_counts: BTreeMap<u64, u64>,
-    spares: SpareFiles,
 }
 
 /// An unpublished checkpoint. A store has at most one at a time.
@@ -31,8 +29,7 @@ impl CheckpointWriter {
 impl CheckpointStore {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.remove_file(TEMPORARY_NAME)?;
-        let spares = SpareFiles::open(&*disk, "checkpoint-spare", 1)?;
-        let mut store = Self { disk, record_counts: BTreeMap::new(), spares };
+        let mut store = Self { disk, record_counts: BTreeMap::new() };
         for name in FileName::list_files(&*store.disk)? {
             if let FileName::Checkpoint { height, record_count } = name {
                 store.record_counts.insert(height, record_count);
@@ -53,16 +50,13 @@ impl CheckpointStore {
         CheckpointReader::open(&*self.disk, &name.to_string(), 0..record_count)
     }
 
-    /// `expected_size` only selects the obsolete file that the checkpoint overwrites.
-    pub fn create_checkpoint(&mut self, expected_size: u64) -> io::Result<CheckpointWriter> {
-        self.disk.remove_file(TEMPORARY_NAME)?;
-        let file = self.spares.create_file(&*self.disk, TEMPORARY_NAME, expected_size)?;
-        RecordWriter::overwrite(&*self.disk, TEMPORARY_NAME, file).map(CheckpointWriter)
+    pub fn create_checkpoint(&mut self) -> io::Result<CheckpointWriter> {
+        self.discard_unpublished()?;
+        RecordWriter::open(&*self.disk, TEMPORARY_NAME, 0).map(CheckpointWriter)
     }
 
     /// Frees all space that no published checkpoint occupies.
     pub fn discard_unpublished(&mut self) -> io::Result<()> {
-        self.spares.remove_all(&*self.disk)?;
         self.disk.remove_file(TEMPORARY_NAME)
     }
 
@@ -79,6 +73,6 @@ impl CheckpointStore {
     pub fn remove_checkpoint(&mut self, height: u64) -> io::Result<()> {
         let Some(record_count) = self.record_counts.remove(&height) else { return Ok(()) };
         let name = FileName::Checkpoint { height, record_count };
-        self.spares.retire_file(&*self.disk, &name.to_string())
+        self.disk.remove_file(&name.to_string())
     }
 }

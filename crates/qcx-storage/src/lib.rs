@@ -11,7 +11,6 @@ pub mod index;
 pub mod listing;
 pub mod names;
 mod record_file;
-mod spare_files;
 pub mod wal;
 
 pub use checkpoint::CheckpointStore;

@@ -114,12 +114,6 @@ impl RecordWriter {
         Ok(Self { name: name.to_owned(), file, reader, buffer, buffer_offset })
     }
 
-    /// Writes records from number 0 over the contents of `file`, which must never be scanned.
-    pub fn overwrite(disk: &dyn Disk, name: &str, file: Box<dyn FileWriter>) -> io::Result<Self> {
-        let (reader, buffer) = (RecordReader::open(disk, name, 0..0)?, PageBuffer::default());
-        Ok(Self { name: name.to_owned(), file, reader, buffer, buffer_offset: 0 })
-    }
-
     pub fn numbers(&self) -> Range<u64> {
         self.reader.numbers()
     }
@@ -156,9 +150,6 @@ impl RecordWriter {
     pub fn seal_file(mut self, disk: &dyn Disk, sealed_name: &str) -> io::Result<()> {
         self.write_buffer()?;
         self.buffer.append_bytes(self.reader.scanned_locations.as_bytes());
-        self.buffer.pad_to_page();
-        let file_size = self.reader.file.get_size()?.next_multiple_of(PAGE_SIZE as u64);
-        self.buffer_offset += file_size.saturating_sub(self.size());
         self.sync_data()?;
         disk.rename_file(&self.name, sealed_name)
     }

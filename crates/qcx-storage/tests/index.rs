@@ -7,7 +7,6 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-const MAX_SPARE_FILE_COUNT: usize = 48;
 const END_HEIGHT: u64 = 3000;
 
 /// Uniform hashes, a narrow cluster, and three hashes that fill many pages.
@@ -49,15 +48,13 @@ fn assert_matches_model(index: &mut HistoryIndex) {
 #[test]
 fn merges_keep_every_key_and_bound_the_run_count() {
     let disk = Arc::new(MemoryDisk::new());
+    disk.replace_file("0.index-spare", vec![1]);
     let mut index = HistoryIndex::open(disk.clone(), 100).unwrap();
     let interleaved_heights = (1..1500).flat_map(|height| [height + 1500, height]);
     insert_heights(&mut index, interleaved_heights.chain([1500])).unwrap();
     assert_matches_model(&mut index);
-    let (spare_names, other_names): (Vec<_>, Vec<_>) =
-        disk.list_files().unwrap().into_iter().partition(|name| name.ends_with(".index-spare"));
-    assert!(other_names.len() < 50 && spare_names.len() <= MAX_SPARE_FILE_COUNT, "{disk:?}");
-    spare_names.iter().for_each(|name| disk.remove_file(name).unwrap());
-    assert_matches_model(&mut index);
+    let names = disk.list_files().unwrap();
+    assert!(names.len() < 50 && !names.contains(&"0.index-spare".to_owned()), "{disk:?}");
 }
 
 #[test]

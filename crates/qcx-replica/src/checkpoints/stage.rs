@@ -175,7 +175,7 @@ impl CheckpointStage {
             return Ok(());
         }
         (self.writer, self.snapshot_queue) = Default::default();
-        let mut file = self.published.store.create_checkpoint(size)?;
+        let mut file = self.published.store.create_checkpoint()?;
         let (write_result, snapshot) = rayon::join(
             || chunks.iter().try_for_each(|chunk| file.append_record(chunk)),
             || manifest.decode_snapshot(&self.context, chunks.clone()),

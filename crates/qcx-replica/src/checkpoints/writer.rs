@@ -34,7 +34,7 @@ impl SnapshotWriter {
         let chunks = parts
             .iter()
             .flat_map(|part| part.chunks(CHUNK_SIZE).map(|chunk| part.slice_ref(chunk)));
-        let file = store.create_checkpoint(manifest.part_sizes.iter().sum())?;
+        let file = store.create_checkpoint()?;
         Ok(Self { manifest, file, unwritten_chunks: chunks.collect() })
     }
 

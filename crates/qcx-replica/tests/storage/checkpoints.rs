@@ -134,7 +134,7 @@ fn two_checkpoints_are_kept_and_a_corrupt_one_is_skipped() {
     let disk = MemoryDisk::new();
     let (mut stage, _) = open_checkpoints(0, &disk);
     (1..=3).for_each(|height| drop(store_checkpoint(&mut stage, height)));
-    let [_spare, older, newer] = &disk.list_files().unwrap()[..] else { panic!("{disk:?}") };
+    let [older, newer] = &disk.list_files().unwrap()[..] else { panic!("{disk:?}") };
     assert_eq!(load_height(&disk), Some(3));
     disk.corrupt_byte(newer, 100_000);
     assert_eq!(load_height(&disk), Some(2));

@@ -5,7 +5,7 @@ use super::{Disk, FileReader, FileWriter};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 /// History holds every account's orders and balances, so only the owner has access.
@@ -84,8 +84,6 @@ impl Disk for DirectoryDisk {
         let path = self.path.join(name);
         let file = File::open(&path).map_err(add_context("open", &path))?;
         lock_contents(&file).map_err(add_context("open", &path))?;
-        // `rename_unread_file` may have run between the two calls above.
-        fs::metadata(&path).map_err(add_context("open", &path))?;
         Ok(Box::new(OpenFile { file, path }))
     }
 
@@ -110,15 +108,6 @@ impl Disk for DirectoryDisk {
         let path = self.path.join(old_name);
         fs::rename(&path, self.path.join(new_name)).map_err(add_context("rename", &path))?;
         self.sync_directory()
-    }
-
-    fn rename_unread_file(&self, old_name: &str, new_name: &str) -> io::Result<bool> {
-        match File::open(self.path.join(old_name)) {
-            Ok(file) if file.metadata()?.nlink() == 1 && file.try_lock().is_ok() => {
-                self.rename_file(old_name, new_name).map(|()| true)
-            }
-            _ => Ok(false),
-        }
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {

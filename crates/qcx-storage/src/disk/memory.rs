@@ -174,13 +174,6 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn rename_unread_file(&self, old_name: &str, new_name: &str) -> io::Result<bool> {
-        if lock_state(&self.0).files.get(old_name).map(Arc::strong_count) != Some(1) {
-            return Ok(false);
-        }
-        self.rename_file(old_name, new_name).map(|()| true)
-    }
-
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let mut state = lock_state(&self.0);
         state.count_sync()?;

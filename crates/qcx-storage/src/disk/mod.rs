@@ -30,10 +30,6 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     /// Replaces `new_name` if it exists.
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
 
-    /// Renames the file unless it has a reader in any process or a second hard link.
-    /// Returns whether it did.
-    fn rename_unread_file(&self, old_name: &str, new_name: &str) -> io::Result<bool>;
-
     /// Succeeds if the file does not exist. Open readers keep their contents.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 

@@ -3,7 +3,6 @@
 use super::run::{self, Entry, Run, RunWriter};
 use crate::disk::{Disk, FileReader};
 use crate::names::FINAL_RUN_PAGE_COUNT;
-use crate::spare_files::SpareFiles;
 use std::io;
 
 pub const TEMPORARY_NAME: &str = "index-merge.tmp";
@@ -62,7 +61,7 @@ pub struct Merge {
 }
 
 impl Merge {
-    pub fn new(disk: &dyn Disk, spares: &mut SpareFiles, runs: &[Run]) -> io::Result<Self> {
+    pub fn new(disk: &dyn Disk, runs: &[Run]) -> io::Result<Self> {
         let inputs = (runs.iter().cloned()).map(|run| MergeInput {
             run,
             file: None,
@@ -70,7 +69,7 @@ impl Merge {
             entries: Vec::new(),
         });
         let heights = runs[0].heights.start..runs[INPUT_COUNT - 1].heights.end;
-        let output = RunWriter::create(disk, spares, TEMPORARY_NAME, heights, count_pages(runs))?;
+        let output = RunWriter::create(disk, TEMPORARY_NAME, heights)?;
         Ok(Self { inputs: inputs.collect(), output, merged_entries: Vec::new() })
     }
 

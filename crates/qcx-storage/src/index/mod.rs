@@ -10,7 +10,6 @@ mod run;
 use crate::disk::PAGE_SIZE;
 use crate::listing::{ListingKind, UnreadListings};
 use crate::names::FileName;
-use crate::spare_files::SpareFiles;
 use crate::{Disk, is_data_loss};
 use merge::Merge;
 use rangemap::RangeSet;
@@ -22,8 +21,8 @@ use std::sync::Arc;
 const TEMPORARY_NAME: &str = "index-flush.tmp";
 /// One for new batches, one for backfill and one for reindexing.
 const MAX_MEMTABLE_COUNT: usize = 3;
-/// Holds the inputs of one merge on each level.
-const SPARE_FILE_COUNT: usize = 3 * merge::INPUT_COUNT;
+/// Ends the names of the obsolete files that version 0.1.0 kept for overwriting.
+const OBSOLETE_FILE_SUFFIX: &str = "-spare";
 const BUCKET_BITS: u32 = 10;
 /// A height counts as this many entries, which bounds the records to index again after a restart.
 const HEIGHT_WEIGHT: usize = 16;
@@ -58,7 +57,6 @@ pub struct HistoryIndex {
     runs: Vec<Run>,
     unread_listings: UnreadListings,
     damaged_runs: Vec<Run>,
-    spares: SpareFiles,
     merge: Option<Merge>,
     is_merge_check_due: bool,
 }
@@ -70,7 +68,6 @@ impl HistoryIndex {
         disk.remove_file(merge::TEMPORARY_NAME)?;
         let unread_listings = UnreadListings::new(&*disk, ListingKind::IndexRuns);
         let mut index = Self {
-            spares: SpareFiles::open(&*disk, "index-spare", SPARE_FILE_COUNT)?,
             disk,
             memtable_entry_count,
             indexed_heights: unread_listings.iter_heights().collect(),
@@ -81,9 +78,11 @@ impl HistoryIndex {
             merge: None,
             is_merge_check_due: false,
         };
-        for name in FileName::list_files(&*index.disk)? {
-            if let FileName::IndexRun { heights, page_count } = name {
+        for name in index.disk.list_files()? {
+            if let Some(FileName::IndexRun { heights, page_count }) = FileName::parse(&name) {
                 index.add_run(Run { heights, page_count })?;
+            } else if name.ends_with(OBSOLETE_FILE_SUFFIX) {
+                index.disk.remove_file(&name)?;
             }
         }
         Ok(index)
@@ -194,7 +193,7 @@ impl HistoryIndex {
         let Some(inputs) = merge::select_inputs(&self.runs) else { return Ok(()) };
         let output_bytes = merge::count_pages(inputs) * PAGE_SIZE as u64;
         if self.disk.get_available_bytes()?.saturating_sub(min_free_bytes) > output_bytes {
-            self.merge = Some(Merge::new(&*self.disk, &mut self.spares, inputs)?);
+            self.merge = Some(Merge::new(&*self.disk, inputs)?);
         }
         Ok(())
     }
@@ -223,11 +222,7 @@ impl HistoryIndex {
 
     fn flush_memtable(&mut self, memtable: Memtable) -> io::Result<()> {
         self.remove_damaged_runs()?;
-        let entry_count: usize = memtable.buckets.iter().map(Vec::len).sum();
-        let page_count = entry_count.div_ceil(run::ENTRIES_PER_PAGE) as u64;
-        let Self { disk, spares, .. } = self;
-        let mut writer =
-            RunWriter::create(&**disk, spares, TEMPORARY_NAME, memtable.heights, page_count)?;
+        let mut writer = RunWriter::create(&*self.disk, TEMPORARY_NAME, memtable.heights)?;
         for mut bucket in memtable.buckets {
             bucket.sort_unstable();
             writer.append_entries(&bucket)?;
@@ -249,6 +244,6 @@ impl HistoryIndex {
         let first_index = self.runs.partition_point(|other| other.heights.start < start);
         let end_index = self.runs.partition_point(|other| other.heights.end <= end);
         let mut contained = self.runs.splice(first_index..end_index, [run]);
-        contained.try_for_each(|run| self.spares.retire_file(&*self.disk, &run.to_file_name()))
+        contained.try_for_each(|run| self.disk.remove_file(&run.to_file_name()))
     }
 }

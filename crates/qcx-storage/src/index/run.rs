@@ -4,7 +4,6 @@ use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
 use crate::frame::{self, FRAME_HEADER_SIZE};
 use crate::names::FileName;
 use crate::record_file::WRITE_SIZE;
-use crate::spare_files::SpareFiles;
 use std::io;
 use std::ops::Range;
 
@@ -116,7 +115,7 @@ impl Run {
     }
 }
 
-/// Differs between runs, so that a page of an overwritten run does not verify.
+/// Differs between runs, so that a page of another run does not verify.
 fn get_frame_number(heights: &Range<u64>, page_index: u64) -> u64 {
     heights.end.rotate_left(32) ^ page_index
 }
@@ -133,13 +132,11 @@ pub struct RunWriter {
 impl RunWriter {
     pub fn create(
         disk: &dyn Disk,
-        spares: &mut SpareFiles,
         temporary_name: &'static str,
         heights: Range<u64>,
-        expected_page_count: u64,
     ) -> io::Result<Self> {
-        let expected_size = expected_page_count * PAGE_SIZE as u64;
-        let file = spares.create_file(disk, temporary_name, expected_size)?;
+        disk.remove_file(temporary_name)?;
+        let file = disk.open_writer(temporary_name)?;
         let (payload, buffer) = Default::default();
         Ok(Self { temporary_name, file, heights, payload, buffer, page_count: 0 })
     }
