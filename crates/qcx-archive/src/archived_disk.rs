@@ -122,6 +122,10 @@ impl Disk for ArchivedDisk {
         self.local.open_writer(name)
     }
 
+    fn open_caching_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+        self.local.open_caching_writer(name)
+    }
+
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         self.cache.evict_file(new_name);
         self.local.rename_file(old_name, new_name)

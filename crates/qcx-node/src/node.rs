@@ -102,6 +102,8 @@ impl Node {
         let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };
         node.apply_topology(topology);
         node.spawn_replicas(replicas, channel_inboxes, log_inbox)?;
+        let threads = ("lookup", qcx_replica::history::MAX_LOOKUP_JOB_COUNT, CommitPath);
+        node.shared.readers.start_threads(&node.shared, threads, Vec::new())?;
         let context = node.shared.identity.create_frontend_context();
         for (inbox, index) in frontend_inboxes.into_iter().zip(0..) {
             let config = node.shared.config.frontend.clone();

@@ -35,6 +35,9 @@ impl<'a> Router<'a> {
     pub fn route_effect(&mut self, effect: Effect) -> Result<(), NodeError> {
         match effect {
             Effect::Deliver(group, input) => self.deliver_input(group, input, None),
+            Effect::Spawn(group, job) if job.is_blocking() => {
+                self.shared.readers.spawn_job(group, job)
+            }
             Effect::Spawn(group, job) => self.shared.workers.spawn_job(group, job),
             Effect::NotifyFrontends(group, notice) => self.notify_frontends(group, &notice),
             Effect::SendToPeer(group, peer, message) => {

@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub clock: Clock,
     pub lifecycle: Arc<Lifecycle>,
     pub workers: Arc<Pool>,
+    /// Runs the jobs that wait for the disk.
+    pub readers: Arc<Pool>,
     pub history_pool: Arc<Pool>,
     pub checkpoint_pool: Arc<Pool>,
     pub log: Arc<Mailbox<(GroupIndex, LogInput)>>,
@@ -105,6 +107,7 @@ impl Shared {
             history_pool: Pool::new(clock)?,
             checkpoint_pool: Pool::new(clock)?,
             workers: Pool::new(clock)?,
+            readers: Pool::new(clock)?,
             intake: Intake::new(frontend_count, channel_count),
             client_metrics: metrics.register_clients(),
             config,

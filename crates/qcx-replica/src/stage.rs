@@ -64,15 +64,27 @@ pub trait Stage: Send {
 pub type Outbox = Vec<Effect>;
 
 /// A computation that owns its data, so that its stage stays responsive while it runs.
-pub struct Job(Box<dyn FnOnce() -> ReplicaInput + Send>);
+pub struct Job {
+    compute_input: Box<dyn FnOnce() -> ReplicaInput + Send>,
+    is_blocking: bool,
+}
 
 impl Job {
     pub fn new(compute_input: impl FnOnce() -> ReplicaInput + Send + 'static) -> Self {
-        Self(Box::new(compute_input))
+        Self { compute_input: Box::new(compute_input), is_blocking: false }
+    }
+
+    /// A job that waits for the disk, so it must not occupy a thread that orders depend on.
+    pub fn new_blocking(compute_input: impl FnOnce() -> ReplicaInput + Send + 'static) -> Self {
+        Self { is_blocking: true, ..Self::new(compute_input) }
+    }
+
+    pub fn is_blocking(&self) -> bool {
+        self.is_blocking
     }
 
     pub fn run(self) -> ReplicaInput {
-        self.0()
+        (self.compute_input)()
     }
 }
 

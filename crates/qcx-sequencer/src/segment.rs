@@ -113,6 +113,10 @@ impl Segment {
         self.watermark
     }
 
+    pub fn complaint(&self) -> Option<OperatorId> {
+        self.complaint
+    }
+
     pub fn digest(&self) -> Digest {
         *self.digest.get_or_init(|| SEGMENT_DOMAIN.hash_value(self))
     }

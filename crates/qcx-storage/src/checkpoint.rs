@@ -52,7 +52,8 @@ impl CheckpointStore {
 
     pub fn create_checkpoint(&mut self) -> io::Result<CheckpointWriter> {
         self.discard_unpublished()?;
-        RecordWriter::open(&*self.disk, TEMPORARY_NAME, 0).map(CheckpointWriter)
+        let file = self.disk.open_writer(TEMPORARY_NAME)?;
+        RecordWriter::new(&*self.disk, TEMPORARY_NAME, file, 0).map(CheckpointWriter)
     }
 
     /// Frees all space that no published checkpoint occupies.

@@ -5,7 +5,8 @@
 
 use crate::listing::{ListingKind, UnreadListings};
 use crate::names::FileName;
-use crate::record_file::{RecordReader, RecordWriter};
+use crate::open_files::OpenFiles;
+use crate::record_file::{RecordParts, RecordReader, RecordWriter};
 use crate::{Disk, is_data_loss};
 use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
@@ -15,7 +16,6 @@ use std::sync::Arc;
 
 /// One for new batches, one for backfill and one for a repair.
 const MAX_WRITER_COUNT: usize = 3;
-const MAX_CACHED_READER_COUNT: usize = 4;
 /// A restart scans the open segments, and a light load may run on a slow disk. So a segment that
 /// has been synced this often is sealed at an eighth of `segment_bytes`.
 const EARLY_SEAL_SYNC_COUNT: u32 = 256;
@@ -28,9 +28,9 @@ pub struct HistoryStore {
     /// Maps a height to the full range of the sealed segment that holds it.
     sealed_segments: RangeMap<u64, Range<u64>>,
     unread_listings: UnreadListings,
-    /// Least recently used first, as is `cached_readers`.
+    /// Least recently used first.
     writers: Vec<OpenSegment>,
-    cached_readers: Vec<RecordReader>,
+    sealed_readers: OpenFiles<Arc<RecordReader>>,
     /// The open segments of a read-only store.
     scanned_readers: Vec<RecordReader>,
 }
@@ -41,13 +41,33 @@ struct OpenSegment {
     sync_count: u32,
 }
 
+/// Where a record is stored. Reading it needs no access to the store.
+pub enum RecordLocation {
+    Known(RecordParts),
+    InTable(Arc<RecordReader>, u64),
+}
+
+impl RecordLocation {
+    pub fn open_record(self) -> io::Result<RecordParts> {
+        match self {
+            Self::Known(record) => Ok(record),
+            Self::InTable(reader, height) => reader.open_record(height),
+        }
+    }
+}
+
+fn open_segment(disk: &dyn Disk, first_height: u64) -> io::Result<RecordWriter> {
+    let name = FileName::OpenSegment { first_height }.to_string();
+    RecordWriter::new(disk, &name, disk.open_caching_writer(&name)?, first_height)
+}
+
 impl HistoryStore {
     /// Seals the segments that were open, so that every stored record is durable. A new segment is
     /// sealed once it has `segment_bytes`.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> io::Result<Self> {
         for name in FileName::list_files(&*disk)? {
             let FileName::OpenSegment { first_height } = name else { continue };
-            let file = RecordWriter::open(&*disk, &name.to_string(), first_height)?;
+            let file = open_segment(&*disk, first_height)?;
             let heights = file.numbers();
             if heights.is_empty() {
                 disk.remove_file(&name.to_string())?;
@@ -92,7 +112,7 @@ impl HistoryStore {
             unread_listings,
             sealed_segments: ranges.into_iter().map(|heights| (heights.clone(), heights)).collect(),
             writers: Vec::new(),
-            cached_readers: Vec::new(),
+            sealed_readers: OpenFiles::new(),
             scanned_readers,
         })
     }
@@ -141,22 +161,38 @@ impl HistoryStore {
     /// Returns `None` for a gap, which includes a record that this call finds damaged. After an
     /// error, the record is still considered stored.
     pub fn read_record(&mut self, height: u64) -> io::Result<Option<Bytes>> {
+        let Some(location) = self.locate_record(height)? else { return Ok(None) };
+        let result = location.open_record().and_then(|record| record.read_whole());
+        result.map(Some).or_else(|error| self.handle_read_error(height, error).map(|()| None))
+    }
+
+    /// Like `read_record`, but reads no record. Errors of later reads go to `handle_read_error`.
+    pub fn locate_record(&mut self, height: u64) -> io::Result<Option<RecordLocation>> {
         self.load_listing(height)?;
         if !self.stored_heights.contains(&height) {
             return Ok(None);
         }
-        match self.read_stored_record(height) {
-            Err(error) if is_data_loss(&error) => {
-                tracing::warn!(height, %error, "history record is lost");
-                let is_file_missing = error.kind() == io::ErrorKind::NotFound;
-                self.stored_heights.remove(match self.sealed_segments.get_key_value(&height) {
-                    Some((heights, _)) if is_file_missing => heights.clone(),
-                    _ => height..height + 1,
-                });
-                Ok(None)
-            }
-            result => result.map(Some),
+        let result = self.locate_stored_record(height);
+        result.map(Some).or_else(|error| self.handle_read_error(height, error).map(|()| None))
+    }
+
+    /// Makes `height` a gap if `error` shows that its record is lost, and returns any other error.
+    pub fn handle_read_error(&mut self, height: u64, error: io::Error) -> io::Result<()> {
+        if !is_data_loss(&error) {
+            return Err(error);
         }
+        tracing::warn!(height, %error, "history record is lost");
+        let is_file_missing = error.kind() == io::ErrorKind::NotFound;
+        self.stored_heights.remove(match self.sealed_segments.get_key_value(&height) {
+            Some((heights, _)) if is_file_missing => heights.clone(),
+            _ => height..height + 1,
+        });
+        Ok(())
+    }
+
+    /// Closes the files that reads have opened, so that an archived one frees its space.
+    pub fn close_files(&mut self) {
+        self.sealed_readers.close_all();
     }
 
     fn load_listing(&mut self, height: u64) -> io::Result<()> {
@@ -175,30 +211,21 @@ impl HistoryStore {
         Ok(())
     }
 
-    fn read_stored_record(&mut self, height: u64) -> io::Result<Bytes> {
+    fn locate_stored_record(&mut self, height: u64) -> io::Result<RecordLocation> {
         let mut open_files = self.writers.iter().map(|writer| &writer.file);
         if let Some(file) = open_files.find(|file| file.numbers().contains(&height)) {
-            return file.read_record(height);
+            return file.open_record(height).map(RecordLocation::Known);
         }
         let mut scanned_readers = self.scanned_readers.iter();
         if let Some(reader) = scanned_readers.find(|reader| reader.numbers().contains(&height)) {
-            return reader.read_record(height);
+            return reader.open_record(height).map(RecordLocation::Known);
         }
-        let heights = self.sealed_segments.get(&height).ok_or(io::ErrorKind::NotFound)?.clone();
-        let index = self.cached_readers.iter().position(|reader| reader.numbers() == heights);
-        let reader = match index {
-            Some(index) => self.cached_readers.remove(index),
-            None => {
-                let name = FileName::SealedSegment { heights: heights.clone() };
-                RecordReader::open(&*self.disk, &name.to_string(), heights)?
-            }
-        };
-        let record = reader.read_record(height);
-        if self.cached_readers.len() == MAX_CACHED_READER_COUNT {
-            self.cached_readers.remove(0);
-        }
-        self.cached_readers.push(reader);
-        record
+        let heights = self.sealed_segments.get(&height).ok_or(io::ErrorKind::NotFound)?;
+        let reader = self.sealed_readers.get_or_open(heights, || {
+            let name = FileName::SealedSegment { heights: heights.clone() };
+            RecordReader::open(&*self.disk, &name.to_string(), heights.clone()).map(Arc::new)
+        })?;
+        Ok(RecordLocation::InTable(reader, height))
     }
 
     fn create_segment(&mut self, first_height: u64) -> io::Result<RecordWriter> {
@@ -210,13 +237,12 @@ impl HistoryStore {
             let writer = self.writers.remove(index);
             self.seal_segment(writer.file)?;
         }
-        let name = FileName::OpenSegment { first_height };
-        RecordWriter::open(&*self.disk, &name.to_string(), first_height)
+        open_segment(&*self.disk, first_height)
     }
 
     fn seal_segment(&mut self, file: RecordWriter) -> io::Result<()> {
         let heights = file.numbers();
-        self.cached_readers.retain(|reader| reader.numbers() != heights);
+        self.close_files();
         self.sealed_segments.insert(heights.clone(), heights.clone());
         file.seal_file(&*self.disk, &FileName::SealedSegment { heights }.to_string())
     }

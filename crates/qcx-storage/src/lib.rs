@@ -10,6 +10,7 @@ pub mod history;
 pub mod index;
 pub mod listing;
 pub mod names;
+mod open_files;
 mod record_file;
 pub mod wal;
 
@@ -18,4 +19,5 @@ pub use disk::{DirectoryDisk, Disk, MemoryDisk};
 pub use frame::is_data_loss;
 pub use history::HistoryStore;
 pub use index::HistoryIndex;
+pub use record_file::RecordParts;
 pub use wal::{LogError, WriteAheadLog};

@@ -7,6 +7,7 @@ use crate::frame::{self, FRAME_HEADER_SIZE};
 use bytes::Bytes;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -45,16 +46,69 @@ fn find_frame(file: &dyn FileReader, offset: u64, number: u64) -> io::Result<Opt
     Ok(None)
 }
 
+/// One record, of which any thread can read any range.
+#[derive(Clone)]
+pub struct RecordParts(Source);
+
+#[derive(Clone)]
+enum Source {
+    Memory(Bytes),
+    File { file: Arc<dyn FileReader>, location: Location, number: u64 },
+}
+
+impl From<Bytes> for RecordParts {
+    fn from(record: Bytes) -> Self {
+        Self(Source::Memory(record))
+    }
+}
+
+impl RecordParts {
+    pub fn size(&self) -> usize {
+        match &self.0 {
+            Source::Memory(record) => record.len(),
+            Source::File { location, .. } => {
+                (location.size.get() as usize).saturating_sub(FRAME_HEADER_SIZE)
+            }
+        }
+    }
+
+    /// Verifies the record's checksum.
+    pub fn read_whole(&self) -> io::Result<Bytes> {
+        match &self.0 {
+            Source::Memory(record) => Ok(record.clone()),
+            Source::File { file, location, number } => read_frame(&**file, *location, *number),
+        }
+    }
+
+    /// Verifies nothing: after damage, the bytes may even be those of another record.
+    pub fn read_range(&self, range: Range<usize>) -> io::Result<Bytes> {
+        if range.start > range.end || range.end > self.size() {
+            let message = format!("range {range:?} is outside a record of {} bytes", self.size());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        match &self.0 {
+            Source::Memory(record) => Ok(record.slice(range)),
+            Source::File { file, location, .. } => {
+                let offset = location.offset.get() + (FRAME_HEADER_SIZE + range.start) as u64;
+                file.read_range(offset, range.len()).map(Bytes::from)
+            }
+        }
+    }
+}
+
 /// Reads a complete file through its table, or an incomplete one through a scan.
 pub struct RecordReader {
-    file: Box<dyn FileReader>,
+    file: Arc<dyn FileReader>,
+    /// The size when the file was opened.
+    file_size: u64,
     numbers: Range<u64>,
     scanned_locations: Vec<Location>,
 }
 
 impl RecordReader {
     pub fn open(disk: &dyn Disk, name: &str, numbers: Range<u64>) -> io::Result<Self> {
-        Ok(Self { file: disk.open_reader(name)?, numbers, scanned_locations: Vec::new() })
+        let file: Arc<dyn FileReader> = disk.open_reader(name)?.into();
+        Ok(Self { file_size: file.get_size()?, file, numbers, scanned_locations: Vec::new() })
     }
 
     /// Finds the intact prefix of a file that has no table.
@@ -74,6 +128,10 @@ impl RecordReader {
     }
 
     pub fn read_record(&self, number: u64) -> io::Result<Bytes> {
+        self.open_record(number)?.read_whole()
+    }
+
+    pub(crate) fn open_record(&self, number: u64) -> io::Result<RecordParts> {
         if !self.numbers.contains(&number) {
             let message = format!("record {number} is outside the file's range {:?}", self.numbers);
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
@@ -83,15 +141,21 @@ impl RecordReader {
             Some(&location) => location,
             None => self.read_location(index)?,
         };
-        read_frame(&*self.file, location, number)
+        Ok(RecordParts(Source::File { file: self.file.clone(), location, number }))
     }
 
     fn read_location(&self, index: usize) -> io::Result<Location> {
         let table_size = (self.numbers.end - self.numbers.start) as usize * size_of::<Location>();
         let distance = table_size.next_multiple_of(PAGE_SIZE) - index * size_of::<Location>();
-        let offset = self.file.get_size()?.saturating_sub(distance as u64);
+        let offset = self.file_size.saturating_sub(distance as u64);
         let bytes = self.file.read_range(offset, size_of::<Location>())?;
-        Location::read_from_bytes(&bytes).map_err(|_| io::ErrorKind::UnexpectedEof.into())
+        let is_in_file = |location: &Location| {
+            location.offset.get().saturating_add(location.size.get()) <= self.file_size
+        };
+        let location = Location::read_from_bytes(&bytes).ok().filter(is_in_file);
+        location.ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, format!("table entry {index} is corrupt"))
+        })
     }
 }
 
@@ -105,11 +169,15 @@ pub struct RecordWriter {
 }
 
 impl RecordWriter {
-    /// Creates the file. If it exists, the writer may only seal its intact records.
-    pub fn open(disk: &dyn Disk, name: &str, first_number: u64) -> io::Result<Self> {
-        let file = disk.open_writer(name)?;
+    /// `file` is the writer of `name`. If it is not empty, its intact records may only be sealed.
+    pub fn new(
+        disk: &dyn Disk,
+        name: &str,
+        file: Box<dyn FileWriter>,
+        first_number: u64,
+    ) -> io::Result<Self> {
         let reader = RecordReader::scan_file(disk, name, first_number)?;
-        let buffer_offset = reader.file.get_size()?.next_multiple_of(PAGE_SIZE as u64);
+        let buffer_offset = reader.file_size.next_multiple_of(PAGE_SIZE as u64);
         let buffer = PageBuffer::default();
         Ok(Self { name: name.to_owned(), file, reader, buffer, buffer_offset })
     }
@@ -132,12 +200,12 @@ impl RecordWriter {
     }
 
     /// `number` must be in `numbers`.
-    pub fn read_record(&self, number: u64) -> io::Result<Bytes> {
+    pub fn open_record(&self, number: u64) -> io::Result<RecordParts> {
         let location = self.reader.scanned_locations[(number - self.numbers().start) as usize];
         match location.offset.get().checked_sub(self.buffer_offset) {
             Some(start) => frame::parse_frame(&self.buffer[start as usize..], number)
-                .map(Bytes::copy_from_slice),
-            None => self.reader.read_record(number),
+                .map(|record| Bytes::copy_from_slice(record).into()),
+            None => self.reader.open_record(number),
         }
     }
 

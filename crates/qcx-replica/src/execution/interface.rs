@@ -37,7 +37,7 @@ pub enum ExecutionInput {
         call: CallId,
         lookup: Lookup,
     },
-    /// From a frontend: a connection that sent reads has closed.
+    /// From a frontend: a connection that sent reads or lookups has closed.
     Disconnected(ConnectionId),
     /// From checkpoints. Ignored unless it is above the executed height.
     Install(Box<ExecutionSnapshot>),
@@ -92,6 +92,9 @@ pub struct CertifiedBatch {
     pub leaves: Vec<Bytes>,
     /// The indexes of the block's requests with invalid signatures, in ascending order.
     pub invalid_indexes: Vec<u32>,
+    /// The tree over `leaves`, if execution has built it.
+    #[serde(skip)]
+    pub tree: Option<MerkleTree>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

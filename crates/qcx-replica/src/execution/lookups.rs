@@ -3,7 +3,7 @@
 use super::GroupState;
 use super::reads::Caller;
 use crate::history::HistoryInput;
-use crate::{Effect, Outbox, ReplicaInput};
+use crate::{ConnectionId, Effect, Outbox, ReplicaInput};
 use qcx_engine::ShardEngine;
 use qcx_protocol::message::{FeedRange, Lookup, MAX_FEED_RANGES, NodeMessage, RefusalCause};
 use qcx_protocol::{GroupId, ShardId};
@@ -51,6 +51,14 @@ impl LookupAuthorizer {
         };
         unchecked_ranges.truncate(MAX_FEED_RANGES);
         self.process_lookup(WaitingLookup { caller, lookup, unchecked_ranges }, state, outbox);
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId, outbox: &mut Outbox) {
+        for lookups in self.waiting.values_mut() {
+            lookups.retain(|waiting| waiting.caller.connection != connection);
+        }
+        let input = ReplicaInput::History(HistoryInput::Disconnected(connection));
+        outbox.push(Effect::Deliver(self.group, input));
     }
 
     /// Continues the lookups whose engines have returned from their jobs.

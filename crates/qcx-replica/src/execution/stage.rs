@@ -219,7 +219,10 @@ impl Execution {
             ExecutionInput::Lookup { connection, call, lookup } => {
                 self.lookups.add_lookup(Caller { connection, call }, lookup, &self.state, outbox);
             }
-            ExecutionInput::Disconnected(connection) => self.reads.remove_connection(connection),
+            ExecutionInput::Disconnected(connection) => {
+                self.reads.remove_connection(connection);
+                self.lookups.remove_connection(connection, outbox);
+            }
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Archived(last_header) => {
                 if last_header.height > self.state.height() {
@@ -441,10 +444,13 @@ impl Execution {
             self.uncertified.pop_front().expect("each pending header has an uncertified batch");
         assert_eq!(batch.header, certificate.header);
         self.retransmission.cache_certificate(certificate.clone());
-        let leaves = Arc::try_unwrap(batch)
-            .map_or_else(|shared| shared.leaves.clone(), |batch| batch.leaves);
+        let (leaves, tree) = match Arc::try_unwrap(batch) {
+            Ok(batch) => (batch.leaves, Some(batch.tree)),
+            Err(shared) => (shared.leaves.clone(), Some(shared.tree.clone())),
+        };
         let (block, invalid_indexes) = (block.certified().clone(), block.invalid_indexes().into());
-        let certified = Box::new(CertifiedBatch { certificate, block, leaves, invalid_indexes });
+        let certified =
+            Box::new(CertifiedBatch { certificate, block, leaves, invalid_indexes, tree });
         self.deliver_input(ReplicaInput::History(HistoryInput::Append(certified)), outbox);
     }
 

@@ -21,7 +21,7 @@ pub struct Session {
     pub invalid_signature_count: u32,
     /// Whether a key of a registered account has submitted a request on this connection.
     pub has_account: bool,
-    /// The groups to which the connection has sent a read.
+    /// The groups to which the connection has sent a read or lookup.
     pub read_groups: BTreeSet<GroupId>,
     pub delivery_mode: DeliveryMode,
     remaining_leaf_delivery_count: u8,

@@ -256,9 +256,6 @@ impl Frontend {
         let key = if let Query::Account { key, .. } = &read.query { Some(key) } else { None };
         let group = self.route_call(connection, read.shard, key, now)?;
         self.admission.check_upper_time_bound(group, read.min_time, now)?;
-        if let Some(session) = self.sessions.get_mut(connection) {
-            session.read_groups.insert(group);
-        }
         Ok(group)
     }
 
@@ -302,6 +299,7 @@ impl Frontend {
         if !session.call_bucket.try_consume_tokens(1, self.config.call_limit, now) {
             return Err(RefusalCause::RateLimited);
         }
+        session.read_groups.insert(group);
         Ok(group)
     }
 

@@ -5,10 +5,11 @@
 //! most a third of the time.
 
 use super::HistoryMessage;
-use super::batch::{self, BatchError};
 use super::header_chain::HeaderChain;
+use super::{BatchError, record};
 use crate::execution::CertifiedBatch;
 use crate::transfer::RateLimiter;
+use bytes::Bytes;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
 use std::num::NonZeroU64;
@@ -119,16 +120,16 @@ impl Backfill {
         &mut self,
         peer: OperatorId,
         height: Height,
-        record: &[u8],
+        record: &Bytes,
     ) -> Result<Option<CertifiedBatch>, BatchError> {
-        let size = batch::get_declared_size(record);
+        let size = record::get_declared_size(record);
         if size <= MAX_UNCONFIRMED_BATCH_BYTES {
-            match batch::decode_batch_with_limit(record, MAX_UNCONFIRMED_BATCH_BYTES) {
+            match record::decode_batch_with_limit(record, MAX_UNCONFIRMED_BATCH_BYTES) {
                 Err(BatchError::Decode(DecodeError::TooLarge(_))) => {}
                 result => return result.map(Some),
             }
         }
-        self.confirm_size(peer, height, size).then(|| batch::decode_batch(record)).transpose()
+        self.confirm_size(peer, height, size).then(|| record::decode_batch(record)).transpose()
     }
 
     fn confirm_size(&mut self, peer: OperatorId, height: Height, size: usize) -> bool {
@@ -183,7 +184,7 @@ mod tests {
         let certificate = ([0u8; 3], [digest; 3], 0u8, [digest; 2], 0u8);
         let empty_leaves = vec![0u8; 1 << 20];
         let encoding = qcx_protocol::codec::encode(&(certificate, empty_leaves));
-        let record = lz4_flex::block::compress_prepend_size(&encoding);
+        let record = Bytes::from(lz4_flex::block::compress_prepend_size(&encoding));
         assert!(matches!(backfill.decode_record(first, 1, &record), Ok(None)));
         // Decoding now passes the leaves, and finds no block.
         let result = backfill.decode_record(second, 1, &record);

@@ -1,22 +1,14 @@
-//! The stored form of a certified batch, and the verification of one from an untrusted source.
-//!
-//! A record is an LZ4 block, preceded by its decompressed size, of `certificate ‖ leaves ‖ block`
-//! and the indexes of the requests with invalid signatures.
-//! Compression removes the request digests that the four arrival logs repeat.
+//! Verifies a certified batch from an untrusted source.
 
 use crate::execution::CertifiedBatch;
 use crate::verification::pair_with_verdicts;
 use bytes::Bytes;
-use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::codec::DecodeError;
 use qcx_protocol::committee::CertificateError;
-use qcx_protocol::decode_limit::decode_with_limit;
-use qcx_protocol::header::{SignedHeader, compute_requests_digest};
+use qcx_protocol::header::compute_requests_digest;
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::{CommitteeChain, GroupId, Height};
-
-const MAX_BATCH_BYTES: usize = 1 << 30;
-/// The LZ4 format cannot exceed this ratio.
-const MAX_COMPRESSION_RATIO: usize = 255;
+use std::io;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BatchError {
@@ -26,6 +18,10 @@ pub enum BatchError {
     Decompress(#[from] lz4_flex::block::DecompressError),
     #[error(transparent)]
     Decode(#[from] DecodeError),
+    #[error(transparent)]
+    InvalidPart(#[from] io::Error),
+    #[error("an arrival log names request {0}, which the record lacks")]
+    InvalidIndex(u32),
     #[error("invalid header certificate: {0}")]
     HeaderCertificate(CertificateError),
     #[error("invalid quorum certificate: {0}")]
@@ -34,55 +30,11 @@ pub enum BatchError {
     Mismatch(&'static str),
 }
 
-/// The part of a batch that lookups need.
-pub(super) struct BatchResults {
-    pub certificate: SignedHeader,
-    pub leaves: Vec<Bytes>,
-}
-
-pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
-    let mut encoding = Vec::with_capacity(1024 + 512 * batch.block.requests.len());
-    let fields = (&batch.certificate, &batch.leaves, &batch.block, &batch.invalid_indexes);
-    codec::encode_into(&fields, &mut encoding);
-    lz4_flex::block::compress_prepend_size(&encoding)
-}
-
-pub fn decode_batch(record: &[u8]) -> Result<CertifiedBatch, BatchError> {
-    let (BatchResults { certificate, leaves }, block_bytes) = decode_results(record)?;
-    let (block, invalid_indexes) = codec::decode(&block_bytes)?;
-    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes })
-}
-
-/// Returns the decompressed size that `record` declares, or 0 if it declares none.
-pub(super) fn get_declared_size(record: &[u8]) -> usize {
-    lz4_flex::block::uncompressed_size(record).map_or(0, |(size, _)| size)
-}
-
-/// Like `decode_batch`, if the batch needs less than `max_bytes` besides its byte strings.
-pub(super) fn decode_batch_with_limit(
-    record: &[u8],
-    max_bytes: usize,
-) -> Result<CertifiedBatch, BatchError> {
-    let ((certificate, leaves, block, invalid_indexes), _) =
-        decode_with_limit(&decompress_record(record)?, max_bytes)?;
-    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes })
-}
-
-fn decompress_record(record: &[u8]) -> Result<Vec<u8>, BatchError> {
-    let (size, compressed) = lz4_flex::block::uncompressed_size(record)?;
-    if size > MAX_BATCH_BYTES.min(compressed.len() * MAX_COMPRESSION_RATIO) {
-        return Err(BatchError::InvalidSize(size));
+/// A record with a valid checksum fails to decode only if another version wrote it.
+impl From<BatchError> for io::Error {
+    fn from(error: BatchError) -> Self {
+        Self::new(io::ErrorKind::Unsupported, error)
     }
-    Ok(lz4_flex::block::decompress(compressed, size)?)
-}
-
-/// Also returns the remainder of the encoding.
-pub(super) fn decode_results(record: &[u8]) -> Result<(BatchResults, Bytes), BatchError> {
-    let encoding = Bytes::from(decompress_record(record)?);
-    let ((certificate, leaves), block_bytes): ((_, Vec<&[u8]>), _) =
-        postcard::take_from_bytes(&encoding).map_err(DecodeError::from)?;
-    let leaves = leaves.into_iter().map(|leaf| encoding.slice_ref(leaf)).collect();
-    Ok((BatchResults { certificate, leaves }, encoding.slice_ref(block_bytes)))
 }
 
 pub(super) fn build_outcome_tree(leaves: &[Bytes]) -> MerkleTree {

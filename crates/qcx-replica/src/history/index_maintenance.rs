@@ -31,13 +31,13 @@ impl IndexMaintenance {
         now: Timestamp,
     ) -> io::Result<Option<Timestamp>> {
         let unindexed_heights = store.find_unindexed_heights();
-        if unindexed_heights.is_none() && !store.index.has_merge_work() {
+        if unindexed_heights.is_none() && !store.lock_index().has_merge_work() {
             return Ok(None);
         }
         let appended_bytes = store.appended_bytes - self.appended_bytes_at_merge;
         if now >= self.next_step_at || appended_bytes >= APPENDED_BYTES_PER_MERGE_STEP {
             self.appended_bytes_at_merge = store.appended_bytes;
-            store.index.merge_runs(self.min_free_bytes)?;
+            store.lock_index().merge_runs(self.min_free_bytes)?;
             self.next_step_at = now + MERGE_INTERVAL;
             if let Some(heights) = unindexed_heights {
                 let records = ignore_read_error(store.read_records(heights.clone()));

@@ -21,6 +21,10 @@ pub enum HistoryInput {
         lookup: Lookup,
         executed_height: Height,
     },
+    /// From a frontend, through execution: a connection that sent lookups has closed.
+    Disconnected(ConnectionId),
+    /// From this stage's job.
+    Searched(super::SearchedLookups),
     /// From ordering. The answer, a few MiB at most, is `OrderingMessage::Chain` to a peer or
     /// `OrderingInput::LocalChain` if `requester` is this replica.
     ReadChain {
@@ -61,7 +65,7 @@ pub struct HistoryConfig {
     pub segment_bytes: u64,
     /// Index entries are written in runs of this many. An event has about two.
     pub memtable_entry_count: usize,
-    /// Limits the batches that are cached while lookups are queued. A node divides it among its groups.
+    /// Limits the version 1 records that are cached for lookups. A node divides it among its groups.
     pub lookup_cache_bytes: usize,
     /// The replica refuses requests while the disk has less space available.
     pub min_free_bytes: u64,
@@ -76,7 +80,7 @@ impl Default for HistoryConfig {
         Self {
             segment_bytes: 256 << 20,
             memtable_entry_count: 1 << 18,
-            lookup_cache_bytes: 384 << 20,
+            lookup_cache_bytes: 128 << 20,
             min_free_bytes: 1 << 30,
             chain_bytes_per_second: convert_mebibytes(400),
             backfill_bytes_per_second: convert_mebibytes(48),

@@ -1,11 +1,13 @@
 //! The keys under which history indexes a batch's leaves.
 
+use bytes::Bytes;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::Lookup;
 use qcx_protocol::outcome::{AccountUpdate, Record};
 use qcx_protocol::{AccountId, OrderNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
+use std::ops::Range;
 
 /// The encoding of a key is part of the index format: only append variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -39,7 +41,7 @@ pub enum LeafOwner {
 }
 
 impl LeafOwner {
-    pub fn from_leaf(leaf: &[u8]) -> Option<Self> {
+    fn from_leaf(leaf: &[u8]) -> Option<Self> {
         postcard::from_bytes(leaf).ok()
     }
 }
@@ -57,6 +59,9 @@ impl IndexKey {
 
     /// `leaf` must be certified.
     pub fn is_in_leaf(self, leaf: &[u8]) -> bool {
+        if LeafOwner::from_leaf(leaf) != Some(self.owner()) {
+            return false;
+        }
         let mut is_match = false;
         visit_leaf_keys(leaf, |key| is_match |= key == self);
         is_match
@@ -98,8 +103,34 @@ impl IndexKey {
     }
 }
 
+/// The hashes of the keys of a batch, in leaf order.
+pub struct BatchKeys {
+    hashes: Vec<u64>,
+    /// The index of each leaf's first hash, and the number of hashes.
+    offsets: Vec<u32>,
+}
+
+impl BatchKeys {
+    pub fn from_leaves(leaves: &[Bytes]) -> Self {
+        let mut hashes = Vec::with_capacity(3 * leaves.len());
+        let ends = leaves.iter().map(|leaf| {
+            visit_leaf_keys(leaf, |key| hashes.push(key.compute_hash()));
+            hashes.len() as u32
+        });
+        Self { offsets: std::iter::once(0).chain(ends).collect(), hashes }
+    }
+
+    pub fn hashes(&self) -> &[u64] {
+        &self.hashes
+    }
+
+    pub fn get_leaf_hashes(&self, leaves: Range<usize>) -> &[u64] {
+        &self.hashes[self.offsets[leaves.start] as usize..self.offsets[leaves.end] as usize]
+    }
+}
+
 /// Calls `visit` with each key of a certified leaf.
-pub fn visit_leaf_keys(leaf: &[u8], mut visit: impl FnMut(IndexKey)) {
+fn visit_leaf_keys(leaf: &[u8], mut visit: impl FnMut(IndexKey)) {
     match postcard::from_bytes(leaf).expect("a quorum certified the leaf, so an engine encoded it")
     {
         LeafPrefix::Market { shard, feed_index } => {

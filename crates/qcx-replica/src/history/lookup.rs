@@ -3,25 +3,24 @@
 //! The feeds of a search share one ascending pass, so each batch is read and proven once.
 
 use super::keys::{IndexKey, LeafOwner};
-use super::store::BatchStore;
-use foldhash::HashMap;
+use super::record::RecordReader;
+use super::store::StoredHistory;
 use qcx_protocol::message::{
-    Lookup, MAX_LOOKUP_REPLY_BATCHES, MAX_LOOKUP_REPLY_LEAF_BYTES, ProvenLeaf, ProvenLeaves,
+    Lookup, MAX_LOOKUP_REPLY_BATCHES, MAX_LOOKUP_REPLY_LEAF_BYTES, ProvenLeaves,
 };
 use qcx_protocol::{Digest, Height};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-/// Work is counted in leaves that are decoded and hashed. A disk read costs as much as this many.
-pub const READ_COST: usize = 100;
-const TYPICAL_LEAF_BYTES: usize = 128;
+/// A few milliseconds of reads from the page cache. The search then waits for another turn.
+const MAX_STEPS_PER_TURN: usize = 512;
 /// Reading the next batch is faster than searching the index for this many keys.
 const MIN_TARGETS_PER_SCAN: usize = 4;
 
 pub enum Progress {
     /// Another step can run now.
     Running,
-    /// The next step needs a batch that is not certified yet, or a read from the archive.
+    /// The next step needs a read from the archive.
     Blocked,
     Finished(Vec<ProvenLeaves>),
     /// The answer may be in a gap.
@@ -39,11 +38,18 @@ struct Target {
     candidates: Vec<Height>,
 }
 
+struct BatchMatches {
+    batch: ProvenLeaves,
+    /// The targets that advanced. One without a key is complete.
+    next_keys: Vec<(LeafOwner, Option<IndexKey>)>,
+    byte_count: usize,
+}
+
 #[derive(Default)]
 pub struct Search {
     executed_height: Height,
     /// The incomplete targets. Each is also in `unlocated` or `located`.
-    targets: HashMap<LeafOwner, Target>,
+    targets: BTreeMap<LeafOwner, Target>,
     /// The targets without candidates.
     unlocated: BTreeSet<LeafOwner>,
     /// The other targets, by their last candidate.
@@ -75,6 +81,18 @@ impl Search {
         self.targets.len()
     }
 
+    pub fn has_feed(&self) -> bool {
+        self.targets.values().any(|target| matches!(target.key, IndexKey::Feed { .. }))
+    }
+
+    pub fn executed_height(&self) -> Height {
+        self.executed_height
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.reply_bytes
+    }
+
     /// Drops a target for which all heights are ruled out.
     fn insert_target(&mut self, target: Target) {
         let owner = target.key.owner();
@@ -95,17 +113,14 @@ impl Search {
         target
     }
 
-    /// Reads one index run or one batch, and adds the work to `cost`. Heights above
-    /// `certified_height` are still to be appended.
-    pub fn run_step(
-        &mut self,
-        store: &mut BatchStore,
-        certified_height: Height,
-        cost: &mut usize,
-    ) -> Progress {
-        if self.executed_height > certified_height {
-            return Progress::Blocked;
-        }
+    /// The batches up to `executed_height` must have been appended, or be gaps.
+    pub fn run_steps(&mut self, history: &StoredHistory) -> Progress {
+        let mut steps = (0..MAX_STEPS_PER_TURN).map(|_| self.run_step(history));
+        steps.find(|progress| !matches!(progress, Progress::Running)).unwrap_or(Progress::Running)
+    }
+
+    /// Searches one index run or one batch.
+    fn run_step(&mut self, history: &StoredHistory) -> Progress {
         if self.reply_bytes >= MAX_LOOKUP_REPLY_LEAF_BYTES
             || self.batches.len() == MAX_LOOKUP_REPLY_BATCHES
         {
@@ -116,12 +131,11 @@ impl Search {
         });
         let result = match (scan_height, self.unlocated.first(), self.located.first()) {
             (Some(height), ..) | (None, None, Some(&(height, _))) => {
-                self.read_batch(store, height, cost).map(|()| self.remove_candidate(height))
+                self.read_batch(history, height).map(|()| self.remove_candidate(height))
             }
-            (None, Some(&owner), _) => self.search_index(store, owner),
+            (None, Some(&owner), _) => self.search_index(history, owner),
             (None, None, None) => return self.finish_search(),
         };
-        *cost += READ_COST;
         match result {
             Ok(()) => Progress::Running,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Progress::Blocked,
@@ -145,9 +159,9 @@ impl Search {
         Progress::Finished(std::mem::take(&mut self.batches))
     }
 
-    fn search_index(&mut self, store: &mut BatchStore, owner: LeafOwner) -> io::Result<()> {
+    fn search_index(&mut self, history: &StoredHistory, owner: LeafOwner) -> io::Result<()> {
         let Target { key, cursor, is_descending, .. } = self.targets[&owner];
-        let result = store.index.search_key(key.compute_hash(), cursor)?;
+        let result = history.search_key(key.compute_hash(), cursor)?;
         let mut target = self.remove_target(owner);
         match result {
             Some(result) => {
@@ -158,7 +172,8 @@ impl Search {
                 target.candidates.retain(|&height| height <= self.executed_height);
             }
             None if is_descending => {
-                let older_range = store.index.indexed_heights().overlapping(0..cursor).next_back();
+                let index = history.index.lock();
+                let older_range = index.indexed_heights().overlapping(0..cursor).next_back();
                 target.cursor = older_range.map_or(0, |heights| heights.end.min(cursor) - 1);
                 self.has_skipped_gap = true;
             }
@@ -168,38 +183,47 @@ impl Search {
         Ok(())
     }
 
-    fn read_batch(
-        &mut self,
-        store: &mut BatchStore,
-        height: Height,
-        cost: &mut usize,
-    ) -> io::Result<()> {
-        let Some(cached) = store.read_results(height)? else {
+    fn read_batch(&mut self, history: &StoredHistory, height: Height) -> io::Result<()> {
+        let Some(matches) = history.read_parts(height, |reader, _| self.match_targets(reader))?
+        else {
             self.has_skipped_gap = true;
             return Ok(());
         };
-        let results = &cached.results;
-        *cost += self.targets.len() + if cached.was_searched() { 0 } else { results.leaves.len() };
-        let mut leaf_indexes =
-            Vec::from_iter(self.targets.keys().flat_map(|&owner| cached.find_leaves(owner)));
-        leaf_indexes.sort_unstable();
-        let mut leaves = Vec::new();
-        for leaf_index in leaf_indexes {
-            let bytes = &results.leaves[leaf_index as usize];
-            *cost += 1 + bytes.len() / TYPICAL_LEAF_BYTES;
-            if self.reply_bytes < MAX_LOOKUP_REPLY_LEAF_BYTES && self.advance_target(bytes, height)
-            {
-                let proof = cached.prove_leaf(leaf_index);
-                self.reply_bytes += bytes.len() + proof.siblings.len() * size_of::<Digest>();
-                // A copy, because a slice would keep the whole batch in memory.
-                leaves.push(ProvenLeaf { bytes: bytes.to_vec().into(), proof });
+        self.reply_bytes += matches.byte_count;
+        for (owner, next_key) in matches.next_keys {
+            let Target { last_index, .. } = self.remove_target(owner);
+            if let Some(key) = next_key {
+                let (is_descending, cursor, candidates) = (false, height, Vec::new());
+                self.insert_target(Target { key, last_index, is_descending, cursor, candidates });
             }
         }
-        if !leaves.is_empty() {
-            self.batches.push(ProvenLeaves { header: results.certificate.clone(), leaves });
+        if !matches.batch.leaves.is_empty() {
+            self.batches.push(matches.batch);
             self.scan_height = Some(height + 1);
         }
         Ok(())
+    }
+
+    /// Changes nothing, because any read may fail or have to be repeated.
+    fn match_targets(&self, mut reader: RecordReader) -> io::Result<BatchMatches> {
+        let (mut leaves, mut next_keys, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for (&owner, target) in &self.targets {
+            let mut next_key = Some(target.key);
+            while self.reply_bytes + byte_count < MAX_LOOKUP_REPLY_LEAF_BYTES
+                && let Some(key) = next_key
+                && let Some(leaf) = reader.find_leaf(key)?
+            {
+                byte_count += leaf.bytes.len() + leaf.proof.siblings.len() * size_of::<Digest>();
+                leaves.push(leaf);
+                next_key = key.get_successor(target.last_index);
+            }
+            if next_key != Some(target.key) {
+                next_keys.push((owner, next_key));
+            }
+        }
+        leaves.sort_unstable_by_key(|leaf| leaf.proof.leaf_index);
+        let batch = ProvenLeaves { header: reader.into_certificate(), leaves };
+        Ok(BatchMatches { batch, next_keys, byte_count })
     }
 
     fn remove_candidate(&mut self, height: Height) {
@@ -208,27 +232,5 @@ impl Search {
             target.candidates.pop();
             self.insert_target(target);
         }
-    }
-
-    /// Returns whether `leaf` holds the key of a target.
-    fn advance_target(&mut self, leaf: &[u8], height: Height) -> bool {
-        let target = LeafOwner::from_leaf(leaf).and_then(|owner| self.targets.get(&owner));
-        let Some(&Target { key, last_index, .. }) =
-            target.filter(|target| target.key.is_in_leaf(leaf))
-        else {
-            return false;
-        };
-        self.remove_target(key.owner());
-        if let Some(key) = key.get_successor(last_index) {
-            let (cursor, candidates) = (height, Vec::new());
-            self.insert_target(Target {
-                key,
-                last_index,
-                is_descending: false,
-                cursor,
-                candidates,
-            });
-        }
-        true
     }
 }

@@ -1,45 +1,76 @@
-//! Schedules lookups round-robin across connections, with a bound on the work between appends.
+//! Hands lookups to jobs, which run beside the stage. Connections take turns.
 
-use super::lookup::{Progress, READ_COST, Search};
-use super::store::BatchStore;
-use crate::{ConnectionId, Effect, Outbox};
+use super::HistoryInput;
+use super::lookup::{Progress, Search};
+use super::store::StoredHistory;
+use crate::{ConnectionId, Effect, Job, Outbox, ReplicaInput};
 use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
-use qcx_protocol::{Height, Timestamp};
+use qcx_protocol::{GroupId, Height, Timestamp};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+/// The jobs of one group that run at once. Each waits for one read at a time.
+pub const MAX_LOOKUP_JOB_COUNT: usize = 8;
+/// Shares one wake-up among this many outcomes. A search of feeds has a job of its own.
+const JOB_COST: usize = 32;
+/// One connection leaves half of the jobs to the others.
+const MAX_COST_PER_CONNECTION: usize = JOB_COST * MAX_LOOKUP_JOB_COUNT / 2;
 /// For both limits, a lookup counts once for each of its feeds.
 const MAX_LOOKUP_COUNT: usize = 65_536;
 const MAX_LOOKUPS_PER_CONNECTION: usize = 4096;
-/// Connections whose first lookup is in progress. Each may hold a partial reply in memory.
-const MAX_ACTIVE_CONNECTION_COUNT: usize = 128;
-/// A few milliseconds of work.
-const MAX_COST_PER_POLL: usize = 100 * READ_COST;
+/// Limits the partial replies of the lookups that wait for another turn.
+const MAX_SUSPENDED_BYTES: usize = 64 << 20;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(2);
-const RUNNING_RETRY_INTERVAL: Duration = Duration::from_micros(500);
+const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 struct QueuedLookup {
+    connection: ConnectionId,
     call: CallId,
     search: Search,
     weight: usize,
+    cost: usize,
     expires_at: Timestamp,
+}
+
+/// The result of one job.
+pub struct SearchedLookups(Vec<(QueuedLookup, Progress)>);
+
+impl std::fmt::Debug for SearchedLookups {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_list().entries(self.0.iter().map(|(lookup, _)| lookup.call)).finish()
+    }
 }
 
 #[derive(Default)]
 struct ConnectionQueue {
-    lookups: VecDeque<QueuedLookup>,
+    waiting: VecDeque<QueuedLookup>,
+    /// Those of the waiting and the running lookups, as is `total_weight`.
     calls: BTreeSet<CallId>,
     total_weight: usize,
+    running_cost: usize,
+    /// Set while a lookup waits for the archive.
+    retry_at: Option<Timestamp>,
+}
+
+impl ConnectionQueue {
+    /// Returns when the first lookup can start or end, unless it waits for a job.
+    fn get_due_time(&self, certified_height: Height) -> Option<Timestamp> {
+        let first = self.waiting.front().filter(|_| self.running_cost < MAX_COST_PER_CONNECTION)?;
+        let is_certified = first.search.executed_height() <= certified_height;
+        Some(if is_certified { self.retry_at.unwrap_or(Timestamp::ZERO) } else { first.expires_at })
+    }
 }
 
 #[derive(Default)]
 pub struct LookupQueue {
-    /// No queue is empty.
+    /// Each has a call.
     queues: BTreeMap<ConnectionId, ConnectionQueue>,
-    /// The keys of `queues`. The first `MAX_ACTIVE_CONNECTION_COUNT` are active.
+    /// The connections that have waiting lookups, in the order of their turns.
     schedule: VecDeque<ConnectionId>,
     lookup_count: usize,
+    job_count: usize,
+    suspended_bytes: usize,
 }
 
 impl LookupQueue {
@@ -67,69 +98,133 @@ impl LookupQueue {
             let refusal = NodeMessage::CallRefused { call, cause: RefusalCause::Overloaded };
             return outbox.push(Effect::SendToClient(connection, refusal));
         }
-        if queued_count == 0 {
+        let queue = self.queues.entry(connection).or_default();
+        if queue.waiting.is_empty() {
             self.schedule.push_back(connection);
         }
-        let lookup = QueuedLookup { call, search, weight, expires_at: now + LOOKUP_TIMEOUT };
-        let queue = self.queues.entry(connection).or_default();
-        queue.lookups.push_back(lookup);
+        let cost = if search.has_feed() { JOB_COST } else { 1 };
+        let expires_at = now + LOOKUP_TIMEOUT;
+        queue.waiting.push_back(QueuedLookup {
+            connection,
+            call,
+            search,
+            weight,
+            cost,
+            expires_at,
+        });
         queue.calls.insert(call);
         queue.total_weight += weight;
         self.lookup_count += weight;
     }
 
-    /// Returns when to call it again.
-    pub fn run_lookups(
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        let Some(queue) = self.queues.remove(&connection) else { return };
+        self.lookup_count -= queue.total_weight;
+        self.schedule.retain(|&other| other != connection);
+        for lookup in queue.waiting {
+            self.suspended_bytes -= lookup.search.reply_bytes();
+        }
+    }
+
+    /// Returns when to call it again, besides after an append or the end of a job.
+    pub fn start_jobs(
         &mut self,
-        store: &mut BatchStore,
+        (group, history): (GroupId, &Arc<StoredHistory>),
         certified_height: Height,
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Option<Timestamp> {
-        let (mut cost, mut blocked_count) = (0, 0);
-        while cost < MAX_COST_PER_POLL {
-            let active_count = self.schedule.len().min(MAX_ACTIVE_CONNECTION_COUNT);
-            store.cache.set_connection_count(active_count);
-            let connection = self.schedule.pop_front()?;
-            let lookup = &mut self.queues.get_mut(&connection).expect("it is scheduled").lookups[0];
-            let (call, search) = (lookup.call, &mut lookup.search);
-            let progress = if now < lookup.expires_at {
-                search.run_step(store, certified_height, &mut cost)
-            } else {
-                search.abort_search()
-            };
-            blocked_count =
-                if matches!(progress, Progress::Blocked) { blocked_count + 1 } else { 0 };
-            let reply = match progress {
-                Progress::Finished(batches) => NodeMessage::LookupReply { call, batches },
-                Progress::Unavailable => {
-                    NodeMessage::CallRefused { call, cause: RefusalCause::Unavailable }
-                }
-                Progress::Running | Progress::Blocked => {
-                    self.schedule.insert(active_count - 1, connection);
-                    if blocked_count == active_count {
-                        return Some(now + BLOCKED_RETRY_INTERVAL);
-                    }
-                    continue;
-                }
-            };
-            outbox.push(Effect::SendToClient(connection, reply));
-            self.remove_first_lookup(connection);
+        while self.job_count < MAX_LOOKUP_JOB_COUNT {
+            let lookups = self.take_job_lookups(certified_height, now, outbox);
+            if lookups.is_empty() {
+                let queues = self.queues.values();
+                return queues.filter_map(|queue| queue.get_due_time(certified_height)).min();
+            }
+            let history = history.clone();
+            let job = Job::new_blocking(move || {
+                let results = lookups.into_iter().map(|mut lookup| {
+                    let progress = lookup.search.run_steps(&history);
+                    (lookup, progress)
+                });
+                ReplicaInput::History(HistoryInput::Searched(SearchedLookups(results.collect())))
+            });
+            outbox.push(Effect::Spawn(group, job));
+            self.job_count += 1;
         }
-        Some(now + RUNNING_RETRY_INTERVAL)
+        None
     }
 
-    fn remove_first_lookup(&mut self, connection: ConnectionId) {
-        let queue = self.queues.get_mut(&connection).expect("it was scheduled");
-        let QueuedLookup { call, weight, .. } =
-            queue.lookups.pop_front().expect("no queue is empty");
+    /// Also ends the lookups that have timed out.
+    fn take_job_lookups(
+        &mut self,
+        certified_height: Height,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Vec<QueuedLookup> {
+        let (mut lookups, mut cost, mut skipped_count) = (Vec::new(), 0, 0);
+        while skipped_count < self.schedule.len() {
+            let queue = self.queues.get_mut(&self.schedule[0]).expect("it is scheduled");
+            if queue.get_due_time(certified_height).is_none_or(|time| time > now) {
+                self.schedule.rotate_left(1);
+                skipped_count += 1;
+                continue;
+            }
+            let Some(mut lookup) = queue.waiting.pop_front_if(|next| cost + next.cost <= JOB_COST)
+            else {
+                break;
+            };
+            skipped_count = 0;
+            self.schedule.pop_front();
+            self.schedule.extend(queue.waiting.front().map(|next| next.connection));
+            self.suspended_bytes -= lookup.search.reply_bytes();
+            if now < lookup.expires_at {
+                queue.running_cost += lookup.cost;
+                cost += lookup.cost;
+                lookups.push(lookup);
+            } else {
+                let progress = lookup.search.abort_search();
+                self.send_reply(&lookup, progress, outbox);
+            }
+        }
+        lookups
+    }
+
+    pub fn finish_job(&mut self, results: SearchedLookups, now: Timestamp, outbox: &mut Outbox) {
+        self.job_count -= 1;
+        for (mut lookup, mut progress) in results.0 {
+            let Some(queue) = self.queues.get_mut(&lookup.connection) else { continue };
+            queue.running_cost -= lookup.cost;
+            if matches!(progress, Progress::Blocked) {
+                queue.retry_at = Some(now + BLOCKED_RETRY_INTERVAL);
+            }
+            if matches!(progress, Progress::Blocked | Progress::Running) {
+                if self.suspended_bytes + lookup.search.reply_bytes() <= MAX_SUSPENDED_BYTES {
+                    self.suspended_bytes += lookup.search.reply_bytes();
+                    if queue.waiting.is_empty() {
+                        self.schedule.push_back(lookup.connection);
+                    }
+                    queue.waiting.push_back(lookup);
+                    continue;
+                }
+                progress = lookup.search.abort_search();
+            }
+            self.send_reply(&lookup, progress, outbox);
+        }
+    }
+
+    fn send_reply(&mut self, lookup: &QueuedLookup, progress: Progress, outbox: &mut Outbox) {
+        let &QueuedLookup { connection, call, weight, .. } = lookup;
+        let reply = match progress {
+            Progress::Finished(batches) => NodeMessage::LookupReply { call, batches },
+            _ => NodeMessage::CallRefused { call, cause: RefusalCause::Unavailable },
+        };
+        outbox.push(Effect::SendToClient(connection, reply));
+        let queue = self.queues.get_mut(&connection).expect("it has a call");
         queue.calls.remove(&call);
         queue.total_weight -= weight;
         self.lookup_count -= weight;
-        if queue.lookups.is_empty() {
+        if queue.calls.is_empty() {
             self.queues.remove(&connection);
-        } else {
-            self.schedule.push_back(connection);
         }
     }
 }

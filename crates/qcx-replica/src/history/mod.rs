@@ -10,11 +10,13 @@ mod lookup;
 mod lookup_queue;
 mod peer_server;
 pub(crate) mod read_ahead;
+mod record;
 mod replay_reader;
-mod results_cache;
 mod stage;
 mod store;
 
-pub use batch::{BatchError, decode_batch, encode_batch, verify_batch};
+pub use batch::{BatchError, verify_batch};
 pub use interface::*;
+pub use lookup_queue::{MAX_LOOKUP_JOB_COUNT, SearchedLookups};
+pub use record::{decode_batch, encode_batch};
 pub use stage::HistoryStage;

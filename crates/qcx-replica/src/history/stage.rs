@@ -60,7 +60,7 @@ impl HistoryStage {
         // Replicas then flush and merge their indexes at different times, so a quorum stays fast.
         config.memtable_entry_count -= config.memtable_entry_count / 16 * context.operator.index();
         let store = BatchStore::open(disk.clone(), &config)?;
-        let stored_height = store.records.get_last_height();
+        let stored_height = store.lock_records().get_last_height();
         Ok(Self {
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
             peer_server: PeerServer::new(context.group, &config),
@@ -122,8 +122,6 @@ impl HistoryStage {
                 let byte_count = self.store.appended_bytes - initial_bytes;
                 self.backfill.record_new_batch(byte_count as usize, now);
                 self.record_header(batch.certificate.header, now);
-                let CertifiedBatch { certificate, leaves, .. } = *batch;
-                self.store.cache.insert_results(batch::BatchResults { certificate, leaves }, 0);
             }
             HistoryInput::Installed(header) => {
                 self.checkpoint_height = self.checkpoint_height.max(header.height);
@@ -134,6 +132,8 @@ impl HistoryStage {
                 self.lookups.push_lookup(connection, call, search, now, outbox);
                 self.status.lookup_count += 1;
             }
+            HistoryInput::Disconnected(connection) => self.lookups.remove_connection(connection),
+            HistoryInput::Searched(results) => self.lookups.finish_job(results, now, outbox),
             HistoryInput::ReadChain { requester, first_height } => {
                 if requester == self.context.operator {
                     self.local_chain_requests.push(first_height);
@@ -226,7 +226,7 @@ impl HistoryStage {
         &mut self,
         peer: OperatorId,
         height: Height,
-        record: &[u8],
+        record: &Bytes,
     ) -> Result<Option<CertifiedBatch>, BatchError> {
         let Some(batch) = self.backfill.decode_record(peer, height, record)? else {
             return Ok(None);
@@ -250,15 +250,14 @@ impl HistoryStage {
     fn start_header_chain(&mut self, target_height: Height) {
         let chain = &mut self.backfill.header_chain;
         chain.target_height = target_height;
-        let stored_heights = self.store.records.stored_heights();
-        let next_height = stored_heights
+        let next_height = (self.store.lock_records().stored_heights())
             .overlapping(target_height..Height::MAX)
             .next()
             .map(|heights| heights.start);
-        if let Some(cached) =
-            next_height.and_then(|height| ignore_read_error(self.store.read_results(height)))
+        if let Some((certificate, _)) = next_height
+            .and_then(|height| ignore_read_error(self.store.history.read_certificate(height)))
         {
-            let header = &cached.results.certificate.header;
+            let header = &certificate.header;
             chain.insert_digest(header.height - 1, header.parent);
         } else if let Some(header) = self.latest_header.filter(|_| next_height.is_none()) {
             chain.insert_digest(header.height, header.compute_digest());
@@ -266,9 +265,10 @@ impl HistoryStage {
     }
 
     fn sync_batches(&mut self, outbox: &mut Outbox) -> io::Result<()> {
-        self.store.records.sync_data()?;
+        self.store.lock_records().sync_data()?;
         let base_height = self.status.archived_height.max(self.checkpoint_height);
-        let successors = self.store.records.stored_heights().get(&(base_height + 1));
+        let successors =
+            self.store.lock_records().stored_heights().get(&(base_height + 1)).cloned();
         let height = successors.map_or(base_height, |heights| heights.end - 1);
         if height > self.status.archived_height {
             self.status.archived_height = height;
@@ -283,10 +283,10 @@ impl HistoryStage {
 
     /// Execution certifies and appends only the batches above the reported header.
     fn report_replay_end(&mut self, outbox: &mut Outbox) {
-        if let Some(cached) =
-            ignore_read_error(self.store.read_results(self.status.archived_height))
+        if let Some((certificate, _)) =
+            ignore_read_error(self.store.history.read_certificate(self.status.archived_height))
         {
-            let input = ExecutionInput::Archived(cached.results.certificate.header);
+            let input = ExecutionInput::Archived(certificate.header);
             outbox.push(Effect::Deliver(self.context.group, ReplicaInput::Execution(input)));
         }
     }
@@ -299,6 +299,8 @@ impl HistoryStage {
     ) -> io::Result<Option<Timestamp>> {
         if now >= self.space_check_at {
             self.space_check_at = now + SPACE_CHECK_INTERVAL;
+            self.store.lock_records().close_files();
+            self.store.lock_index().close_files();
             let hysteresis = if self.status.is_disk_full { self.min_free_bytes / 8 } else { 0 };
             let is_full =
                 self.disk.get_available_bytes()?.saturating_sub(hysteresis) < self.min_free_bytes;
@@ -327,7 +329,7 @@ impl HistoryStage {
 
     fn request_backfill(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         let heights = 1..self.certified_height + 1;
-        let mut gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
+        let mut gaps: Vec<_> = self.store.lock_records().stored_heights().gaps(&heights).collect();
         self.status.missing_batch_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
         if gaps.is_empty() || self.status.is_disk_full {
             return None;
@@ -367,7 +369,12 @@ impl HistoryStage {
             self.replay_reader.can_read_ahead().then_some(now),
             self.peer_server.serve_requests(&mut self.store, now, outbox),
             self.check_space(now, outbox)?,
-            self.lookups.run_lookups(&mut self.store, self.certified_height, now, outbox),
+            self.lookups.start_jobs(
+                (self.context.group, &self.store.history),
+                self.certified_height,
+                now,
+                outbox,
+            ),
             self.index_maintenance.run_step(&mut self.store, now)?,
             self.request_backfill(now, outbox),
             self.report_status(now, outbox),
@@ -377,7 +384,7 @@ impl HistoryStage {
 
     fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.status.appended_bytes = self.store.appended_bytes;
-        self.status.index_run_count = self.store.index.run_count() as u64;
+        self.status.index_run_count = self.store.lock_index().run_count() as u64;
         self.status.queued_lookup_count = self.lookups.lookup_count() as u64;
         self.reporter.report_status(self.status.clone(), now, |status| {
             outbox.push(Effect::Report(self.context.group, StageReport::History(Box::new(status))));

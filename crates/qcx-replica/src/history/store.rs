@@ -1,14 +1,15 @@
 //! Certified batches on disk, with their index.
 
 use super::HistoryConfig;
-use super::batch::{self, BatchError};
-use super::keys::visit_leaf_keys;
-use super::results_cache::{CachedResults, ResultsCache};
+use super::keys::BatchKeys;
+use super::record::{self, ConversionCache, RecordReader};
 use crate::execution::{CertifiedBatch, MAX_HEADERS_PER_MESSAGE};
 use crate::ordering::CertifiedBlock;
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 use qcx_protocol::Height;
 use qcx_protocol::header::SignedHeader;
+use qcx_storage::index::{KeySearch, SearchResult};
 use qcx_storage::{Disk, HistoryIndex, HistoryStore};
 use rayon::prelude::*;
 use std::io;
@@ -30,17 +31,78 @@ pub struct StoredChain {
     pub byte_count: usize,
 }
 
-pub struct BatchStore {
-    pub records: HistoryStore,
-    pub index: HistoryIndex,
-    pub cache: ResultsCache,
-    pub appended_bytes: u64,
-    key_hashes: Vec<u64>,
+/// What the stage shares with its lookup jobs. A job holds no lock while it reads a record or an
+/// index page, so it does not delay an append.
+pub struct StoredHistory {
+    pub records: Mutex<HistoryStore>,
+    pub index: Mutex<HistoryIndex>,
+    conversions: ConversionCache,
 }
 
-/// A record with a valid checksum fails to decode only if another version wrote it.
-fn convert_decode_error(error: BatchError) -> io::Error {
-    io::Error::new(io::ErrorKind::Unsupported, error)
+impl StoredHistory {
+    /// Like `HistoryIndex::search_key`.
+    pub fn search_key(&self, key_hash: u64, height: Height) -> io::Result<Option<SearchResult>> {
+        let search = match self.index.lock().start_search(key_hash, height)? {
+            KeySearch::Finished(result) => return Ok(result),
+            KeySearch::InRun(search) => search,
+        };
+        (search.read_result().map(Some))
+            .or_else(|error| self.index.lock().handle_search_error(search, error).map(|()| None))
+    }
+
+    /// Calls `read` with the record and its size. Returns `None` for a gap, which includes a record
+    /// that this call finds damaged.
+    pub fn read_parts<T>(
+        &self,
+        height: Height,
+        read: impl FnOnce(RecordReader, usize) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let Some(location) = self.records.lock().locate_record(height)? else { return Ok(None) };
+        let result = location.open_record().and_then(|record| {
+            let size = record.size();
+            read(RecordReader::open(record, height, &self.conversions)?, size)
+        });
+        (result.map(Some))
+            .or_else(|error| self.records.lock().handle_read_error(height, error).map(|()| None))
+    }
+
+    /// Also returns the size of the record.
+    pub fn read_certificate(&self, height: Height) -> io::Result<Option<(SignedHeader, usize)>> {
+        self.read_parts(height, |reader, size| Ok((reader.into_certificate(), size)))
+    }
+}
+
+pub struct BatchStore {
+    pub history: Arc<StoredHistory>,
+    pub appended_bytes: u64,
+}
+
+fn decode_record(record: &Bytes) -> io::Result<CertifiedBatch> {
+    Ok(record::decode_batch_with_limit(record, usize::MAX)?)
+}
+
+/// Returns the values and the total size that `read` gives for a bounded prefix of `heights`, up to
+/// the first gap or failed read. Fails only if the first read fails.
+fn read_prefix<T>(
+    heights: impl Iterator<Item = Height>,
+    max_bytes: usize,
+    mut read: impl FnMut(Height) -> io::Result<Option<(T, usize)>>,
+) -> io::Result<(Vec<T>, usize)> {
+    let (mut values, mut byte_count) = (Vec::new(), 0);
+    for height in heights.take(MAX_READ_RECORD_COUNT) {
+        match read(height) {
+            Ok(Some((value, size))) => {
+                byte_count += size;
+                values.push(value);
+            }
+            Err(error) if values.is_empty() => return Err(error),
+            Ok(None) | Err(_) => break,
+        }
+        if byte_count >= max_bytes {
+            break;
+        }
+    }
+    Ok((values, byte_count))
 }
 
 /// A failed read gives an empty answer. The requester then asks again or asks another replica.
@@ -57,123 +119,76 @@ impl BatchStore {
     pub fn open(disk: Arc<dyn Disk>, config: &HistoryConfig) -> io::Result<Self> {
         let records = HistoryStore::open(disk.clone(), config.segment_bytes)?;
         let index = HistoryIndex::open(disk, config.memtable_entry_count)?;
-        Ok(Self {
-            records,
-            index,
-            cache: ResultsCache::new(config.lookup_cache_bytes),
-            appended_bytes: 0,
-            key_hashes: Vec::new(),
-        })
+        let conversions = ConversionCache::new(config.lookup_cache_bytes);
+        let history = StoredHistory { records: records.into(), index: index.into(), conversions };
+        Ok(Self { history: Arc::new(history), appended_bytes: 0 })
+    }
+
+    pub fn lock_records(&self) -> MutexGuard<'_, HistoryStore> {
+        self.history.records.lock()
+    }
+
+    pub fn lock_index(&self) -> MutexGuard<'_, HistoryIndex> {
+        self.history.index.lock()
     }
 
     /// Stores and indexes `batch`, unless that is already done.
     pub fn append_batch(&mut self, batch: &CertifiedBatch) -> io::Result<()> {
-        let height = batch.certificate.header.height;
-        if !self.records.stored_heights().contains(&height) {
-            let record = batch::encode_batch(batch);
+        let (height, keys) =
+            (batch.certificate.header.height, BatchKeys::from_leaves(&batch.leaves));
+        if !self.lock_records().stored_heights().contains(&height) {
+            let record = record::encode_batch_with_keys(batch, &keys);
             self.appended_bytes += record.len() as u64;
-            self.records.append_record(height, &record)?;
+            self.lock_records().append_record(height, &record)?;
         }
-        self.index_leaves(height, &batch.leaves)
+        self.lock_index().insert_keys(height, keys.hashes())
     }
 
-    /// Returns the records of a bounded prefix of `heights`, up to the first gap or failed read.
-    /// Fails only if the first read fails.
-    pub fn read_records(
-        &mut self,
-        heights: impl Iterator<Item = Height>,
-    ) -> io::Result<Vec<Bytes>> {
-        self.read_records_with_limit(heights, MAX_READ_BYTES)
+    /// Returns the records of a bounded prefix of `heights`; see `read_prefix`.
+    pub fn read_records(&self, heights: impl Iterator<Item = Height>) -> io::Result<Vec<Bytes>> {
+        Ok(read_prefix(heights, MAX_READ_BYTES, |height| self.read_record(height))?.0)
     }
 
-    fn read_records_with_limit(
-        &mut self,
-        heights: impl Iterator<Item = Height>,
-        max_bytes: usize,
-    ) -> io::Result<Vec<Bytes>> {
-        let (mut records, mut byte_count) = (Vec::new(), 0);
-        for height in heights.take(MAX_READ_RECORD_COUNT) {
-            match self.records.read_record(height) {
-                Ok(Some(record)) => {
-                    byte_count += record.len();
-                    records.push(record);
-                }
-                Err(error) if records.is_empty() => return Err(error),
-                Ok(None) | Err(_) => break,
-            }
-            if byte_count >= max_bytes {
-                break;
-            }
-        }
-        Ok(records)
+    fn read_record(&self, height: Height) -> io::Result<Option<(Bytes, usize)>> {
+        let record = self.lock_records().read_record(height)?;
+        Ok(record.map(|record| (record.clone(), record.len())))
     }
 
     /// Returns consecutive blocks from `first_height`, up to the record that reaches `max_bytes`.
-    pub fn read_chain(
-        &mut self,
-        first_height: Height,
-        max_bytes: usize,
-    ) -> io::Result<StoredChain> {
-        let records = self.read_records_with_limit(first_height..Height::MAX, max_bytes)?;
-        let byte_count = records.iter().map(Bytes::len).sum();
+    pub fn read_chain(&self, first_height: Height, max_bytes: usize) -> io::Result<StoredChain> {
+        let (records, byte_count) =
+            read_prefix(first_height..Height::MAX, max_bytes, |height| self.read_record(height))?;
         let batches = records.par_iter().with_min_len(16).map(|record| {
-            let CertifiedBatch { certificate, block, invalid_indexes, .. } =
-                batch::decode_batch(record)?;
+            let CertifiedBatch { certificate, block, invalid_indexes, .. } = decode_record(record)?;
             // Segments cache their digests, which ordering would otherwise compute on one thread.
             block.block.segments().for_each(|segment| _ = segment.digest());
             let verdicts = (certificate.header.height, invalid_indexes);
             Ok((certificate, (block, verdicts)))
         });
-        let (certificates, (blocks, invalid_indexes)) =
-            batches.collect::<Result<_, _>>().map_err(convert_decode_error)?;
+        let (certificates, (blocks, invalid_indexes)) = batches.collect::<io::Result<_>>()?;
         Ok(StoredChain { certificates, blocks, invalid_indexes, byte_count })
     }
 
     /// Returns the certificates of a prefix of `heights`, and the size of their records.
     pub fn read_certificates(
-        &mut self,
+        &self,
         heights: impl Iterator<Item = Height>,
     ) -> io::Result<(Vec<SignedHeader>, usize)> {
-        let records = self.read_records(heights)?;
-        let decode_certificate = |record: &Bytes| Ok(batch::decode_results(record)?.0.certificate);
-        let certificates: Result<_, _> = records.iter().map(decode_certificate).collect();
-        Ok((certificates.map_err(convert_decode_error)?, records.iter().map(Bytes::len).sum()))
+        read_prefix(heights, MAX_READ_BYTES, |height| self.history.read_certificate(height))
     }
 
     /// Returns stored heights that the index lacks, as after a restart or damage to an index file.
     pub fn find_unindexed_heights(&self) -> Option<Range<Height>> {
-        let indexed_heights = self.index.indexed_heights();
-        let mut stored_ranges = self.records.stored_heights().iter().rev();
-        stored_ranges.find_map(|heights| indexed_heights.gaps(heights).last())
+        let (records, index) = (self.lock_records(), self.lock_index());
+        let mut stored_ranges = records.stored_heights().iter().rev();
+        stored_ranges.find_map(|heights| index.indexed_heights().gaps(heights).last())
     }
 
     /// Indexes `records`, which are those of consecutive heights from `first_height`.
     pub fn index_records(&mut self, first_height: Height, records: &[Bytes]) -> io::Result<()> {
         (first_height..).zip(records).try_for_each(|(height, record)| {
-            let (results, _) = batch::decode_results(record).map_err(convert_decode_error)?;
-            self.index_leaves(height, &results.leaves)
+            let keys = BatchKeys::from_leaves(&record::decode_leaves(record)?);
+            self.lock_index().insert_keys(height, keys.hashes())
         })
-    }
-
-    pub fn read_results(&mut self, height: Height) -> io::Result<Option<&CachedResults>> {
-        if self.cache.get_results(height).is_none()
-            && let Some(record) = self.records.read_record(height)?
-        {
-            let (results, block_bytes) =
-                batch::decode_results(&record).map_err(convert_decode_error)?;
-            self.cache.insert_results(results, block_bytes.len());
-        }
-        Ok(self.cache.get_results(height))
-    }
-
-    fn index_leaves(&mut self, height: Height, leaves: &[Bytes]) -> io::Result<()> {
-        if self.index.indexed_heights().contains(&height) {
-            return Ok(());
-        }
-        self.key_hashes.clear();
-        for leaf in leaves {
-            visit_leaf_keys(leaf, |key| self.key_hashes.push(key.compute_hash()));
-        }
-        self.index.insert_keys(height, &self.key_hashes)
     }
 }

@@ -1,5 +1,5 @@
 use crate::chain::{CONTEXTS, Chain, GROUP, SHARD, sign_by_quorum};
-use crate::driver::{Driver, TICK};
+use crate::driver::{Driver, JOB_DURATION, TICK};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::{FeedRange, FeedReader, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::outcome::{AccountUpdate, Leaf};
@@ -279,12 +279,15 @@ fn a_flood_of_lookups_is_refused_and_does_not_delay_another_connection() {
     append_batches(&mut history, &BATCHES);
     (0..10_000).for_each(|_| send_lookup(&mut history, 0, create_outcome_lookup(2)));
     send_lookup(&mut history, 1, create_outcome_lookup(3));
-    let (other, flood): (Vec<_>, Vec<_>) = (history.advance_time(Duration::ZERO).into_iter())
+    let (other, flood): (Vec<_>, Vec<_>) = (history.advance_time(JOB_DURATION).into_iter())
         .partition(|effect| {
             matches!(effect, Effect::SendToClient(ConnectionId { serial: 1, .. }, _))
         });
     assert_eq!(parse_reply(other).unwrap()[0].0, 3);
-    assert!(flood.len() < 6000);
+    let is_answer = |effect: &&Effect| {
+        matches!(effect, Effect::SendToClient(_, NodeMessage::LookupReply { .. }))
+    };
+    assert!(flood.iter().filter(is_answer).count() <= 128);
     assert_eq!(parse_reply(flood), Err(RefusalCause::Overloaded));
 }
 

@@ -5,6 +5,7 @@ use super::{Disk, FileReader, FileWriter};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -12,7 +13,7 @@ use std::path::{Path, PathBuf};
 pub const PRIVATE_FILE_MODE: u32 = 0o600;
 const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
 
-/// Writes bypass the page cache where the file system allows it, so that no file accumulates dirty
+/// Writes bypass the page cache or start their writeback at once, so that no file accumulates dirty
 /// pages whose flush would delay the write-ahead log.
 #[derive(Debug)]
 pub struct DirectoryDisk {
@@ -41,6 +42,19 @@ impl DirectoryDisk {
         let path = path.as_ref();
         let directory = File::open(path).map_err(add_context("open", path))?;
         Ok(Self { path: path.to_owned(), directory })
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<OpenFile> {
+        let path = self.path.join(name);
+        let file = OpenOptions::new()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(PRIVATE_FILE_MODE)
+            .open(&path);
+        let file = file.map_err(add_context("open", &path))?;
+        self.sync_directory()?;
+        Ok(OpenFile { file, path })
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -88,20 +102,16 @@ impl Disk for DirectoryDisk {
     }
 
     fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
-        let path = self.path.join(name);
-        let file = OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .mode(PRIVATE_FILE_MODE)
-            .open(&path);
-        let file = file.map_err(add_context("open", &path))?;
+        let writer = self.create_file(name)?;
         #[cfg(target_os = "linux")]
-        if let Err(error) = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
-            tracing::debug!(?path, %error, "O_DIRECT is not supported; writes are buffered");
+        if let Err(error) = rustix::fs::fcntl_setfl(&writer.file, rustix::fs::OFlags::DIRECT) {
+            tracing::debug!(?writer.path, %error, "O_DIRECT is not supported; writes are buffered");
         }
-        self.sync_directory()?;
-        Ok(Box::new(OpenFile { file, path }))
+        Ok(Box::new(writer))
+    }
+
+    fn open_caching_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+        Ok(Box::new(CachingWriter(self.create_file(name)?)))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -160,5 +170,23 @@ impl FileWriter for OpenFile {
 
     fn sync_data(&mut self) -> io::Result<()> {
         self.file.sync_data().map_err(add_context("fsync", &self.path))
+    }
+}
+
+struct CachingWriter(OpenFile);
+
+impl FileWriter for CachingWriter {
+    #[allow(unsafe_code)]
+    fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()> {
+        self.0.write_pages(offset, pages)?;
+        let (descriptor, flags) = (self.0.file.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
+        // SAFETY: The call takes no pointer, and `descriptor` is open. Its result is not needed,
+        // because `sync_data` writes any remaining page and reports a failed writeback.
+        unsafe { libc::sync_file_range(descriptor, offset as i64, pages.len() as i64, flags) };
+        Ok(())
+    }
+
+    fn sync_data(&mut self) -> io::Result<()> {
+        self.0.sync_data()
     }
 }

@@ -27,6 +27,11 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     /// Creates the file if it does not exist, and keeps its contents otherwise.
     fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>>;
 
+    /// Like `open_writer`, for a file that is read soon: its pages stay in the page cache.
+    fn open_caching_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+        self.open_writer(name)
+    }
+
     /// Replaces `new_name` if it exists.
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
 

@@ -7,9 +7,10 @@
 mod merge;
 mod run;
 
-use crate::disk::PAGE_SIZE;
+use crate::disk::{FileReader, PAGE_SIZE};
 use crate::listing::{ListingKind, UnreadListings};
 use crate::names::FileName;
+use crate::open_files::OpenFiles;
 use crate::{Disk, is_data_loss};
 use merge::Merge;
 use rangemap::RangeSet;
@@ -46,6 +47,26 @@ pub struct SearchResult {
     pub candidates: Vec<u64>,
 }
 
+pub enum KeySearch {
+    Finished(Option<SearchResult>),
+    InRun(RunSearch),
+}
+
+/// The reads of a search, which need no access to the index.
+pub struct RunSearch {
+    run: Run,
+    file: Arc<dyn FileReader>,
+    fingerprint: u64,
+}
+
+impl RunSearch {
+    /// An error goes to `HistoryIndex::handle_search_error`.
+    pub fn read_result(&self) -> io::Result<SearchResult> {
+        let candidates = self.run.find_heights(&*self.file, self.fingerprint)?;
+        Ok(SearchResult { searched_heights: self.run.heights.clone(), candidates })
+    }
+}
+
 /// Must not be used after `insert_keys` or `merge_runs` fails.
 pub struct HistoryIndex {
     disk: Arc<dyn Disk>,
@@ -56,6 +77,7 @@ pub struct HistoryIndex {
     /// Ordered by height. No run contains another.
     runs: Vec<Run>,
     unread_listings: UnreadListings,
+    open_runs: OpenFiles<Arc<dyn FileReader>>,
     damaged_runs: Vec<Run>,
     merge: Option<Merge>,
     is_merge_check_due: bool,
@@ -74,6 +96,7 @@ impl HistoryIndex {
             unread_listings,
             memtables: Vec::new(),
             runs: Vec::new(),
+            open_runs: OpenFiles::new(),
             damaged_runs: Vec::new(),
             merge: None,
             is_merge_check_due: false,
@@ -130,21 +153,47 @@ impl HistoryIndex {
     /// Searches the memtable or run that covers `height`. Returns `None` if `height` is not
     /// indexed, which includes a run that this call finds damaged.
     pub fn search_key(&mut self, key_hash: u64, height: u64) -> io::Result<Option<SearchResult>> {
+        match self.start_search(key_hash, height)? {
+            KeySearch::Finished(result) => Ok(result),
+            KeySearch::InRun(search) => (search.read_result().map(Some))
+                .or_else(|error| self.handle_search_error(search, error).map(|()| None)),
+        }
+    }
+
+    /// The part of `search_key` that reads no run.
+    pub fn start_search(&mut self, key_hash: u64, height: u64) -> io::Result<KeySearch> {
         self.load_listing(height)?;
         let fingerprint = run::compute_fingerprint(key_hash);
         if let Some(table) = self.memtables.iter().find(|table| table.heights.contains(&height)) {
             let bucket = &table.buckets[get_bucket_index(fingerprint)];
             let candidates = run::filter_heights(bucket, fingerprint).collect();
-            return Ok(Some(SearchResult { searched_heights: table.heights.clone(), candidates }));
+            let result = SearchResult { searched_heights: table.heights.clone(), candidates };
+            return Ok(KeySearch::Finished(Some(result)));
         }
         let run = self.runs.get(self.runs.partition_point(|run| run.heights.end <= height));
         let Some(run) = run.filter(|run| run.heights.contains(&height)).cloned() else {
-            return Ok(None);
+            return Ok(KeySearch::Finished(None));
         };
-        match run.find_heights(&*self.disk, fingerprint) {
-            Ok(candidates) => Ok(Some(SearchResult { searched_heights: run.heights, candidates })),
-            Err(error) => self.handle_read_error(run, error).map(|()| None),
+        match self.open_runs.get_or_open(&run.heights, || run.open_file(&*self.disk).map(Arc::from))
+        {
+            Ok(file) => Ok(KeySearch::InRun(RunSearch { run, file, fingerprint })),
+            Err(error) => self.handle_read_error(run, error).map(|()| KeySearch::Finished(None)),
         }
+    }
+
+    /// Stops using the searched run if it is damaged, and returns any other error.
+    pub fn handle_search_error(&mut self, search: RunSearch, error: io::Error) -> io::Result<()> {
+        // Another search may have reported the run, and its heights may be indexed again.
+        if self.runs.contains(&search.run) {
+            self.handle_read_error(search.run, error)
+        } else {
+            Err(error)
+        }
+    }
+
+    /// Closes the files that searches have opened, so that a removed one frees its space.
+    pub fn close_files(&mut self) {
+        self.open_runs.close_all();
     }
 
     /// A listed run that another overlaps was found damaged and rebuilt, or is known already.
@@ -179,6 +228,7 @@ impl HistoryIndex {
             return self.handle_read_error(run, error);
         }
         if merge.write_step()? {
+            self.close_files();
             return self.add_run(merge.publish_run(&*self.disk)?);
         }
         if self.disk.get_available_bytes()? < min_free_bytes {
@@ -204,6 +254,7 @@ impl HistoryIndex {
             return Err(error);
         }
         tracing::warn!(file = run.to_file_name(), %error, "index run is damaged; rebuilding it");
+        self.close_files();
         self.runs.retain(|other| *other != run);
         self.indexed_heights.remove(run.heights.clone());
         self.damaged_runs.push(run);

@@ -28,6 +28,16 @@ impl Entry {
         Self(u128::from(fingerprint) << HEIGHT_BITS | u128::from(height))
     }
 
+    fn decode(encoded: &[u8; ENTRY_SIZE]) -> Self {
+        let mut bytes = [0; size_of::<u128>()];
+        bytes[..ENTRY_SIZE].copy_from_slice(encoded);
+        Self(u128::from_le_bytes(bytes))
+    }
+
+    fn height(self) -> u64 {
+        self.0 as u64 & ((1 << HEIGHT_BITS) - 1)
+    }
+
     fn fingerprint(self) -> u64 {
         (self.0 >> HEIGHT_BITS) as u64
     }
@@ -35,7 +45,13 @@ impl Entry {
 
 pub fn filter_heights(entries: &[Entry], fingerprint: u64) -> impl Iterator<Item = u64> {
     let matches = entries.iter().filter(move |entry| entry.fingerprint() == fingerprint);
-    matches.map(|entry| entry.0 as u64 & ((1 << HEIGHT_BITS) - 1))
+    matches.map(|entry| entry.height())
+}
+
+fn search_page(entries: &[[u8; ENTRY_SIZE]], fingerprint: u64) -> impl Iterator<Item = u64> {
+    let start = entries.partition_point(|entry| Entry::decode(entry).fingerprint() < fingerprint);
+    let successors = entries[start..].iter().map(Entry::decode);
+    successors.take_while(move |entry| entry.fingerprint() == fingerprint).map(Entry::height)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,8 +74,7 @@ impl Run {
     }
 
     /// Fingerprints are uniform, so interpolation finds the page without an in-memory directory.
-    pub fn find_heights(&self, disk: &dyn Disk, fingerprint: u64) -> io::Result<Vec<u64>> {
-        let file = self.open_file(disk)?;
+    pub fn find_heights(&self, file: &dyn FileReader, fingerprint: u64) -> io::Result<Vec<u64>> {
         let (mut pages, mut bounds) = (0..self.page_count, 0..1 << FINGERPRINT_BITS);
         let mut probe_count = 0;
         while !pages.is_empty() {
@@ -72,24 +87,28 @@ impl Run {
             };
             probe_count += 1;
             let index = pages.start + distance as u64;
-            let entries = self.read_pages(&*file, index..index + 1)?;
-            let (first, last) =
-                (entries[0].fingerprint(), entries[entries.len() - 1].fingerprint());
+            let page = file.read_range(index * PAGE_SIZE as u64, PAGE_SIZE)?;
+            let entries = self.parse_page(&page, index)?;
+            let (first, last) = (
+                Entry::decode(&entries[0]).fingerprint(),
+                Entry::decode(&entries[entries.len() - 1]).fingerprint(),
+            );
             if last < fingerprint {
                 (pages.start, bounds.start) = (index + 1, last);
             } else if first >= fingerprint {
                 (pages.end, bounds.end) = (index, first + 1);
             } else if last > fingerprint {
-                return Ok(filter_heights(&entries, fingerprint).collect());
+                return Ok(search_page(entries, fingerprint).collect());
             } else {
                 pages = index..index;
             }
         }
         let mut heights = Vec::new();
         for index in pages.start..self.page_count {
-            let entries = self.read_pages(&*file, index..index + 1)?;
-            heights.extend(filter_heights(&entries, fingerprint));
-            if entries[entries.len() - 1].fingerprint() > fingerprint {
+            let page = file.read_range(index * PAGE_SIZE as u64, PAGE_SIZE)?;
+            let entries = self.parse_page(&page, index)?;
+            heights.extend(search_page(entries, fingerprint));
+            if Entry::decode(&entries[entries.len() - 1]).fingerprint() > fingerprint {
                 break;
             }
         }
@@ -97,19 +116,16 @@ impl Run {
     }
 
     /// Every page has at least one entry.
+    fn parse_page<'a>(&self, page: &'a [u8], index: u64) -> io::Result<&'a [[u8; ENTRY_SIZE]]> {
+        Ok(frame::parse_frame(page, get_frame_number(&self.heights, index))?.as_chunks().0)
+    }
+
     pub fn read_pages(&self, file: &dyn FileReader, pages: Range<u64>) -> io::Result<Vec<Entry>> {
         let page_count = (pages.end - pages.start) as usize;
         let bytes = file.read_range(pages.start * PAGE_SIZE as u64, page_count * PAGE_SIZE)?;
         let mut entries = Vec::with_capacity(page_count * ENTRIES_PER_PAGE);
         for (index, page) in pages.zip(bytes.chunks(PAGE_SIZE)) {
-            let (encoded_entries, _) =
-                frame::parse_frame(page, get_frame_number(&self.heights, index))?
-                    .as_chunks::<ENTRY_SIZE>();
-            entries.extend(encoded_entries.iter().map(|encoded| {
-                let mut bytes = [0; size_of::<u128>()];
-                bytes[..ENTRY_SIZE].copy_from_slice(encoded);
-                Entry(u128::from_le_bytes(bytes))
-            }));
+            entries.extend(self.parse_page(page, index)?.iter().map(Entry::decode));
         }
         Ok(entries)
     }
@@ -136,7 +152,7 @@ impl RunWriter {
         heights: Range<u64>,
     ) -> io::Result<Self> {
         disk.remove_file(temporary_name)?;
-        let file = disk.open_writer(temporary_name)?;
+        let file = disk.open_caching_writer(temporary_name)?;
         let (payload, buffer) = Default::default();
         Ok(Self { temporary_name, file, heights, payload, buffer, page_count: 0 })
     }

@@ -1,0 +1,89 @@
+//! A block whose arrival logs name each request by an index, instead of repeating its key.
+
+use crate::history::BatchError;
+use crate::ordering::CertifiedBlock;
+use foldhash::{HashMap, HashMapExt};
+use qcx_consensus::{Block, BlockId, QuorumCertificate, View};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_sequencer::{Entry, RequestKey, Segment};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::sync::Arc;
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredBlock<'a> {
+    view: View,
+    author: OperatorId,
+    parent: BlockId,
+    certificate: Cow<'a, QuorumCertificate>,
+    requests: Cow<'a, [SignedRequest]>,
+    /// The logged requests that another block releases. Their indexes follow those of `requests`.
+    other_keys: Vec<RequestKey>,
+    extensions: [Vec<StoredSegment>; OPERATOR_COUNT],
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredSegment {
+    incarnation: u64,
+    watermark: Timestamp,
+    complaint: Option<OperatorId>,
+    /// The differences from the previous index in the log, which starts at 0, and from the previous
+    /// timestamp in the segment, which starts at `watermark`.
+    entries: Vec<(i32, i64)>,
+}
+
+impl<'a> StoredBlock<'a> {
+    pub fn new(CertifiedBlock { block, certificate, requests }: &'a CertifiedBlock) -> Self {
+        let mut indexes = HashMap::with_capacity(2 * requests.len());
+        indexes.extend(requests.iter().map(RequestKey::from).zip(0..));
+        let mut other_keys = Vec::new();
+        let extensions = block.extensions.each_ref().map(|segments| {
+            let mut previous_index = 0;
+            Vec::from_iter(segments.iter().map(|segment| {
+                let mut previous_time = segment.watermark();
+                let entries = segment.entries().iter().map(|&Entry { key, timestamp }| {
+                    let index = *indexes.entry(key).or_insert_with(|| {
+                        other_keys.push(key);
+                        (requests.len() + other_keys.len() - 1) as i32
+                    });
+                    let time_difference = timestamp.0.wrapping_sub(previous_time.0) as i64;
+                    previous_time = timestamp;
+                    (index - std::mem::replace(&mut previous_index, index), time_difference)
+                });
+                StoredSegment {
+                    incarnation: segment.incarnation(),
+                    watermark: segment.watermark(),
+                    complaint: segment.complaint(),
+                    entries: entries.collect(),
+                }
+            }))
+        });
+        let (certificate, requests) = (Cow::Borrowed(certificate), requests.into());
+        let Block { view, author, parent, .. } = **block;
+        Self { view, author, parent, certificate, requests, other_keys, extensions }
+    }
+
+    pub fn restore_block(self) -> Result<CertifiedBlock, BatchError> {
+        let Self { view, author, parent, .. } = self;
+        let mut block = Block { view, author, parent, extensions: Default::default() };
+        let keys =
+            Vec::from_iter(self.requests.iter().map(RequestKey::from).chain(self.other_keys));
+        for (segments, stored_segments) in block.extensions.iter_mut().zip(self.extensions) {
+            let mut index = 0_u32;
+            for stored in stored_segments {
+                let StoredSegment { incarnation, watermark, complaint, .. } = stored;
+                let (mut entries, mut time) =
+                    (Vec::with_capacity(stored.entries.len()), watermark.0);
+                for (index_difference, time_difference) in stored.entries {
+                    index = index.wrapping_add_signed(index_difference);
+                    time = time.wrapping_add_signed(time_difference);
+                    let key = keys.get(index as usize).ok_or(BatchError::InvalidIndex(index))?;
+                    entries.push(Entry { key: *key, timestamp: Timestamp(time) });
+                }
+                segments.push(Arc::new(Segment::new(incarnation, entries, watermark, complaint)));
+            }
+        }
+        let (certificate, requests) = (self.certificate.into_owned(), self.requests.into_owned());
+        Ok(CertifiedBlock { block: Arc::new(block), certificate, requests })
+    }
+}

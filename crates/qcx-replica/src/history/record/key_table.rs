@@ -1,0 +1,56 @@
+//! A hash table from the keys of one batch to its groups of leaves.
+//!
+//! An entry is the low bits of the key's hash, of which the lowest are replaced by the group index.
+
+use serde::{Deserialize, Serialize};
+
+const ENTRY_SIZE: usize = 3;
+const ENTRY_MASK: u32 = (1 << (8 * ENTRY_SIZE)) - 1;
+const MEAN_BUCKET_SIZE: usize = 128;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TableShape {
+    pub bucket_count: u32,
+    pub group_count: u32,
+}
+
+impl TableShape {
+    pub fn new(key_count: usize, group_count: usize) -> Self {
+        let bucket_count = (1 + key_count / MEAN_BUCKET_SIZE) as u32;
+        Self { bucket_count, group_count: group_count as u32 }
+    }
+
+    pub fn get_bucket_index(self, key_hash: u64) -> usize {
+        (((key_hash >> 32) * u64::from(self.bucket_count)) >> 32) as usize
+    }
+
+    fn group_mask(self) -> u32 {
+        self.group_count.next_power_of_two() - 1
+    }
+
+    /// `groups` yields the key hashes of each group.
+    pub fn fill_buckets<'a>(
+        self,
+        groups: impl Iterator<Item = &'a [u64]>,
+    ) -> Vec<Vec<[u8; ENTRY_SIZE]>> {
+        let create_bucket = |_| Vec::with_capacity(2 * MEAN_BUCKET_SIZE);
+        let mut buckets = Vec::from_iter((0..self.bucket_count).map(create_bucket));
+        for (hashes, group_index) in groups.zip(0..) {
+            for &hash in hashes {
+                let [entry @ .., _] =
+                    u32::to_le_bytes(hash as u32 & !self.group_mask() | group_index);
+                buckets[self.get_bucket_index(hash)].push(entry);
+            }
+        }
+        buckets
+    }
+
+    /// Returns the group that holds the key and, rarely, others.
+    pub fn find_groups(self, bucket: &[u8], key_hash: u64) -> impl Iterator<Item = usize> {
+        let mask = self.group_mask();
+        bucket.as_chunks().0.iter().filter_map(move |&[low, middle, high]| {
+            let entry = u32::from_le_bytes([low, middle, high, 0]);
+            ((entry ^ key_hash as u32) & ENTRY_MASK & !mask == 0).then_some((entry & mask) as usize)
+        })
+    }
+}

@@ -1,0 +1,146 @@
+//! The stored form of a certified batch. `docs/storage.md` specifies it.
+//!
+//! A record's parts are the summary, the buckets of the key table, the groups of leaves and the
+//! block. A lookup reads one of each of the first three, whatever the size of the batch.
+
+mod block;
+mod key_table;
+mod leaf_group;
+mod parts;
+mod reader;
+mod version_1;
+
+pub use reader::RecordReader;
+pub use version_1::ConversionCache;
+
+use super::BatchError;
+use super::batch::build_outcome_tree;
+use super::keys::BatchKeys;
+use crate::execution::CertifiedBatch;
+use block::StoredBlock;
+use bytes::Bytes;
+use key_table::TableShape;
+use leaf_group::LeafGroup;
+use parts::{PartReader, PartWriter};
+use qcx_protocol::codec;
+use qcx_protocol::decode_limit::decode_with_limit;
+use qcx_protocol::header::SignedHeader;
+use qcx_protocol::merkle::MerkleTree;
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A request's length, its entries in the four arrival logs, and its share of the unreleased keys.
+const TYPICAL_REQUEST_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    certificate: SignedHeader,
+    shape: TableShape,
+}
+
+impl Summary {
+    const PART_INDEX: usize = 0;
+
+    fn bucket_parts(&self) -> Range<usize> {
+        1..1 + self.shape.bucket_count as usize
+    }
+
+    fn group_parts(&self) -> Range<usize> {
+        let start = self.bucket_parts().end;
+        start..start + self.shape.group_count as usize
+    }
+
+    fn block_part(&self) -> usize {
+        self.group_parts().end
+    }
+}
+
+pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
+    encode_batch_with_keys(batch, &BatchKeys::from_leaves(&batch.leaves))
+}
+
+pub fn encode_batch_with_keys(batch: &CertifiedBatch, keys: &BatchKeys) -> Vec<u8> {
+    let tree = (batch.tree.as_ref())
+        .map_or_else(|| Cow::Owned(build_outcome_tree(&batch.leaves)), Cow::Borrowed);
+    let request_sizes = (batch.block.requests.iter())
+        .map(|request| request.as_bytes().len() + TYPICAL_REQUEST_OVERHEAD_BYTES);
+    let certificate = batch.certificate.clone();
+    let mut writer = write_results(certificate, &batch.leaves, &tree, keys, request_sizes.sum());
+    let block = (StoredBlock::new(&batch.block), &batch.invalid_indexes);
+    writer.append_part(|bytes| codec::encode_into(&block, bytes));
+    writer.into_record()
+}
+
+/// Writes all parts except the block, for which it reserves `block_size` bytes.
+fn write_results(
+    certificate: SignedHeader,
+    leaves: &[Bytes],
+    tree: &MerkleTree,
+    keys: &BatchKeys,
+    block_size: usize,
+) -> PartWriter {
+    let groups = leaf_group::split_leaves(leaves);
+    let summary =
+        Summary { certificate, shape: TableShape::new(keys.hashes().len(), groups.len()) };
+    let leaf_size: usize = leaves.iter().map(Bytes::len).sum();
+    let mut writer = PartWriter::new(summary.block_part() + 1, 1024 + 2 * leaf_size + block_size);
+    writer.append_part(|bytes| codec::encode_into(&summary, bytes));
+    let group_hashes = groups.iter().map(|group| keys.get_leaf_hashes(group.clone()));
+    for bucket in summary.shape.fill_buckets(group_hashes) {
+        writer.append_part(|bytes| bytes.extend_from_slice(bucket.as_flattened()));
+    }
+    for group in groups {
+        writer.append_part(|bytes| leaf_group::encode_group(leaves, group, tree, bytes));
+    }
+    writer
+}
+
+pub fn decode_batch(record: &[u8]) -> Result<CertifiedBatch, BatchError> {
+    decode_batch_with_limit(&Bytes::copy_from_slice(record), usize::MAX)
+}
+
+/// Returns the size of `record` after any decompression, without verifying it.
+pub fn get_declared_size(record: &[u8]) -> usize {
+    if parts::has_parts(record) { record.len() } else { version_1::get_declared_size(record) }
+}
+
+/// Like `decode_batch`, if the batch needs less than `max_bytes` besides its byte strings.
+pub fn decode_batch_with_limit(
+    record: &Bytes,
+    mut max_bytes: usize,
+) -> Result<CertifiedBatch, BatchError> {
+    let Some(reader) = PartReader::open(record.clone().into())? else {
+        return version_1::decode_batch(record, max_bytes);
+    };
+    let (summary, leaves) = read_results(&reader, &mut max_bytes)?;
+    let ((block, invalid_indexes), _): ((StoredBlock, _), _) =
+        decode_with_limit(&reader.read_part(summary.block_part())?, max_bytes)?;
+    let (certificate, block) = (summary.certificate, Arc::new(block.restore_block()?));
+    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes, tree: None })
+}
+
+pub fn decode_leaves(record: &Bytes) -> Result<Vec<Bytes>, BatchError> {
+    Ok(match PartReader::open(record.clone().into())? {
+        Some(reader) => read_results(&reader, &mut { usize::MAX })?.1,
+        None => version_1::decode_results(record)?.1,
+    })
+}
+
+/// Subtracts the memory that the leaves need from `max_bytes`.
+fn read_results(
+    reader: &PartReader,
+    max_bytes: &mut usize,
+) -> Result<(Summary, Vec<Bytes>), BatchError> {
+    let (summary, _): (Summary, _) =
+        decode_with_limit(&reader.read_part(Summary::PART_INDEX)?, *max_bytes)?;
+    let mut leaves = Vec::new();
+    for index in summary.group_parts() {
+        let part = reader.read_part(index)?;
+        let (group, size): (LeafGroup, _) = decode_with_limit(&part, *max_bytes)?;
+        *max_bytes -= size;
+        leaves.extend(group.leaves.iter().map(|leaf| part.slice_ref(leaf)));
+    }
+    Ok((summary, leaves))
+}
