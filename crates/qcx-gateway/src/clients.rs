@@ -2,6 +2,7 @@
 
 use crate::config::{ClientSection, read_token_file};
 use crate::error::{ApiResult, ErrorCode};
+use crate::quota::Quota;
 use crate::rate_limiter::RateLimiter;
 use qcx_config::{ConfigError, KeyFile};
 use qcx_protocol::{AccountId, SecretKey};
@@ -16,6 +17,7 @@ pub struct Principal {
     pub name: Arc<str>,
     pub account: AccountId,
     pub is_read_only: bool,
+    pub quota: Quota,
     can_withdraw: bool,
     request_limiter: RateLimiter,
     cancellation_limiter: RateLimiter,
@@ -58,7 +60,7 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn load(sections: &[ClientSection]) -> Result<Self, ConfigError> {
+    pub fn load(sections: &[ClientSection], listener_capacity: usize) -> Result<Self, ConfigError> {
         let mut clients = Self { principals: HashMap::new(), account_keys: BTreeMap::new() };
         for section @ ClientSection { name, account, key_file, token_file, .. } in sections {
             let key = KeyFile::load(key_file)?;
@@ -72,6 +74,7 @@ impl Clients {
                 name: name[..].into(),
                 account: *account,
                 is_read_only: section.read_only,
+                quota: Quota::new(listener_capacity),
                 can_withdraw: section.can_withdraw,
                 request_limiter: RateLimiter::new(section.max_requests_per_second),
                 cancellation_limiter: RateLimiter::new(section.max_requests_per_second),

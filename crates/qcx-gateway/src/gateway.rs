@@ -1,39 +1,25 @@
 //! Starts the gateway's tasks and stops when one of them fails.
 
 use crate::clients::Clients;
+use crate::config::GatewayConfig;
+use crate::error::GatewayError;
 use crate::health::HealthMonitor;
-use crate::listener::{Listener, load_tls_acceptor};
+use crate::listener::{Listener, load_tls_acceptor, reserve_descriptors};
 use crate::market_data::MarketData;
 use crate::orders::{OrderEntry, Receipts};
-use crate::{GatewayConfig, GatewayError, fix, http};
+use crate::services::Services;
+use crate::tasks::Tasks;
+use crate::{fix, http};
 use qcx_client::{Client, ClientConfig};
 use qcx_config::FileWatcher;
 use qcx_protocol::topology::Topology;
-use qcx_protocol::{CommitteeChain, Genesis, ShardId};
+use qcx_protocol::{CommitteeChain, Genesis};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::task::JoinSet;
-
-/// Tasks that run for the gateway's lifetime.
-pub type Tasks = JoinSet<Result<(), GatewayError>>;
-
-/// What the protocols share.
-pub struct Services {
-    pub sdk: Client,
-    pub clients: Clients,
-    pub orders: Arc<OrderEntry>,
-    pub receipts: Receipts,
-    pub market_data: MarketData,
-    pub health: Arc<HealthMonitor>,
-}
-
-pub fn iter_shards(sdk: &Client) -> impl Iterator<Item = ShardId> + use<> {
-    (0..sdk.genesis().shard_groups.len() as u16).map(ShardId)
-}
 
 /// A running gateway. Dropping it closes all connections.
 pub struct Gateway {
@@ -58,7 +44,7 @@ impl Gateway {
     ) -> Result<Self, GatewayError> {
         // fjall creates its files with the default mode.
         rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-        let clients = Clients::load(&config.clients)?;
+        let clients = Clients::load(&config.clients, reserve_descriptors()?)?;
         let runtime = create_runtime("gateway", config.thread_count)?;
         let market_runtime = create_runtime("market-data", 1)?;
         let _runtime_guard = runtime.enter();

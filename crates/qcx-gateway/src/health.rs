@@ -1,8 +1,8 @@
 //! Probes every shard with a verified read, which also keeps the list of pairs current.
 
 use crate::error::{ApiResult, GatewayError};
-use crate::gateway::{Tasks, iter_shards};
-use crate::values::Time;
+use crate::tasks::Tasks;
+use crate::values::{Time, iter_shards};
 use parking_lot::Mutex;
 use qcx_client::Client;
 use qcx_protocol::*;

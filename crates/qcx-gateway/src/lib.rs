@@ -14,7 +14,10 @@ mod http;
 mod listener;
 mod market_data;
 mod orders;
+mod quota;
 mod rate_limiter;
+mod services;
+mod tasks;
 mod values;
 
 pub use config::{

@@ -1,6 +1,7 @@
 //! Accepts a bounded number of TCP connections, with or without TLS.
 
-use crate::{GatewayError, TlsSection};
+use crate::config::TlsSection;
+use crate::error::GatewayError;
 use qcx_config::ConfigError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
@@ -96,7 +97,7 @@ pub struct Listener {
 
 /// Raises the open file limit to its hard limit, and returns one listener's share. The store must
 /// never lack a descriptor, so the two listeners get half of them.
-fn reserve_descriptors() -> io::Result<usize> {
+pub fn reserve_descriptors() -> io::Result<usize> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     Ok((maximum.unwrap_or(u64::MAX) / 4).min(MAX_CONNECTION_COUNT) as usize)

@@ -1,5 +1,6 @@
 //! Values that clients see as strings, because JSON numbers lose precision above 2^53.
 
+use qcx_client::Client;
 use qcx_protocol::{Amount, OrderNumber, ShardId, Timestamp};
 use serde::{Deserialize, Serialize, Serializer};
 use std::fmt;
@@ -83,4 +84,8 @@ pub fn scale_step(step: Amount, count: impl Into<u128>) -> Amount {
 
 pub fn add_amounts(left: Amount, right: Amount) -> Amount {
     Amount(left.0.saturating_add(right.0))
+}
+
+pub fn iter_shards(sdk: &Client) -> impl Iterator<Item = ShardId> + use<> {
+    (0..sdk.genesis().shard_groups.len() as u16).map(ShardId)
 }

@@ -26,8 +26,8 @@ async function startFixture(context) {
   return venue;
 }
 
-async function assertOriginalOutcomes(venue) {
-  const exchanges = JSON.parse(fs.readFileSync(`${venue.directory}/exchanges.json`));
+async function assertOriginalOutcomes(venue, fixtureDirectory = venue.directory) {
+  const exchanges = JSON.parse(fs.readFileSync(`${fixtureDirectory}/exchanges.json`));
   for (const { request, response } of exchanges) {
     (response.error ?? response).duplicate = true;
     response.credit_receipt_id &&= null;
@@ -65,5 +65,5 @@ test("client order IDs of release 0.1.0 migrate and then survive disk loss", asy
       await waitUntil(async () => (await standby.sendRequest(...request)).httpStatus !== 400);
     }
   }
-  await assertOriginalOutcomes(standby);
+  await assertOriginalOutcomes(standby, venue.directory);
 });

@@ -1,19 +1,23 @@
 //! REST endpoints for the client's account.
 
 use super::bodies::*;
-use super::{Authenticated, Json, Path, Query, SharedServices, to_invalid_request};
+use super::extractors::*;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode};
-use crate::gateway::{Services, iter_shards};
 use crate::orders::{Completion, OrderReference, OrderState, Request};
-use crate::values::ReceiptId;
+use crate::services::Services;
+use crate::values::{OrderId, ReceiptId, iter_shards};
+use axum::body::Bytes;
+use axum::response::Response;
 use futures_util::future::try_join_all;
 use qcx_protocol::query::{AccountSummary, Balance};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{AccountId, ShardId};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
+
+const MAX_PAGE_ORDER_COUNT: usize = 10_000;
 
 type CompletionResponse = ApiResult<Json<Completion>>;
 
@@ -122,17 +126,54 @@ impl PairFilter {
     }
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OrderQuery {
+    pair: Option<String>,
+    limit: Option<usize>,
+    after: Option<String>,
+}
+
+#[derive(Serialize)]
+struct OrderPage {
+    orders: Vec<OrderState>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<OrderId>,
+}
+
 pub async fn list_orders(
     services: SharedServices,
     Authenticated(principal): Authenticated,
-    Query(filter): Query<PairFilter>,
-) -> ApiResult<Json<Value>> {
-    let mut orders = Vec::new();
-    for (shard, _) in filter.read_summaries(&services, principal.account).await? {
-        orders.extend(services.orders.list_open_orders(principal.account, shard));
+    Query(OrderQuery { pair, limit, after }): Query<OrderQuery>,
+) -> ApiResult<Response> {
+    let max_count = limit.unwrap_or(MAX_PAGE_ORDER_COUNT);
+    if !(1..=MAX_PAGE_ORDER_COUNT).contains(&max_count) {
+        let message = format!("limit {max_count} is not from 1 to {MAX_PAGE_ORDER_COUNT}");
+        return Err(to_invalid_request(message));
     }
-    orders.retain(|order| filter.matches_name(&order.pair));
-    Ok(Json(json!({"orders": orders})))
+    let parse_cursor = |text: String| {
+        let message = format!("after: {text:?} is not an order_id such as 0-17");
+        OrderId::parse(&text).ok_or_else(|| to_invalid_request(message))
+    };
+    let after = after.map(parse_cursor).transpose()?;
+    let (filter, account) = (PairFilter { pair }, principal.account);
+    filter.read_summaries(&services, account).await?;
+    let encode_page = move || {
+        let is_match = |order: &OrderState| filter.matches_name(&order.pair);
+        let mut orders = services.orders.list_open_orders(account, after, max_count + 1, is_match);
+        let next = (orders.len() > max_count).then(|| orders[max_count - 1].order_id);
+        // A client that does not page would take a first page for the whole list.
+        let is_refused = next.is_some() && limit.is_none();
+        orders.truncate(if is_refused { 0 } else { max_count });
+        (encode_json(&OrderPage { orders, next }) + "\n", is_refused)
+    };
+    let (output, is_refused) = principal.quota.run_bulk_job(encode_page).await;
+    if is_refused {
+        return Err(to_invalid_request(format!(
+            "more than {MAX_PAGE_ORDER_COUNT} orders are open; read them in pages with limit and after"
+        )));
+    }
+    Ok(create_json_response(Bytes::from_owner(output)))
 }
 
 pub async fn list_balances(

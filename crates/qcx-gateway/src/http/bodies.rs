@@ -1,6 +1,6 @@
 //! The parameters of trading requests, which REST and WebSocket share.
 
-use super::to_invalid_request;
+use super::extractors::to_invalid_request;
 use crate::error::ApiResult;
 use crate::orders::{Command, OrderReference, OrderTerms, OrderType, Request, TimeInForce};
 use crate::values::Time;

@@ -1,10 +1,10 @@
 //! REST endpoints that move escrow: withdrawals, and transfers between shards.
 
 use super::account::execute_request;
-use super::{Authenticated, Json, SharedServices};
+use super::extractors::{Authenticated, Json, SharedServices};
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use crate::gateway::Services;
 use crate::orders::{Command, Request};
+use crate::services::Services;
 use crate::values::ReceiptId;
 use qcx_protocol::outcome::Outcome;
 use qcx_protocol::{AccountId, Amount, ShardId};

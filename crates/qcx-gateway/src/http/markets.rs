@@ -1,7 +1,7 @@
 //! REST endpoints for the venue's public data.
 
 use super::account::PairFilter;
-use super::{Authenticated, Json, Path, Query, SharedServices};
+use super::extractors::{Authenticated, Json, Path, Query, SharedServices};
 use crate::error::ApiResult;
 use crate::health::Health;
 use crate::values::scale_step;

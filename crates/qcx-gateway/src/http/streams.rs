@@ -1,17 +1,20 @@
 //! The WebSocket channels. Each subscription is a task that ends with `None` if its queue closes.
 
-use super::encode_json;
-use super::websocket::Responder;
+use super::extractors::encode_json;
+use super::responder::Responder;
+use crate::clients::Principal;
 use crate::error::ApiError;
-use crate::gateway::Services;
-use crate::market_data::{BookUpdate, Level, Market};
+use crate::market_data::{Book, BookUpdate, Level, Market};
 use crate::orders::FeedUpdate;
-use qcx_protocol::{AccountId, ShardId};
+use crate::quota::Output;
+use crate::services::Services;
+use crate::values::Time;
+use qcx_protocol::ShardId;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc};
 
 const SNAPSHOT_TRADE_COUNT: usize = 100;
 
@@ -35,126 +38,185 @@ struct AccountMessage<'a> {
     update: &'a FeedUpdate,
 }
 
-pub async fn stream_account(
-    services: Arc<Services>,
-    account: AccountId,
-    after: BTreeMap<ShardId, u64>,
-    skip_pruned: bool,
-    responder: Responder,
-    queue: mpsc::Sender<String>,
-) -> Option<()> {
-    let mut stream = services.orders.subscribe_reports(account);
-    for (shard, index) in after {
-        if let Err(error) = stream.resume_after(shard, index, skip_pruned) {
-            responder.send_error(error.into());
-            return None;
+#[derive(Serialize)]
+struct MarketMessage<'a, T> {
+    #[serde(flatten)]
+    kind: MessageKind,
+    channel: Channel,
+    pair: &'a str,
+    sequence: u64,
+    #[serde(flatten)]
+    fields: BTreeMap<&'a str, T>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum MessageKind {
+    Snapshot,
+    Update { previous_sequence: u64, time: Time },
+}
+
+pub struct Subscriber {
+    pub services: Arc<Services>,
+    pub principal: Arc<Principal>,
+    pub queue: mpsc::Sender<Output>,
+    pub _permit: OwnedSemaphorePermit,
+}
+
+impl Subscriber {
+    async fn send_update(&self, encode: impl FnOnce() -> String) -> Option<()> {
+        self.queue.reserve().await.ok()?.send(self.principal.quota.encode_update(encode).await);
+        Some(())
+    }
+
+    pub async fn stream_account(
+        self,
+        after: BTreeMap<ShardId, u64>,
+        skip_pruned: bool,
+        responder: Responder,
+    ) -> Option<()> {
+        let mut stream = self.services.orders.subscribe_reports(self.principal.account);
+        for (shard, index) in after {
+            if let Err(error) = stream.resume_after(shard, index, skip_pruned) {
+                responder.send_error(error.into());
+                return None;
+            }
+        }
+        let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
+        responder.send_result(Ok(json!({"after": positions})));
+        loop {
+            let update = match stream.next_update().await {
+                Ok(update) => update,
+                Err(error) => {
+                    let message =
+                        json!({"type": "error", "id": null, "error": ApiError::from(error)});
+                    return self.send_update(|| encode_json(&message)).await;
+                }
+            };
+            let (shard, feed_index) = (update.receipt_id.shard, update.receipt_id.feed_index);
+            let message =
+                AccountMessage { channel: Channel::Account, shard, feed_index, update: &update };
+            self.send_update(|| encode_json(&message)).await?;
         }
     }
-    let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
-    responder.send_result(Ok(json!({"after": positions})));
-    loop {
-        let update = match stream.next_update().await {
-            Ok(update) => update,
-            Err(error) => {
-                let message = json!({"type": "error", "id": null, "error": ApiError::from(error)});
-                return queue.send(encode_json(&message)).await.ok();
+
+    pub async fn stream_market(
+        self,
+        channel: Channel,
+        pair: String,
+        responder: Responder,
+    ) -> Option<()> {
+        let result = self.services.market_data.get_market(&pair).await;
+        responder.send_result(result.clone().map(drop));
+        let market = result.ok()?;
+        if channel == Channel::Trades {
+            market.history.wait_for_trades(&market.pair, SNAPSHOT_TRADE_COUNT).await;
+        }
+        loop {
+            let mut cursor = self.send_snapshot(market.clone(), channel).await?;
+            let mut sent_sequence = cursor.sequence;
+            // A subscriber that falls behind starts again from a snapshot.
+            while let Ok(update) = cursor.updates.recv().await
+                && update.previous_sequence == cursor.sequence
+            {
+                if cursor.apply_update(&update) {
+                    self.send_update(|| cursor.encode_update(&update, sent_sequence)).await?;
+                    sent_sequence = update.sequence;
+                }
+            }
+        }
+    }
+
+    /// Returns the cursor that continues the snapshot.
+    async fn send_snapshot(&self, market: Arc<Market>, channel: Channel) -> Option<MarketCursor> {
+        let (slot, quota) = (self.queue.reserve().await.ok()?, &self.principal.quota);
+        let kind = MessageKind::Snapshot;
+        let (output, cursor) = match channel {
+            Channel::Depth => {
+                let list_levels = |book: &Book| book.list_levels(usize::MAX);
+                quota.run_bulk_job(move || encode_book(market, channel, list_levels)).await
+            }
+            Channel::Orders => {
+                quota.run_bulk_job(move || encode_book(market, channel, Book::list_orders)).await
+            }
+            _ => {
+                let (cursor, ()) = MarketCursor::open(&market, channel, |_| ());
+                let text = if channel == Channel::Trades {
+                    let Market { history, pair, .. } = &*market;
+                    let trades =
+                        history.list_trades(pair, cursor.sequence, SNAPSHOT_TRADE_COUNT).await;
+                    cursor.encode_message(kind, [("trades", trades)])
+                } else {
+                    cursor.encode_message(kind, ["bid", "ask"].into_iter().zip(cursor.best_levels))
+                };
+                (quota.reserve_output(text).await, cursor)
             }
         };
-        let (shard, feed_index) = (update.receipt_id.shard, update.receipt_id.feed_index);
-        let message =
-            AccountMessage { channel: Channel::Account, shard, feed_index, update: &update };
-        queue.send(encode_json(&message)).await.ok()?;
+        slot.send(output);
+        Some(cursor)
     }
 }
 
-pub async fn stream_market(
-    services: Arc<Services>,
+fn encode_book<T: Serialize>(
+    market: Arc<Market>,
     channel: Channel,
-    pair: String,
-    responder: Responder,
-    queue: mpsc::Sender<String>,
-) -> Option<()> {
-    let result = services.market_data.get_market(&pair).await;
-    responder.send_result(result.clone().map(drop));
-    let market = result.ok()?;
-    let encode_message = |message_type: &str, sequence: u64, mut message: Value| {
-        message["type"] = json!(message_type);
-        message["channel"] = json!(channel);
-        message["pair"] = json!(pair);
-        message["sequence"] = json!(sequence);
-        encode_json(&message)
-    };
-    if channel == Channel::Trades {
-        market.history.wait_for_trades(&market.pair, SNAPSHOT_TRADE_COUNT).await;
-    }
-    loop {
-        let (mut cursor, snapshot) = MarketCursor::open(&market, channel).await;
-        queue.send(encode_message("snapshot", cursor.sequence, snapshot)).await.ok()?;
-        let mut sent_sequence = cursor.sequence;
-        // A subscriber that falls behind starts again from a snapshot.
-        while let Ok(update) = cursor.updates.recv().await
-            && update.previous_sequence == cursor.sequence
-        {
-            let Some(mut message) = cursor.advance(channel, &update) else { continue };
-            message["previous_sequence"] = json!(sent_sequence);
-            message["time"] = json!(update.time);
-            sent_sequence = update.sequence;
-            queue.send(encode_message("update", sent_sequence, message)).await.ok()?;
-        }
-    }
+    list_sides: impl FnOnce(&Book) -> [T; 2],
+) -> (String, MarketCursor) {
+    let (cursor, sides) = MarketCursor::open(&market, channel, list_sides);
+    (cursor.encode_message(MessageKind::Snapshot, ["bids", "asks"].into_iter().zip(sides)), cursor)
 }
 
 struct MarketCursor {
+    market: Arc<Market>,
+    channel: Channel,
     updates: broadcast::Receiver<Arc<BookUpdate>>,
     sequence: u64,
     best_levels: [Option<Level>; 2],
 }
 
-fn describe_sides([bids, asks]: &[impl Serialize; 2]) -> Value {
-    json!({"bids": bids, "asks": asks})
-}
-
-fn describe_best_levels([bid, ask]: [Option<Level>; 2]) -> Value {
-    json!({"bid": bid, "ask": ask})
-}
-
 impl MarketCursor {
-    /// Returns the cursor and the snapshot that it continues.
-    async fn open(market: &Market, channel: Channel) -> (Self, Value) {
-        let (cursor, levels, orders) = {
-            let book = market.lock_book();
-            let best_levels = book.get_best_levels();
-            let cursor =
-                Self { updates: market.updates.subscribe(), sequence: book.sequence, best_levels };
-            let levels = (channel == Channel::Depth).then(|| book.list_levels(usize::MAX));
-            let orders = (channel == Channel::Orders).then(|| book.list_orders());
-            (cursor, levels, orders)
-        };
-        let snapshot = match (levels, orders) {
-            (Some(levels), _) => describe_sides(&levels),
-            (_, Some(orders)) => describe_sides(&orders),
-            _ if channel == Channel::Trades => {
-                let trades =
-                    market.history.list_trades(&market.pair, cursor.sequence, SNAPSHOT_TRADE_COUNT);
-                json!({"trades": trades.await})
-            }
-            _ => describe_best_levels(cursor.best_levels),
-        };
-        (cursor, snapshot)
+    /// Also passes the book at the cursor's position to `read_book`.
+    fn open<T>(
+        market: &Arc<Market>,
+        channel: Channel,
+        read_book: impl FnOnce(&Book) -> T,
+    ) -> (Self, T) {
+        let book = market.lock_book();
+        let (updates, best_levels) = (market.updates.subscribe(), book.get_best_levels());
+        let (market, sequence) = (market.clone(), book.sequence);
+        (Self { market, channel, updates, sequence, best_levels }, read_book(&book))
     }
 
-    /// Returns `None` if `update` does not concern the channel.
-    fn advance(&mut self, channel: Channel, update: &BookUpdate) -> Option<Value> {
+    /// Returns whether `update` concerns the channel.
+    fn apply_update(&mut self, update: &BookUpdate) -> bool {
         self.sequence = update.sequence;
         let previous_levels = std::mem::replace(&mut self.best_levels, update.best_levels);
-        match channel {
-            Channel::Depth => Some(describe_sides(&update.levels)),
-            Channel::Orders => Some(json!({"changes": update.changes})),
-            Channel::Trades if !update.trades.is_empty() => Some(json!({"trades": update.trades})),
-            Channel::Bbo if previous_levels != update.best_levels => {
-                Some(describe_best_levels(update.best_levels))
-            }
-            _ => None,
+        match self.channel {
+            Channel::Trades => !update.trades.is_empty(),
+            Channel::Bbo => previous_levels != update.best_levels,
+            _ => true,
         }
+    }
+
+    fn encode_update(&self, update: &BookUpdate, previous_sequence: u64) -> String {
+        let kind = MessageKind::Update { previous_sequence, time: update.time };
+        match self.channel {
+            Channel::Depth => {
+                self.encode_message(kind, ["bids", "asks"].into_iter().zip(&update.levels))
+            }
+            Channel::Orders => self.encode_message(kind, [("changes", &update.changes)]),
+            Channel::Trades => self.encode_message(kind, [("trades", &update.trades)]),
+            _ => self.encode_message(kind, ["bid", "ask"].into_iter().zip(update.best_levels)),
+        }
+    }
+
+    fn encode_message(
+        &self,
+        kind: MessageKind,
+        fields: impl IntoIterator<Item = (&'static str, impl Serialize)>,
+    ) -> String {
+        let Self { channel, sequence, ref market, .. } = *self;
+        let (pair, fields) = (&market.pair.name, fields.into_iter().collect());
+        encode_json(&MarketMessage { kind, channel, pair, sequence, fields })
     }
 }

@@ -1,18 +1,28 @@
 //! One WebSocket connection: requests, their responses, and subscriptions.
 
 use super::bodies::*;
-use super::streams::{Channel, stream_account, stream_market};
-use super::*;
-use crate::clients::Protocol;
+use super::extractors::*;
+use super::responder::{Responder, ResponseQueue};
+use super::streams::{Channel, Subscriber};
+use crate::clients::{Principal, Protocol};
+use crate::error::{ApiResult, ErrorCode};
 use crate::orders::{OrderReference, Request};
+use crate::quota::Output;
+use crate::services::Services;
+use axum::body::Bytes;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{self, Extension};
+use axum::http::{HeaderMap, header};
+use axum::response::Response;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use qcx_protocol::ShardId;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -24,9 +34,10 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// With this many unanswered requests, the gateway stops reading from the connection.
 const MAX_PENDING_REQUESTS: usize = 8192;
-const MAX_SUBSCRIPTIONS: usize = 1024;
 const MAX_ID_BYTES: usize = 128;
 const STREAM_QUEUE_CAPACITY: usize = 64;
+/// A larger message counts towards its client's output limit until it is flushed.
+const MAX_UNFLUSHED_BYTES: usize = 64 * 1024;
 const READ_BUFFER_BYTES: usize = 16 * 1024;
 
 #[derive(Clone, Copy, Deserialize)]
@@ -82,62 +93,34 @@ struct Subscription {
     skip_pruned: bool,
 }
 
-#[derive(Serialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
-enum Answer<T> {
-    Result { id: Option<Box<RawValue>>, result: T },
-    Error { id: Option<Box<RawValue>>, error: ApiError },
-}
-
-/// The permit is released when the response has been written.
-type ResponseQueue = mpsc::UnboundedSender<(String, OwnedSemaphorePermit)>;
-
-/// Sends the one response to a call.
-pub struct Responder {
-    id: Option<Box<RawValue>>,
-    queue: ResponseQueue,
-    permit: OwnedSemaphorePermit,
-}
-
-impl Responder {
-    pub fn send_result(self, result: ApiResult<impl Serialize>) {
-        let answer = match result {
-            Ok(result) => Answer::Result { id: self.id, result },
-            Err(error) => Answer::Error { id: self.id, error },
-        };
-        // This fails only if the connection is closed.
-        let _ = self.queue.send((encode_json(&answer), self.permit));
-    }
-
-    pub fn send_error(self, error: ApiError) {
-        self.send_result(Err::<(), _>(error));
-    }
-}
-
 /// What remains to be done for a valid call.
 enum Step {
     Acknowledge,
     Submit(Arc<Principal>, Box<Request>),
-    Subscribe(Arc<Principal>, Subscription),
+    Subscribe(Subscriber, Subscription),
 }
 
 struct Connection {
     services: Arc<Services>,
     principal: Option<Arc<Principal>>,
     responses: ResponseQueue,
-    stream_queue: mpsc::Sender<String>,
+    stream_queue: mpsc::Sender<Output>,
+    quota: ConnectionQuota,
     /// Dropping a `JoinSet` aborts the subscription's task.
     subscriptions: HashMap<(Channel, Option<String>), JoinSet<Option<()>>>,
 }
 
 pub async fn accept_connection(
     extract::State(services): SharedServices,
+    Extension(quota): Extension<ConnectionQuota>,
     headers: HeaderMap,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> ApiResult<Response> {
     // Browsers cannot set the header, so they call `authenticate` instead.
     let has_header = headers.contains_key(header::AUTHORIZATION);
-    let principal = has_header.then(|| authenticate_headers(&services, &headers)).transpose()?;
+    let principal = has_header
+        .then(|| quota.admit_client(authenticate_headers(&services, &headers)?))
+        .transpose()?;
     let upgrade = (upgrade.map_err(to_invalid_request)?.read_buffer_size(READ_BUFFER_BYTES))
         .max_frame_size(MAX_REQUEST_BYTES)
         .max_message_size(MAX_REQUEST_BYTES);
@@ -146,7 +129,14 @@ pub async fn accept_connection(
         let (responses, response_receiver) = mpsc::unbounded_channel();
         let (stream_queue, stream_receiver) = mpsc::channel(STREAM_QUEUE_CAPACITY);
         let subscriptions = HashMap::new();
-        let connection = Connection { services, principal, responses, stream_queue, subscriptions };
+        let connection = Connection {
+            services,
+            principal,
+            responses,
+            stream_queue,
+            quota: quota.clone(),
+            subscriptions,
+        };
         let mut writer = std::pin::pin!(write_messages(sink, response_receiver, stream_receiver));
         tokio::select! {
             _ = connection.read_messages(source) => writer.await.unwrap_or_default(),
@@ -159,22 +149,25 @@ pub async fn accept_connection(
 async fn write_messages(
     mut sink: SplitSink<WebSocket, Message>,
     mut responses: mpsc::UnboundedReceiver<(String, OwnedSemaphorePermit)>,
-    mut stream_queue: mpsc::Receiver<String>,
+    mut stream_queue: mpsc::Receiver<Output>,
 ) -> Option<()> {
     let mut pings = tokio::time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
-        let message = tokio::select! {
+        let (message, _permit) = tokio::select! {
             biased;
             response = responses.recv() => match response {
-                Some((text, _permit)) => Message::text(text),
+                Some((text, permit)) => (Message::text(text), Some(permit)),
                 None => return timeout(WRITE_TIMEOUT, sink.close()).await.ok()?.ok(),
             },
-            Some(text) = stream_queue.recv() => Message::text(text),
-            _ = pings.tick() => Message::Ping(Bytes::new()),
+            Some(Output { text, permit }) = stream_queue.recv() => {
+                (Message::text(text), Some(permit))
+            },
+            _ = pings.tick() => (Message::Ping(Bytes::new()), None),
         };
+        let is_large = matches!(&message, Message::Text(text) if text.len() > MAX_UNFLUSHED_BYTES);
         let write = async {
             sink.feed(message).await?;
-            if responses.is_empty() && stream_queue.is_empty() {
+            if is_large || (responses.is_empty() && stream_queue.is_empty()) {
                 sink.flush().await?;
             }
             Ok::<_, axum::Error>(())
@@ -187,7 +180,7 @@ impl Connection {
     async fn read_messages(mut self, mut source: SplitStream<WebSocket>) -> Option<()> {
         let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUESTS));
         let authentication_deadline = Instant::now() + AUTHENTICATION_TIMEOUT;
-        loop {
+        while !self.quota.is_exceeded() {
             let permit = permits.clone().acquire_owned().await.ok()?;
             let responder = Responder { id: None, queue: self.responses.clone(), permit };
             let message = match self.principal {
@@ -205,6 +198,7 @@ impl Connection {
                 }
             }
         }
+        None
     }
 
     fn handle_message(&mut self, bytes: &[u8], mut responder: Responder) {
@@ -222,21 +216,11 @@ impl Connection {
                     (&self.services.orders, |result| responder.send_result(result));
                 orders.submit_request(&principal, Protocol::WebSocket, *request, reply);
             }
-            Ok(Step::Subscribe(principal, Subscription { channel, pair, after, skip_pruned })) => {
-                let (services, queue) = (self.services.clone(), self.stream_queue.clone());
+            Ok(Step::Subscribe(subscriber, Subscription { channel, pair, after, skip_pruned })) => {
                 let mut task = JoinSet::new();
                 match pair.clone() {
-                    Some(pair) => {
-                        task.spawn(stream_market(services, channel, pair, responder, queue))
-                    }
-                    None => task.spawn(stream_account(
-                        services,
-                        principal.account,
-                        after,
-                        skip_pruned,
-                        responder,
-                        queue,
-                    )),
+                    Some(pair) => task.spawn(subscriber.stream_market(channel, pair, responder)),
+                    None => task.spawn(subscriber.stream_account(after, skip_pruned, responder)),
                 };
                 self.subscriptions.insert((channel, pair), task);
             }
@@ -256,17 +240,17 @@ impl Connection {
             }
             Operation::Authenticate => {
                 let Credentials { token } = call.decode_params()?;
-                self.principal = Some(self.services.clients.authenticate_token(token.as_bytes())?);
+                let principal = self.services.clients.authenticate_token(token.as_bytes())?;
+                self.principal = Some(self.quota.admit_client(principal)?);
                 return Ok(Step::Acknowledge);
-            }
-            Operation::Subscribe if self.subscriptions.len() >= MAX_SUBSCRIPTIONS => {
-                let message = format!("the connection has {MAX_SUBSCRIPTIONS} subscriptions");
-                return Err(ErrorCode::Overloaded.with_message(message));
             }
             Operation::Subscribe => {
                 let principal = principal?;
                 principal.admit_read()?;
-                return Ok(Step::Subscribe(principal, self.decode_subscription(call)?));
+                let _permit = principal.quota.admit_subscription()?;
+                let (services, queue) = (self.services.clone(), self.stream_queue.clone());
+                let subscriber = Subscriber { services, principal, queue, _permit };
+                return Ok(Step::Subscribe(subscriber, self.decode_subscription(call)?));
             }
             Operation::Unsubscribe => {
                 let Subscription { channel, pair, .. } =

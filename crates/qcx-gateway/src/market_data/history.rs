@@ -1,7 +1,6 @@
 //! Derives a shard's trades and candles from its certified market feed: live updates extend the
 //! range forwards, and the backfill extends it backwards from the nodes' history.
 
-use super::RETRY_INTERVAL;
 use super::trades::{CandleList, MAX_TRADE_COUNT, Trade, TradeHistory};
 use crate::error::{ApiResult, ErrorCode};
 use parking_lot::Mutex;
@@ -14,6 +13,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Notify, OnceCell, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
+pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of updates per shard that the backfill reads.
 const MAX_BACKFILL_UPDATES: u64 = 100_000;
 const UPDATES_PER_RANGE: u64 = 2048;

@@ -8,7 +8,7 @@ pub use book::{Book, BookUpdate, Level};
 
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::Time;
-use history::{FeedReader, ShardHistory};
+use history::{FeedReader, RETRY_INTERVAL, ShardHistory};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use qcx_client::{Client, ClientConfig, ClientError, Pair};
 use qcx_protocol::ShardId;
@@ -22,7 +22,6 @@ use tokio::sync::{broadcast, watch};
 /// Pairs that are followed from the start, so that their candles do not depend on the backfill.
 const PRELOADED_PAIR_COUNT: usize = 16;
 const UPDATE_QUEUE_CAPACITY: usize = 1024;
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Market {
     pub pair: Pair,

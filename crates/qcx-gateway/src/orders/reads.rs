@@ -5,14 +5,14 @@ use super::entry::OrderEntry;
 use super::report::OrderState;
 use super::state::{describe_unknown_order, describe_unknown_outcome};
 use crate::error::{ApiResult, ErrorCode};
-use crate::gateway::iter_shards;
-use crate::values::OrderId;
+use crate::values::{OrderId, iter_shards};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qcx_client::{ClientError, InputError};
 use qcx_protocol::event::Order;
 use qcx_protocol::query::{AccountSummary, QueryError};
 use qcx_protocol::{AccountId, ShardId};
+use std::ops::Bound;
 use std::time::Instant;
 
 impl OrderEntry {
@@ -124,7 +124,16 @@ impl OrderEntry {
     }
 
     /// Call `synchronize_shard` first.
-    pub fn list_open_orders(&self, account: AccountId, shard: ShardId) -> Vec<OrderState> {
-        self.lock_state(account).iter_open_orders(shard).cloned().collect()
+    pub fn list_open_orders(
+        &self,
+        account: AccountId,
+        after: Option<OrderId>,
+        max_count: usize,
+        is_match: impl Fn(&OrderState) -> bool,
+    ) -> Vec<OrderState> {
+        let state = self.lock_state(account);
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let orders = state.open_orders.range(range).map(|(_, order)| &**order);
+        orders.filter(|order| is_match(order)).take(max_count).cloned().collect()
     }
 }

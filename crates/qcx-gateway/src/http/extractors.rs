@@ -1,0 +1,147 @@
+//! Authentication, and JSON bodies with typed errors.
+
+use crate::clients::Principal;
+use crate::error::{ApiError, ApiResult, ErrorCode};
+use crate::services::Services;
+use axum::body::Bytes;
+use axum::extract::{self, FromRequest, FromRequestParts};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::sync::{Arc, OnceLock};
+use tokio::sync::OwnedSemaphorePermit;
+
+/// The limit on a request body and on a WebSocket message.
+pub const MAX_REQUEST_BYTES: usize = 64 * 1024;
+const TYPICAL_RESPONSE_BYTES: usize = 1024;
+
+pub type SharedServices = extract::State<Arc<Services>>;
+
+pub fn encode_json(value: &impl Serialize) -> String {
+    let mut bytes = Vec::with_capacity(TYPICAL_RESPONSE_BYTES);
+    serde_json::to_writer(&mut bytes, value).expect("responses have only string keys");
+    String::from_utf8(bytes).expect("JSON is UTF-8")
+}
+
+/// The error names the field that is wrong.
+pub fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
+    let mut deserializer = serde_json::Deserializer::from_slice(bytes);
+    let value = serde_path_to_error::deserialize(&mut deserializer).map_err(to_invalid_request)?;
+    deserializer.end().map(|()| value).map_err(to_invalid_request)
+}
+
+pub fn to_invalid_request(error: impl ToString) -> ApiError {
+    ErrorCode::InvalidRequest.with_message(error)
+}
+
+/// A JSON body. Any content type is accepted, because `curl -d` sends that of a form.
+pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: extract::Request, state: &S) -> ApiResult<Self> {
+        let bytes = Bytes::from_request(request, state).await.map_err(|error| {
+            to_invalid_request(format!("{error}; the limit is {MAX_REQUEST_BYTES} bytes"))
+        })?;
+        decode_json(&bytes).map(Self)
+    }
+}
+
+impl<T: Serialize> IntoResponse for Json<T> {
+    fn into_response(self) -> Response {
+        create_json_response(encode_json(&self.0) + "\n")
+    }
+}
+
+pub fn create_json_response(body: impl IntoResponse) -> Response {
+    ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
+}
+
+/// Defines an extractor like axum's of the same name, whose rejection is an `ApiError`.
+macro_rules! define_extractor {
+    ($name:ident) => {
+        pub struct $name<T>(pub T);
+
+        impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for $name<T> {
+            type Rejection = ApiError;
+
+            async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+                let result = extract::$name::from_request_parts(parts, state).await;
+                result.map(|extracted| Self(extracted.0)).map_err(to_invalid_request)
+            }
+        }
+    };
+}
+
+define_extractor!(Path);
+define_extractor!(Query);
+
+pub struct Authenticated(pub Arc<Principal>);
+
+/// Counts a connection towards the first token that it presents.
+#[derive(Clone, Default)]
+pub struct ConnectionQuota(Arc<OnceLock<ApiResult<OwnedSemaphorePermit>>>);
+
+impl ConnectionQuota {
+    pub fn admit_client(&self, principal: Arc<Principal>) -> ApiResult<Arc<Principal>> {
+        let permit = self.0.get_or_init(|| principal.quota.admit_connection());
+        permit.as_ref().map(|_| principal).map_err(ApiError::clone)
+    }
+
+    pub fn is_exceeded(&self) -> bool {
+        self.0.get().is_some_and(Result::is_err)
+    }
+}
+
+pub fn authenticate_headers(services: &Services, headers: &HeaderMap) -> ApiResult<Arc<Principal>> {
+    let value = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+    match value.and_then(|value| value.split_at_checked("Bearer ".len())) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => {
+            services.clients.authenticate_token(token.trim_ascii())
+        }
+        _ => Err(ErrorCode::Unauthenticated
+            .with_message("the header `Authorization: Bearer <token>` is required")),
+    }
+}
+
+impl FromRequestParts<Arc<Services>> for Authenticated {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, services: &Arc<Services>) -> ApiResult<Self> {
+        let principal = authenticate_headers(services, &parts.headers)?;
+        let quota: &ConnectionQuota = parts.extensions.get().expect("the server inserts it");
+        let principal = quota.admit_client(principal).map_err(|error| {
+            // `Overloaded` would deny an earlier execution of a repeated request.
+            let code = if parts.method.is_safe() { error.code } else { ErrorCode::Unknown };
+            ApiError { code, ..error }
+        })?;
+        if parts.method.is_safe() {
+            principal.admit_read()?;
+        }
+        Ok(Self(principal))
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        use ErrorCode::*;
+        let status = match self.code {
+            InvalidRequest => StatusCode::BAD_REQUEST,
+            Unauthenticated => StatusCode::UNAUTHORIZED,
+            Forbidden => StatusCode::FORBIDDEN,
+            NotFound | UnknownPair | UnknownOrder => StatusCode::NOT_FOUND,
+            ClientOrderIdConflict => StatusCode::CONFLICT,
+            Expired => StatusCode::GONE,
+            Rejected => StatusCode::UNPROCESSABLE_ENTITY,
+            Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            NotExecuted | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Unknown => StatusCode::GATEWAY_TIMEOUT,
+        };
+        let challenge =
+            (self.code == Unauthenticated).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (status, challenge, Json(serde_json::json!({"error": self}))).into_response()
+    }
+}

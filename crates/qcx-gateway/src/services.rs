@@ -1,0 +1,17 @@
+//! What the protocols share.
+
+use crate::clients::Clients;
+use crate::health::HealthMonitor;
+use crate::market_data::MarketData;
+use crate::orders::{OrderEntry, Receipts};
+use qcx_client::Client;
+use std::sync::Arc;
+
+pub struct Services {
+    pub sdk: Client,
+    pub clients: Clients,
+    pub orders: Arc<OrderEntry>,
+    pub receipts: Receipts,
+    pub market_data: MarketData,
+    pub health: Arc<HealthMonitor>,
+}
