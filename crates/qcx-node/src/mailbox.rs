@@ -24,6 +24,8 @@ struct MailboxState<T> {
     /// When the receiver was first notified since it last drained the mailbox.
     notified_at: Option<Instant>,
     sleeper: Option<Sleeper>,
+    /// When `sleeper` wakes by itself.
+    wakes_at: Timestamp,
 }
 
 enum Sleeper {
@@ -52,7 +54,12 @@ impl Drop for WakeList {
 
 impl<T> Mailbox<T> {
     pub fn new(metrics: ThreadMetrics) -> Arc<Self> {
-        let state = MailboxState { items: Vec::new(), notified_at: None, sleeper: None };
+        let state = MailboxState {
+            items: Vec::new(),
+            notified_at: None,
+            sleeper: None,
+            wakes_at: Timestamp::MAX,
+        };
         Arc::new(Self { state: state.into(), metrics })
     }
 
@@ -69,12 +76,18 @@ impl<T> Mailbox<T> {
     }
 
     /// Makes the next notification schedule the stage on `pool`. Fails if one is pending.
-    pub fn try_suspend(&self, pool: &Arc<Pool>, index: StageIndex) -> bool {
-        self.set_sleeper(Some(Sleeper::Suspended(pool.clone(), index)))
+    pub fn try_suspend(
+        &self,
+        pool: &Arc<Pool>,
+        index: StageIndex,
+        deadline: Option<Timestamp>,
+    ) -> bool {
+        self.set_sleeper(Some(Sleeper::Suspended(pool.clone(), index)), deadline)
     }
 
-    fn set_sleeper(&self, sleeper: Option<Sleeper>) -> bool {
+    fn set_sleeper(&self, sleeper: Option<Sleeper>, deadline: Option<Timestamp>) -> bool {
         let mut state = self.lock_state();
+        state.wakes_at = deadline.unwrap_or(Timestamp::MAX);
         state.sleeper = sleeper.filter(|_| state.notified_at.is_none());
         state.sleeper.is_some()
     }
@@ -85,6 +98,14 @@ impl<T> Mailbox<T> {
 
     pub fn push(&self, item: T, wake_list: &mut WakeList) {
         self.notify_locked(self.append_item(item), wake_list);
+    }
+
+    /// Like `push`, but does not wake a receiver that wakes by itself up to `deadline`.
+    pub fn push_with_deadline(&self, item: T, deadline: Timestamp, wake_list: &mut WakeList) {
+        let state = self.append_item(item);
+        if state.sleeper.is_none() || state.wakes_at > deadline {
+            self.notify_locked(state, wake_list);
+        }
     }
 
     /// Queues an item that can wait until the receiver wakes for another reason.
@@ -135,7 +156,7 @@ impl<T> Inbox<T> {
     pub fn wait(&mut self, deadline: Option<Timestamp>) -> io::Result<()> {
         let sleeper =
             (deadline != Some(Timestamp::ZERO)).then(|| Sleeper::Polling(self.poller.waker()));
-        let may_sleep = self.begin_wait(sleeper);
+        let may_sleep = self.begin_wait(sleeper, deadline);
         self.poller.wait(if may_sleep { deadline } else { Some(Timestamp::ZERO) })?;
         self.end_wait();
         Ok(())
@@ -148,7 +169,7 @@ impl<T> Inbox<T> {
         on_wake: impl FnOnce(),
     ) -> io::Result<()> {
         let sleeper = (deadline != Timestamp::ZERO).then(|| Sleeper::Polling(self.poller.waker()));
-        if self.begin_wait(sleeper) {
+        if self.begin_wait(sleeper, Some(deadline)) {
             self.poller.wait_for_readiness(deadline)?;
         }
         on_wake();
@@ -159,18 +180,18 @@ impl<T> Inbox<T> {
 
     /// Waits for the mailbox only, so that socket events wake nobody.
     pub fn wait_for_items(&mut self, timeout: Duration) {
-        if self.begin_wait(Some(Sleeper::Parked(thread::current()))) {
+        if self.begin_wait(Some(Sleeper::Parked(thread::current())), None) {
             thread::park_timeout(timeout);
         }
         self.end_wait();
     }
 
     /// Returns whether the thread may sleep.
-    fn begin_wait(&mut self, sleeper: Option<Sleeper>) -> bool {
+    fn begin_wait(&mut self, sleeper: Option<Sleeper>, deadline: Option<Timestamp>) -> bool {
         if let Some(woken_at) = self.woken_at {
             self.mailbox.record_iteration(woken_at.elapsed());
         }
-        self.mailbox.set_sleeper(sleeper)
+        self.mailbox.set_sleeper(sleeper, deadline)
     }
 
     fn end_wait(&mut self) {
@@ -217,6 +238,16 @@ mod tests {
             second_mailbox.push(item, &mut WakeList::default());
             assert_eq!(receive_item(&mut first), item);
         }
+    }
+
+    #[test]
+    fn receiver_is_woken_only_if_its_timer_would_miss_the_deadline() {
+        let (mut inbox, mut wake_list) = (create_inbox(), WakeList::default());
+        assert!(inbox.begin_wait(Some(Sleeper::Parked(thread::current())), Some(Timestamp(10))));
+        inbox.mailbox.push_with_deadline(1, Timestamp(10), &mut wake_list);
+        assert!(wake_list.0.is_empty());
+        inbox.mailbox.push_with_deadline(2, Timestamp(9), &mut wake_list);
+        assert_eq!(wake_list.0.len(), 1);
     }
 
     #[test]

@@ -82,8 +82,9 @@ impl ScheduledStage {
         self.deadline = Timestamp::ZERO;
     }
 
+    /// A paced stage gets the watermark with its next round.
     fn needs_watermark(&self) -> bool {
-        self.watermark < self.latest_received_at
+        self.active_group_count <= 1 && self.watermark < self.latest_received_at
     }
 }
 
@@ -111,9 +112,8 @@ impl OrderingThread<'_> {
     fn count_active_groups(&self, now: Timestamp) -> usize {
         let stages = self.stages.iter();
         let count = stages.filter(|stage| stage.latest_received_at + ACTIVITY_WINDOW > now).count();
-        let channels = &self.shared.channels;
-        channels[self.channel_index].active_group_count.store(count, Relaxed);
-        channels.iter().map(|channel| channel.active_group_count.load(Relaxed)).sum()
+        self.shared.channels[self.channel_index].active_group_count.store(count, Relaxed);
+        self.shared.count_active_groups()
     }
 
     fn poll_stages(&mut self) -> Result<(), NodeError> {

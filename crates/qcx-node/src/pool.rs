@@ -270,7 +270,7 @@ impl<T: Send> PooledStage for StageRunner<T> {
         }
         drop(state);
         self.mailbox.record_iteration(now - started_at);
-        if is_due || !self.mailbox.try_suspend(pool, index) {
+        if is_due || !self.mailbox.try_suspend(pool, index, next_deadline) {
             pool.schedule_stage(index);
         }
         Ok(())

@@ -6,11 +6,14 @@ use crate::mailbox::WakeList;
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand, QuotaPermit, Recipients};
 use crate::shared::Shared;
-use qcx_protocol::{GroupId, codec};
+use qcx_protocol::{GroupId, Timestamp, codec};
 use qcx_replica::execution::{ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
+use qcx_replica::history::HistoryInput;
 use qcx_replica::log_writer::LogInput;
+use qcx_replica::ordering::OrderingInput;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+use std::time::Duration;
 
 /// A stage's input. One from a peer counts against that peer's quota until it has been handled.
 pub(crate) struct Delivery<T> {
@@ -68,12 +71,15 @@ impl<'a> Router<'a> {
         input: ReplicaInput,
         permit: Option<QuotaPermit>,
     ) {
+        let deadline = self.find_deadline(&input);
         let (handle, wake_list) = (self.shared.get_group(group), &mut self.wake_list);
         match input {
             ReplicaInput::Ordering(input) => {
                 let command =
                     OrderingCommand::Input(handle.index_in_channel, Delivery { input, permit });
-                self.shared.channels[handle.channel_index].ordering.push(command, wake_list);
+                self.shared.channels[handle.channel_index]
+                    .ordering
+                    .push_with_deadline(command, deadline, wake_list);
             }
             // It takes effect with the next record.
             ReplicaInput::Log(input @ LogInput::DiscardBefore { .. }) => {
@@ -94,15 +100,36 @@ impl<'a> Router<'a> {
                         .committed_batch_age
                         .observe((self.shared.clock.now() - block.time).as_secs_f64());
                 }
-                handle.execution.push(Delivery { input, permit }, wake_list);
+                handle.execution.push_with_deadline(
+                    Delivery { input, permit },
+                    deadline,
+                    wake_list,
+                );
             }
             ReplicaInput::History(input) => {
-                handle.history.push(Delivery { input, permit }, wake_list);
+                handle.history.push_with_deadline(Delivery { input, permit }, deadline, wake_list);
             }
             ReplicaInput::Checkpoint(input) => {
                 handle.checkpoints.push(Delivery { input, permit }, wake_list);
             }
         }
+    }
+
+    /// Until when `input` may wait for a timer of its stage, which saves a wake-up.
+    fn find_deadline(&self, input: &ReplicaInput) -> Timestamp {
+        use OrderingInput::{Admit, Archived, Executed};
+        let is_paced = || self.shared.count_active_groups() > 1;
+        let max_delay_us = match input {
+            ReplicaInput::Ordering(Admit(_)) if is_paced() => {
+                self.shared.config.replica.ordering.pacing_interval_us
+            }
+            ReplicaInput::Ordering(Executed { deadline: None, .. } | Archived { .. }) => 5_000,
+            ReplicaInput::Ordering(Executed { .. }) => 1_000,
+            ReplicaInput::Execution(ExecutionInput::Peer(_, ExecutionMessage::Headers(_))) => 8_000,
+            ReplicaInput::History(HistoryInput::Append(_)) if is_paced() => 20_000,
+            _ => return Timestamp::ZERO,
+        };
+        self.shared.clock.now() + Duration::from_micros(max_delay_us)
     }
 
     /// A payload that is too large for the consensus lane takes the bulk lane.

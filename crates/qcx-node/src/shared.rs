@@ -188,6 +188,11 @@ impl Shared {
         Ok(inbox)
     }
 
+    /// The groups that have recently received a request. If there are several, they are paced.
+    pub fn count_active_groups(&self) -> usize {
+        self.channels.iter().map(|channel| channel.active_group_count.load(Relaxed)).sum()
+    }
+
     pub fn count_clients(&self) -> usize {
         self.frontends.iter().map(|frontend| frontend.client_count.load(Relaxed)).sum()
     }

@@ -89,11 +89,17 @@ impl Consensus {
     fn poll_proposal_timer(&mut self, dependencies: &mut Dependencies, parent_cut: &Cut) -> bool {
         // After a restart, no known QC may commit the root. Peers that lack it need further views.
         let is_root_proven = self.pacemaker.commit_target().view >= self.tree.root().view;
-        let needs_view = !is_root_proven || self.has_uncommitted_segments(dependencies.sequencer);
+        let has_uncommitted_segments = self.has_uncommitted_segments(dependencies.sequencer);
         if let Some(interval) = dependencies.env.pacing.interval() {
+            // If another round follows, its block proves the root.
+            let idle_at = dependencies.env.pacing.sealed_at() + interval * 5 / 4;
+            let needs_view = has_uncommitted_segments
+                || (!is_root_proven && dependencies.env.poll_deadline(idle_at));
             return self.poll_round(dependencies, parent_cut, needs_view, interval);
         }
-        let has_work = needs_view || self.poll_new_work(dependencies, parent_cut);
+        let has_work = !is_root_proven
+            || has_uncommitted_segments
+            || self.poll_new_work(dependencies, parent_cut);
         let Dependencies { env, store, .. } = dependencies;
         let event_count = store.event_count().min(BUSY_EVENT_COUNT.into()) as u32;
         let max_interval = Duration::from_micros(env.config.block_interval_us);
