@@ -15,6 +15,8 @@ pub struct SimulationConfig {
     pub checkpoint_interval: u64,
     pub genesis_format_version: u32,
     pub replica: ReplicaConfig,
+    /// Per operator: how many active groups its node reports to the replica.
+    pub active_group_counts: [usize; qcx_protocol::OPERATOR_COUNT],
     /// The conditions of the stable network.
     pub network: NetworkConditions,
     /// Upper bound of the time from a stage's input to its run.
@@ -41,6 +43,7 @@ impl SimulationConfig {
             checkpoint_interval: 1000,
             genesis_format_version: GENESIS_FORMAT_VERSION,
             replica,
+            active_group_counts: [1; _],
             network: NetworkConditions::with_delay(Duration::from_micros(500)),
             max_stage_delay: Duration::from_micros(100),
             max_sync_delay: Duration::from_millis(1),

@@ -57,6 +57,9 @@ impl Simulation {
             &node.context,
             min_entry_count,
         ));
+        let group_count = self.config.active_group_counts[node.context.operator.index()];
+        let input = OrderingInput::ActiveGroupCount(group_count);
+        stages.replica.ordering.handle(input, Timestamp::ZERO, &mut Outbox::new());
         node.process = Some(Process::new(stages));
         for stage in StageKind::ALL {
             self.schedule_stage(index, stage, now);

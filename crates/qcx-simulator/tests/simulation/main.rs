@@ -6,6 +6,7 @@ mod clocks;
 mod delays;
 mod messages;
 mod operations;
+mod pacing;
 mod partitions;
 mod reputation;
 mod restarts;
