@@ -34,3 +34,22 @@ Two things were missing from the first plan:
   have suppressed all of them. A checkpoint now holds the unpublished results.
 
 The simulator's batches are too small to lag. Stage tests and `qcx-lab bench` cover that path.
+
+## Job size, affinity and checkpoints
+
+Single 6 s runs of `peak` with one seed, on one Zen 5 machine. Cores are those of the four nodes' workers, which
+include about 1.1 for signature verification.
+
+| variant | worker cores | p50 / p99 ms | steal | decision |
+| --- | --- | --- | --- | --- |
+| Jobs of 96 events, on any thread | 4.1 | 12.9 / 31 | 11% | |
+| Each shard stays on one of 4 threads (`0a5bec5`) | 4.4 | 5.1 / 17 | 0.9% | reverted |
+| The same with 3 threads | 4.1 | 5.3 / 13 | 1.2% | reverted |
+| Jobs of 200 events, on any thread | 3.7 | 5.1 / 19 | 0.7% | 192 is the default |
+| Jobs of 96 events, no checkpoints | 3.8 | 4.6 / 12 | 0.6% | |
+
+We expected a home thread to keep a shard in its core's cache. For the second time, it gained nothing.
+
+Checkpoints cost about 0.4 cores of page copies in the workers, and 0.3 of their own. We considered a shadow copy
+that a change log updates, but at peak that log is nearly as large as the copied pages. A large state now skips every
+second checkpoint instead, and is written twice as fast, which keeps the longest replay about as long.

@@ -82,8 +82,10 @@ impl ShardSnapshot {
 
     /// Replicas that executed the same batches return equal bytes, with or without a restore.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
         let state = &self.0;
+        let record_count = state.order_slots.len() as usize + state.balances.len() as usize;
+        // Typical sizes. Growing the buffer would copy it about once more.
+        let mut bytes = Vec::with_capacity(32 * record_count + 128 * state.accounts.len() as usize);
         if state.extension.rules_version == RulesVersion::V1 {
             // A replayed checkpoint must have the digest that release 0.1.0 computed for it.
             codec::encode_into(&(1u32, state), &mut bytes);

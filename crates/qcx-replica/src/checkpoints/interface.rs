@@ -63,7 +63,7 @@ pub struct CheckpointConfig {
 impl Default for CheckpointConfig {
     fn default() -> Self {
         Self {
-            write_bytes_per_second: convert_mebibytes(32),
+            write_bytes_per_second: convert_mebibytes(64),
             serve_bytes_per_second: convert_mebibytes(64),
             min_free_bytes: 512 << 20,
         }

@@ -323,6 +323,10 @@ impl GroupState {
         self.lanes.iter().map(|lane| lane.get_engine().expect("a job owns the engine"))
     }
 
+    pub fn count_records(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.record_count).sum()
+    }
+
     pub fn hosts_shard(&self, shard: ShardId) -> bool {
         self.router.find_lane(shard).is_some()
     }

@@ -109,7 +109,7 @@ pub struct ExecutionConfig {
 impl Default for ExecutionConfig {
     fn default() -> Self {
         Self {
-            min_events_per_thread: 96,
+            min_events_per_thread: 192,
             max_waiting_reads: 65_536,
             max_waiting_reads_per_connection: 4_096,
         }

@@ -29,6 +29,8 @@ pub struct Lane {
     rules_version: RulesVersion,
     /// The engine's, at `executed_height`.
     next_deadline: Option<Timestamp>,
+    /// The engine's, at `executed_height`.
+    pub record_count: u64,
     /// How many committees the engine knows.
     committee_count: usize,
     pub executed_height: Height,
@@ -57,6 +59,7 @@ impl Lane {
             work_progress: engine.work_progress().clone(),
             rules_version: engine.rules_version(),
             next_deadline: engine.next_deadline(),
+            record_count: engine.count_records(),
             committee_count: 1,
             executed_height,
             outputs: VecDeque::new(),
@@ -128,6 +131,7 @@ impl Lane {
         (self.executed_height, self.next_deadline) =
             (output.summary.height, engine.next_deadline());
         (self.rules_version, self.shared_job) = (engine.rules_version(), None);
+        self.record_count = engine.count_records();
         self.work_progress.store(0, Relaxed);
         self.engine = Some(engine);
         self.outputs.push_back(output);

@@ -2,6 +2,7 @@
 
 use super::block_queue::BlockQueue;
 use super::certifier::{Certifier, Divergence};
+use super::checkpoint_filter::CheckpointFilter;
 use super::lookups::LookupAuthorizer;
 use super::reads::{Caller, ReadQueue};
 use super::replay::Replay;
@@ -70,6 +71,7 @@ pub struct Execution {
     committed_height: Height,
     /// The blocks that `state` has received and that have no header yet.
     executing_blocks: VecDeque<VerifiedBlock>,
+    checkpoint_filter: CheckpointFilter,
     /// Ordering's parts of the checkpoints for which `state` has not returned its own.
     ordering_snapshots: VecDeque<OrderingSnapshot>,
     /// Each is stored once its height is certified.
@@ -110,6 +112,7 @@ impl Execution {
             queue: BlockQueue::default(),
             committed_height: state.height(),
             executing_blocks: VecDeque::new(),
+            checkpoint_filter: CheckpointFilter::new(state.header()),
             ordering_snapshots: VecDeque::new(),
             uncertified_snapshots: VecDeque::new(),
             replay: None,
@@ -284,8 +287,12 @@ impl Execution {
             let chain = self.context.committees.get_chain();
             let committees = chain.list_committees(block.certified.certificate.statement.epoch)?;
             self.executing_blocks.push_back(verified.clone());
-            self.state.push_block(verified, committees, block.time, block.snapshot.is_some());
-            self.ordering_snapshots.extend(block.snapshot.map(|snapshot| *snapshot));
+            let snapshot = block.snapshot.filter(|snapshot| {
+                let record_count = self.state.count_records();
+                self.checkpoint_filter.accept_checkpoint(snapshot.epoch, block.time, record_count)
+            });
+            self.state.push_block(verified, committees, block.time, snapshot.is_some());
+            self.ordering_snapshots.extend(snapshot.map(|snapshot| *snapshot));
         }
         while let Some(batch) = self.state.take_batch() {
             self.publish_batch(batch, now, outbox)?;
