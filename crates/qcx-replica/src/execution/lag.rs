@@ -13,7 +13,7 @@ use std::time::Duration;
 const TOLERANCE: Duration = Duration::from_millis(8);
 const MAX_LAG: Duration = Duration::from_secs(1);
 /// Below the real cost, so that a shard at its capacity still catches up.
-const NANOSECONDS_PER_EVENT: u64 = 250;
+const NANOSECONDS_PER_EVENT: u64 = 200;
 const WORK_PER_ORDINARY_EVENT: WorkUnits = 2 * EVENT_WORK;
 const NANOSECONDS_PER_EXTRA_WORK_UNIT: u64 = 100;
 
