@@ -49,7 +49,7 @@ function describeReceipt({ update, certificate: { header, signatures } }, { epoc
       createElement("code", "", signature ?? ""),
     );
   });
-  const records = update.records.map(describeRecord);
+  const records = update.records.filter((record) => !("tagged" in record)).map(describeRecord);
   const definitions = createDefinitions({
     Block: `${formatDecimal(`${header.height}`)} of group ${header.group}, epoch ${header.epoch}`,
     "Consensus time": new Date(header.time / 1e6).toISOString(),

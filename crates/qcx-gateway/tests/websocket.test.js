@@ -128,3 +128,12 @@ test("the account feed resumes across a gateway kill", async (context) => {
     (await venue.verifyReceipt(SELLER, updates.at(-1).receipt_id)).update.records[0].maker_fill,
   );
 });
+
+test("the account feed starts now, and includes a later registration", async (context) => {
+  const venue = await Venue.start(context);
+  const stream = await venue.openStream(BUYER);
+  await stream.callMethod("subscribe", { channel: "account" });
+  venue.runCommand(`deposit 1 USD --pair SOL-USD -a ${BUYER}`);
+  const update = await waitUntil(() => stream.listMessages("account")[0]);
+  assertIncludes(update, { shard: 1, feed_index: 1 });
+});

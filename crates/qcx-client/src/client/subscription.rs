@@ -18,22 +18,32 @@ type EventReceiver = mpsc::Receiver<Result<ClientEvent, ClientError>>;
 
 enum FeedSource {
     Account(Account, ShardId),
+    /// The feed of an account that may not be registered yet.
+    Registration(Account, ShardId),
     Market(Client, ShardId),
 }
 
 impl FeedSource {
     fn open_queue(&self, next_index: u64) -> EventReceiver {
-        let (Self::Account(Account { client, .. }, _) | Self::Market(client, _)) = self;
+        let awaits_registration = matches!(self, Self::Registration(..));
+        let (Self::Account(Account { client, .. }, _)
+        | Self::Registration(Account { client, .. }, _)
+        | Self::Market(client, _)) = self;
         let (sender, receiver) = mpsc::channel(client.shared.subscription_queue_capacity);
         match *self {
-            Self::Account(ref account, shard) => {
-                account.send_command(shard, move |worker, origin, _| {
-                    let subscriber = Subscriber { origin: Some(origin), next_index, sender };
+            Self::Account(ref account, shard) | Self::Registration(ref account, shard) => account
+                .send_command(shard, move |worker, origin, _| {
+                    let subscriber = Subscriber {
+                        origin: Some(origin),
+                        next_index,
+                        awaits_registration,
+                        sender,
+                    };
                     worker.add_subscriber(FeedId::Account(shard, origin.account), subscriber);
-                })
-            }
+                }),
             Self::Market(ref client, shard) => client.shared.worker.send_command(move |worker| {
-                let subscriber = Subscriber { origin: None, next_index, sender };
+                let subscriber =
+                    Subscriber { origin: None, next_index, awaits_registration, sender };
                 worker.add_subscriber(FeedId::Market(shard), subscriber);
             }),
         }
@@ -152,6 +162,12 @@ impl BookFeed {
 }
 
 impl Account {
+    /// Returns once the account has an update in `shard`. It neither polls nor times out.
+    pub async fn wait_for_registration(&self, shard: ShardId) -> Result<(), ClientError> {
+        let mut subscription = Subscription::new(FeedSource::Registration(self.clone(), shard), 1);
+        subscription.receive_event().await.map(drop)
+    }
+
     /// Subscribes from `first_index`, which starts at 1, or with `None` from the current state.
     pub async fn subscribe_feed(
         &self,

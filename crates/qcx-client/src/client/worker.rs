@@ -87,6 +87,7 @@ pub(super) struct Subscriber {
     /// `None` for a market feed.
     pub origin: Option<Origin>,
     pub next_index: u64,
+    pub awaits_registration: bool,
     pub sender: mpsc::Sender<Result<ClientEvent, ClientError>>,
 }
 
@@ -206,6 +207,14 @@ impl Worker {
         subscribers.sort_by_key(|subscriber| subscriber.next_index);
         let core = self.driver.core_mut(self.core_index);
         let result = match subscribers.first() {
+            Some(Subscriber {
+                origin: Some(origin),
+                next_index: 1,
+                awaits_registration: true,
+                ..
+            }) => core
+                .subscribe_account(*origin, FeedStart::Upcoming(1))
+                .map(|()| core.synchronize_feed(feed)),
             Some(Subscriber { origin: Some(origin), next_index, .. }) => {
                 core.subscribe_account(*origin, FeedStart::Resume(*next_index))
             }

@@ -54,6 +54,10 @@ impl Application {
         self.replies.sender_strong_count() + self.replies.len() <= MAX_UNANSWERED_COUNT
     }
 
+    pub fn activate_account(&self) {
+        self.orders.activate_account(self.principal.account);
+    }
+
     pub fn execute_instruction(&self, echo: Echo, instruction: Instruction) {
         let sender = self.reply_sender.clone();
         // Sending fails only while the gateway stops.

@@ -69,6 +69,7 @@ pub async fn serve_client(
         let (mut reader, writer) = tokio::io::split(socket);
         let (output, receiver) = mpsc::channel(OUTPUT_QUEUE_CAPACITY);
         let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
+        application.activate_account();
         let session = Session::new(&id, &mut store, read_clock());
         let driver = Driver { session, application: &mut application, decoder, output };
         tracing::info!(client = id.client, "a FIX client connected");

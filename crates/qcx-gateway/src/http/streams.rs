@@ -75,6 +75,7 @@ impl Subscriber {
         skip_pruned: bool,
         responder: Responder,
     ) -> Option<()> {
+        self.services.orders.wait_until_started(self.principal.account).await;
         let mut stream = self.services.orders.subscribe_reports(self.principal.account);
         for (shard, index) in after {
             if let Err(error) = stream.resume_after(shard, index, skip_pruned) {

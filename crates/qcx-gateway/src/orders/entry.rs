@@ -8,50 +8,69 @@ use crate::error::{ApiResult, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
 use qcx_protocol::query::AccountSummary;
-use qcx_protocol::{AccountId, ShardId};
+use qcx_protocol::{AccountId, SecretKey, ShardId};
 use qcx_storage::DirectoryDisk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::{Notify, broadcast, mpsc, watch};
+
+type SummaryRead = (Instant, ApiResult<Option<AccountSummary>>);
 
 /// One account's feed in one shard.
 #[derive(Default)]
 pub(super) struct ShardFeed {
     /// The index of the last update applied.
-    pub index: watch::Sender<u64>,
+    index: AtomicU64,
+    index_change: Notify,
     /// The venue's index when this process first read it. No earlier process saw a later update.
     pub start_index: OnceLock<u64>,
     /// Ends the wait between two attempts to subscribe.
     pub activity: Notify,
     pub recent_receipts: Mutex<VecDeque<Arc<CertifiedUpdate>>>,
     /// The start time and result of the latest read of the summary. Concurrent callers share it.
-    pub summary_read: tokio::sync::Mutex<Option<(Instant, ApiResult<Option<AccountSummary>>)>>,
+    pub summary_read: tokio::sync::Mutex<Option<Box<SummaryRead>>>,
 }
 
 impl ShardFeed {
+    pub fn get_index(&self) -> u64 {
+        self.index.load(SeqCst)
+    }
+
+    pub fn set_index(&self, index: u64) {
+        self.index.store(index, SeqCst);
+        self.index_change.notify_waiters();
+    }
+
     pub fn has_caught_up(&self) -> bool {
-        self.start_index.get().is_some_and(|&start_index| *self.index.borrow() >= start_index)
+        self.start_index.get().is_some_and(|&start_index| self.get_index() >= start_index)
     }
 
     pub fn set_start_index(&self, start_index: u64) {
         if self.start_index.set(start_index).is_ok() {
-            self.index.send_modify(|_| ());
+            self.index_change.notify_waiters();
         }
     }
 
     /// `predicate` is evaluated again when `index` or `start_index` changes.
     pub async fn wait_until(&self, predicate: impl Fn(u64) -> bool) {
-        let mut index = self.index.subscribe();
-        index.wait_for(|&index| predicate(index)).await.expect("self has the sender");
+        while let change = self.index_change.notified()
+            && !predicate(self.get_index())
+        {
+            change.await;
+        }
     }
 }
 
 pub(super) struct AccountEntry {
-    pub account: Account,
+    pub key: SecretKey,
+    /// Set at the first use. Until then, the account has no login, subscription or task.
+    pub account: OnceLock<Account>,
+    /// Whether the feeds of the reachable shards have been read once.
+    pub is_started: watch::Sender<bool>,
     pub state: Mutex<State>,
     pub updates: broadcast::Sender<Arc<FeedUpdate>>,
     pub shards: Vec<ShardFeed>,
@@ -70,6 +89,8 @@ pub(super) struct CommitRounds {
 pub struct OrderEntry {
     pub(super) sdk: Client,
     pub(super) accounts: BTreeMap<AccountId, AccountEntry>,
+    /// Receives each account at its first use.
+    pub(super) activations: mpsc::UnboundedSender<AccountId>,
     pub(super) database: Arc<Database>,
     pub(super) commits: CommitRounds,
     pub(super) timeout: Duration,
@@ -86,12 +107,29 @@ impl OrderEntry {
         &self.accounts[&account].shards[usize::from(shard.0)]
     }
 
-    pub fn get_account(&self, account: AccountId) -> &Account {
-        &self.accounts[&account].account
+    pub fn get_account(&self, id: AccountId) -> &Account {
+        let entry = &self.accounts[&id];
+        entry.account.get_or_init(|| {
+            // This fails only while the gateway stops.
+            let _ = self.activations.send(id);
+            self.sdk.open_account(id, entry.key.clone())
+        })
+    }
+
+    /// Starts to follow the account's feeds, unless that has happened.
+    pub fn activate_account(&self, id: AccountId) {
+        self.get_account(id);
+    }
+
+    /// Returns once the gateway has read the account's feeds in the reachable shards, or times out.
+    pub async fn wait_until_started(&self, id: AccountId) {
+        self.activate_account(id);
+        let mut is_started = self.accounts[&id].is_started.subscribe();
+        let _ = tokio::time::timeout(self.timeout, is_started.wait_for(|&value| value)).await;
     }
 
     pub fn is_registered(&self, account: AccountId, shard: ShardId) -> bool {
-        *self.get_feed(account, shard).index.borrow() > 0
+        self.get_feed(account, shard).get_index() > 0
     }
 
     pub fn read_record<T: DeserializeOwned>(

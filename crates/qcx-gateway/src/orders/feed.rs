@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
 
-/// How often a shard is asked whether the account has been registered in it.
+/// Applies after a failure, such as a revoked key.
 const SUBSCRIBE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECENT_RECEIPTS: usize = 256;
 
@@ -42,11 +42,20 @@ impl OrderEntry {
         shard: ShardId,
     ) -> Result<(), GatewayError> {
         let feed = self.get_feed(account, shard);
+        let mut has_update = false;
         loop {
             match self.apply_updates(account, shard).await {
                 Err(GatewayError::Client(ClientError::Query(QueryError::Unauthorized))) => {
-                    let index = *feed.index.borrow();
+                    let index = feed.get_index();
                     feed.set_start_index(index);
+                    if index == 0 && !has_update {
+                        let registration = self.get_account(account).wait_for_registration(shard);
+                        tokio::select! {
+                            _ = registration => has_update = true,
+                            () = feed.activity.notified() => {}
+                        }
+                        continue;
+                    }
                 }
                 Err(GatewayError::Client(error)) => {
                     tracing::warn!(%account, %shard, %error, "cannot read the account feed");
@@ -61,10 +70,10 @@ impl OrderEntry {
     }
 
     async fn apply_updates(&self, id: AccountId, shard: ShardId) -> Result<(), GatewayError> {
-        let (account, feed) = (&self.accounts[&id].account, self.get_feed(id, shard));
+        let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
         let latest_index = account.get_summary(shard).await?.value.feed_index;
         feed.set_start_index(latest_index);
-        let first_index = *feed.index.borrow() + 1;
+        let first_index = feed.get_index() + 1;
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
         loop {
             let feed_index = subscription.next_index();
@@ -102,7 +111,7 @@ impl OrderEntry {
         state.store.insert(Key::Update(account, id), &update);
         state.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
         // Under the lock, so that no order state is visible before the reports that led to it.
-        feed.index.send_replace(id.feed_index);
+        feed.set_index(id.feed_index);
         drop(state);
 
         // This fails only if the account has no subscriber.
@@ -160,7 +169,7 @@ pub struct ReportStream {
 impl ReportStream {
     /// The index of the last update applied, by shard.
     pub fn list_latest_indexes(&self) -> Vec<u64> {
-        self.entry.accounts[&self.account].shards.iter().map(|feed| *feed.index.borrow()).collect()
+        self.entry.accounts[&self.account].shards.iter().map(|feed| feed.get_index()).collect()
     }
 
     /// Continues `shard` after `last_index`. With `skip_pruned`, pruned updates are not an error.
@@ -205,7 +214,7 @@ impl ReportStream {
 
     fn load_missed_update(&mut self) -> Result<Option<FeedUpdate>, StoreError> {
         for (shard, last_index) in (0..).map(ShardId).zip(&mut self.last_indexes) {
-            let latest_index = *self.entry.get_feed(self.account, shard).index.borrow();
+            let latest_index = self.entry.get_feed(self.account, shard).get_index();
             if *last_index < latest_index {
                 *last_index += 1;
                 let id = ReceiptId { shard, feed_index: *last_index };

@@ -19,9 +19,16 @@ const CARRIER_ACTION: Action =
     Action::Reduce { pair: PairId(0), target: OrderNumber(0), quantity: Quantity(0) };
 
 impl OrderEntry {
+    pub(super) fn list_unpublished_labels(
+        &self,
+        account: AccountId,
+    ) -> Result<Vec<Label>, StoreError> {
+        self.database
+            .list_values(&encode_account_prefix(UNPUBLISHED_ID_TAG, account), CHUNK_ID_COUNT)
+    }
+
     pub(super) async fn publish_imported_ids(&self, account: AccountId) -> Result<(), StoreError> {
-        let prefix = encode_account_prefix(UNPUBLISHED_ID_TAG, account);
-        let list_labels = || self.database.list_values::<Label>(&prefix, CHUNK_ID_COUNT);
+        let list_labels = || self.list_unpublished_labels(account);
         if list_labels()?.is_empty() {
             return Ok(());
         }

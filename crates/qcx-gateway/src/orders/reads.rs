@@ -46,7 +46,7 @@ impl OrderEntry {
     ) -> ApiResult<Option<AccountSummary>> {
         let called_at = Instant::now();
         let mut last_read = self.get_feed(account, shard).summary_read.lock().await;
-        if let Some((started_at, result)) = &*last_read
+        if let Some((started_at, result)) = last_read.as_deref()
             && *started_at > called_at
         {
             return result.clone();
@@ -57,7 +57,7 @@ impl OrderEntry {
             Err(ClientError::Query(QueryError::Unauthorized)) if !is_registered => Ok(None),
             result => result.map(|summary| Some(summary.value)).map_err(Into::into),
         };
-        last_read.insert((started_at, result)).1.clone()
+        last_read.insert(Box::new((started_at, result))).1.clone()
     }
 
     /// Synchronizes `shard`, or all shards if it is `None`. It ends early once `is_found` holds, so

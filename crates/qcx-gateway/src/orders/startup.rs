@@ -17,7 +17,7 @@ use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{broadcast, mpsc};
 
 const UPDATE_QUEUE_CAPACITY: usize = 256;
 /// How long an account's first requests wait for the other shards once one shard has answered.
@@ -41,30 +41,56 @@ impl OrderEntry {
             let mut shards = Vec::new();
             for shard in iter_shards(sdk) {
                 let index = state.store.get(Key::FeedIndex(id, shard))?.unwrap_or(0);
-                shards.push(ShardFeed { index: watch::Sender::new(index), ..Default::default() });
+                shards.push_mut(ShardFeed::default()).set_index(index);
             }
-            let account = sdk.open_account(id, key.clone());
-            let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
-            accounts.insert(id, AccountEntry { account, state: state.into(), updates, shards });
+            let entry = AccountEntry {
+                key: key.clone(),
+                account: Default::default(),
+                is_started: Default::default(),
+                state: state.into(),
+                updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
+                shards,
+            };
+            accounts.insert(id, entry);
         }
+        let (activations, activation_receiver) = mpsc::unbounded_channel();
         let entry = Arc::new(Self {
             sdk: sdk.clone(),
             accounts,
+            activations,
             database,
             commits: Default::default(),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
             _disk: disk,
         });
         for &account in entry.accounts.keys() {
-            for shard in iter_shards(sdk) {
-                tasks.spawn(entry.clone().follow_feed(account, shard));
+            if !entry.list_unpublished_labels(account)?.is_empty() {
+                entry.activate_account(account);
             }
-            tokio::spawn(entry.clone().start_account(account));
         }
+        tasks.spawn(entry.clone().follow_active_accounts(activation_receiver));
         tasks.spawn(entry.clone().expire_requests());
         tasks.spawn(entry.clone().commit_store());
         tasks.spawn(Pruner::new(entry.clone(), config).prune_store());
         Ok(entry)
+    }
+
+    async fn follow_active_accounts(
+        self: Arc<Self>,
+        mut activations: mpsc::UnboundedReceiver<AccountId>,
+    ) -> Result<(), GatewayError> {
+        let mut feeds = Tasks::new();
+        loop {
+            tokio::select! {
+                Some(result) = feeds.join_next() => return result?,
+                Some(account) = activations.recv() => {
+                    for shard in iter_shards(&self.sdk) {
+                        feeds.spawn(self.clone().follow_feed(account, shard));
+                    }
+                    tokio::spawn(self.clone().start_account(account));
+                }
+            }
+        }
     }
 
     /// Holds the account's requests until it has read the feeds of all reachable shards, so that a
@@ -80,6 +106,7 @@ impl OrderEntry {
             feed.wait_until(|index| Some(&index) >= feed.start_index.get()).await;
         }
         self.admit_startup_queue(account);
+        self.accounts[&account].is_started.send_replace(true);
         if let Err(error) = self.publish_imported_ids(account).await {
             tracing::error!(%account, %error, "cannot publish the imported client order IDs");
         }

@@ -198,7 +198,15 @@ impl State {
     }
 
     pub fn load_update(&mut self, id: ReceiptId) -> Result<FeedUpdate, StoreError> {
-        if let Some(update) = self.store.get(Key::Update(self.account, id))? {
+        if let Some(mut update) = self.store.get::<FeedUpdate>(Key::Update(self.account, id))? {
+            // An imported client order ID follows its order's updates in the feed.
+            for order in update.reports.iter_mut().flat_map(|report| &mut report.order) {
+                if order.client_order_id.is_none()
+                    && let Some(latest) = self.find_order(order.order_id)?
+                {
+                    (order.client_order_id, order.source) = (latest.client_order_id, latest.source);
+                }
+            }
             return Ok(update);
         }
         Err(match self.store.get(Key::PrunedFeedIndex(self.account, id.shard))? {

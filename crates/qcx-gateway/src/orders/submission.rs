@@ -44,6 +44,7 @@ impl OrderEntry {
         if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id) {
             return reply(Err(error));
         }
+        self.activate_account(principal.account);
         let call = Call {
             denial: principal.admit_command(request.command.is_cancellation()).err(),
             request,
@@ -243,7 +244,9 @@ impl OrderEntry {
         loop {
             tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
             let now = Instant::now();
-            for &account in self.accounts.keys() {
+            for (&account, _) in
+                self.accounts.iter().filter(|(_, entry)| entry.account.get().is_some())
+            {
                 self.update_state(account, |state, answers| self.expire_calls(state, now, answers));
             }
         }
@@ -258,7 +261,7 @@ impl OrderEntry {
         let mut conflicting_ids = Vec::new();
         for (&id, PendingEvent { call, phase, .. }) in &mut state.pending {
             if let EventPhase::NumberUsed(feed_index) = *phase
-                && *self.get_feed(state.account, id.shard).index.borrow() >= feed_index
+                && self.get_feed(state.account, id.shard).get_index() >= feed_index
             {
                 conflicting_ids.push(id);
             } else if call.deadline + TIMEOUT_MARGIN <= now && !call.replies.is_empty() {

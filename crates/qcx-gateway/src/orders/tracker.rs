@@ -181,20 +181,16 @@ impl<'a> Tracker<'a> {
         self.state.store.insert(key, &binding);
         let Some(event_id) = number.map(|number| self.to_id(number)) else { return Ok(()) };
         let info = describe_request(event_id, Some(label));
-        let apply_label = |order: &mut OrderState| {
-            if order.order_id == event_id && order.client_order_id.is_none() {
-                order.client_order_id.clone_from(&info.client_order_id);
-                order.source.clone_from(&info.source);
-            }
-        };
-        if let Some(mut order) = self.state.find_order(event_id)? {
-            apply_label(&mut order);
+        if let Some(mut order) = self.state.find_order(event_id)?
+            && order.client_order_id.is_none()
+        {
+            order.client_order_id.clone_from(&info.client_order_id);
+            order.source.clone_from(&info.source);
             self.state.save_order(&order);
         }
         let key = Key::Update(account, receipt_id);
         if let Some(mut update) = self.state.store.get::<FeedUpdate>(key)? {
             for report in &mut update.reports {
-                report.order.iter_mut().for_each(apply_label);
                 if report.request.as_ref().is_some_and(|request| request.event_id == event_id) {
                     report.request = Some(info.clone());
                 }
