@@ -154,6 +154,7 @@ fn open_replica(
     let mut replica_config = config.replica.clone();
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
+    replica_config.history.sync_delay_ms *= identity.groups.len().min(8) as u64;
     let context = identity.create_replica_context(group);
     Replica::open_with_shared_log(context, replica_config, disk, rand::random(), shared_log)
         .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })

@@ -73,6 +73,9 @@ pub struct HistoryConfig {
     pub chain_bytes_per_second: NonZeroU64,
     /// Limits the backfilled batches together with the new ones, and those served to one peer.
     pub backfill_bytes_per_second: NonZeroU64,
+    /// From an append to its fsync. It is not a setting: a node scales it by its group count.
+    #[serde(skip)]
+    pub sync_delay_ms: u64,
 }
 
 impl Default for HistoryConfig {
@@ -84,6 +87,7 @@ impl Default for HistoryConfig {
             min_free_bytes: 1 << 30,
             chain_bytes_per_second: convert_mebibytes(400),
             backfill_bytes_per_second: convert_mebibytes(48),
+            sync_delay_ms: 50,
         }
     }
 }

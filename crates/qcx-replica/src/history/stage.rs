@@ -24,13 +24,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-const SYNC_DELAY: Duration = Duration::from_millis(50);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct HistoryStage {
     context: ReplicaContext,
     disk: Arc<dyn Disk>,
     min_free_bytes: u64,
+    sync_delay: Duration,
     store: BatchStore,
     /// The highest height that was appended or installed. Missing heights up to it are gaps.
     certified_height: Height,
@@ -68,6 +68,7 @@ impl HistoryStage {
             context,
             disk,
             min_free_bytes: config.min_free_bytes,
+            sync_delay: Duration::from_millis(config.sync_delay_ms),
             store,
             certified_height: stored_height,
             checkpoint_height: 0,
@@ -183,7 +184,7 @@ impl HistoryStage {
 
     fn schedule_sync(&mut self, height: Height, now: Timestamp) {
         self.certified_height = self.certified_height.max(height);
-        self.sync_at.get_or_insert(now + SYNC_DELAY);
+        self.sync_at.get_or_insert(now + self.sync_delay);
     }
 
     /// Stores the verified prefix of `records`, encoded again so that no unverified byte is kept.
