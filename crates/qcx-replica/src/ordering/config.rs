@@ -12,7 +12,7 @@ pub struct OrderingConfig {
     /// node a write to each of its active clients, so faster views only take CPU from orders.
     pub block_interval_us: u64,
     /// With several active groups on the node, the time between a group's blocks is this value
-    /// times the square root of their number.
+    /// times the square root of the number of other ones.
     pub pacing_interval_us: u64,
     /// Minimum time between two batches of the verification stage.
     pub verification_interval_us: u64,
@@ -59,7 +59,7 @@ impl Default for OrderingConfig {
         Self {
             segment_interval_us: 500,
             block_interval_us: 1500,
-            pacing_interval_us: 1500,
+            pacing_interval_us: 2500,
             verification_interval_us: 1000,
             min_compact_entry_count: 128,
             relay_delay_us: 1000,

@@ -18,7 +18,7 @@ impl Pacing {
     /// The square root minimizes the sum of the waiting time and the node's cost for blocks.
     pub fn set_active_group_count(&mut self, group_count: usize, base_interval: Duration) {
         self.interval =
-            (group_count > 1).then(|| base_interval.mul_f64((group_count as f64).sqrt()));
+            (group_count > 1).then(|| base_interval.mul_f64(((group_count - 1) as f64).sqrt()));
     }
 
     /// `None` while the node has at most one active group.
@@ -56,7 +56,7 @@ mod tests {
         let (mut pacing, to_duration) = (Pacing::default(), Duration::from_nanos);
         pacing.set_active_group_count(1, to_duration(10));
         assert_eq!(pacing.get_seal_interval(), None);
-        pacing.set_active_group_count(64, to_duration(10));
+        pacing.set_active_group_count(65, to_duration(10));
         pacing.record_seal(Timestamp(100));
         pacing.record_peer_segment(Timestamp(139));
         assert_eq!(pacing.get_seal_interval(), Some(to_duration(80)));

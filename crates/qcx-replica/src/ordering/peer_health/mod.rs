@@ -120,6 +120,9 @@ impl PeerHealth {
 
     /// How long a request that a peer has logged may take to arrive from its client.
     pub fn get_relay_delay(&self, env: &Environment) -> Duration {
+        if let Some(interval) = env.pacing.interval() {
+            return interval / 3;
+        }
         // Anyone can make every view wait this long, so it must stay a fraction of a view.
         let max_delay =
             self.reputation.get_typical_delay().map_or(Duration::MAX, |delay| delay / 4);
