@@ -142,7 +142,8 @@ impl Strategy {
             }
             Self::Censor => box_all![Censorship(|request| request.account == VICTIM_ACCOUNT)],
             Self::CensorCancels => box_all![Censorship(|request| {
-                request.iter_events().any(|event| event.action.is_cancellation())
+                (request.decode_parts())
+                    .any(|part| part.events.iter().any(|event| event.action.is_cancellation()))
             })],
             Self::Equivocate => box_all![Equivocation::BothToAll],
             Self::EquivocateSplit => box_all![Equivocation::Split],

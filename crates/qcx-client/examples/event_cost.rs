@@ -72,7 +72,7 @@ fn submit_events(
             buffer.clear();
             codec::encode_into(&message, black_box(&mut buffer));
             if let (0, ClientMessage::Submit(request)) = (node, message) {
-                requests.extend(request.parts().iter().map(|part| (index, part.clone())));
+                requests.extend(request.decode_parts().map(|part| (index, part.clone())));
             }
         }
     }

@@ -78,23 +78,23 @@ mod tests {
     use crate::*;
 
     #[test]
-    fn events_inside_signed_requests_count_towards_the_limit() {
+    fn part_tables_of_signed_requests_count_towards_the_limit() {
         let key = SecretKey::from_seed(&[1; 32]);
         let event = Event { number: OrderNumber(0), action: Action::CancelAll { pair: PairId(0) } };
-        let request = Request {
-            shard: ShardId(0),
+        let parts = (0..256).map(|shard| Request {
+            shard: ShardId(shard),
             account: AccountId(0),
             key: key.public_key(),
             after: None,
             expires_at: Timestamp::ZERO,
-            events: vec![event; 256],
+            events: vec![event.clone()],
             approvals: Vec::new(),
-        };
-        let requests = vec![SignedRequest::sign(request, &Digest::ZERO, &key).unwrap(); 10];
-        let (frame, event_bytes) = (codec::encode(&requests), 2560 * size_of::<Event>());
+        });
+        let requests = vec![SignedRequest::sign_parts(parts, &Digest::ZERO, &key).unwrap(); 10];
+        let (frame, table_bytes) = (codec::encode(&requests), 2560 * size_of::<PartSummary>());
         let decode_frame = |max_bytes| decode_with_limit::<Vec<SignedRequest>>(&frame, max_bytes);
-        assert_eq!(decode_frame(2 * event_bytes).unwrap().0, requests);
-        assert_eq!(decode_frame(event_bytes), Err(DecodeError::TooLarge(event_bytes)));
+        assert_eq!(decode_frame(2 * table_bytes).unwrap().0, requests);
+        assert_eq!(decode_frame(table_bytes), Err(DecodeError::TooLarge(table_bytes)));
         assert_eq!(codec::decode(&frame), Ok(requests));
     }
 }

@@ -175,6 +175,10 @@ impl Action {
         }
     }
 
+    pub fn has_transfer_proof(&self) -> bool {
+        matches!(self, Self::TransferIn(_) | Self::ApprovedTransferIn(_))
+    }
+
     /// Whether the action only lowers exposure. Admission control refuses these last.
     pub fn is_cancellation(&self) -> bool {
         matches!(

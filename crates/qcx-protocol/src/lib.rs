@@ -15,6 +15,7 @@ pub mod merkle;
 pub mod message;
 pub mod multi_proof;
 pub mod outcome;
+pub mod prefetch;
 pub mod query;
 pub mod rate_limit;
 pub mod receipt;
@@ -34,5 +35,7 @@ pub use genesis::Genesis;
 pub use hash::Digest;
 pub use ids::*;
 pub use signature::{PublicKey, SecretKey, Signature};
-pub use signed_request::{RequestError, RequestPart, SignedRequest};
+pub use signed_request::{
+    PartBuffer, PartSummary, RequestClass, RequestError, RequestPart, SignedRequest,
+};
 pub use time::Timestamp;

@@ -1,17 +1,24 @@
 //! The unit of signing, admission and ordering: one account's events for one or more shards.
 
 use crate::codec::{self, DecodeError};
-use crate::event::Event;
+use crate::event::{Action, Event};
 use crate::hash::HashDomain;
-use crate::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
+use crate::prefetch::prefetch;
+use crate::request::{Approval, MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use crate::signature::{SignatureDomain, SignedBytes};
 use crate::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
-use std::sync::Arc;
+use std::cell::RefCell;
+use triomphe::{Arc, HeaderSlice};
 
 const REQUEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/request");
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
+const MAX_PREFETCHED_BYTES: usize = 256;
+
+thread_local! {
+    /// Assembles the content of a `SignedRequest`, whose size is known only after parsing.
+    static CONTENT_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
@@ -65,32 +72,106 @@ impl std::ops::Deref for RequestPart {
     }
 }
 
+/// Decoded parts, whose memory is reused after `clear`.
+#[derive(Default)]
+pub struct PartBuffer {
+    parts: Vec<RequestPart>,
+    part_count: usize,
+}
+
+impl PartBuffer {
+    pub fn clear(&mut self) {
+        self.part_count = 0;
+    }
+
+    /// Appends `request.decode_part(part_index)`.
+    pub fn push_part(&mut self, request: &SignedRequest, part_index: usize) {
+        match self.parts.get_mut(self.part_count) {
+            Some(part) => {
+                *part =
+                    request.decode_part_into(part_index, std::mem::take(&mut part.request.events));
+            }
+            None => self.parts.push(request.decode_part(part_index)),
+        }
+        self.part_count += 1;
+    }
+}
+
+impl std::ops::Deref for PartBuffer {
+    type Target = [RequestPart];
+
+    fn deref(&self) -> &[RequestPart] {
+        &self.parts[..self.part_count]
+    }
+}
+
+/// What is known about a part without decoding it.
+#[derive(Clone, Copy, Debug)]
+pub struct PartSummary {
+    pub shard: ShardId,
+    pub event_count: u16,
+    /// Of the part's `after` field in the request's bytes.
+    offset: u16,
+}
+
+impl PartSummary {
+    const ENCODED_BYTES: usize = 6;
+
+    fn encode_into(self, buffer: &mut Vec<u8>) {
+        let fields = [self.shard.0, self.event_count, self.offset];
+        buffer.extend_from_slice(fields.map(u16::to_ne_bytes).as_flattened());
+    }
+
+    #[inline]
+    fn decode(bytes: &[u8; Self::ENCODED_BYTES]) -> Self {
+        let [shard, event_count, offset] =
+            std::array::from_fn(|index| u16::from_ne_bytes(bytes.as_chunks().0[index]));
+        Self { shard: ShardId(shard), event_count, offset }
+    }
+}
+
 /// A well-formed request with a signature that is not necessarily valid. Cloning is cheap.
 ///
 /// Its bytes are the signature, the first part as a `Request`, and `(shard, after, events)` for
 /// each further part. The digest covers all of them.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SignedRequest(Arc<ParsedRequest>);
+///
+/// It is one allocation without pointers: the metadata, each `PartSummary`, and the bytes. Decoded
+/// events are five times larger, so only the thread that executes a part decodes and holds them.
+#[derive(Clone)]
+pub struct SignedRequest(Arc<HeaderSlice<Metadata, [u8]>>);
 
 /// The fields that every stage reads share a cache line with the reference count.
-#[derive(Debug)]
 #[repr(C)]
-struct ParsedRequest {
+struct Metadata {
     first_signature_byte: u8,
+    class: RequestClass,
     event_count: u16,
+    part_count: u16,
     digest: Digest,
     header: RequestHeader,
-    bytes: Vec<u8>,
-    parts: SmallVec<[RequestPart; 1]>,
 }
 
-impl PartialEq for ParsedRequest {
-    fn eq(&self, other: &Self) -> bool {
-        self.digest == other.digest
+/// What admission must know about a request's events. The greatest class of any event applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RequestClass {
+    /// Every event satisfies `Action::is_cancellation`.
+    Cancellation,
+    Ordinary,
+    /// It has approvals or transfer proofs, whose signatures execution verifies.
+    Authenticated,
+}
+
+/// A cursor in postcard bytes.
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, DecodeError> {
+        let (value, remainder) = postcard::take_from_bytes(self.0)?;
+        self.0 = remainder;
+        Ok(value)
     }
 }
-
-impl Eq for ParsedRequest {}
 
 impl SignedRequest {
     pub fn sign(
@@ -107,128 +188,210 @@ impl SignedRequest {
         cluster_id: &Digest,
         key: &SecretKey,
     ) -> Result<Self, RequestError> {
-        let parts: SmallVec<[_; 1]> = parts.into_iter().map(create_part).collect();
-        let (first, others) = parts.split_first().ok_or(RequestError::InvalidEventCount(0))?;
-        let mut bytes = Vec::with_capacity(192 + 64 * others.len());
+        let mut parts = parts.into_iter();
+        let first = parts.next().ok_or(RequestError::InvalidEventCount(0))?;
+        let mut bytes = Vec::with_capacity(192 + 64 * parts.size_hint().0);
         bytes.resize(SIGNATURE_BYTES, 0);
-        codec::encode_into(&first.request, &mut bytes);
-        for part in others {
+        codec::encode_into(&first, &mut bytes);
+        for part in parts {
+            if RequestHeader::from(&part) != RequestHeader::from(&first)
+                || !part.approvals.is_empty()
+            {
+                return Err(RequestError::InconsistentParts);
+            }
             codec::encode_into(&(part.shard, part.after, &part.events), &mut bytes);
         }
         let (signature, message) = bytes.split_at_mut(SIGNATURE_BYTES);
         signature.copy_from_slice(&key.sign_bytes(SignatureDomain::Request, cluster_id, message).0);
-        Self::new(parts, bytes)
+        Self::from_bytes(&bytes)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RequestError> {
-        check_size(bytes)?;
-        let (first, mut remainder) =
-            postcard::take_from_bytes(&bytes[SIGNATURE_BYTES..]).map_err(DecodeError::from)?;
-        let Request { account, key, expires_at, .. } = first;
-        let mut parts = SmallVec::from_buf([create_part(first)]);
-        while !remainder.is_empty() {
-            let (shard, after, events): (_, _, Vec<Event>);
-            ((shard, after, events), remainder) =
-                postcard::take_from_bytes(remainder).map_err(DecodeError::from)?;
-            check_event_count(events.len())?;
-            check_event_count(parts.len() + 1)?;
-            let approvals = Vec::new();
-            let request = Request { shard, account, key, after, expires_at, events, approvals };
-            parts.push(create_part(request));
+        if !(SIGNATURE_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len()) {
+            return Err(RequestError::InvalidSize(bytes.len()));
         }
-        Self::new(parts, bytes.into())
+        CONTENT_BUFFER.with_borrow_mut(|content| {
+            content.clear();
+            let metadata = parse_request(bytes, content)?;
+            content.extend_from_slice(bytes);
+            Ok(Self(Arc::from_header_and_slice(metadata, content)))
+        })
     }
 
-    fn new(mut parts: SmallVec<[RequestPart; 1]>, bytes: Vec<u8>) -> Result<Self, RequestError> {
-        let event_count = parts.iter().map(|part| part.events.len()).sum();
-        parts.iter().try_for_each(|part| check_event_count(part.events.len()))?;
-        check_event_count(event_count)?;
-        check_size(&bytes)?;
-        if !parts.array_windows().all(|[previous, next]| can_precede(previous, next)) {
-            return Err(RequestError::InconsistentParts);
-        }
-        let digest = REQUEST_DOMAIN.hash_bytes(&bytes);
-        parts.iter_mut().for_each(|part| part.digest = digest);
-        Ok(Self(Arc::new(ParsedRequest {
-            first_signature_byte: bytes[0],
-            event_count: event_count as u16,
-            digest,
-            header: RequestHeader::from(&parts[0].request),
-            bytes,
-            parts,
-        })))
-    }
-
+    #[inline]
     pub fn digest(&self) -> Digest {
-        self.0.digest
+        self.0.header.digest
     }
 
-    /// Never empty, and in increasing shard order.
-    pub fn parts(&self) -> &[RequestPart] {
-        &self.0.parts
+    #[inline]
+    pub fn class(&self) -> RequestClass {
+        self.0.header.class
     }
 
-    /// The only part, if the request has approvals.
-    pub fn first_part(&self) -> &RequestPart {
-        &self.0.parts[0]
-    }
-
+    #[inline]
     pub fn event_count(&self) -> usize {
-        self.0.event_count.into()
+        self.0.header.event_count.into()
     }
 
-    pub fn iter_events(&self) -> impl Iterator<Item = &Event> {
-        self.parts().iter().flat_map(|part| &part.events)
+    /// At least 1, and exactly 1 if the request has approvals.
+    #[inline]
+    pub fn part_count(&self) -> usize {
+        self.0.header.part_count.into()
+    }
+
+    #[inline]
+    pub fn first_shard(&self) -> ShardId {
+        PartSummary::decode(&self.split_content().0[0]).shard
+    }
+
+    /// In increasing shard order.
+    #[inline]
+    pub fn iter_part_summaries(&self) -> impl Iterator<Item = PartSummary> {
+        self.split_content().0.iter().map(PartSummary::decode)
+    }
+
+    pub fn decode_parts(&self) -> impl Iterator<Item = RequestPart> {
+        (0..self.part_count()).map(|part_index| self.decode_part(part_index))
+    }
+
+    /// `part_index` must be less than `part_count`.
+    pub fn decode_part(&self, part_index: usize) -> RequestPart {
+        self.decode_part_into(part_index, Vec::new())
+    }
+
+    /// The result uses the memory of `events`.
+    fn decode_part_into(&self, part_index: usize, mut events: Vec<Event>) -> RequestPart {
+        const MESSAGE: &str = "parse_request has decoded the same bytes";
+        let (summaries, bytes) = self.split_content();
+        let PartSummary { shard, event_count, offset } =
+            PartSummary::decode(&summaries[part_index]);
+        let mut reader = Reader(&bytes[offset.into()..]);
+        let after = reader.read_value().expect(MESSAGE);
+        if part_index == 0 {
+            reader.read_value::<Timestamp>().expect(MESSAGE);
+        }
+        events.clear();
+        events.reserve_exact(reader.read_value().expect(MESSAGE));
+        events.extend((0..event_count).map(|_| reader.read_value::<Event>().expect(MESSAGE)));
+        let approvals =
+            if part_index == 0 { reader.read_value().expect(MESSAGE) } else { Vec::new() };
+        let RequestHeader { account, key, expires_at } = **self;
+        let request = Request { shard, account, key, after, expires_at, events, approvals };
+        RequestPart { request, digest: self.digest() }
     }
 
     /// Returns `None` unless all shards exist and are in one group.
     pub fn find_group(&self, genesis: &Genesis) -> Option<GroupId> {
-        let mut groups = self.parts().iter().map(|part| genesis.get_group(part.shard));
+        let mut groups = self.iter_part_summaries().map(|part| genesis.get_group(part.shard));
         groups.next()?.filter(|&first| groups.all(|group| group == Some(first)))
     }
 
+    #[inline]
     pub fn first_signature_byte(&self) -> u8 {
-        self.0.first_signature_byte
+        self.0.header.first_signature_byte
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0.bytes
+        self.split_content().1
     }
 
     /// The input of signature verification under `SignatureDomain::Request`.
     pub fn as_signed_bytes(&self) -> SignedBytes<'_> {
-        let (signature, message) = self.0.bytes.split_first_chunk().expect("size was checked");
+        let (signature, message) = self.as_bytes().split_first_chunk().expect("size was checked");
         SignedBytes { key: self.key, message, signature: Signature(*signature) }
+    }
+
+    /// The bytes of this value and of its allocation.
+    pub fn memory_size(&self) -> usize {
+        size_of::<(Self, usize)>() + size_of_val(&*self.0)
+    }
+
+    /// Starts to load the request into the cache, or the beginning of a large one.
+    #[inline]
+    pub fn prefetch(&self) {
+        let HeaderSlice { header, slice } = &*self.0;
+        prefetch(header);
+        prefetch(&slice[..slice.len().min(MAX_PREFETCHED_BYTES)]);
+    }
+
+    #[inline]
+    fn split_content(&self) -> (&[[u8; PartSummary::ENCODED_BYTES]], &[u8]) {
+        let (summaries, bytes) =
+            self.0.slice.split_at(self.part_count() * PartSummary::ENCODED_BYTES);
+        (summaries.as_chunks().0, bytes)
     }
 }
 
-/// `SignedRequest::new` sets the digest.
-fn create_part(request: Request) -> RequestPart {
-    RequestPart { request, digest: Digest::ZERO }
+/// Validates `bytes`, whose size is in range, and appends each `PartSummary` to `summaries`.
+fn parse_request(bytes: &[u8], summaries: &mut Vec<u8>) -> Result<Metadata, RequestError> {
+    let mut reader = Reader(&bytes[SIGNATURE_BYTES..]);
+    let get_offset = |reader: &Reader| (bytes.len() - reader.0.len()) as u16;
+    let (mut shard, account, key) = reader.read_value()?;
+    let mut offset = get_offset(&reader);
+    let (_, expires_at) = reader.read_value::<(Option<OrderNumber>, _)>()?;
+    let (mut class, mut total_event_count, mut part_count) = (RequestClass::Cancellation, 0, 0);
+    loop {
+        let event_count = check_event_count(reader.read_value()?)?;
+        total_event_count = check_event_count((total_event_count + event_count).into())?;
+        for _ in 0..event_count {
+            class = class.max(classify_action(&reader.read_value::<Event>()?.action));
+        }
+        PartSummary { shard, event_count, offset }.encode_into(summaries);
+        part_count += 1;
+        let has_approvals = part_count == 1 && !reader.read_value::<Vec<Approval>>()?.is_empty();
+        if reader.0.is_empty() {
+            return Ok(Metadata {
+                first_signature_byte: bytes[0],
+                class: if has_approvals { RequestClass::Authenticated } else { class },
+                event_count: total_event_count,
+                part_count,
+                digest: REQUEST_DOMAIN.hash_bytes(bytes),
+                header: RequestHeader { expires_at, account, key },
+            });
+        }
+        let previous_shard = std::mem::replace(&mut shard, reader.read_value()?);
+        offset = get_offset(&reader);
+        reader.read_value::<Option<OrderNumber>>()?;
+        if has_approvals || shard <= previous_shard {
+            return Err(RequestError::InconsistentParts);
+        }
+    }
 }
 
-fn can_precede(previous: &Request, next: &Request) -> bool {
-    previous.shard < next.shard
-        && RequestHeader::from(previous) == RequestHeader::from(next)
-        && previous.approvals.is_empty()
-        && next.approvals.is_empty()
+fn classify_action(action: &Action) -> RequestClass {
+    match action {
+        _ if action.has_transfer_proof() => RequestClass::Authenticated,
+        _ if action.is_cancellation() => RequestClass::Cancellation,
+        _ => RequestClass::Ordinary,
+    }
 }
 
-fn check_size(bytes: &[u8]) -> Result<(), RequestError> {
-    let is_valid = (SIGNATURE_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len());
-    is_valid.then_some(()).ok_or(RequestError::InvalidSize(bytes.len()))
-}
-
-fn check_event_count(count: usize) -> Result<(), RequestError> {
+fn check_event_count(count: usize) -> Result<u16, RequestError> {
     let is_valid = (1..=MAX_EVENTS_PER_REQUEST).contains(&count);
-    is_valid.then_some(()).ok_or(RequestError::InvalidEventCount(count))
+    is_valid.then_some(count as u16).ok_or(RequestError::InvalidEventCount(count))
 }
 
 impl std::ops::Deref for SignedRequest {
     type Target = RequestHeader;
 
+    #[inline]
     fn deref(&self) -> &RequestHeader {
-        &self.0.header
+        &self.0.header.header
+    }
+}
+
+impl PartialEq for SignedRequest {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest() == other.digest()
+    }
+}
+
+impl Eq for SignedRequest {}
+
+impl std::fmt::Debug for SignedRequest {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_list().entries(self.decode_parts()).finish()
     }
 }
 
@@ -243,10 +406,7 @@ impl<'de> Deserialize<'de> for SignedRequest {
         use serde::de::Error;
         let request =
             Self::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(Error::custom)?;
-        let size = size_of::<ParsedRequest>()
-            + size_of_val(&request.parts()[1..])
-            + request.event_count() * size_of::<Event>();
-        if decode_limit::charge_memory(size) {
+        if decode_limit::charge_memory(request.memory_size() - request.as_bytes().len()) {
             Ok(request)
         } else {
             Err(Error::custom("the decode limit is exceeded"))

@@ -32,8 +32,8 @@ fn decoded_request_has_the_signed_parts() {
     for count in [1, 2, 64, 256] {
         let signed = sign_parts(create_parts(count)).unwrap();
         let decoded = SignedRequest::from_bytes(signed.as_bytes()).unwrap();
-        assert!(decoded.parts().iter().map(|part| Request::clone(part)).eq(create_parts(count)));
-        assert!(decoded.parts().iter().all(|part| part.digest() == signed.digest()));
+        assert!(decoded.decode_parts().map(|part| Request::clone(&part)).eq(create_parts(count)));
+        assert!(decoded.decode_parts().all(|part| part.digest() == signed.digest()));
         assert_eq!(decoded.event_count(), usize::from(count));
         assert!(is_valid(&decoded));
     }
@@ -79,6 +79,30 @@ fn decoder_rejects_an_empty_part_and_a_repeated_shard() {
         SignedRequest::from_bytes(&[signed.as_bytes(), &part].concat())
     };
     assert_eq!(decode_with_part(1, &[]), Err(RequestError::InvalidEventCount(0)));
-    let events = &signed.first_part().events;
+    let events = &signed.decode_part(0).events;
     assert_eq!(decode_with_part(0, events), Err(RequestError::InconsistentParts));
+}
+
+#[test]
+fn request_is_one_allocation_and_a_reused_buffer_decodes_it_without_any() {
+    let signed = sign_parts(create_parts(8)).unwrap();
+    let mut buffer = PartBuffer::default();
+    (0..8).rev().for_each(|part_index| buffer.push_part(&signed, part_index));
+    buffer.clear();
+    let allocations = allocation_counter::measure(|| {
+        let request = SignedRequest::from_bytes(signed.as_bytes()).unwrap();
+        (0..7).for_each(|part_index| buffer.push_part(&request, part_index));
+    });
+    assert_eq!(allocations.count_total, 1);
+    assert!(buffer.iter().map(|part| Request::clone(part)).eq(create_parts(7)));
+}
+
+#[test]
+fn only_a_single_part_may_have_approvals() {
+    let mut parts = create_parts(2);
+    let Request { key, expires_at, .. } = parts[0];
+    parts[0].approvals.push(Approval { key, expires_at, signature: Signature([0; 64]) });
+    let single = sign_parts(parts[..1].to_vec()).unwrap();
+    assert_eq!((single.class(), &*single.decode_part(0)), (RequestClass::Authenticated, &parts[0]));
+    assert_eq!(sign_parts(parts), Err(RequestError::InconsistentParts));
 }

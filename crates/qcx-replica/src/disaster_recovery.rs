@@ -170,7 +170,8 @@ pub fn find_unbacked_credit(
     let records = read_log_records(&*disk)?;
     let mut store = HistoryStore::open_read_only(disk)?;
     let mut first_credit = (records.iter().flat_map(|record| &record.requests))
-        .flat_map(SignedRequest::iter_events)
+        .flat_map(SignedRequest::decode_parts)
+        .flat_map(|part| part.events.clone())
         .find_map(|event| find_credit(&event.action, store.get_last_height() + 1));
     for height in (1..=store.get_last_height()).rev().take_while(|_| tips.len() > 1) {
         let batch = read_batch(&mut store, height)?;

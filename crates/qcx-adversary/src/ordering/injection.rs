@@ -32,22 +32,23 @@ impl Attack for Injection {
     fn filter_input(&mut self, input: &mut OrderingInput, context: &mut AttackContext) -> bool {
         let OrderingInput::Admit(admitted) = input else { return true };
         let originals = admitted.iter().filter(|entry| entry.request.account == VICTIM_ACCOUNT);
-        let copies = originals.flat_map(|entry| entry.request.parts()).filter_map(|original| {
-            let mut request = Request::clone(original);
-            match self {
-                Self::Forged => {
-                    request.events.iter_mut().for_each(|event| event.number.0 ^= 1 << 40);
-                    context.count_action("forged orders");
+        let copies =
+            originals.flat_map(|entry| entry.request.decode_parts()).filter_map(|original| {
+                let mut request = Request::clone(&original);
+                match self {
+                    Self::Forged => {
+                        request.events.iter_mut().for_each(|event| event.number.0 ^= 1 << 40);
+                        context.count_action("forged orders");
+                    }
+                    Self::Racing => {
+                        request.account = OPERATOR_ACCOUNT;
+                        request.key = context.replica.signing_key.public_key();
+                        context.count_action("racing orders");
+                    }
+                    Self::Periodic { .. } | Self::Invalid { .. } => return None,
                 }
-                Self::Racing => {
-                    request.account = OPERATOR_ACCOUNT;
-                    request.key = context.replica.signing_key.public_key();
-                    context.count_action("racing orders");
-                }
-                Self::Periodic { .. } | Self::Invalid { .. } => return None,
-            }
-            sign_request(Request { after: None, ..request }, context)
-        });
+                sign_request(Request { after: None, ..request }, context)
+            });
         admitted.extend(copies.collect::<Vec<_>>());
         true
     }

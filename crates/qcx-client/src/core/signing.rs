@@ -64,7 +64,7 @@ pub(super) fn send_request(
         .expect("the event count and the size were checked at submission");
     context.statistics.signed_request_count += 1;
     context.statistics.signed_event_count += signed.event_count() as u64;
-    let (shard, message) = (signed.first_part().shard, ClientMessage::Submit(signed.clone()));
+    let (shard, message) = (signed.first_shard(), ClientMessage::Submit(signed.clone()));
     context.sessions.send_message(shard, submission.options.recipients, &message);
     signed
 }

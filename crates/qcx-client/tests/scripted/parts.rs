@@ -56,7 +56,7 @@ impl Trader {
 
 fn list_shards(requests: &[SignedRequest]) -> Vec<Vec<u16>> {
     let list_parts =
-        |request: &SignedRequest| request.parts().iter().map(|part| part.shard.0).collect();
+        |request: &SignedRequest| request.decode_parts().map(|part| part.shard.0).collect();
     requests.iter().map(list_parts).collect()
 }
 
@@ -75,7 +75,7 @@ fn one_request_covers_the_shards_of_a_group_and_each_part_has_its_own_predecesso
         trader.submit_event(shard, create_buy(20));
     }
     let requests = trader.collect_requests(1);
-    let predecessors = requests[0].parts().iter().map(|part| part.after.map(|number| number.0));
+    let predecessors = requests[0].decode_parts().map(|part| part.after.map(|number| number.0));
     assert_eq!(Vec::from_iter(predecessors), [Some(10), None, Some(14)]);
 }
 

@@ -188,7 +188,7 @@ impl Venue {
         self.admitted_requests.push(
             SignedRequest::sign(request, &self.committee.cluster_id, key)
                 .unwrap()
-                .first_part()
+                .decode_part(0)
                 .clone(),
         );
     }
@@ -321,7 +321,7 @@ impl Venue {
         match message {
             ClientMessage::Submit(request) => {
                 assert!(connection.keys.contains(&request.key));
-                let request = request.first_part().clone();
+                let request = request.decode_part(0);
                 replica.received_requests.push(request.clone());
                 if let Some(cause) = replica.refusal {
                     connection

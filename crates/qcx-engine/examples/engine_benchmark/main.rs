@@ -38,10 +38,8 @@ impl Replica {
         let Self { engines, leaves, hasher, time } = self;
         *time = *time + Duration::from_millis(1);
         leaves.clear();
-        let requests = requests
-            .iter()
-            .flat_map(SignedRequest::parts)
-            .map(|request| (usize::from(request.shard.0), request));
+        let parts = Vec::from_iter(requests.iter().flat_map(SignedRequest::decode_parts));
+        let requests = parts.iter().map(|request| (usize::from(request.shard.0), request));
         [
             measure(|| qcx_engine::execute_requests(engines, requests, *time)).1,
             measure(|| engines.iter_mut().for_each(|engine| engine.finish_batch(*time, leaves))).1,

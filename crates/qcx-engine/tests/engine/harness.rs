@@ -33,7 +33,7 @@ pub fn get_owner_key(account: AccountId) -> PublicKey {
 pub fn encode_request(request: &Request) -> RequestPart {
     SignedRequest::from_bytes(&[&[0; 64], &codec::encode(request)[..]].concat())
         .unwrap()
-        .first_part()
+        .decode_part(0)
         .clone()
 }
 

@@ -81,7 +81,7 @@ fn list_valid_encodings() -> Vec<Vec<u8>> {
         codec::encode(&receipt),
         codec::encode(&create_test_genesis(2, 2)),
         codec::encode(&ClientMessage::Submit(sign_varied_request())),
-        codec::encode(&**sign_varied_request().first_part()),
+        codec::encode(&*sign_varied_request().decode_part(0)),
         codec::encode(&ClientMessage::Read { call: 1, read }),
         codec::encode(&ClientMessage::Lookup {
             call: 1,

@@ -3,12 +3,15 @@
 use super::lag;
 use crate::verification::VerifiedBlock;
 use qcx_engine::WorkUnits;
-use qcx_protocol::{Committee, Genesis, Height, RequestPart, ShardId, Timestamp};
+use qcx_protocol::{Committee, Genesis, Height, PartBuffer, ShardId, Timestamp};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A shard's position among the shards of its group.
 pub type LaneIndex = usize;
+
+/// An index into a block's requests, and one into that request's parts.
+pub type PartIndex = (u32, u32);
 
 pub struct ShardRouter {
     /// For each shard of the venue.
@@ -18,8 +21,7 @@ pub struct ShardRouter {
 
 /// The parts of a block's validly signed requests, grouped by lane and in execution order.
 pub struct Routes {
-    /// Indexes into the block's requests, and into their parts.
-    parts: Vec<(u32, u32)>,
+    parts: Vec<PartIndex>,
     /// For each lane, the end of its range in `parts`.
     ends: Vec<u32>,
     pub event_counts: Vec<u32>,
@@ -54,12 +56,11 @@ impl ShardRouter {
         let (mut ends, mut event_counts) = (vec![0; self.lane_count], vec![0; self.lane_count]);
         let mut unsorted = Vec::with_capacity(2 * block.certified().requests.len());
         for ((request, is_valid), request_index) in block.iter_requests().zip(0..) {
-            let parts = if is_valid { request.parts() } else { &[] };
-            for (part, part_index) in parts.iter().zip(0..) {
-                let Some(lane) = self.find_lane(part.shard) else { continue };
+            for (part, part_index) in request.iter_part_summaries().zip(0..) {
+                let Some(lane) = self.find_lane(part.shard).filter(|_| is_valid) else { continue };
                 unsorted.push((lane, (request_index, part_index)));
                 ends[lane] += 1;
-                event_counts[lane] += part.events.len() as u32;
+                event_counts[lane] += u32::from(part.event_count);
             }
         }
         // A counting sort: each count becomes the start of its range, and then advances to the end.
@@ -78,11 +79,23 @@ impl RoutedBlock {
         lag::compute_duration(self.routes.event_counts[lane], work)
     }
 
-    pub fn iter_parts(&self, lane: LaneIndex) -> impl Iterator<Item = &RequestPart> {
-        let (Routes { parts, ends, .. }, requests) =
-            (&self.routes, &self.block.certified().requests);
+    pub fn list_parts(&self, lane: LaneIndex) -> &[PartIndex] {
+        let Routes { parts, ends, .. } = &self.routes;
         let start = lane.checked_sub(1).map_or(0, |previous| ends[previous]);
-        let indexes = parts[start as usize..ends[lane] as usize].iter();
-        indexes.map(|&(request, part)| &requests[request as usize].parts()[part as usize])
+        &parts[start as usize..ends[lane] as usize]
+    }
+
+    /// Replaces the content of `buffer`.
+    pub fn decode_parts<'a>(
+        &self,
+        indexes: impl Iterator<Item = &'a PartIndex> + Clone,
+        buffer: &mut PartBuffer,
+    ) {
+        let requests = &self.block.certified().requests;
+        indexes.clone().for_each(|&(request, _)| requests[request as usize].prefetch());
+        buffer.clear();
+        for &(request, part) in indexes {
+            buffer.push_part(&requests[request as usize], part as usize);
+        }
     }
 }

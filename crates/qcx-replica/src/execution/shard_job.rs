@@ -5,16 +5,21 @@ use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
 use crate::frontend::KeyChange;
 use bytes::Bytes;
 use qcx_engine::{EVENTS_PER_WINDOW, LeafBuffer, ShardEngine, StateHasher};
+use qcx_protocol::PartBuffer;
 use qcx_protocol::rules::RulesVersion;
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Scratch buffers are freed after a job whose leaves exceed this size.
 const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
+/// A busy shard decodes this many parts at a time, so that they stay in the level 1 cache.
+const PARTS_PER_CHUNK: usize = 32;
 
 thread_local! {
     static SCRATCH: RefCell<(LeafBuffer, StateHasher)> = RefCell::default();
+    static PARTS: RefCell<PartBuffer> = RefCell::default();
 }
 
 /// An engine has several kilobytes, so it moves in a box.
@@ -33,8 +38,6 @@ struct SharedJob {
 
 struct JobEngines {
     unmatched: VecDeque<LaneEngine>,
-    /// How many of the first `unmatched` engines have their requests' state in the cache.
-    prefetched_count: usize,
     matched: Vec<LaneEngine>,
 }
 
@@ -55,12 +58,12 @@ impl std::fmt::Debug for FinishedJob {
 impl ShardJob {
     pub(super) fn new(generation: u64, block: Arc<RoutedBlock>, engines: Vec<LaneEngine>) -> Self {
         let matched = Vec::with_capacity(engines.len());
-        let engines = JobEngines { unmatched: engines.into(), prefetched_count: 0, matched }.into();
+        let engines = JobEngines { unmatched: engines.into(), matched }.into();
         Self(Arc::new(SharedJob { generation, block, engines }))
     }
 
     pub fn run(self) -> FinishedJob {
-        let mut engines = self.match_requests();
+        let mut engines = PARTS.with_borrow_mut(|parts| self.match_requests(parts));
         let outputs = SCRATCH.with_borrow_mut(|scratch| {
             let (buffer, hasher) = scratch;
             let outputs = finish_batches(&self.0.block, &mut engines, buffer, hasher);
@@ -74,16 +77,32 @@ impl ShardJob {
     }
 
     /// Holds only one engine outside the lock at a time.
-    fn match_requests(&self) -> Vec<LaneEngine> {
+    fn match_requests(&self, parts: &mut PartBuffer) -> Vec<LaneEngine> {
         let (block, mut engines) = (&self.0.block, self.lock_engines());
-        while let Some(((lane, mut engine), is_prefetched)) = engines.take_unmatched(block) {
+        let mut window = Vec::new();
+        while let Some(&(lane, _)) = engines.unmatched.front() {
+            let find_range = |window: &[(LaneIndex, Range<usize>)]| {
+                window.iter().find(|entry| entry.0 == lane).map(|entry| entry.1.clone())
+            };
+            let part_range = find_range(&window).or_else(|| {
+                window = engines.prepare_window(block, parts);
+                find_range(&window)
+            });
+            let (_, mut engine) = engines.unmatched.pop_front().expect("the lock is held");
             drop(engines);
             engine.advance_time(block.time);
-            if is_prefetched {
-                block.iter_parts(lane).for_each(|part| engine.execute_request(part, block.time));
+            if let Some(range) = part_range {
+                parts[range].iter().for_each(|part| engine.execute_request(part, block.time));
             } else {
-                let parts = block.iter_parts(lane).map(|part| (0, part));
-                qcx_engine::execute_requests(std::slice::from_mut(&mut engine), parts, block.time);
+                for indexes in block.list_parts(lane).chunks(PARTS_PER_CHUNK) {
+                    block.decode_parts(indexes.iter(), parts);
+                    let parts = parts.iter().map(|part| (0, part));
+                    qcx_engine::execute_requests(
+                        std::slice::from_mut(&mut engine),
+                        parts,
+                        block.time,
+                    );
+                }
             }
             engines = self.lock_engines();
             engines.matched.push((lane, engine));
@@ -98,22 +117,25 @@ impl ShardJob {
 
 impl JobEngines {
     /// Shards with few events share a prefetch window, so that their cache misses overlap.
-    fn take_unmatched(&mut self, block: &RoutedBlock) -> Option<(LaneEngine, bool)> {
-        if self.prefetched_count == 0 {
-            let mut event_count = 0;
-            let window = self.unmatched.iter().take_while(|(lane, _)| {
-                event_count += block.routes.event_counts[*lane] as usize;
-                event_count <= EVENTS_PER_WINDOW
-            });
-            self.prefetched_count = window.count();
-            let window = self.unmatched.range(..self.prefetched_count);
-            qcx_engine::prefetch_requests(window.flat_map(|(lane, engine)| {
-                block.iter_parts(*lane).map(move |part| (&**engine, part))
-            }));
-        }
-        let is_prefetched = self.prefetched_count > 0;
-        self.prefetched_count -= usize::from(is_prefetched);
-        Some((self.unmatched.pop_front()?, is_prefetched))
+    /// Decodes their parts, and returns each one's range in `parts`.
+    fn prepare_window(
+        &self,
+        block: &RoutedBlock,
+        parts: &mut PartBuffer,
+    ) -> Vec<(LaneIndex, Range<usize>)> {
+        let (mut event_count, mut part_count) = (0, 0);
+        let ranges = Vec::from_iter(self.unmatched.iter().map_while(|&(lane, _)| {
+            event_count += block.routes.event_counts[lane] as usize;
+            let start = part_count;
+            part_count += block.list_parts(lane).len();
+            (event_count <= EVENTS_PER_WINDOW).then_some((lane, start..part_count))
+        }));
+        block.decode_parts(ranges.iter().flat_map(|&(lane, _)| block.list_parts(lane)), parts);
+        let window = self.unmatched.iter().zip(&ranges);
+        qcx_engine::prefetch_requests(window.flat_map(|((_, engine), (_, range))| {
+            parts[range.clone()].iter().map(move |part| (&**engine, part))
+        }));
+        ranges
     }
 }
 

@@ -10,13 +10,14 @@ use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit}
 use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
 use qcx_engine::EVENT_WORK;
-use qcx_protocol::event::{Action, Authorizer};
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::{
-    AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, ShardId, SignedRequest, Timestamp,
+    AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, RequestClass, ShardId, SignedRequest,
+    Timestamp,
 };
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -222,8 +223,11 @@ impl Admission {
         }
         self.check_upper_time_bound(group, request.expires_at, now)?;
         let account_key = (request.account, request.key);
-        let sender = if self.has_authority_threshold(request.first_part()) {
-            Sender::Approved(hash_approvals(request.first_part()))
+        let sender = if request.class() == RequestClass::Authenticated
+            && let part = request.decode_part(0)
+            && self.has_authority_threshold(&part)
+        {
+            Sender::Approved(hash_approvals(&part))
         } else if is_logged_in && state.key_shard_counts.contains_key(&account_key) {
             Sender::Account(request.account)
         } else {
@@ -255,8 +259,8 @@ impl Admission {
         let state = self.groups.get_mut(&group).ok_or(RefusalCause::UnknownShard)?;
         let usage = self.senders.entry(sender).or_default();
         let cost = compute_cost(request);
-        let is_cancellation = matches!(sender, Sender::Account(_))
-            && request.iter_events().all(|event| event.action.is_cancellation());
+        let is_cancellation =
+            matches!(sender, Sender::Account(_)) && request.class() == RequestClass::Cancellation;
         let class = if is_cancellation { &mut usage.cancellations } else { &mut usage.orders };
         let offered_rate = class.offered.record_events(cost, now);
         if state.is_disk_full && !(is_cancellation && offered_rate <= DISK_FULL_CANCELLATION_RATE) {
@@ -268,7 +272,7 @@ impl Admission {
             return Err(RefusalCause::RateLimited);
         }
 
-        let score = offered_rate * hash_to_unit_interval(request.first_part());
+        let score = offered_rate * hash_to_unit_interval(request);
         let throughput = self.throughput.get_rate(now);
         let mut unreported_count = state.unreported_event_count;
         if matches!(sender, Sender::Approved(_)) {
@@ -340,10 +344,12 @@ fn hash_approvals(request: &Request) -> u64 {
 /// Returns the cost of a request in events, including its size and its work in execution.
 fn compute_cost(request: &SignedRequest) -> u64 {
     let size_cost = request.event_count().max(request.as_bytes().len() / BYTES_PER_EVENT);
-    let proof_signatures = request.iter_events().map(|event| match &event.action {
-        Action::TransferIn(_) | Action::ApprovedTransferIn(_) => OPERATOR_COUNT,
-        _ => 0,
-    });
-    let signature_count = request.first_part().approvals.len() + proof_signatures.sum::<usize>();
+    let mut signature_count = 0;
+    if request.class() == RequestClass::Authenticated {
+        for part in request.decode_parts() {
+            let proofs = part.events.iter().filter(|event| event.action.has_transfer_proof());
+            signature_count += part.approvals.len() + proofs.count() * OPERATOR_COUNT;
+        }
+    }
     (size_cost + signature_count * EVENTS_PER_SIGNATURE) as u64
 }

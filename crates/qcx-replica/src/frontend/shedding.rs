@@ -8,7 +8,7 @@
 //! compute the same hash, so their admitted sets are nested and the union is the largest of them.
 
 use super::FrontendConfig;
-use qcx_protocol::request::Request;
+use qcx_protocol::SignedRequest;
 
 /// The part of the shedding range in which the threshold for orders falls to zero. The threshold
 /// for cancellations falls to zero in the remainder.
@@ -59,8 +59,8 @@ pub fn compute_cancellation_allowance(throughput: f64) -> f64 {
 }
 
 /// Returns a value in (0, 1] that is equal on all replicas.
-pub fn hash_to_unit_interval(request: &Request) -> f64 {
-    let flow = mix_bits(mix_bits(request.account.0) ^ u64::from(request.shard.0));
+pub fn hash_to_unit_interval(request: &SignedRequest) -> f64 {
+    let flow = mix_bits(mix_bits(request.account.0) ^ u64::from(request.first_shard().0));
     let window = request.expires_at.0.wrapping_add(flow) / SAMPLING_WINDOW_NANOSECONDS;
     // A golden-ratio sequence spreads a flow's admitted windows evenly over time.
     let hash = flow.wrapping_add(window.wrapping_mul(GOLDEN_RATIO));

@@ -309,10 +309,11 @@ impl Frontend {
             |submission: &Submission| matches!(submission.sender, Sender::Approved(_));
         let statements: Vec<_> = (submissions.iter().filter(|submission| is_approved(submission)))
             .flat_map(|Submission { connection, request, .. }| {
-                let request = request.first_part();
-                let approvals = request.approvals.iter();
-                approvals
-                    .map(|approval| (*connection, approval, approval.encode_statement(request)))
+                let request = request.decode_part(0);
+                let approvals = request.approvals.clone().into_iter();
+                approvals.map(move |approval| {
+                    (*connection, approval, approval.encode_statement(&request))
+                })
             })
             .collect();
         let items: Vec<_> = (statements.iter())
@@ -323,7 +324,7 @@ impl Frontend {
         let mut verdicts = verdicts.into_iter();
         submissions.retain(|submission @ Submission { request, .. }| {
             let approval_count =
-                if is_approved(submission) { request.first_part().approvals.len() } else { 0 };
+                if is_approved(submission) { request.decode_part(0).approvals.len() } else { 0 };
             let valid_count = verdicts.by_ref().take(approval_count).filter(|&valid| valid).count();
             if valid_count < approval_count {
                 self.revoke_admission(submission, RefusalCause::InvalidSignature, outbox);

@@ -69,7 +69,9 @@ fn forged_replayed_and_foreign_key_requests_leave_the_allowance_intact() {
     let forged: Vec<_> = replayed.iter().map(corrupt_signature).collect();
     let foreign: Vec<_> = (replayed.iter())
         .map(|request| {
-            harness.venue.sign_request(Request::clone(request.first_part()), &derive_account_key(2))
+            harness
+                .venue
+                .sign_request(Request::clone(&request.decode_part(0)), &derive_account_key(2))
         })
         .collect();
     // Requests beyond the anonymous burst are refused without verification.
@@ -82,7 +84,7 @@ fn forged_replayed_and_foreign_key_requests_leave_the_allowance_intact() {
 fn parts_of_a_request_must_be_in_one_group_and_are_all_charged() {
     let mut harness = create_limited_harness();
     let connection = harness.connect_registered_account(1);
-    let first = Request::clone(harness.sign_orders(1, 1)[0].first_part());
+    let first = Request::clone(&harness.sign_orders(1, 1)[0].decode_part(0));
     let requests = [1, 4, 2].map(|shard| {
         let parts = [first.clone(), Request { shard: ShardId(shard), ..first.clone() }];
         SignedRequest::sign_parts(
@@ -124,9 +126,9 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
     let (custodian, flooder) = (harness.log_in_accounts([]), harness.log_in_accounts([]));
     assert_eq!(harness.submit_orders(flooder, 9, 10), 5);
     let registration = harness.venue.sign_registration(0, 1);
-    let mut forged = Request::clone(registration.first_part());
+    let mut forged = Request::clone(&registration.decode_part(0));
     forged.approvals[1].signature.0[40] ^= 1;
-    let mut repeated = Request::clone(registration.first_part());
+    let mut repeated = Request::clone(&registration.decode_part(0));
     repeated.approvals[1] = repeated.approvals[0];
     let requests = [forged, repeated]
         .map(|request| harness.venue.sign_request(request, &derive_account_key(9)));
@@ -138,7 +140,7 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
     assert_eq!(harness.submit_requests(flooder, &copied), [Err(InvalidSignature)]);
     let replayed = harness
         .venue
-        .sign_request(Request::clone(registration.first_part()), &derive_account_key(9));
+        .sign_request(Request::clone(&registration.decode_part(0)), &derive_account_key(9));
     let requests = [registration, replayed, harness.venue.sign_registration(2, 1)];
     assert_eq!(harness.submit_requests(custodian, &requests), [Ok(()), Err(RateLimited), Ok(())]);
 }
@@ -152,7 +154,8 @@ fn forged_approvals_do_not_shed_the_orders_of_the_same_poll() {
     });
     let (trader, flooder) = (harness.connect_registered_account(1), harness.log_in_accounts([]));
     let forged = [2, 3, 4, 5].map(|account| {
-        let mut request = Request::clone(harness.venue.sign_registration(0, account).first_part());
+        let mut request =
+            Request::clone(&harness.venue.sign_registration(0, account).decode_part(0));
         request.approvals[1].signature.0[40] ^= 1;
         harness.venue.sign_request(request, &derive_account_key(9))
     });

@@ -203,7 +203,7 @@ fn reusing_a_favourable_expires_at_gains_at_most_twice_the_threshold() {
         let admitted_expiries = (0..2_000).filter_map(|_| {
             harness.now = harness.now + Duration::from_millis(1);
             harness.set_backlog(0, 200_000);
-            let mut request = Request::clone(harness.sign_orders(1, 1)[0].first_part());
+            let mut request = Request::clone(&harness.sign_orders(1, 1)[0].decode_part(0));
             request.expires_at = fixed_expiry.unwrap_or(request.expires_at);
             let request = [harness.venue.sign_request(request, &derive_account_key(1))];
             harness.submit_requests(connection, &request)[0].ok().map(|()| request[0].expires_at)

@@ -271,7 +271,7 @@ impl Checker {
                     self.invalid_requests.insert(request.digest());
                     continue;
                 }
-                for part in request.parts() {
+                for part in request.decode_parts() {
                     let events = part.events.iter().map(codec::encode);
                     self.signed_events
                         .extend(events.map(|event| (part.shard, part.account, event)));

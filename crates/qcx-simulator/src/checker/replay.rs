@@ -44,7 +44,8 @@ impl<'a> Replay<'a> {
         let is_signed = |request: &&SignedRequest| {
             request.as_signed_bytes().verify(SignatureDomain::Request, &committees[0].cluster_id)
         };
-        for request in batch.block.requests.iter().filter(is_signed).flat_map(SignedRequest::parts)
+        for request in
+            batch.block.requests.iter().filter(is_signed).flat_map(SignedRequest::decode_parts)
         {
             for event in &request.events {
                 let id = (request.shard, get_event_id(request.account, event));
@@ -52,7 +53,7 @@ impl<'a> Replay<'a> {
                 *self.unrecorded_counts.entry(id).or_default() += 1;
             }
         }
-        let requests = batch.block.requests.iter().filter(|request| request.parts().len() > 1);
+        let requests = batch.block.requests.iter().filter(|request| request.part_count() > 1);
         self.statistics.add_count("multi-shard requests", requests.count() as u64);
         let mut shard_records = vec![Vec::new(); self.shards.len()];
         for leaf in &batch.leaves {

@@ -117,7 +117,7 @@ fn request_with_a_distant_expiry_is_not_relayed() -> TestResult {
         let original = script.simulation.sign_request(0, event, None);
         let request = Request {
             expires_at: original.expires_at + extra_lifetime,
-            ..Request::clone(original.first_part())
+            ..Request::clone(&original.decode_part(0))
         };
         let cluster_id = script.simulation.genesis().compute_cluster_id();
         let request =
@@ -214,7 +214,8 @@ fn uncommitted_forgery_does_not_retain_the_write_ahead_log() -> TestResult {
     script.set_filter(|sender, _, _| sender != LIAR);
     let number = script.simulation.reserve_number(0);
     let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
-    let mut request = Request::clone(script.simulation.sign_request(0, event, None).first_part());
+    let mut request =
+        Request::clone(&script.simulation.sign_request(0, event, None).decode_part(0));
     request.expires_at = request.expires_at + 100 * SECOND;
     let forgery = SignedRequest::sign(request, &Digest::ZERO, &derive_test_key("liar", 0)).unwrap();
     let key = RequestKey::from(&forgery);
@@ -301,7 +302,7 @@ fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
             let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
             let original = script.simulation.sign_request(0, event, None);
             let expires_at = limit + Duration::from_millis(milliseconds);
-            let request = Request { expires_at, ..Request::clone(original.first_part()) };
+            let request = Request { expires_at, ..Request::clone(&original.decode_part(0)) };
             SignedRequest::sign(request, &cluster_id, &derive_test_key("account", 0)).unwrap()
         }));
         let mut keys = Vec::from_iter(requests.iter().map(RequestKey::from));

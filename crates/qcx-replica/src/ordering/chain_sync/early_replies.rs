@@ -2,8 +2,7 @@
 
 use crate::history::read_ahead::MAX_UNREQUESTED_REPLY_COUNT;
 use crate::ordering::CertifiedBlock;
-use qcx_protocol::Height;
-use qcx_protocol::event::Event;
+use qcx_protocol::{Height, SignedRequest};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -19,11 +18,7 @@ pub(super) struct EarlyReplies(BTreeMap<Height, Vec<Arc<CertifiedBlock>>>);
 fn estimate_memory(certified: &Arc<CertifiedBlock>) -> usize {
     let CertifiedBlock { block, certificate, requests } = &**certified;
     let segment_sizes = block.segments().map(|segment| size_of_val(segment.entries()));
-    let request_sizes = requests.iter().map(|request| {
-        request.as_bytes().len()
-            + size_of_val(request.parts())
-            + request.event_count() * size_of::<Event>()
-    });
+    let request_sizes = requests.iter().map(SignedRequest::memory_size);
     let sizes = [
         size_of::<CertifiedBlock>(),
         size_of_val(&**block),
