@@ -47,6 +47,8 @@ pub struct Connection {
     outbound: SendQueue,
     /// An upper bound of the encrypted frames that `tls` holds.
     encrypted_size: usize,
+    /// False only if `tls` has nothing to write. It saves an idle connection a cache miss.
+    may_have_records: bool,
     is_readable: bool,
     is_writable: bool,
     is_read_closed: bool,
@@ -95,6 +97,7 @@ impl Connection {
             inbound: FrameBuffer::default(),
             outbound: SendQueue::default(),
             encrypted_size: 0,
+            may_have_records: true,
             is_readable: false,
             is_writable: false,
             is_read_closed: false,
@@ -153,7 +156,7 @@ impl Connection {
 
     /// Whether the kernel has accepted every queued frame.
     pub fn is_flushed(&self) -> bool {
-        self.unsent_bytes() == 0 && !self.tls.wants_write()
+        self.unsent_bytes() == 0 && !(self.may_have_records && self.tls.wants_write())
     }
 
     /// Records readiness. The caller then calls `receive` and `flush`.
@@ -227,6 +230,7 @@ impl Connection {
     }
 
     fn decrypt_records(&mut self, mut ciphertext: &[u8]) -> Result<(), TransportError> {
+        self.may_have_records = true;
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {
                 return Err(TransportError::Closed);
@@ -282,10 +286,12 @@ impl Connection {
 
     /// Like `flush`, and encrypts at most `max_bytes` of the queued frames.
     pub fn flush_bytes(&mut self, mut max_bytes: usize) -> Result<(), TransportError> {
-        while self.is_writable {
+        self.may_have_records |= self.unsent_bytes() > 0;
+        while self.is_writable && self.may_have_records {
             if !self.tls.wants_write() {
                 self.encrypted_size = 0;
                 if self.unsent_bytes().min(max_bytes) == 0 || !self.is_established() {
+                    self.may_have_records = false;
                     break;
                 }
                 let encrypt =
@@ -308,6 +314,7 @@ impl Connection {
     /// closing a socket that has unread input resets it, which can discard the last frames.
     pub fn shutdown_write(&mut self) -> Result<(), TransportError> {
         self.tls.send_close_notify();
+        self.may_have_records = true;
         self.flush()?;
         Ok(self.socket.shutdown(Shutdown::Write)?)
     }

@@ -4,6 +4,8 @@ use qcx_protocol::committee::CertifiedCommitteeChange;
 use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, MAX_REQUEST_LIFETIME};
 use std::time::Duration;
 
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
     /// Distance from shard time to a request's `expires_at`. Nodes refuse more than 10 s.
@@ -72,10 +74,15 @@ impl ClientConfig {
 
     /// Returns a delay from half of the exponential backoff to all of it, depending on `entropy`.
     pub(super) fn compute_backoff(&self, attempt_count: u32, entropy: u64) -> Duration {
-        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
         let limit = self.min_backoff.saturating_mul(1 << attempt_count.min(16));
         let jitter = ((self.seed ^ entropy).wrapping_mul(GOLDEN_RATIO) >> 56) as u32;
         limit.min(self.max_backoff) / 512 * (256 + jitter)
+    }
+
+    /// Spreads the later pings of clients that start together over `ping_interval`.
+    pub(super) fn compute_first_ping_interval(&self) -> Duration {
+        let phase = (self.seed.wrapping_mul(GOLDEN_RATIO) >> 52) as u32;
+        self.ping_interval - self.ping_interval / 4096 * phase
     }
 
     pub(super) fn compute_call_timeout(&self, attempt_count: u32) -> Duration {

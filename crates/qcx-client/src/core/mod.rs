@@ -308,7 +308,11 @@ impl ClientCore {
             self.open_session(node, challenge, time);
         }
         if self.next_ping_at <= now {
-            self.next_ping_at = now + self.context.config.ping_interval;
+            self.next_ping_at = now
+                + match self.next_ping_at {
+                    Timestamp::ZERO => self.context.config.compute_first_ping_interval(),
+                    _ => self.context.config.ping_interval,
+                };
             self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
             self.context.sessions.ping_nodes(now);
             self.feeds.poll_next_feed(&mut self.context, &mut self.lookups);

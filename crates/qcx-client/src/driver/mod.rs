@@ -37,7 +37,7 @@ struct DrivenCore {
     core: ClientCore,
     links: Vec<Link>,
     is_active: bool,
-    /// The core's entry in `Driver::timers`. It may be earlier than necessary.
+    /// The core's entry in `Driver::timers`.
     timer: Option<Timestamp>,
 }
 
@@ -196,7 +196,7 @@ impl DrivenCore {
     fn schedule_timer(&mut self, index: CoreIndex, timers: &mut BTreeSet<(Timestamp, CoreIndex)>) {
         let deadline =
             self.links.iter().map(Link::next_deadline).fold(self.core.next_deadline(), Ord::min);
-        if self.timer.is_none_or(|timer| deadline < timer) {
+        if self.timer != Some(deadline) {
             if let Some(previous) = self.timer.replace(deadline) {
                 timers.remove(&(previous, index));
             }
