@@ -10,11 +10,17 @@ use qcx_protocol::Timestamp;
 use qcx_transport::{Connection, ConnectionLimits, Poller, TlsAcceptor, TransportError};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 const LISTENER_TOKEN: Token = Token(0);
 const LISTEN_BACKLOG: i32 = 65_535;
-const MAX_ACCEPTS_PER_ITERATION: usize = 32;
+/// Accepting is cheap and goes first: the kernel limits the backlog to `net.core.somaxconn`, and a
+/// client that finds it full tries again only after a second.
+const MAX_ACCEPTS_PER_ITERATION: usize = 128;
+const MAX_HANDSHAKE_STEPS_PER_ITERATION: usize = 16;
+/// The pause in which another acceptor, with more handshakes, evicts one.
+const CAPACITY_RETRY_DELAY: Duration = Duration::from_millis(1);
 /// The pause after `accept` fails, as when the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_HANDSHAKE_BYTES: usize = 64 * 1024;
@@ -48,7 +54,17 @@ pub(crate) trait HandshakePolicy {
 
     /// Called before each handshake, so that the accepted keys can change.
     fn update_tls(&mut self, _tls: &mut TlsAcceptor) {}
+
+    /// The current limit for all acceptors of the listener, if it exceeds `reserved_handshake_count`.
+    fn get_handshake_limit(&self) -> Option<usize> {
+        None
+    }
 }
+
+/// Counts the handshakes of a listener's acceptors. Each holds a clone of the inner `Arc`.
+#[derive(Clone, Default)]
+#[expect(clippy::redundant_allocation)]
+pub(crate) struct HandshakePermits(Arc<Arc<()>>);
 
 pub(crate) struct AcceptorSettings {
     pub listener_name: &'static str,
@@ -56,8 +72,10 @@ pub(crate) struct AcceptorSettings {
     pub tls: TlsAcceptor,
     pub limits: ConnectionLimits,
     pub handshake_timeout: Duration,
-    /// Beyond this count, a new connection evicts a handshake of the address that has the most.
-    pub max_handshake_count: usize,
+    /// If the listener is at its limit and this acceptor has this many handshakes, a new connection
+    /// evicts one of the address that has the most.
+    pub reserved_handshake_count: usize,
+    pub permits: HandshakePermits,
 }
 
 struct Handshake {
@@ -65,6 +83,7 @@ struct Handshake {
     address: SocketAddr,
     deadline: Timestamp,
     remaining_bytes: usize,
+    _permit: Arc<()>,
 }
 
 struct Acceptor<'a, P> {
@@ -105,7 +124,10 @@ pub(crate) fn run_acceptor(
     while !shared.lifecycle.is_stopped() {
         let accept_deadline = acceptor.accept_connections(&listener, &poller);
         poller.wait(accept_deadline.into_iter().chain(acceptor.expire_handshakes()).min())?;
-        for event in poller.events() {
+        for (event, event_count) in poller.events().zip(1..) {
+            if event_count % MAX_HANDSHAKE_STEPS_PER_ITERATION == 0 {
+                acceptor.accept_connections(&listener, &poller);
+            }
             if let Some(mut handshake) = acceptor.handshakes.remove(event.token()) {
                 let address = handshake.address;
                 handshake.connection.handle_event(event);
@@ -125,9 +147,22 @@ pub(crate) fn run_acceptor(
 }
 
 impl<P: HandshakePolicy> Acceptor<'_, P> {
+    fn is_at_limit(&self) -> bool {
+        let limit =
+            self.policy.get_handshake_limit().unwrap_or(self.settings.reserved_handshake_count);
+        Arc::strong_count(&*self.settings.permits.0) > limit
+    }
+
+    fn can_evict(&self) -> bool {
+        self.handshakes.len() >= self.settings.reserved_handshake_count
+    }
+
     /// Returns when to call again, unless the backlog is empty.
     fn accept_connections(&mut self, listener: &TcpListener, poller: &Poller) -> Option<Timestamp> {
         for _ in 0..MAX_ACCEPTS_PER_ITERATION {
+            if self.is_at_limit() && !self.can_evict() {
+                return Some(self.shared.clock.now() + CAPACITY_RETRY_DELAY);
+            }
             match listener.accept() {
                 Ok((socket, address)) => {
                     if let Err(error) = self.begin_handshake(socket, address, poller) {
@@ -151,7 +186,8 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
         address: SocketAddr,
         poller: &Poller,
     ) -> Result<(), TransportError> {
-        if self.handshakes.len() >= self.settings.max_handshake_count
+        if self.is_at_limit()
+            && self.can_evict()
             && let Some(evicted) = self.handshakes.evict_handshake()
         {
             self.record_failure(evicted.address, &HandshakeError::Evicted);
@@ -162,7 +198,8 @@ impl<P: HandshakePolicy> Acceptor<'_, P> {
         connection.register(poller.registry(), self.last_token)?;
         let deadline = self.shared.clock.now() + self.settings.handshake_timeout;
         let remaining_bytes = MAX_HANDSHAKE_BYTES;
-        let handshake = Handshake { connection, address, deadline, remaining_bytes };
+        let _permit = Arc::clone(&*self.settings.permits.0);
+        let handshake = Handshake { connection, address, deadline, remaining_bytes, _permit };
         self.handshakes.insert(self.last_token, address.ip(), handshake);
         Ok(())
     }

@@ -3,7 +3,9 @@
 use super::FrontendCommand;
 use super::addresses::{AddressCounts, AddressPermit};
 use crate::NodeError;
-use crate::acceptor::{AcceptorSettings, HandshakeError, HandshakePolicy, run_acceptor};
+use crate::acceptor::{
+    AcceptorSettings, HandshakeError, HandshakePermits, HandshakePolicy, run_acceptor,
+};
 use crate::mailbox::WakeList;
 use crate::peers::get_max_peer_handshake_count;
 use crate::shared::{FrontendHandle, Shared};
@@ -29,8 +31,10 @@ pub(crate) struct ClientCapacity {
     failure_count: prometheus::IntCounter,
     addresses: Arc<Mutex<AddressCounts>>,
     max_client_count: usize,
-    /// Per acceptor.
-    max_handshake_count: usize,
+    /// For clients and handshakes together.
+    descriptor_count: usize,
+    reserved_handshake_count: usize,
+    permits: HandshakePermits,
 }
 
 impl ClientCapacity {
@@ -54,13 +58,14 @@ impl ClientCapacity {
             tracing::warn!(limit, max_client_count, "the open file limit reduces max_client_count");
         }
         let acceptor_count = 2 * shared.config.threads.get_frontend_count();
-        let max_handshake_count = max_handshake_count.div_ceil(acceptor_count);
         Ok(Self {
             acceptor_count,
             failure_count: shared.metrics.register_listener("client"),
             addresses: Arc::default(),
             max_client_count,
-            max_handshake_count,
+            descriptor_count: limit - reserved_count,
+            reserved_handshake_count: (max_handshake_count / acceptor_count).max(1),
+            permits: HandshakePermits::default(),
         })
     }
 }
@@ -68,28 +73,28 @@ impl ClientCapacity {
 pub(crate) fn run_client_acceptor(
     shared: &Shared,
     listener: TcpListener,
-    ClientCapacity { failure_count, addresses, max_client_count, max_handshake_count, .. }: ClientCapacity,
+    capacity: ClientCapacity,
 ) -> Result<(), NodeError> {
     let network = &shared.config.network;
     let settings = AcceptorSettings {
         listener_name: "client",
-        failure_count,
+        failure_count: capacity.failure_count.clone(),
         tls: TlsAcceptor::for_clients(&shared.identity.tls),
         limits: ConnectionLimits {
             max_frame_bytes: MAX_CLIENT_FRAME_BYTES,
             max_unsent_bytes: network.max_client_unsent_bytes,
         },
         handshake_timeout: Duration::from_millis(network.client_handshake_timeout_ms),
-        max_handshake_count,
+        reserved_handshake_count: capacity.reserved_handshake_count,
+        permits: capacity.permits.clone(),
     };
-    let policy = ClientPolicy { shared, max_client_count, addresses };
+    let policy = ClientPolicy { shared, capacity };
     run_acceptor(shared, listener, settings, policy)
 }
 
 struct ClientPolicy<'a> {
     shared: &'a Shared,
-    addresses: Arc<Mutex<AddressCounts>>,
-    max_client_count: usize,
+    capacity: ClientCapacity,
 }
 
 impl<'a> HandshakePolicy for ClientPolicy<'a> {
@@ -101,9 +106,9 @@ impl<'a> HandshakePolicy for ClientPolicy<'a> {
         address: SocketAddr,
     ) -> Result<Option<Self::Destination>, HandshakeError> {
         let address_limit = self.shared.config.network.max_clients_per_address;
-        let mut addresses = self.addresses.lock().unwrap_or_else(PoisonError::into_inner);
-        let description = if addresses.count_permits() >= self.max_client_count {
-            format!("the node is at its limit of {} clients", self.max_client_count)
+        let mut addresses = self.capacity.addresses.lock().unwrap_or_else(PoisonError::into_inner);
+        let description = if addresses.count_permits() >= self.capacity.max_client_count {
+            format!("the node is at its limit of {} clients", self.capacity.max_client_count)
         } else if let Some(permit) = addresses.acquire_permit(address.ip(), address_limit) {
             let frontends = self.shared.frontends.iter();
             return Ok(frontends
@@ -116,6 +121,11 @@ impl<'a> HandshakePolicy for ClientPolicy<'a> {
         connection.queue_message(&NodeMessage::Error { description: description.clone() })?;
         connection.flush()?;
         Err(HandshakeError::Refused(description))
+    }
+
+    fn get_handshake_limit(&self) -> Option<usize> {
+        let free_count = self.capacity.descriptor_count.saturating_sub(self.shared.count_clients());
+        Some(free_count.min(MAX_HANDSHAKE_COUNT))
     }
 
     fn transfer_connection(&self, connection: Connection, (frontend, permit): Self::Destination) {

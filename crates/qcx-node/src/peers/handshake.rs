@@ -51,7 +51,8 @@ pub(crate) fn run_peer_acceptor(shared: &Shared, listener: TcpListener) -> Resul
         tls: create_tls_acceptor(&shared.identity),
         limits: ConnectionLimits { max_frame_bytes: MAX_HELLO_BYTES, max_unsent_bytes: 0 },
         handshake_timeout: Duration::from_millis(shared.config.network.peer_timeout_ms),
-        max_handshake_count: get_max_peer_handshake_count(shared.groups.len()),
+        permits: Default::default(),
+        reserved_handshake_count: get_max_peer_handshake_count(shared.groups.len()),
     };
     run_acceptor(shared, listener, settings, policy)
 }
