@@ -39,7 +39,7 @@ pub struct ClientConfig {
 impl Default for ClientConfig {
     fn default() -> Self {
         Self {
-            request_lifetime: Duration::from_secs(3),
+            request_lifetime: Self::DEFAULT_REQUEST_LIFETIME,
             max_events_per_request: MAX_EVENTS_PER_REQUEST,
             max_requests_in_flight: 2048,
             max_pending_count: 1 << 18,
@@ -57,6 +57,8 @@ impl Default for ClientConfig {
 }
 
 impl ClientConfig {
+    pub const DEFAULT_REQUEST_LIFETIME: Duration = Duration::from_secs(3);
+
     pub(super) fn validate(&self) -> Result<(), &'static str> {
         let durations = [self.min_backoff, self.max_backoff, self.call_timeout, self.ping_interval];
         if self.request_lifetime.is_zero() || self.request_lifetime >= MAX_REQUEST_LIFETIME {

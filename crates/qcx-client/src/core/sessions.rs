@@ -61,6 +61,8 @@ struct Group {
     nodes: [Option<NodeIndex>; OPERATOR_COUNT],
     /// Keys log in only at the groups that they use.
     keys: HashSet<KeyId>,
+    /// A member of `keys`, which saves consecutive events the search.
+    latest_key: Option<KeyId>,
     /// Whether a call has named one of the group's shards.
     is_used: bool,
 }
@@ -231,7 +233,8 @@ impl Sessions {
         if key.0 as usize >= self.keys.len() {
             return Err(InputError::UnknownKey);
         }
-        if self.groups[group_index].keys.insert(key) {
+        let group = &mut self.groups[group_index];
+        if group.latest_key.replace(key) != Some(key) && group.keys.insert(key) {
             for node in self.groups[group_index].nodes.into_iter().flatten() {
                 self.send_login(node, key);
             }

@@ -1,7 +1,7 @@
 //! A load thread's handling of receipts, refusals, feed updates and read answers.
 
 use super::worker::{PendingRow, PendingSubmission, Worker};
-use super::{EventSample, LoadError, to_latency_us};
+use super::{LoadError, to_latency_us};
 use qcx_client::*;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::Outcome;
@@ -71,12 +71,8 @@ impl Worker<'_> {
                 };
                 return Err(LoadError::Setup { account, shard, cause });
             }
-            (
-                PendingSubmission::Row(PendingRow {
-                    mut sample, scheduled_at, submitted_at, ..
-                }),
-                result,
-            ) => {
+            (PendingSubmission::Row(mut row), result) => {
+                let (sample, scheduled_at) = (&mut row.sample, row.scheduled_at);
                 match result {
                     Ok(execution) => {
                         sample.receipt_latency_us = to_latency_us(now - scheduled_at);
@@ -87,14 +83,14 @@ impl Worker<'_> {
                         // The SDK's congestion window outlasts the refusal that reduced it.
                         if execution
                             .first_sent_at
-                            .is_some_and(|time| self.was_send_delayed(submitted_at, time))
+                            .is_some_and(|time| self.was_send_delayed(&row, time))
                         {
-                            self.record_delay(sample.row_index);
+                            self.record_delay(row.sample.row_index);
                         }
                     }
                     Err(failure) => self.count_failure(&failure),
                 }
-                self.complete_row(sample);
+                self.complete_row(row);
             }
             (PendingSubmission::Probe, Ok(execution)) => {
                 self.result.resubmission_count += 1;
@@ -105,9 +101,9 @@ impl Worker<'_> {
         Ok(())
     }
 
-    pub fn complete_row(&mut self, sample: EventSample) {
+    pub fn complete_row(&mut self, PendingRow { sample, origin, is_preload, .. }: PendingRow) {
         let now = self.last_completion_at;
-        let state = self.get_origin_mut(self.get_row_origin(sample.row_index));
+        let state = self.get_origin_mut(origin);
         state.last_progress_at = now;
         let was_delayed = state.was_refused;
         state.pending_row_count -= 1;
@@ -117,7 +113,7 @@ impl Worker<'_> {
         if was_delayed {
             self.record_delay(sample.row_index);
         }
-        if !self.context.workload.rows[sample.row_index as usize].is_preload() {
+        if !is_preload {
             self.result.samples.push(sample);
         }
         self.unreported_count += 1;
@@ -138,8 +134,8 @@ impl Worker<'_> {
         // A single refusal may come from a faulty operator and delays nothing.
         if pending.refusers.len() == WEAK_QUORUM {
             pending.sample.is_refused = true;
-            let row_index = pending.sample.row_index;
-            self.get_origin_mut(self.get_row_origin(row_index)).was_refused = true;
+            let origin = pending.origin;
+            self.get_origin_mut(origin).was_refused = true;
         }
     }
 

@@ -40,12 +40,11 @@ impl OriginState {
         max_requests_in_flight: usize,
         now: Timestamp,
     ) -> bool {
-        let request_lifetime = ClientConfig::default().request_lifetime;
         if self.pending_row_count == 0 {
             (self.last_progress_at, self.may_be_queueing) = (now, false);
         }
-        self.may_be_queueing |=
-            self.was_refused || now - self.last_progress_at > request_lifetime / 2;
+        self.may_be_queueing |= self.was_refused
+            || now - self.last_progress_at > ClientConfig::DEFAULT_REQUEST_LIFETIME / 2;
         self.highest_number = self.highest_number.max(Some(number));
         self.pending_row_count += 1;
         !self.may_be_queueing && self.pending_row_count <= max_requests_in_flight
@@ -55,7 +54,10 @@ impl OriginState {
 pub struct PendingRow {
     pub sample: EventSample,
     pub scheduled_at: Timestamp,
-    pub submitted_at: Timestamp,
+    /// The first flush after the submission.
+    pub flush_index: u32,
+    pub origin: OriginId,
+    pub is_preload: bool,
     pub refusers: OperatorSet,
 }
 
@@ -63,6 +65,14 @@ pub enum PendingSubmission {
     Funding(OriginId),
     Row(PendingRow),
     Probe,
+}
+
+/// A poll that sent recorded rows.
+struct Flush {
+    started_at: Timestamp,
+    completed_at: Timestamp,
+    /// The length of `Worker::submitted_rows` at that time.
+    row_count: usize,
 }
 
 pub struct Worker<'a> {
@@ -79,10 +89,9 @@ pub struct Worker<'a> {
     /// The latest feed index and sequence numbers that reads have shown.
     pub feed_ends: HashMap<OriginId, u64>,
     pub sequences: HashMap<ShardId, Sequence>,
-    /// The rows submitted since the last flush, and whether the SDK sends each without delay.
-    unflushed_rows: Vec<(u32, bool)>,
-    /// When each flush of recorded rows ended.
-    flush_end_times: Vec<Timestamp>,
+    /// The recorded rows, and whether the SDK sent each without delay. They enter the log at the end.
+    submitted_rows: Vec<(u32, bool)>,
+    flushes: Vec<Flush>,
     /// Completed tasks that `PhaseState::completed_count` does not include yet.
     pub unreported_count: u64,
     pub last_completion_at: Timestamp,
@@ -109,8 +118,8 @@ impl<'a> Worker<'a> {
             reads: HashMap::default(),
             feed_ends: HashMap::default(),
             sequences: HashMap::default(),
-            unflushed_rows: Vec::new(),
-            flush_end_times: Vec::new(),
+            submitted_rows: Vec::with_capacity(plan.preload_rows.len() + plan.timed_rows.len()),
+            flushes: Vec::new(),
             unreported_count: 0,
             last_completion_at: Timestamp::ZERO,
             last_error: None,
@@ -232,10 +241,14 @@ impl<'a> Worker<'a> {
                 return Err(LoadError::Stalled { phase, timeout: options.stall_timeout, cause });
             }
             // A poll that sends rows does not wait, so that its end bounds their send time closely.
-            let max_wait = if self.unflushed_rows.is_empty() { MAX_WAIT } else { Duration::ZERO };
+            let row_count = self.submitted_rows.len();
+            let has_rows = row_count > self.flushes.last().map_or(0, |flush| flush.row_count);
+            let max_wait = if has_rows { Duration::ZERO } else { MAX_WAIT };
             let timeout = (wake_at.unwrap_or(Timestamp::MAX) - clock.now()).min(max_wait);
             self.driver.poll(timeout, |client, event| events.push((client, event, clock.now())))?;
-            self.record_flushed_rows(now, clock.now());
+            if has_rows {
+                self.flushes.push(Flush { started_at: now, completed_at: clock.now(), row_count });
+            }
             for (client, event, received_at) in events.drain(..) {
                 self.on_client_event(client, event, received_at)?;
             }
@@ -277,7 +290,8 @@ impl<'a> Worker<'a> {
     }
 
     pub fn submit_row(&mut self, row_index: u32, scheduled_at: Timestamp, now: Timestamp) {
-        let event = self.context.workload.rows[row_index as usize].to_event();
+        let row = &self.context.workload.rows[row_index as usize];
+        let event = row.to_event();
         let max_requests_in_flight = self.context.options.max_requests_in_flight;
         let origin_id = self.get_row_origin(row_index);
         let state = self.get_origin_mut(origin_id);
@@ -290,52 +304,60 @@ impl<'a> Worker<'a> {
             && self.driver.core(client).list_connected_operators(origin.shard).len() >= QUORUM;
         let send_lag_us = to_latency_us(now - scheduled_at);
         let sample = EventSample { send_lag_us, ..EventSample::new(row_index) };
+        let pending = PendingRow {
+            sample,
+            scheduled_at,
+            flush_index: self.flushes.len() as u32,
+            origin: origin_id,
+            is_preload: row.is_preload(),
+            refusers: OperatorSet::EMPTY,
+        };
+        let refused = PendingRow { sample: EventSample { is_refused: true, ..sample }, ..pending };
         // No trader cancels an order that it could not submit.
         if has_unsent_target {
             self.count_refusal("TargetNotSent");
-            return self.complete_row(EventSample { is_refused: true, ..sample });
+            return self.complete_row(refused);
         }
-        let pending =
-            PendingRow { sample, scheduled_at, submitted_at: now, refusers: OperatorSet::EMPTY };
         let (is_chained, can_overtake) = (!is_repeated, !self.context.options.is_ordered);
         let options = SubmitOptions { is_chained, can_overtake, ..SubmitOptions::default() };
         match self.driver.core_mut(client).submit_event(origin, event, options) {
             Ok(id) => {
                 self.submissions.insert((client, id), PendingSubmission::Row(pending));
                 if self.context.options.is_recording {
-                    self.unflushed_rows.push((row_index, is_sent_at_once));
+                    self.submitted_rows.push((row_index, is_sent_at_once));
                 }
             }
             Err(InputError::TooManyPending(_)) => {
                 self.count_refusal("TooManyPending");
                 self.unsent_rows.insert((origin_id, number));
-                self.complete_row(EventSample { is_refused: true, ..sample });
+                self.complete_row(refused);
             }
             Err(error) => {
                 self.count_failure(&error);
-                self.complete_row(sample);
+                self.complete_row(pending);
             }
         }
     }
 
-    fn record_flushed_rows(&mut self, started_at: Timestamp, completed_at: Timestamp) {
-        for &(row_index, is_sent) in &self.unflushed_rows {
-            let (shard, account) = self.get_row_origin(row_index);
-            let row = &self.context.workload.rows[row_index as usize];
-            // The preload saturates the sockets, so its send times say nothing about arrival.
-            let is_sent = is_sent && !row.is_preload();
-            let interval =
-                SendInterval { started_at, completed_at: is_sent.then_some(completed_at) };
-            self.result.log.record_send(interval, shard, account, &row.to_event());
+    fn record_submitted_rows(&mut self) {
+        let mut first_index = 0;
+        for &Flush { started_at, completed_at, row_count } in &self.flushes {
+            for &(row_index, is_sent) in &self.submitted_rows[first_index..row_count] {
+                let (shard, account) = self.get_row_origin(row_index);
+                let row = &self.context.workload.rows[row_index as usize];
+                // The preload saturates the sockets, so its send times say nothing about arrival.
+                let is_sent = is_sent && !row.is_preload();
+                let interval =
+                    SendInterval { started_at, completed_at: is_sent.then_some(completed_at) };
+                self.result.log.record_send(interval, shard, account, &row.to_event());
+            }
+            first_index = row_count;
         }
-        self.flush_end_times.extend(self.unflushed_rows.first().map(|_| completed_at));
-        self.unflushed_rows.clear();
     }
 
-    /// Whether `sent_at` is after the end of the first flush since `submitted_at`.
-    pub fn was_send_delayed(&self, submitted_at: Timestamp, sent_at: Timestamp) -> bool {
-        let index = self.flush_end_times.partition_point(|&time| time <= submitted_at);
-        self.flush_end_times.get(index).is_some_and(|&time| time < sent_at)
+    /// Whether `sent_at` is after the end of the row's first flush.
+    pub fn was_send_delayed(&self, row: &PendingRow, sent_at: Timestamp) -> bool {
+        self.flushes.get(row.flush_index as usize).is_some_and(|flush| flush.completed_at < sent_at)
     }
 
     /// Records an event that is not a row. It is exempt from the fair-order check.
@@ -367,11 +389,12 @@ impl<'a> Worker<'a> {
     }
 
     pub fn into_result(mut self) -> LoadResult {
+        self.record_submitted_rows();
         for submission in
             std::mem::replace(&mut self.submissions, PendingTable::new(0)).into_values()
         {
             if let PendingSubmission::Row(pending) = submission {
-                self.complete_row(pending.sample);
+                self.complete_row(pending);
             }
         }
         // After a stall, the rows that were never sent count as unanswered too.
