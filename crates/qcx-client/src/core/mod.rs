@@ -222,7 +222,7 @@ impl ClientCore {
         let id = self.allocate_submission();
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
         let submission = Submission { id, key, event, event_byte_count, options, approved };
-        self.submissions.enqueue_submission(space, submission);
+        self.submissions.enqueue_submission(self.context.now, space, submission);
         id
     }
 

@@ -42,8 +42,13 @@ impl Submissions {
         self.pipelines.get(&space).is_some_and(|pipeline| pipeline.is_chain_refused())
     }
 
-    pub fn enqueue_submission(&mut self, space: NumberSpace, submission: Submission) {
-        let pipeline = self.pipelines.entry(space).or_default();
+    pub fn enqueue_submission(
+        &mut self,
+        now: Timestamp,
+        space: NumberSpace,
+        submission: Submission,
+    ) {
+        let pipeline = self.pipelines.entry(space).or_insert_with(|| Box::new(Pipeline::new(now)));
         pipeline.push(submission);
         if !std::mem::replace(&mut pipeline.is_flush_scheduled, true) {
             self.flush_queue.push(space);

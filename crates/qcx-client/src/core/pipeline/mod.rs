@@ -174,6 +174,10 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
+    pub fn new(now: Timestamp) -> Self {
+        Self { next_scan_at: now + SCAN_INTERVAL, ..Self::default() }
+    }
+
     pub fn has_queued_events(&self) -> bool {
         !self.chained_queue.is_empty() || !self.unchained_queue.is_empty()
     }
@@ -224,7 +228,11 @@ impl Pipeline {
         context: &mut Context,
         space: NumberSpace,
     ) -> Option<(Request, VecDeque<Submission>)> {
-        let time = context.sessions.estimate_time(context.now, space.shard)?;
+        let Some(time) = context.sessions.estimate_time(context.now, space.shard) else {
+            // The scan of the next tick schedules the pipeline again.
+            self.next_scan_at = context.now;
+            return None;
+        };
         let submissions = self.take_next_batch(context)?;
         let after = self.find_predecessor(&submissions[0], RequestSerial::MAX);
         Some((create_request(context, space, time, &submissions, after), submissions))
