@@ -187,14 +187,17 @@ def _build_option_codec(content_type: Any) -> _Codec:
 
 
 def _build_union_codec(variants: tuple[Any, ...]) -> _Codec:
-    codecs = [_build_codec(variant) for variant in variants]
+    @cache
+    def get_codec(index: int) -> _Codec:
+        """Builds a variant's codec at its first use, because a variant can contain its enum."""
+        return _build_codec(variants[index])
 
     def write(output: bytearray, value: Any) -> None:
         index = variants.index(type(value))
         _write_varint(output, index)
-        codecs[index].write(output, value)
+        get_codec(index).write(output, value)
 
-    return _Codec(write, lambda source: codecs[_read_varint(source)].read(source))
+    return _Codec(write, lambda source: get_codec(_read_varint(source)).read(source))
 
 
 @cache
