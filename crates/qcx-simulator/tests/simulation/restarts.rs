@@ -216,14 +216,14 @@ fn restarted_log_continues_from_certified_segments_before_they_commit() -> TestR
 fn order_vote_stops_counting_when_its_sender_may_have_forgotten_it() -> TestResult {
     let mut simulation = start_simulation(0)?;
     simulation.run_for(SECOND)?;
-    let (order_vote, first_view) = (Rc::new(OnceCell::new()), OnceCell::new());
-    let captured = order_vote.clone();
+    let (order_votes, first_view) = (Rc::new([const { OnceCell::new() }; 4]), OnceCell::new());
+    let captured = order_votes.clone();
     simulation.set_message_filter(move |sender, _, message| match message {
         PeerMessage::Ordering(OrderingMessage::Proposal(proposal)) => {
             *first_view.get_or_init(|| proposal.block.view) == proposal.block.view
         }
         PeerMessage::Ordering(OrderingMessage::OrderVote { .. }) => {
-            captured.get_or_init(|| message.clone());
+            captured[sender].get_or_init(|| message.clone());
             sender == 3
         }
         _ => true,
@@ -237,7 +237,11 @@ fn order_vote_stops_counting_when_its_sender_may_have_forgotten_it() -> TestResu
         !matches!(message, PeerMessage::Ordering(OrderingMessage::Proposal(_)))
     });
     for (sender, expected_height) in [(1, height), (2, height + 1)] {
-        simulation.send_peer_message(sender, &[OperatorId::ALL[0]], order_vote.get().unwrap());
+        simulation.send_peer_message(
+            sender,
+            &[OperatorId::ALL[0]],
+            order_votes[sender].get().unwrap(),
+        );
         simulation.run_for(SECOND / 4)?;
         assert_eq!(get_status(&simulation, 0).ordering.committed_height, expected_height);
     }
