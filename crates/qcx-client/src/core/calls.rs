@@ -4,7 +4,7 @@ use qcx_protocol::Timestamp;
 use qcx_protocol::message::CallId;
 use std::collections::{BTreeMap, VecDeque};
 
-const MAX_CALLS_IN_FLIGHT: usize = 128;
+pub(super) const MAX_CALLS_IN_FLIGHT: usize = 128;
 
 /// Each call is queued, in flight or in backoff. A call that times out goes to the end of the
 /// queue, so a stalled group does not block the calls to other groups.
@@ -14,12 +14,13 @@ pub(super) struct CallTable<T> {
     queue: VecDeque<CallId>,
     timeouts: BTreeMap<CallId, Timestamp>,
     backoffs: BTreeMap<CallId, Timestamp>,
+    pub max_calls_in_flight: usize,
 }
 
 impl<T> Default for CallTable<T> {
     fn default() -> Self {
         let (calls, queue, timeouts, backoffs) = Default::default();
-        Self { calls, queue, timeouts, backoffs }
+        Self { calls, queue, timeouts, backoffs, max_calls_in_flight: MAX_CALLS_IN_FLIGHT }
     }
 }
 
@@ -58,7 +59,7 @@ impl<T> CallTable<T> {
     }
 
     pub fn can_start_attempt(&self) -> bool {
-        !self.queue.is_empty() && self.timeouts.len() < MAX_CALLS_IN_FLIGHT
+        !self.queue.is_empty() && self.timeouts.len() < self.max_calls_in_flight
     }
 
     /// Calls `send` for queued calls. It returns the time at which the attempt times out.

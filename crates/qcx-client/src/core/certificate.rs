@@ -1,15 +1,20 @@
 //! Verified headers, and the committees that sign them.
 
 use super::types::ClientStatistics;
-use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
+use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange, check_quorum};
+use qcx_protocol::hash::HashDomain;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::outcome::AccountUpdate;
 use qcx_protocol::receipt::{RECEIPT_FORMAT_VERSION, Receipt};
+use qcx_protocol::signature::{SignatureDomain, SignedBytes, verify_batch};
 use qcx_protocol::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+const BATCH_SEED_DOMAIN: HashDomain = HashDomain::new("qcx/1/certificate-batch");
 const CACHE_SLOT_COUNT: u64 = 4096;
 /// Twice the headers that the lookups in flight can return.
 const MAX_REPORTED_HEADERS: usize = 1 << 16;
@@ -67,6 +72,18 @@ impl Default for VerificationCache {
     }
 }
 
+impl VerificationCache {
+    fn lock_slot(&self, header: &Header) -> MutexGuard<'_, Option<Arc<Certificate>>> {
+        let hash = header.height.wrapping_add(u64::from(header.group.0) * 2531);
+        let slot = &self.slots[(hash % CACHE_SLOT_COUNT) as usize];
+        slot.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn contains_header(&self, header: &Header) -> bool {
+        self.lock_slot(header).as_ref().is_some_and(|cached| cached.header() == header)
+    }
+}
+
 /// The chain of committees from genesis, against which all operator signatures are verified.
 pub(super) struct Verifier {
     pub committees: CommitteeChain,
@@ -74,6 +91,8 @@ pub(super) struct Verifier {
     epoch_heights: BTreeMap<(GroupId, Epoch), Height>,
     /// The digests of the headers of retired committees that each operator has sent.
     reported_headers: [BTreeSet<Digest>; OPERATOR_COUNT],
+    /// The latest result of `verify_together`, each signed by the committee of its own epoch.
+    verified_batch: BTreeMap<(GroupId, Height), SignedHeader>,
     pub cache: Option<VerificationCache>,
 }
 
@@ -84,6 +103,7 @@ impl Verifier {
             committees,
             epoch_heights: BTreeMap::new(),
             reported_headers: Default::default(),
+            verified_batch: BTreeMap::new(),
             cache: None,
         }
     }
@@ -127,6 +147,39 @@ impl Verifier {
         Ok(certificate)
     }
 
+    /// Verifies the signatures of `headers` as one batch, so that `certify_header` need not. If one
+    /// is invalid, `certify_header` verifies each of them.
+    pub fn verify_together<'a>(&mut self, headers: impl Iterator<Item = &'a SignedHeader>) {
+        self.verified_batch.clear();
+        let candidates = Vec::from_iter(headers.filter_map(|signed| {
+            check_quorum(signed.signatures.iter().map(|share| share.operator)).ok()?;
+            let committee = self.committees.get_committee(signed.header.epoch).ok()?;
+            let is_new =
+                self.cache.as_ref().is_none_or(|cache| !cache.contains_header(&signed.header));
+            is_new.then(|| (signed, committee, codec::encode(&signed.header)))
+        }));
+        if candidates.len() < 2 {
+            return;
+        }
+        let items = Vec::from_iter(candidates.iter().flat_map(|(signed, committee, message)| {
+            signed.signatures.iter().map(move |share| {
+                let key = committee.operators[share.operator.index()].signing_key;
+                SignedBytes { key, message, signature: share.signature }
+            })
+        }));
+        // The core has no secret randomness. A hash of the whole input serves as well, because no
+        // signature can be chosen after the coefficients are known.
+        let cluster_id = self.committees.latest().cluster_id;
+        let input =
+            Vec::from_iter(items.iter().map(|item| (item.key, item.message, item.signature)));
+        let mut rng = ChaCha20Rng::from_seed(BATCH_SEED_DOMAIN.hash_value(&(cluster_id, input)).0);
+        if verify_batch(SignatureDomain::Header, &cluster_id, &items, &mut rng) {
+            self.verified_batch.extend(candidates.iter().map(|&(signed, ..)| {
+                ((signed.header.group, signed.header.height), signed.clone())
+            }));
+        }
+    }
+
     fn verify_signatures(
         &self,
         signed_header: SignedHeader,
@@ -134,19 +187,18 @@ impl Verifier {
     ) -> Result<Arc<Certificate>, CertificateError> {
         let (header, cluster_id) = (signed_header.header, self.committees.latest().cluster_id);
         // The slot stays locked during verification, so that no other thread repeats it.
-        let mut slot = self.cache.as_ref().map(|cache| {
-            let hash = header.height.wrapping_add(u64::from(header.group.0) * 2531);
-            let slot = &cache.slots[(hash % CACHE_SLOT_COUNT) as usize];
-            slot.lock().unwrap_or_else(PoisonError::into_inner)
-        });
+        let mut slot = self.cache.as_ref().map(|cache| cache.lock_slot(&header));
         if let Some(Some(cached)) = slot.as_deref()
             && (cached.cluster_id, cached.header()) == (cluster_id, &header)
         {
             statistics.cached_header_count += 1;
             return Ok(cached.clone());
         }
-        let signers = (self.committees)
-            .find_signers(header.epoch, |committee| signed_header.verify_quorum(committee))?;
+        let is_verified =
+            self.verified_batch.get(&(header.group, header.height)) == Some(&signed_header);
+        let signers = self.committees.find_signers(header.epoch, |committee| {
+            if is_verified { Ok(()) } else { signed_header.verify_quorum(committee) }
+        })?;
         statistics.verified_header_count += 1;
         let committee_changes = self.committees.changes()[..signers.epoch as usize].to_vec();
         let certificate = Arc::new(Certificate { cluster_id, signed_header, committee_changes });
@@ -173,6 +225,36 @@ mod tests {
         }
         assert!(!verifier.confirm_header(second, &create_test_header(0, 0, 2)));
         assert!(verifier.confirm_header(second, &header));
+    }
+
+    #[test]
+    fn verification_in_a_batch_accepts_only_valid_certificates() {
+        let mut verifier = Verifier::new(&create_test_genesis(1, 1));
+        let valid = Vec::from_iter((1..=4).map(|height| {
+            let (header, signers) = (create_test_header(0, 0, height), &OperatorId::ALL[..3]);
+            SignedHeader {
+                signatures: sign_as_test_committee(&verifier.committees, signers, &header),
+                header,
+            }
+        }));
+        let alterations: [fn(&mut SignedHeader); 4] = [
+            |signed| signed.header.time.0 += 1,
+            |signed| signed.signatures.truncate(2),
+            |signed| signed.signatures[0] = signed.signatures[1],
+            |signed| signed.signatures[0].signature = signed.signatures[1].signature,
+        ];
+        for alter_header in alterations {
+            let mut altered = valid.clone();
+            alter_header(&mut altered[0]);
+            for batch in [&altered, &valid] {
+                verifier.verify_together(batch.iter());
+                let verdicts = altered.iter().map(|signed| {
+                    verifier.certify_header(signed.clone(), &mut Default::default()).is_ok()
+                });
+                assert_eq!(Vec::from_iter(verdicts), [false, true, true, true]);
+            }
+            assert_eq!(verifier.verified_batch.len(), valid.len());
+        }
     }
 
     #[test]

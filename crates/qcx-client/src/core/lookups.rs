@@ -3,7 +3,7 @@
 //! A result proves itself, so one replica suffices. Absence and denial need several. A caller waits
 //! for an outcome, so its lookup is hedged: two replicas have it at a time.
 
-use super::calls::CallTable;
+use super::calls::{CallTable, MAX_CALLS_IN_FLIGHT};
 use super::context::Context;
 use super::feeds::Feeds;
 use super::types::{EventId, FeedId, NodeIndex, OperatorSet};
@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 
 /// More lookups than this are bulk work, whose throughput hedging would halve.
 const MAX_HEDGED_LOOKUPS: usize = 128;
+/// Applies while few of the lookups are of feeds, whose replies are far larger.
+const MAX_OUTCOMES_IN_FLIGHT: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LookupTarget {
@@ -105,6 +107,11 @@ impl Lookups {
         self.calls.is_empty()
     }
 
+    /// Whether so many lookups are pending that their replies arrive together.
+    pub fn is_busy(&self) -> bool {
+        self.calls.len() > MAX_CALLS_IN_FLIGHT
+    }
+
     pub fn can_send(&self) -> bool {
         self.table.can_start_attempt()
     }
@@ -159,6 +166,11 @@ impl Lookups {
     /// arrived since the lookup started.
     pub fn send_lookups(&mut self, context: &mut Context, feeds: &Feeds) {
         let can_hedge = self.calls.len() <= MAX_HEDGED_LOOKUPS;
+        // Outcomes sort before feeds.
+        self.table.max_calls_in_flight = match self.calls.keys().nth_back(MAX_CALLS_IN_FLIGHT) {
+            Some(LookupTarget::Outcome(_)) => MAX_OUTCOMES_IN_FLIGHT,
+            _ => MAX_CALLS_IN_FLIGHT,
+        };
         self.table.start_attempts(|call, pending| {
             if std::mem::take(&mut pending.is_timer_running) {
                 self.slow_operator = std::mem::take(&mut pending.awaited).iter().next();

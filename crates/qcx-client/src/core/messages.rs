@@ -1,8 +1,9 @@
 //! Dispatches the messages of nodes.
 
 use super::ClientCore;
-use super::assembler::{BatchMessage, VerifiedLeaf, verify_history};
+use super::assembler::{BatchMessage, VerifiedLeaf};
 use super::leaves::LeafFormat;
+use super::lookup_replies::LookupReply;
 use super::lookups::{LookupMiss, LookupTarget};
 use super::reads::ReadPurpose;
 use super::types::*;
@@ -82,25 +83,9 @@ impl ClientCore {
                 self.reads.on_reply(context, node, call, answer, &signature);
                 self.dispatch_read_results();
             }
-            NodeMessage::LookupReply { call, batches } if self.lookups.is_pending(call) => {
-                let miss =
-                    if batches.is_empty() { LookupMiss::Absent } else { LookupMiss::Inconclusive };
-                let (batch_count, delivered_count) = (batches.len(), self.feeds.delivered_count());
-                let certificates = verify_history(context, node, batches, &mut self.leaf_buffer);
-                let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
-                self.dispatch_leaves(is_outcome_lookup);
-                for certificate in certificates {
-                    self.assembler.apply_certificate(
-                        &mut self.context,
-                        certificate,
-                        &mut self.leaf_buffer,
-                    );
-                }
-                self.dispatch_leaves(false);
-                let has_progressed = self.feeds.delivered_count() > delivered_count;
-                self.on_lookup_response(node, call, miss, has_progressed.then_some(batch_count));
+            NodeMessage::LookupReply { call, batches } => {
+                self.on_lookup_reply(LookupReply { node, call, batches })
             }
-            NodeMessage::LookupReply { .. } => {}
             NodeMessage::CallRefused { call, cause } => {
                 context.sessions.on_refusal(now, cause);
                 self.reads.on_refusal(context, node, call, cause);
@@ -224,7 +209,7 @@ impl ClientCore {
         self.next_tick_at = context.now;
     }
 
-    fn dispatch_leaves(&mut self, is_outcome_lookup: bool) {
+    pub(super) fn dispatch_leaves(&mut self, is_outcome_lookup: bool) {
         let mut leaves = std::mem::take(&mut self.leaf_buffer);
         for leaf in leaves.drain(..) {
             let (feed, index, event) = match leaf {
@@ -262,7 +247,7 @@ impl ClientCore {
 
     /// Has no effect if the response's leaves have ended the lookup. `batch_count` is present if
     /// the response advanced a feed.
-    fn on_lookup_response(
+    pub(super) fn on_lookup_response(
         &mut self,
         node: NodeIndex,
         call: CallId,

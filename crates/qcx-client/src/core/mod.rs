@@ -9,6 +9,7 @@ mod context;
 mod delivery_modes;
 mod feeds;
 mod leaves;
+mod lookup_replies;
 mod lookups;
 mod messages;
 mod outcomes;
@@ -67,6 +68,7 @@ pub struct ClientCore {
     detached: BTreeMap<EventId, Vec<DetachedSubmission>>,
     reads: Reads,
     lookups: Lookups,
+    lookup_replies: Vec<lookup_replies::LookupReply>,
     feeds: Feeds,
     /// Empty between calls; kept for its capacity.
     leaf_buffer: Vec<VerifiedLeaf>,
@@ -108,6 +110,7 @@ impl ClientCore {
             detached: BTreeMap::new(),
             reads: Reads::default(),
             lookups: Lookups::default(),
+            lookup_replies: Vec::new(),
             feeds: Feeds::default(),
             leaf_buffer: Vec::new(),
             next_submission_id: 0,
@@ -304,6 +307,7 @@ impl ClientCore {
     /// Runs due timers, then signs and sends what is queued.
     pub fn flush(&mut self, now: Timestamp) {
         self.context.now = now;
+        self.verify_lookup_replies();
         while let Some((node, challenge, time)) = self.context.sessions.send_paced_logins(now) {
             self.open_session(node, challenge, time);
         }
@@ -365,6 +369,7 @@ impl ClientCore {
         if self.submissions.can_send()
             || self.reads.can_send()
             || self.lookups.can_send()
+            || !self.lookup_replies.is_empty()
             || !self.context.sessions.outputs.is_empty()
         {
             self.context.now

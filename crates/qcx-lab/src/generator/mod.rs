@@ -9,8 +9,8 @@ pub use profile::{Profile, ProfileName};
 
 use qcx_protocol::genesis::Market;
 use qcx_protocol::*;
-use qcx_workload::{Deposit, Listing, Row, Workload};
-use rand::RngExt;
+use qcx_workload::{Deposit, Listing, PRELOAD_TIME_US, Row, Workload};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use schedule::{SLOTS_PER_SECOND, create_slot_rates};
@@ -31,13 +31,25 @@ const SWEEP_FILL_COUNT: u64 = 20_000;
 /// The result depends only on `profile` and `seed`.
 pub fn generate_workload(profile: &Profile, seed: u64) -> Workload {
     let listing = create_listing(profile);
-    let (deposits, rows) = match profile.scenario {
+    let (deposits, mut rows) = match profile.scenario {
         Some(scenario) => market::generate_traffic(profile, scenario, &listing, seed),
         None => generate_fixed_price_traffic(profile, &listing, seed),
     };
+    if let Some(count) = profile.old_id_count {
+        append_old_ids(&mut rows, count, seed);
+    }
     let mut workload = Workload { listing, deposits, rows };
     workload.update_expected_loads();
     workload
+}
+
+/// Turns `rows` into a preload, and appends `count` copies of random rows at time 0.
+fn append_old_ids(rows: &mut Vec<Row>, count: usize, seed: u64) {
+    rows.iter_mut().for_each(|row| row.time_us = PRELOAD_TIME_US);
+    let (mut random, preload_count) = (ChaCha8Rng::seed_from_u64(seed), rows.len());
+    for _ in 0..count {
+        rows.push(Row { time_us: 0, ..rows[random.random_range(0..preload_count)] });
+    }
 }
 
 fn generate_fixed_price_traffic(
