@@ -1,3 +1,5 @@
+Superseded by [the removal of pinning and idle polling](unpinned-threads.md), except for the time slices.
+
 # Pinning threads
 
 At peak, 5 to 7 CPUs were idle while threads waited in run queues, and each hand-over between threads had a p99
