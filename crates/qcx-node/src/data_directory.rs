@@ -81,7 +81,7 @@ pub(crate) fn lock_data_directory(
         let cause = format!("the data directory belongs to {actual}; this node is {expected}");
         return Err(ConfigError::new_invalid(&path, cause).into());
     }
-    split_shared_log(&config.data_directory, &identity.genesis)?;
+    split_shared_log(&config.data_directory)?;
     Ok(lock)
 }
 

@@ -57,7 +57,7 @@ pub fn create_backup(
     // The lock is free only if the node is stopped, and then keeps it stopped.
     let lock = DirectoryDisk::open(&config.data_directory).ok();
     let copy_files = if lock.is_some() {
-        split_shared_log(&config.data_directory, &identity.genesis)?;
+        split_shared_log(&config.data_directory)?;
         qcx_archive::create_offline_backup
     } else {
         qcx_archive::create_backup

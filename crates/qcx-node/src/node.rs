@@ -220,7 +220,7 @@ impl Node {
     /// Drains the node and joins its threads. If it has failed, returns the cause without joining,
     /// because a thread may be blocked on the failed disk.
     pub fn stop(self) -> Result<(), NodeError> {
-        let Shared { lifecycle, config, identity, .. } = &*self.shared;
+        let Shared { lifecycle, config, .. } = &*self.shared;
         if self.has_failed() {
             drop(lifecycle.take_threads());
             return lifecycle.take_result();
@@ -229,7 +229,7 @@ impl Node {
         std::thread::sleep(DRAIN_DURATION);
         self.join_threads();
         lifecycle.take_result()?;
-        split_shared_log(&config.data_directory, &identity.genesis)
+        split_shared_log(&config.data_directory)
     }
 
     fn join_threads(&self) {

@@ -1,8 +1,7 @@
 //! The directory of the write-ahead log that a node's groups share while it runs.
 
 use crate::NodeError;
-use crate::data_directory::join_group_directory;
-use qcx_protocol::Genesis;
+use qcx_protocol::GroupId;
 use qcx_storage::wal::SharedLog;
 use qcx_storage::{DirectoryDisk, Disk, LogError};
 use std::collections::BTreeMap;
@@ -24,9 +23,10 @@ fn list_shared_log_names(disk: &dyn Disk) -> std::io::Result<Vec<String>> {
 
 /// Gives each group's directory its own log again, and deletes the shared log. The caller holds the
 /// lock of `data_directory`, and no log writer runs.
-pub(crate) fn split_shared_log(data_directory: &Path, genesis: &Genesis) -> Result<(), NodeError> {
+pub(crate) fn split_shared_log(data_directory: &Path) -> Result<(), NodeError> {
     let mut logs = BTreeMap::new();
-    for name in list_shared_log_names(&DirectoryDisk::open_unlocked(data_directory)?)? {
+    let root = DirectoryDisk::open_unlocked(data_directory)?;
+    for name in list_shared_log_names(&root)? {
         let disk = DirectoryDisk::open_unlocked(data_directory.join(&name))?;
         let partitions = match SharedLog::read_partitions(&disk) {
             Err(error @ LogError::Corrupt(_)) => {
@@ -37,11 +37,11 @@ pub(crate) fn split_shared_log(data_directory: &Path, genesis: &Genesis) -> Resu
         };
         logs.insert(name, partitions);
     }
-    for group in genesis.list_groups() {
-        let directory = join_group_directory(data_directory, group);
-        if !directory.try_exists()? {
+    for directory_name in root.list_files()? {
+        let Some(Ok(group)) = directory_name.strip_prefix("group-").map(str::parse) else {
             continue;
-        }
+        };
+        let (group, directory) = (GroupId(group), data_directory.join(directory_name));
         let disk = Arc::new(DirectoryDisk::open_unlocked(directory)?);
         for name in list_shared_log_names(&*disk)? {
             let records = logs.get_mut(&name).and_then(|partitions| partitions.remove(&group.0));
