@@ -210,6 +210,7 @@ fn edit_batch(
         market_leaves: batch.market_leaves.clone(),
         key_changes: batch.key_changes.clone(),
         account_work: batch.account_work.clone(),
+        shard_delays: batch.shard_delays.clone(),
         ..**batch
     };
     edit_copy(&mut copy);

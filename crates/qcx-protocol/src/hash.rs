@@ -11,6 +11,11 @@ define_byte_array!(
 
 impl Digest {
     pub const ZERO: Self = Self([0; 32]);
+
+    #[inline]
+    pub fn get_prefix(&self) -> u64 {
+        u64::from_le_bytes(self.0.as_chunks().0[0])
+    }
 }
 
 /// A domain tag: an ASCII label, zero-padded to the 32 bytes of a BLAKE3 key.

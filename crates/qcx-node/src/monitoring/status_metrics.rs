@@ -132,6 +132,11 @@ fn add_frontend_metrics(metrics: &Metrics, index: usize, status: &FrontendStatus
         ("logins", "Logged-in keys, summed over connections.", status.login_count),
         ("admitted_requests_total", "Admitted requests.", status.admitted_request_count),
         ("admitted_events_total", "Events in admitted requests.", status.admitted_event_count),
+        (
+            "intake_verifications_total",
+            "Requests whose signature the frontend verified itself.",
+            status.verified_request_count,
+        ),
         ("delivered_leaves_total", "Results sent to clients.", status.delivered_leaf_count),
         ("client_evictions_total", "Clients closed by admission.", status.evicted_connection_count),
     ];

@@ -20,9 +20,11 @@ use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// More jobs than threads let the others make up for a thread that starts late.
 const MAX_JOBS_PER_BLOCK: usize = 12;
+const MIN_REPORTED_SHARD_DELAY: Duration = Duration::from_millis(20);
 /// The job size of `execute_block`.
 const OFFLINE_EVENTS_PER_JOB: usize = 256;
 
@@ -236,8 +238,18 @@ impl GroupState {
             market_leaves,
             key_changes,
             account_work,
+            shard_delays: self.list_shard_delays(),
             event_count,
         }
+    }
+
+    fn list_shard_delays(&self) -> Vec<(ShardId, Duration)> {
+        let delays = self.lanes.iter().filter_map(|lane| {
+            let next_block = self.blocks.get(self.get_block_index(lane.executed_height + 1))?;
+            let delay = self.blocks.back()?.time - next_block.time;
+            (delay >= MIN_REPORTED_SHARD_DELAY).then_some((lane.shard, delay))
+        });
+        delays.collect()
     }
 
     /// Returns the state after the oldest checkpoint block that every shard has published.

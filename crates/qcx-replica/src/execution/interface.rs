@@ -79,6 +79,8 @@ pub struct ExecutedBatch {
     pub key_changes: Vec<KeyChange>,
     /// The accounts that sent expensive events, once for each shard.
     pub account_work: Vec<(AccountId, AccountWork)>,
+    /// The shards that are noticeably behind the latest queued block, in consensus time.
+    pub shard_delays: Vec<(ShardId, std::time::Duration)>,
     /// Number of events in the block's requests.
     pub event_count: u64,
 }

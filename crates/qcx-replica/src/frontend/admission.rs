@@ -5,15 +5,17 @@
 
 use super::delay_limit::{DelayLimit, DrainSample};
 use super::rate::RateEstimator;
+use super::senders::{AccountSlot, Sender, Senders};
+use super::sessions::Sessions;
 use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
+use crate::ConnectionId;
 use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
 use qcx_engine::EVENT_WORK;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
-use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::{
     AccountId, Genesis, GroupId, OPERATOR_COUNT, PublicKey, RequestClass, ShardId, SignedRequest,
@@ -35,29 +37,6 @@ const MAX_THRESHOLD_EXCESS: f64 = 2.0;
 const DISK_FULL_CANCELLATION_RATE: f64 = 1_000.0;
 /// In work units, for one account in all shards: a few percent of a core.
 const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
-/// The state of a sender whose offered rate has decayed below this value is deleted.
-const IDLE_RATE: f64 = 0.001;
-
-/// Who is charged for a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Sender {
-    Account(AccountId),
-    /// The hash of a request's approvals and of what they approve. Approvals outlive it, so
-    /// their replays need a limit. A forgery has another hash, and is charged to nobody else.
-    Approved(u64),
-    Anonymous,
-}
-
-impl Sender {
-    fn get_limit(self, config: &FrontendConfig) -> RateLimit {
-        match self {
-            Self::Account(_) => config.account_limit,
-            Self::Approved(_) => config.approved_limit,
-            Self::Anonymous => config.anonymous_limit,
-        }
-    }
-}
 
 /// Orders admitted requests for the case that a frontend cannot verify them all. Lowest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,21 +44,6 @@ pub struct Rank {
     is_order: bool,
     /// The bits of a positive float, which sort like its value.
     score_bits: u64,
-}
-
-#[derive(Default)]
-struct SenderUsage {
-    bucket: TokenBucket,
-    scan_bucket: TokenBucket,
-    orders: ClassUsage,
-    cancellations: ClassUsage,
-}
-
-#[derive(Default)]
-struct ClassUsage {
-    offered: RateEstimator,
-    /// Counts only events that were admitted during load shedding.
-    admitted: RateEstimator,
 }
 
 #[derive(Default)]
@@ -95,11 +59,21 @@ struct GroupAdmission {
     /// admission, so these events do not count against other senders.
     unreported_approved_event_count: u64,
     is_disk_full: bool,
+    /// `ExecutedBatch::shard_delays` of the latest batch, and the largest of them.
+    shard_delays: HashMap<ShardId, Duration>,
+    max_shard_delay: Duration,
     /// For each account key, the number of the group's shards in which it is valid.
     key_shard_counts: HashMap<(AccountId, PublicKey), u16>,
 }
 
 impl GroupAdmission {
+    /// Returns how far all shards of `request` execute ahead of the group's slowest shard.
+    fn compute_shard_lead(&self, request: &SignedRequest) -> Duration {
+        let delays =
+            request.iter_part_summaries().filter_map(|part| self.shard_delays.get(&part.shard));
+        self.max_shard_delay - delays.max().copied().unwrap_or_default()
+    }
+
     fn get_unreported_count_mut(&mut self, sender: Sender) -> &mut u64 {
         match sender {
             Sender::Approved(_) => &mut self.unreported_approved_event_count,
@@ -112,9 +86,8 @@ pub struct Admission {
     config: FrontendConfig,
     genesis: Arc<Genesis>,
     groups: HashMap<GroupId, GroupAdmission>,
-    senders: HashMap<Sender, SenderUsage>,
+    pub senders: Senders,
     throughput: RateEstimator,
-    next_cleanup: Timestamp,
 }
 
 impl Admission {
@@ -126,9 +99,8 @@ impl Admission {
             config,
             genesis: context.genesis.clone(),
             groups: context.groups.iter().map(|&group| (group, create_state())).collect(),
-            senders: HashMap::default(),
+            senders: Senders::default(),
             throughput: RateEstimator::default(),
-            next_cleanup: Timestamp::ZERO,
         }
     }
 
@@ -155,8 +127,14 @@ impl Admission {
         let Some(state) = self.groups.get_mut(&group) else { return };
         if is_complete {
             state.key_shard_counts.clear();
+            self.senders.clear_authorizations();
         }
         for change in changes {
+            if !change.is_added
+                && let Some(slot) = self.senders.find_account(change.account)
+            {
+                self.senders.get_account_mut(slot).authorization.clear();
+            }
             match (state.key_shard_counts.entry((change.account, change.key)), change.is_added) {
                 (entry, true) => *entry.or_default() += 1,
                 (Entry::Occupied(mut entry), false) if *entry.get() > 1 => *entry.get_mut() -= 1,
@@ -169,12 +147,16 @@ impl Admission {
     pub fn record_batch(&mut self, group: GroupId, batch: &ExecutedBatch, now: Timestamp) {
         self.throughput.record_events(batch.event_count, now);
         for &(account, work) in &batch.account_work {
-            let usage = self.senders.entry(Sender::Account(account)).or_default();
+            let slot = self.senders.find_or_insert_account(account);
+            let usage = &mut self.senders.get_account_mut(slot).usage;
             usage.bucket.consume_tokens(work.total / EVENT_WORK, self.config.account_limit, now);
             usage.scan_bucket.consume_tokens(work.rejected_scans, REJECTED_SCAN_LIMIT, now);
             usage.orders.offered.record_events(work.total / EVENT_WORK, now);
         }
-        if let Some(GroupAdmission { delay_limit, load, .. }) = self.groups.get_mut(&group) {
+        if let Some(state) = self.groups.get_mut(&group) {
+            state.shard_delays = batch.shard_delays.iter().copied().collect();
+            state.max_shard_delay = state.shard_delays.values().max().copied().unwrap_or_default();
+            let GroupAdmission { delay_limit, load, .. } = state;
             let age = now + load.clock_offset - batch.header.time;
             let (event_count, backlog) = (batch.event_count, load.backlog_event_count);
             delay_limit.record_batch(DrainSample { event_count, backlog, age }, now);
@@ -206,10 +188,13 @@ impl Admission {
     }
 
     /// Checks the limits that do not depend on the sender's usage, and identifies the sender.
+    /// `slot` is the result of `Senders::find_account`.
     pub fn classify_request(
-        &self,
+        &mut self,
+        connection: ConnectionId,
         request: &SignedRequest,
-        is_logged_in: bool,
+        slot: Option<AccountSlot>,
+        sessions: &Sessions,
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
         let group = self.check_hosted(request.find_group(&self.genesis))?;
@@ -222,14 +207,22 @@ impl Admission {
             return Err(RefusalCause::Expired);
         }
         self.check_upper_time_bound(group, request.expires_at, now)?;
-        let account_key = (request.account, request.key);
+        let login = (connection, request.key);
         let sender = if request.class() == RequestClass::Authenticated
             && let part = request.decode_part(0)
             && self.has_authority_threshold(&part)
         {
             Sender::Approved(hash_approvals(&part))
-        } else if is_logged_in && state.key_shard_counts.contains_key(&account_key) {
-            Sender::Account(request.account)
+        } else if let Some(slot) = slot
+            && self.senders.get_account_mut(slot).authorization.contains(&login, group)
+        {
+            Sender::Account(slot)
+        } else if sessions.is_logged_in(connection, &request.key)
+            && state.key_shard_counts.contains_key(&(request.account, request.key))
+        {
+            let slot = self.senders.find_or_insert_account(request.account);
+            self.senders.get_account_mut(slot).authorization.insert(login, group);
+            Sender::Account(slot)
         } else {
             Sender::Anonymous
         };
@@ -257,7 +250,7 @@ impl Admission {
         now: Timestamp,
     ) -> Result<Rank, RefusalCause> {
         let state = self.groups.get_mut(&group).ok_or(RefusalCause::UnknownShard)?;
-        let usage = self.senders.entry(sender).or_default();
+        let usage = self.senders.get_usage_mut(sender);
         let cost = compute_cost(request);
         let is_cancellation =
             matches!(sender, Sender::Account(_)) && request.class() == RequestClass::Cancellation;
@@ -273,7 +266,7 @@ impl Admission {
         }
 
         let score = offered_rate * hash_to_unit_interval(request);
-        let throughput = self.throughput.get_rate(now);
+        let throughput = self.throughput.record_events(0, now);
         let mut unreported_count = state.unreported_event_count;
         if matches!(sender, Sender::Approved(_)) {
             unreported_count += state.unreported_approved_event_count;
@@ -283,9 +276,11 @@ impl Admission {
             (state.effective_backlog + unreported_count) << state.load.limit_halving_count,
             throughput,
         );
-        let delay_threshold = state
-            .delay_limit
-            .compute_threshold(state.load.backlog_event_count + unreported_count, now);
+        let delay_threshold = state.delay_limit.compute_threshold(
+            state.load.backlog_event_count + unreported_count,
+            state.compute_shard_lead(request),
+            now,
+        );
         let allowance = compute_cancellation_allowance(throughput);
         let threshold = if is_cancellation {
             thresholds.cancellations.min(delay_threshold.max(allowance))
@@ -308,37 +303,19 @@ impl Admission {
     /// Removes an admitted request from the backlog because it will not reach ordering. Anyone
     /// can copy approvals into a request with an invalid signature, so their tokens are refunded.
     pub fn revoke_admission(&mut self, request: &SignedRequest, group: GroupId, sender: Sender) {
-        if let (Sender::Approved(_), Some(usage)) = (sender, self.senders.get_mut(&sender)) {
-            usage.bucket.refund_tokens(compute_cost(request));
+        if let Sender::Approved(_) = sender {
+            self.senders.get_usage_mut(sender).bucket.refund_tokens(compute_cost(request));
         }
         if let Some(state) = self.groups.get_mut(&group) {
             let event_count = state.get_unreported_count_mut(sender);
             *event_count = event_count.saturating_sub(request.event_count() as u64);
         }
     }
-
-    pub fn remove_idle_senders(&mut self, now: Timestamp) {
-        if now < self.next_cleanup {
-            return;
-        }
-        self.next_cleanup = now + CLEANUP_INTERVAL;
-        self.senders.retain(|sender, usage| {
-            let limit = sender.get_limit(&self.config);
-            usage.orders.offered.get_rate(now) > IDLE_RATE
-                || usage.cancellations.offered.get_rate(now) > IDLE_RATE
-                || !usage.bucket.has_tokens(limit.burst, limit, now)
-                || !usage.scan_bucket.has_tokens(
-                    REJECTED_SCAN_LIMIT.burst,
-                    REJECTED_SCAN_LIMIT,
-                    now,
-                )
-        });
-    }
 }
 
 fn hash_approvals(request: &Request) -> u64 {
     let content = (request.shard, request.account, &request.events, &request.approvals);
-    u64::from_le_bytes(APPROVALS_DOMAIN.hash_value(&content).0.as_chunks().0[0])
+    APPROVALS_DOMAIN.hash_value(&content).get_prefix()
 }
 
 /// Returns the cost of a request in events, including its size and its work in execution.

@@ -45,7 +45,7 @@ impl Default for FrontendConfig {
             target_queue_delay_ms: const { NonZeroU32::new(350).unwrap() },
             max_requests_per_poll: 8_192,
             max_logins: 1_000_000,
-            max_deferred_requests: 16_384,
+            max_deferred_requests: 65_536,
             max_invalid_signatures: 8,
         }
     }

@@ -4,93 +4,104 @@
 //! own. The number of its unverified requests is limited by the number of its valid ones, and one
 //! invalid signature ends its deferral until the node restarts.
 
+use super::senders::{AccountSlot, Senders, SignatureHistory};
 use crate::ConnectionId;
 use crate::verification::Verdicts;
 use foldhash::HashMap;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
-use qcx_protocol::{AccountId, Digest, SignedRequest, Timestamp};
+use qcx_protocol::{Digest, Timestamp};
 use std::time::Duration;
 
 const INITIAL_LIMIT: u32 = 16;
 /// Each invalid signature is verified singly before its block executes, which delays every account.
 const IDLE_LIMIT: u32 = 128;
-/// The limit grows to this with the other accounts' unverified requests. Otherwise a large poll
-/// would verify most requests of the busiest accounts, which makes the next poll larger.
-const MAX_LIMIT: u32 = 1024;
-const VALID_REQUESTS_PER_INCREMENT: u32 = 4;
+/// The limit grows to this with the account's valid requests and the other accounts' unverified ones.
+/// Otherwise a large poll would verify most requests of the busiest accounts, and enlarge the next.
+const MAX_LIMIT: u32 = 2048;
+const VALID_REQUESTS_PER_INCREMENT: u32 = 16;
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const SCANS_PER_LIFETIME: u32 = (MAX_REQUEST_LIFETIME.as_secs() / SCAN_INTERVAL.as_secs()) as u32;
 
-#[derive(Default)]
-struct AccountRecord {
-    valid_count: u32,
-    unverified_count: u32,
-    has_failed: bool,
+struct UnverifiedRequest {
+    connection: ConnectionId,
+    account: AccountSlot,
+    /// `Deferral::scan_count` at its arrival.
+    scan_count: u32,
 }
 
 #[derive(Default)]
 pub struct Deferral {
-    accounts: HashMap<AccountId, AccountRecord>,
-    /// With the time at which each is forgotten.
-    unverified: HashMap<Digest, (ConnectionId, AccountId, Timestamp)>,
+    /// By `Digest::get_prefix`. A sender that finds a collision hides one invalid signature from this
+    /// table, and not from execution.
+    unverified: HashMap<u64, UnverifiedRequest>,
+    max_request_count: usize,
     scanned_at: Timestamp,
-}
-
-impl AccountRecord {
-    fn record_verdict(&mut self, is_valid: bool) {
-        self.valid_count = self.valid_count.saturating_add(is_valid.into());
-        self.has_failed |= !is_valid;
-    }
+    scan_count: u32,
 }
 
 impl Deferral {
-    /// Returns whether `request`, whose sender is its account, may be ordered without verification.
+    pub fn new(max_request_count: usize) -> Self {
+        Self { max_request_count, ..Self::default() }
+    }
+
+    fn compute_limit(&self, history: &SignatureHistory) -> u32 {
+        let other_count = self.unverified.len() as u32 - history.unverified_count;
+        let limit =
+            IDLE_LIMIT + other_count / 2 + history.valid_count / VALID_REQUESTS_PER_INCREMENT;
+        limit.min(MAX_LIMIT).min(history.valid_count.saturating_add(INITIAL_LIMIT))
+    }
+
+    /// Returns whether a request whose sender is `account` may be ordered without verification.
     pub fn defer_request(
         &mut self,
         connection: ConnectionId,
-        request: &SignedRequest,
-        max_request_count: usize,
-        now: Timestamp,
+        digest: Digest,
+        account: AccountSlot,
+        senders: &mut Senders,
     ) -> bool {
-        let Some(record) = self.accounts.get_mut(&request.account) else { return false };
-        let other_count = self.unverified.len() as u32 - record.unverified_count;
-        let earned_limit = INITIAL_LIMIT + record.valid_count / VALID_REQUESTS_PER_INCREMENT;
-        let limit = MAX_LIMIT.min(IDLE_LIMIT + other_count / 2).min(earned_limit);
-        let is_deferred = !record.has_failed
-            && record.unverified_count < limit
-            && self.unverified.len() < max_request_count;
-        let entry = (connection, request.account, now + MAX_REQUEST_LIFETIME);
-        if is_deferred && self.unverified.insert(request.digest(), entry).is_none() {
-            record.unverified_count += 1;
+        let history = &mut senders.get_account_mut(account).signatures;
+        let is_deferred = !history.has_failed
+            && history.unverified_count < self.compute_limit(history)
+            && self.unverified.len() < self.max_request_count;
+        if is_deferred {
+            let request = self.unverified.entry(digest.get_prefix()).or_insert_with(|| {
+                history.unverified_count += 1;
+                UnverifiedRequest { connection, account, scan_count: self.scan_count }
+            });
+            request.connection = connection;
         }
         is_deferred
     }
 
-    /// Counts a request of `account` that was verified at intake.
-    pub fn record_verdict(&mut self, account: AccountId, is_valid: bool) {
-        self.accounts.entry(account).or_default().record_verdict(is_valid);
-    }
-
     /// Returns the deferred requests that `verdicts` declare invalid.
-    pub fn apply_verdicts(&mut self, verdicts: &Verdicts) -> Vec<(ConnectionId, Digest)> {
-        let failures = verdicts.iter().filter_map(|(digest, is_valid)| {
-            let (connection, account, _) = self.unverified.remove(&digest)?;
-            let record = self.accounts.entry(account).or_default();
-            record.unverified_count -= 1;
-            record.record_verdict(is_valid);
-            (!is_valid).then_some((connection, digest))
+    pub fn apply_verdicts(
+        &mut self,
+        verdicts: &Verdicts,
+        senders: &mut Senders,
+    ) -> Vec<(ConnectionId, Digest)> {
+        let mut failures = Vec::new();
+        verdicts.iter().for_each(|(digest, is_valid)| {
+            let Some(request) = self.unverified.remove(&digest.get_prefix()) else { return };
+            let history = &mut senders.get_account_mut(request.account).signatures;
+            history.unverified_count -= 1;
+            history.record_verdict(is_valid);
+            failures.extend((!is_valid).then_some((request.connection, digest)));
         });
-        failures.collect()
+        failures
     }
 
     /// Ordering drops a copy of an executed request, which then never gets a verdict.
-    pub fn remove_expired_requests(&mut self, now: Timestamp) {
+    pub fn remove_expired_requests(&mut self, senders: &mut Senders, now: Timestamp) {
         if now < self.scanned_at + SCAN_INTERVAL {
             return;
         }
-        self.scanned_at = now;
-        for (_, (_, account, _)) in self.unverified.extract_if(|_, (.., deadline)| *deadline < now)
-        {
-            self.accounts.entry(account).or_default().unverified_count -= 1;
+        (self.scanned_at, self.scan_count) = (now, self.scan_count + 1);
+        let expired = (self.unverified)
+            .extract_if(|_, request| self.scan_count - request.scan_count > SCANS_PER_LIFETIME);
+        for (_, request) in expired {
+            senders.get_account_mut(request.account).signatures.unverified_count -= 1;
         }
+        // A table that a burst has enlarged would cost a cache miss for each request.
+        self.unverified.shrink_to(2 * self.unverified.len());
     }
 }

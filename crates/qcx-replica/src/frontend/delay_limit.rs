@@ -140,8 +140,9 @@ impl DelayLimit {
             .clamp(0.0, INITIAL_FLOOR_DECADES + self.floor_decades)
     }
 
-    /// Returns the largest admitted score of an order.
-    pub fn compute_threshold(&self, backlog: u64, now: Timestamp) -> f64 {
+    /// Returns the largest admitted score of an order. Its shards execute `shard_lead` ahead of the
+    /// slowest one, so they do not cause that part of the delay.
+    pub fn compute_threshold(&self, backlog: u64, shard_lead: Duration, now: Timestamp) -> f64 {
         let is_active = match self.state {
             LoadState::Normal => false,
             LoadState::Excessive { since } => now >= since + ENTRY_DURATION,
@@ -151,7 +152,8 @@ impl DelayLimit {
             return f64::INFINITY;
         }
         let decades = self.compute_decades(self.compute_relative_delay(backlog));
-        let decades = decades.max(self.mean_decades - MAX_RISE_DECADES);
+        let decades = decades.max(self.mean_decades - MAX_RISE_DECADES)
+            - shard_lead.div_duration_f64(self.target_delay) / DELAY_PER_DECADE;
         if decades > 0.0 { self.get_drain_rate() * 0.1f64.powf(decades) } else { f64::INFINITY }
     }
 }
@@ -180,7 +182,8 @@ mod tests {
         fn run_senders(&mut self, senders: &[(f64, f64)], block_count: u32) -> f64 {
             let thresholds = (0..block_count).map(|_| {
                 self.now = self.now + Duration::from_secs_f64(BLOCK_SECONDS);
-                let threshold = self.limit.compute_threshold(self.backlog as u64, self.now);
+                let threshold =
+                    self.limit.compute_threshold(self.backlog as u64, Duration::ZERO, self.now);
                 for (count, rate) in senders {
                     self.backlog += count * rate.min(threshold) * BLOCK_SECONDS;
                 }

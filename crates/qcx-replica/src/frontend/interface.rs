@@ -77,6 +77,8 @@ pub struct FrontendStatus {
     pub login_count: u64,
     pub admitted_request_count: u64,
     pub admitted_event_count: u64,
+    /// Requests whose verification could not be deferred.
+    pub verified_request_count: u64,
     /// Requests refused for any cause. The next three counters are parts of it.
     pub refused_request_count: u64,
     pub overloaded_request_count: u64,

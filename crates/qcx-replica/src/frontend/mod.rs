@@ -8,6 +8,7 @@ mod delay_limit;
 mod delivery;
 mod interface;
 mod rate;
+mod senders;
 mod sessions;
 mod shedding;
 mod stage;

@@ -19,7 +19,11 @@ pub fn compute_decay(age: Duration) -> f64 {
 
 impl RateEstimator {
     pub fn get_rate(&self, now: Timestamp) -> f64 {
-        self.rate * compute_decay(now - self.updated_at)
+        if now == self.updated_at {
+            self.rate
+        } else {
+            self.rate * compute_decay(now - self.updated_at)
+        }
     }
 
     /// Returns the rate including these events.

@@ -1,9 +1,10 @@
 //! The frontend stage. `handle` queues client messages, and `poll` processes all of them: logins
 //! first, so that a login takes effect before the later messages of its connection.
 
-use super::admission::{Admission, Rank, Sender};
+use super::admission::{Admission, Rank};
 use super::deferral::Deferral;
 use super::delivery::deliver_batch;
+use super::senders::Sender;
 use super::sessions::Sessions;
 use super::verifier::Verifier;
 use super::{FrontendConfig, FrontendContext, FrontendInput, FrontendNotice, FrontendStatus};
@@ -71,7 +72,7 @@ impl Frontend {
                 max_invalid_signatures: config.max_invalid_signatures,
                 rng,
             },
-            deferral: Deferral::default(),
+            deferral: Deferral::new(config.max_deferred_requests),
             queued_logins: Vec::new(),
             queued_messages: Vec::new(),
             closed_connections: Vec::new(),
@@ -187,14 +188,20 @@ impl Frontend {
     fn process_messages(&mut self, now: Timestamp, outbox: &mut Outbox) -> Vec<Submission> {
         let mut messages = std::mem::take(&mut self.queued_messages);
         let mut submissions = Vec::with_capacity(messages.len());
-        for (connection, message, received_at) in messages.drain(..) {
+        // A loop of nothing but lookups overlaps their cache misses.
+        let slots = Vec::from_iter(messages.iter().map(|(_, message, _)| match message {
+            ClientMessage::Submit(request) => self.admission.senders.find_account(request.account),
+            _ => None,
+        }));
+        for ((connection, message, received_at), slot) in messages.drain(..).zip(slots) {
             let ClientMessage::Submit(request) = message else {
                 self.process_call(connection, message, now, outbox);
                 continue;
             };
-            let is_logged_in = self.sessions.is_logged_in(connection, &request.key);
+            let result =
+                self.admission.classify_request(connection, &request, slot, &self.sessions, now);
             let Some(session) = self.sessions.get_mut(connection) else { continue };
-            match self.admission.classify_request(&request, is_logged_in, now) {
+            match result {
                 Ok((group, sender)) => {
                     session.has_account |= matches!(sender, Sender::Account(_));
                     submissions.push(Submission {
@@ -360,15 +367,16 @@ impl Frontend {
     }
 
     /// Gives a verdict to each request that is not deferred.
-    fn verify_or_defer(&mut self, submissions: &mut [Submission], now: Timestamp) {
-        let max_count = self.config.max_deferred_requests;
+    fn verify_or_defer(&mut self, submissions: &mut [Submission]) {
+        let senders = &mut self.admission.senders;
         let immediate: Vec<_> = submissions
             .iter_mut()
             .filter(|Submission { connection, request, sender, .. }| {
-                !matches!(sender, Sender::Account(_))
-                    || !self.deferral.defer_request(*connection, request, max_count, now)
+                let Sender::Account(account) = *sender else { return true };
+                !self.deferral.defer_request(*connection, request.digest(), account, senders)
             })
             .collect();
+        self.status.verified_request_count += immediate.len() as u64;
         let items: Vec<_> = (immediate.iter())
             .map(|submission| (submission.connection, submission.request.as_signed_bytes()))
             .collect();
@@ -377,13 +385,15 @@ impl Frontend {
         for (submission, is_valid) in immediate.into_iter().zip(verdicts) {
             submission.verdict = Some(is_valid);
             if let Sender::Account(account) = submission.sender {
-                self.deferral.record_verdict(account, is_valid);
+                senders.get_account_mut(account).signatures.record_verdict(is_valid);
             }
         }
     }
 
     fn refuse_deferred_failures(&mut self, verdicts: &Verdicts, outbox: &mut Outbox) {
-        for (connection, digest) in self.deferral.apply_verdicts(verdicts) {
+        for (connection, digest) in
+            self.deferral.apply_verdicts(verdicts, &mut self.admission.senders)
+        {
             if let Some(session) = self.sessions.get_mut(connection) {
                 session.invalid_signature_count += 1;
             }
@@ -393,6 +403,7 @@ impl Frontend {
 
     fn forward_requests(&mut self, submissions: Vec<Submission>, outbox: &mut Outbox) {
         let mut admitted: BTreeMap<GroupId, Vec<AdmittedRequest>> = BTreeMap::new();
+        let capacity = submissions.len() / self.context.groups.len().max(1);
         for submission in submissions {
             if submission.verdict == Some(false) {
                 self.revoke_admission(&submission, RefusalCause::InvalidSignature, outbox);
@@ -402,11 +413,10 @@ impl Frontend {
             let is_verified = verdict.is_some();
             self.status.admitted_request_count += 1;
             self.status.admitted_event_count += request.event_count() as u64;
-            admitted.entry(group).or_default().push(AdmittedRequest {
-                request,
-                received_at,
-                is_verified,
-            });
+            admitted
+                .entry(group)
+                .or_insert_with(|| Vec::with_capacity(capacity))
+                .push(AdmittedRequest { request, received_at, is_verified });
         }
         for (group, requests) in admitted {
             let verified = requests.iter().filter(|admitted| admitted.is_verified);
@@ -477,13 +487,13 @@ impl Stage for Frontend {
 
     /// On return, every request passed to `handle` has been admitted or refused.
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
-        self.admission.remove_idle_senders(now);
+        self.admission.senders.remove_idle_approvals(self.config.approved_limit, now);
         self.process_logins(outbox);
-        self.deferral.remove_expired_requests(now);
+        self.deferral.remove_expired_requests(&mut self.admission.senders, now);
         let mut submissions = self.process_messages(now, outbox);
         self.shed_load(&mut submissions, now, outbox);
         self.verify_approvals(&mut submissions, outbox);
-        self.verify_or_defer(&mut submissions, now);
+        self.verify_or_defer(&mut submissions);
         self.forward_requests(submissions, outbox);
         for connection in self.closed_connections.drain(..) {
             self.sessions.close(connection);

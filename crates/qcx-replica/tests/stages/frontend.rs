@@ -111,10 +111,8 @@ fn request_keeps_its_arrival_time_and_survives_a_disconnection() {
     harness.now = START_TIME + Duration::from_millis(3);
     harness.handle_input(FrontendInput::Disconnected(connection));
     let effects = harness.poll_effects();
-    let [
-        Effect::Deliver(GroupId(1), ReplicaInput::Execution(_)),
-        Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::Admit(admitted))),
-    ] = &effects[..]
+    let [Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::Admit(admitted)))] =
+        &effects[..]
     else {
         panic!("unexpected effects {effects:?}");
     };
@@ -123,7 +121,8 @@ fn request_keeps_its_arrival_time_and_survives_a_disconnection() {
 
 #[test]
 fn invalid_signature_at_any_position_costs_only_its_request() {
-    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let mut harness =
+        FrontendHarness::new(FrontendConfig { max_deferred_requests: 0, ..Default::default() });
     harness.change_account_key(1, true);
     for invalid_index in 0..20 {
         let connection = harness.log_in_accounts([1]);

@@ -2,10 +2,13 @@
 
 use crate::fixture::*;
 use crate::frontend_harness::*;
+use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::event::Action;
 use qcx_protocol::message::RefusalCause::Overloaded;
 use qcx_protocol::request::Request;
-use qcx_replica::frontend::FrontendConfig;
+use qcx_replica::execution::GroupState;
+use qcx_replica::frontend::{FrontendConfig, FrontendNotice};
+use qcx_replica::verification::VerifiedBlock;
 use std::time::Duration;
 
 const CAPACITY_PER_MILLISECOND: u64 = 1_000;
@@ -121,6 +124,41 @@ fn flood_of_cancellations_does_not_starve_orders() {
     LoadModel::new().run_flows(&mut flows, 1_000);
     assert!(flows[0].admitted_count < flows[0].offered_count);
     assert_eq!(flows[4].admitted_count, 5_000);
+}
+
+#[test]
+fn slow_shard_sheds_only_the_orders_for_that_shard() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    harness.set_backlog(0, 5_000);
+    let (mut state, mut slow_jobs) = (GroupState::new(&harness.venue.genesis, GROUP), Vec::new());
+    let context = harness.venue.create_replica_context(0);
+    // Each block has 250 events for shard 0, which executes only every second step.
+    for height in 1..=60 {
+        harness.now = harness.now + Duration::from_millis(50);
+        let requests = [(0, 250), (2, 1)]
+            .map(|(shard, count)| harness.sign_actions(shard, 9, vec![create_place(); count]));
+        let block = VerifiedBlock::from_verdicts(
+            create_block(height, requests.into()).certified,
+            Vec::new(),
+        );
+        state.push_block(block, std::slice::from_ref(&harness.venue.committee), harness.now, false);
+        let mut jobs = state.take_jobs(1, |_| false);
+        state.finish_job(jobs.pop().unwrap().run());
+        slow_jobs.append(&mut jobs);
+        if height % 2 == 0 {
+            state.finish_job(slow_jobs.pop().unwrap().run());
+            let batch = state.take_batch().unwrap();
+            let signature = OperatorSignature {
+                operator: context.operator,
+                signature: context.sign(&batch.header),
+            };
+            harness.send_notice(0, FrontendNotice::Batch(batch.into(), signature));
+        }
+    }
+    let requests = [2, 0].map(|shard| harness.sign_actions(shard, 1, vec![create_place(); 250]));
+    assert_eq!(harness.submit_requests(connection, &requests), [Ok(()), Err(Overloaded)]);
+    assert_eq!(harness.submit_action(connection, 0, 1, create_cancel()), Ok(()));
 }
 
 /// The following tests choose backlogs within this range.

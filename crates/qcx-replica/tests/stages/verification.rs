@@ -50,9 +50,9 @@ fn deferral_is_earned_limited_and_ended_by_an_invalid_signature() {
         let requests = harness.sign_orders(1, request_count);
         list_deferred(harness, connection, &requests)
     };
-    assert_eq!(submit_orders(&mut harness, 1), []);
     let deferred = submit_orders(&mut harness, 100);
     assert_eq!(deferred.len(), 16);
+    assert_eq!(submit_orders(&mut harness, 100).len(), 84);
 
     let verdicts = Verdicts { valid: deferred[..3].to_vec(), invalid: vec![deferred[3]] };
     let (notice, mut outbox) = (FrontendNotice::Verdicts(verdicts.into()), Outbox::new());
@@ -60,6 +60,27 @@ fn deferral_is_earned_limited_and_ended_by_an_invalid_signature() {
     let refusals = collect_verdicts(&outbox);
     assert_eq!(refusals, [(deferred[3], Err(RefusalCause::InvalidSignature))].into());
     assert_eq!(submit_orders(&mut harness, 1), []);
+}
+
+#[test]
+fn deferral_limit_of_a_busy_account_grows_to_its_bound_and_expired_requests_free_it() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let requests = harness.sign_orders(1, 2100);
+    // Ten requests with a verdict at a time stay below every limit.
+    for _ in 0..3200 {
+        let valid = list_deferred(&mut harness, connection, &requests[..10]);
+        assert_eq!(valid.len(), 10);
+        harness
+            .send_notice(0, FrontendNotice::Verdicts(Verdicts { valid, invalid: vec![] }.into()));
+    }
+    assert_eq!(list_deferred(&mut harness, connection, &requests).len(), 2048);
+    for _ in 0..11 {
+        harness.now = harness.now + std::time::Duration::from_secs(1);
+        harness.poll_effects();
+    }
+    let requests = harness.sign_orders(1, 1);
+    assert_eq!(list_deferred(&mut harness, connection, &requests).len(), 1);
 }
 
 #[test]

@@ -1,0 +1,161 @@
+//! What a frontend knows about each sender. A request needs only its sender's record.
+
+use super::rate::RateEstimator;
+use super::{FrontendConfig, RateLimit};
+use crate::ConnectionId;
+use foldhash::HashMap;
+use qcx_protocol::prefetch::prefetch;
+use qcx_protocol::rate_limit::TokenBucket;
+use qcx_protocol::{AccountId, GroupId, PublicKey, Timestamp};
+use std::time::Duration;
+
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// The usage of approvals whose offered rate has decayed below this value is deleted.
+const IDLE_RATE: f64 = 0.001;
+
+/// The index of an `AccountRecord`.
+#[derive(Clone, Copy, Debug)]
+pub struct AccountSlot(u32);
+
+/// Who is charged for a request.
+#[derive(Clone, Copy, Debug)]
+pub enum Sender {
+    Account(AccountSlot),
+    /// The hash of a request's approvals and of what they approve. Approvals outlive it, so
+    /// their replays need a limit. A forgery has another hash, and is charged to nobody else.
+    Approved(u64),
+    Anonymous,
+}
+
+impl Sender {
+    pub fn get_limit(self, config: &FrontendConfig) -> RateLimit {
+        match self {
+            Self::Account(_) => config.account_limit,
+            Self::Approved(_) => config.approved_limit,
+            Self::Anonymous => config.anonymous_limit,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct SenderUsage {
+    pub bucket: TokenBucket,
+    pub scan_bucket: TokenBucket,
+    pub orders: ClassUsage,
+    pub cancellations: ClassUsage,
+}
+
+#[derive(Default)]
+pub struct ClassUsage {
+    pub offered: RateEstimator,
+    /// Counts only events that were admitted during load shedding.
+    pub admitted: RateEstimator,
+}
+
+/// The signatures of an account's own requests.
+#[derive(Default)]
+pub struct SignatureHistory {
+    pub valid_count: u32,
+    pub unverified_count: u32,
+    pub has_failed: bool,
+}
+
+impl SignatureHistory {
+    pub fn record_verdict(&mut self, is_valid: bool) {
+        self.valid_count = self.valid_count.saturating_add(is_valid.into());
+        self.has_failed |= !is_valid;
+    }
+}
+
+/// A key and a connection on which it is logged in. A login lasts as long as its connection.
+pub type Login = (ConnectionId, PublicKey);
+
+/// The groups in which an account's latest login is known to have the right to send events.
+#[derive(Default)]
+pub struct AuthorizationCache {
+    login: Option<Login>,
+    group_bits: u64,
+}
+
+impl AuthorizationCache {
+    /// A group without a bit is never cached.
+    fn get_group_bit(group: GroupId) -> u64 {
+        1u64.unbounded_shl(group.0.into())
+    }
+
+    pub fn contains(&self, login: &Login, group: GroupId) -> bool {
+        self.login.as_ref() == Some(login) && self.group_bits & Self::get_group_bit(group) != 0
+    }
+
+    pub fn insert(&mut self, login: Login, group: GroupId) {
+        if self.login.replace(login) != Some(login) {
+            self.clear();
+        }
+        self.group_bits |= Self::get_group_bit(group);
+    }
+
+    pub fn clear(&mut self) {
+        self.group_bits = 0;
+    }
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+pub struct AccountRecord {
+    pub authorization: AuthorizationCache,
+    pub usage: SenderUsage,
+    pub signatures: SignatureHistory,
+}
+
+#[derive(Default)]
+pub struct Senders {
+    account_slots: HashMap<AccountId, AccountSlot>,
+    /// Only registered accounts get one, so none is ever removed.
+    accounts: Vec<AccountRecord>,
+    approved: HashMap<u64, SenderUsage>,
+    anonymous: SenderUsage,
+    next_cleanup: Timestamp,
+}
+
+impl Senders {
+    /// Also starts to load the record into the cache.
+    pub fn find_account(&self, account: AccountId) -> Option<AccountSlot> {
+        let slot = *self.account_slots.get(&account)?;
+        prefetch(&self.accounts[slot.0 as usize]);
+        Some(slot)
+    }
+
+    /// `account` must be registered.
+    pub fn find_or_insert_account(&mut self, account: AccountId) -> AccountSlot {
+        *self.account_slots.entry(account).or_insert_with(|| {
+            self.accounts.push(AccountRecord::default());
+            AccountSlot(self.accounts.len() as u32 - 1)
+        })
+    }
+
+    pub fn get_account_mut(&mut self, slot: AccountSlot) -> &mut AccountRecord {
+        &mut self.accounts[slot.0 as usize]
+    }
+
+    pub fn get_usage_mut(&mut self, sender: Sender) -> &mut SenderUsage {
+        match sender {
+            Sender::Account(slot) => &mut self.get_account_mut(slot).usage,
+            Sender::Approved(hash) => self.approved.entry(hash).or_default(),
+            Sender::Anonymous => &mut self.anonymous,
+        }
+    }
+
+    pub fn clear_authorizations(&mut self) {
+        self.accounts.iter_mut().for_each(|record| record.authorization.clear());
+    }
+
+    pub fn remove_idle_approvals(&mut self, limit: RateLimit, now: Timestamp) {
+        if now >= self.next_cleanup {
+            self.next_cleanup = now + CLEANUP_INTERVAL;
+            self.approved.retain(|_, usage| {
+                usage.orders.offered.get_rate(now) > IDLE_RATE
+                    || !usage.bucket.has_tokens(limit.burst, limit, now)
+            });
+        }
+    }
+}
