@@ -4,7 +4,7 @@ mod bench;
 mod chaos;
 mod check;
 mod fairness;
-mod gateway;
+pub mod gateway;
 mod load;
 mod local_run;
 mod markets;

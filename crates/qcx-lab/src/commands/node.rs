@@ -1,5 +1,6 @@
 //! `qcx-lab node`.
 
+use crate::isolation::{Case, FaultyPeer};
 use anyhow::Result;
 use qcx_adversary::{Adversary, Strategy};
 use qcx_node::NodeConfig;
@@ -16,12 +17,18 @@ pub struct Arguments {
     /// Deviate only while this file exists [default: always]
     #[arg(long, value_name = "PATH")]
     trigger_file: Option<PathBuf>,
+    /// Also send a faulty operator's input of this `bench --case`
+    #[arg(long, hide = true)]
+    case: Option<Case>,
+    #[arg(long, hide = true, default_value_t = 1)]
+    scale: u64,
     /// The node's configuration file
     #[arg(long = "config", value_name = "FILE")]
     config_path: PathBuf,
 }
 
-pub fn run(Arguments { adversary, trigger_file, config_path }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { adversary, trigger_file, case, scale, config_path } = arguments;
     let config = NodeConfig::load(&config_path)?;
     let mut adversary = Adversary::new(adversary);
     adversary.set_active(trigger_file.is_none());
@@ -34,5 +41,10 @@ pub fn run(Arguments { adversary, trigger_file, config_path }: Arguments) -> Res
             }
         });
     }
-    Ok(qcx_node::run_with_wrapper(config, &mut adversary)?)
+    Ok(match case {
+        Some(case) => {
+            qcx_node::run_with_wrapper(config, &mut FaultyPeer { case, scale, adversary })
+        }
+        None => qcx_node::run_with_wrapper(config, &mut adversary),
+    }?)
 }

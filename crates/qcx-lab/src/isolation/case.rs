@@ -15,9 +15,14 @@ pub const PRICE: Price = Price(1);
 /// The account and pair of the probe in `SHARD`, then of the probe in the other shard.
 pub const PROBES: [(AccountId, PairId); 2] =
     [(AccountId(1001), PairId(2)), (AccountId(1002), PairId(1))];
+/// The account and pair of the probe that trades through the gateway.
+pub const GATEWAY_PROBE: (AccountId, PairId) = (AccountId(1003), PairId(1));
+const FIRST_COLLUDER: AccountId = AccountId(2000);
 /// When the expensive input begins.
-pub const START_TIME: Duration = Duration::from_secs(3);
+const START_TIME: Duration = Duration::from_secs(3);
 const MIN_DURATION_US: i64 = 8_000_000;
+/// Includes the start of the gateway.
+const GATEWAY_DURATION_US: i64 = 10_000_000;
 const PROBE_INTERVAL_US: usize = 5_000;
 /// A larger preload is divided among accounts, which keeps each below the open-order limit.
 const ORDERS_PER_ACCOUNT: u64 = 100_000;
@@ -29,6 +34,8 @@ pub enum Case {
     SelfCrossingFok,
     /// 2,560 oversized fok orders against 270,000 levels
     OversizedFok,
+    /// 100 accounts each send 4 fok orders that fail at the last of 270,000 levels
+    ColludingFok,
     /// One account places 5,000,000 orders at 250,000/s
     OpenOrders,
     /// 4,096 book_orders reads whose cursor is the end of a level of 500,000 orders
@@ -37,6 +44,30 @@ pub enum Case {
     DepthReads,
     /// 16 connections each send 4,096 reads with the largest min_height, and close
     WaitingReads,
+    /// 32 connections each send 256 lookups of the market feed of 1,000,000 orders
+    Lookups,
+    /// 400 connections to each status server each request /metrics 100 times, and do not read
+    StatusConnections,
+    /// 16 connections each send 100,000 pings
+    Pings,
+    /// 16 connections each log in 1,000 new keys
+    Logins,
+    /// 16 connections each send 5,000 requests without a login
+    AnonymousRequests,
+    /// A cancel_all of 100,000 orders, whose key is logged in on 100 connections per node
+    SharedKey,
+    /// An operator sends compact proposals of 2,000,000 and of 8,192 unknown digests
+    IncompleteProposal,
+    /// An operator relays 1,200 requests at the expiry limit, and then lowers its clock
+    ExpiryLimit,
+    /// 40 requests to a gateway for a list of 100,000 open orders
+    GatewayOrderLists,
+    /// 500 subscriptions to the orders of a book of 100,000 orders
+    GatewaySubscriptions,
+    /// 100 replays of an account feed of 100,000 orders
+    GatewayReplays,
+    /// One token opens 1,500 WebSockets, which is more than the gateway's listener holds
+    GatewayConnections,
     /// A cancel_all of 100,000 orders, with 1,000 subscribers per node that do not read
     MassCancel,
     /// 14,000 clients reconnect to a restarted node
@@ -49,34 +80,67 @@ fn create_order(time_us: i64, account: AccountId, pair: PairId, number: u64) -> 
 }
 
 impl Case {
+    pub fn has_faulty_peer(self) -> bool {
+        matches!(self, Self::IncompleteProposal | Self::ExpiryLimit)
+    }
+
+    pub fn has_gateway(self) -> bool {
+        use Case::*;
+        matches!(
+            self,
+            GatewayOrderLists | GatewaySubscriptions | GatewayReplays | GatewayConnections
+        )
+    }
+
+    /// When the case opens its connections, or starts its gateway.
+    pub fn get_connect_time(self) -> Duration {
+        let is_early = self.has_gateway() || matches!(self, Self::MassCancel | Self::SharedKey);
+        if is_early { Duration::ZERO } else { START_TIME }
+    }
+
     fn create_rows(self, scale: u64) -> Vec<Row> {
         let start_us = START_TIME.as_micros() as i64;
         let preload_count = match self {
             Self::SelfCrossingFok => 30_000,
-            Self::OversizedFok | Self::DepthReads => 270_000,
+            Self::OversizedFok | Self::ColludingFok | Self::DepthReads => 270_000,
             Self::BookReads => 500_000,
+            Self::Lookups => 1_000_000,
+            Self::SharedKey
+            | Self::GatewayOrderLists
+            | Self::GatewaySubscriptions
+            | Self::GatewayReplays => ORDERS_PER_ACCOUNT,
             Self::MassCancel => ORDERS_PER_ACCOUNT * scale,
-            Self::OpenOrders | Self::WaitingReads | Self::Reconnects => 0,
+            _ => 0,
         };
         let mut rows = Vec::from_iter((0..preload_count).map(|index| {
             let account = SENDER.0 + index / ORDERS_PER_ACCOUNT;
             let row = create_order(PRELOAD_TIME_US, AccountId(account), PAIR, index);
             match self {
-                Self::OversizedFok | Self::DepthReads => {
+                Self::OversizedFok | Self::ColludingFok | Self::DepthReads => {
                     Row { account: AccountId(account + 1), price: Price(PRICE.0 + index), ..row }
                 }
                 _ => row,
             }
         }));
         match self {
+            Self::ColludingFok => rows.extend((0..400 * scale).map(|index| Row {
+                side: Side::Buy,
+                price: Price(preload_count - 1),
+                quantity: Quantity(preload_count),
+                time_in_force: RowTimeInForce::Fok,
+                ..create_order(start_us, AccountId(FIRST_COLLUDER.0 + index / 4), PAIR, index)
+            })),
             Self::OpenOrders => rows.extend(
                 (0..5_000_000 * scale)
                     .map(|index| create_order(start_us + 4 * index as i64, SENDER, PAIR, index)),
             ),
-            Self::MassCancel => rows.extend((0..scale).map(|index| {
-                let (account, number) = (AccountId(SENDER.0 + index), OrderNumber(preload_count));
-                Row::new(start_us, account, PAIR, RowAction::CancelAll, number)
-            })),
+            Self::MassCancel | Self::SharedKey => {
+                rows.extend((0..preload_count / ORDERS_PER_ACCOUNT).map(|index| {
+                    let (account, number) =
+                        (AccountId(SENDER.0 + index), OrderNumber(preload_count));
+                    Row::new(start_us, account, PAIR, RowAction::CancelAll, number)
+                }))
+            }
             _ => {}
         }
         rows
@@ -86,7 +150,8 @@ impl Case {
         let listing =
             create_listing(&Profile { shard_count: 2, pair_count: 3, ..ProfileName::Small.into() });
         let mut rows = self.create_rows(scale);
-        let end_us = rows.last().map_or(0, |row| row.time_us).max(MIN_DURATION_US);
+        let min_end_us = if self.has_gateway() { GATEWAY_DURATION_US } else { MIN_DURATION_US };
+        let end_us = rows.last().map_or(0, |row| row.time_us).max(min_end_us);
         for (time_us, number) in (0..end_us).step_by(PROBE_INTERVAL_US).zip(0..) {
             rows.extend(PROBES.map(|(account, pair)| Row {
                 time_in_force: RowTimeInForce::Ioc,
@@ -94,7 +159,7 @@ impl Case {
             }));
         }
         rows.sort_by_key(|row| row.time_us);
-        let mut traders = std::collections::BTreeSet::from([(SENDER, PAIR)]);
+        let mut traders = std::collections::BTreeSet::from([(SENDER, PAIR), GATEWAY_PROBE]);
         traders.extend(rows.iter().map(|row| (row.account, row.pair)));
         let deposits = traders.into_iter().flat_map(|(account, pair)| {
             let (market, amount) =

@@ -5,7 +5,7 @@ use crate::testbed::Testbed;
 use crate::testbed::raw_client::RawClient;
 use anyhow::Result;
 use qcx_protocol::event::Side;
-use qcx_protocol::message::{ClientMessage, NodeMessage};
+use qcx_protocol::message::{ClientMessage, Lookup, NodeMessage};
 use qcx_protocol::query::{MAX_QUERY_ROWS, Query, Read};
 use qcx_protocol::request::{MAX_EVENTS_PER_REQUEST, Request};
 use qcx_protocol::*;
@@ -16,12 +16,21 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 const READ_COUNT: u64 = 4096;
+const LOGIN_COUNT: u64 = 1000;
+/// The real sender would have its own machine, so its threads yield to the nodes and probes.
+const NICE_VALUE: i32 = 19;
+const MAX_THREAD_COUNT: usize = 128;
 /// Above the numbers of the preload.
 const FIRST_NUMBER: u64 = 1 << 32;
 
 fn create_reads(count: u64, min_height: Height, query: Query) -> Vec<ClientMessage> {
     let read = Read { shard: SHARD, min_height, min_time: Timestamp::ZERO, query };
     (0..count).map(|call| ClientMessage::Read { call, read: read.clone() }).collect()
+}
+
+fn create_lookup(first_index: u64) -> ClientMessage {
+    let lookup = Lookup::MarketFeed { shard: SHARD, first_index };
+    ClientMessage::Lookup { call: first_index, lookup }
 }
 
 /// Signs `count` market buys of `quantity`.
@@ -69,31 +78,50 @@ pub fn start_flood(
         Case::OversizedFok => {
             (1, create_fok_orders(2_560 * scale, Quantity(1 << 30), &cluster_id, &key)?)
         }
-        Case::OpenOrders | Case::Reconnects => (0, Vec::new()),
         Case::BookReads => (1, create_reads(READ_COUNT * scale, 0, last_page)),
         Case::DepthReads => (1, create_reads(READ_COUNT * scale, 0, depth)),
         Case::WaitingReads => (16 * scale, create_reads(READ_COUNT, Height::MAX, Query::Markets)),
         Case::MassCancel => {
             (1000, vec![ClientMessage::SubscribeMarket { shard: SHARD, is_enabled: true }])
         }
+        Case::Lookups => (32 * scale, (1..=256).map(create_lookup).collect()),
+        Case::Pings => (16 * scale, vec![ClientMessage::Ping { call: 1 }; 100_000]),
+        Case::Logins => (16 * scale, Vec::new()),
+        Case::AnonymousRequests => {
+            let request = create_fok_orders(1, Quantity(1), &cluster_id, &key)?.remove(0);
+            (16 * scale, vec![request; 5000])
+        }
+        Case::SharedKey => (100 * scale, Vec::new()),
+        _ => (0, Vec::new()),
     };
-    let needs_login = matches!(messages.first(), Some(ClientMessage::Submit(_)));
+    let needs_login = matches!(case, Case::SelfCrossingFok | Case::OversizedFok | Case::SharedKey);
     messages.push(ClientMessage::Ping { call: 0 });
     Ok(std::thread::spawn(move || {
+        let frames = Vec::from_iter(messages.iter().map(codec::encode));
         let nodes = Vec::from_iter((0..connection_count).flat_map(|_| &topology.nodes));
+        // Each thread waits for one connection's answers.
+        let thread_count = nodes.len().clamp(1, MAX_THREAD_COUNT);
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .start_handler(|_| _ = rustix::process::nice(NICE_VALUE))
+            .build()?;
         let clients = nodes.into_par_iter().map(|node| {
             let mut client = RawClient::connect(&genesis, node)?;
             if needs_login {
                 client.queue_login(&cluster_id, &key)?;
             }
-            messages.iter().try_for_each(|message| client.connection.queue_message(message))?;
+            for _ in 0..if case == Case::Logins { LOGIN_COUNT } else { 0 } {
+                client.queue_login(&cluster_id, &SecretKey::from_seed(&rand::random()))?;
+            }
+            frames.iter().try_for_each(|frame| client.connection.queue_frame(frame))?;
             // A node may answer a flood by closing the connection, so an error only ends the wait.
             while client
                 .receive_message()
-                .is_ok_and(|reply| !matches!(reply, NodeMessage::Pong { .. }))
-            {}
+                .is_ok_and(|reply| !matches!(reply, NodeMessage::Pong { call: 0, .. }))
+            {
+            }
             Ok((case != Case::WaitingReads).then_some(client))
         });
-        clients.filter_map(Result::transpose).collect()
+        pool.install(|| clients.filter_map(Result::transpose).collect())
     }))
 }

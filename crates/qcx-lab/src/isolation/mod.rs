@@ -1,14 +1,20 @@
 //! Measures how long two probe accounts wait while another client sends expensive but legal input.
 
 mod case;
+mod faulty_peer;
 mod flood;
 mod reconnects;
+mod http;
+
+pub use case::Case;
+pub use faulty_peer::FaultyPeer;
 
 use crate::report::OutputOptions;
 use crate::testbed::resources::ResourceMonitor;
 use crate::testbed::{ClusterOptions, Testbed};
 use anyhow::{Context, Result, ensure};
-use case::{Case, PROBES, START_TIME};
+use case::PROBES;
+use http::HttpReport;
 use qcx_cluster::Node;
 use qcx_protocol::OperatorId;
 use qcx_workload::Workload;
@@ -18,6 +24,7 @@ use serde::Serialize;
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
+const FAULTY_OPERATOR: OperatorId = OperatorId::ALL[3];
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -46,6 +53,10 @@ struct IsolationReport {
     scale: u64,
     same_shard: ProbeReport,
     other_shard: ProbeReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    http: Option<HttpReport>,
+    /// The requests that an honest node still holds after the run.
+    pending_request_count: u64,
     node_memory_bytes: u64,
     restart_seconds: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -84,6 +95,29 @@ fn measure_restart(testbed: &mut Testbed, operator: OperatorId) -> Result<f64> {
     Ok(started_at.elapsed().as_secs_f64())
 }
 
+fn install_faulty_peer(testbed: &mut Testbed, case: Case, scale: u64) -> Result<()> {
+    testbed.install_adversary(FAULTY_OPERATOR, "honest")?;
+    let case = clap::ValueEnum::to_possible_value(&case).expect("no variant is skipped");
+    let arguments = ["--case", case.get_name(), "--scale", &scale.to_string()].map(Into::into);
+    for node in testbed.cluster.iter_operator_nodes(FAULTY_OPERATOR) {
+        node.command.arguments.extend_from_slice(&arguments);
+    }
+    Ok(())
+}
+
+fn count_pending_requests(testbed: &mut Testbed, operator: OperatorId) -> Result<u64> {
+    let mut request_count = 0;
+    for node in testbed.cluster.iter_operator_nodes(operator) {
+        let text = qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/status")?;
+        let status: serde_json::Value = serde_json::from_str(&text)?;
+        for group in status["groups"].as_array().context("/status has no groups")? {
+            let count = group["ordering"]["pending_request_count"].as_u64();
+            request_count += count.context("/status has no pending_request_count")?;
+        }
+    }
+    Ok(request_count)
+}
+
 pub fn run_case(
     case: Case,
     scale: u64,
@@ -100,13 +134,16 @@ pub fn run_case(
     }
     let mut reconnecting_clients = None;
     let mut testbed = Testbed::create(&cluster, &workload.listing, |_| false)?;
+    if case.has_faulty_peer() {
+        install_faulty_peer(&mut testbed, case, scale)?;
+    }
     let options = LoadOptions {
         has_client_per_account: true,
         thread_count: const { NonZeroUsize::new(3).unwrap() },
         probes_per_second: 200,
         ..LoadOptions::default()
     };
-    let (mut monitor, mut flood_thread) = (None, None);
+    let (mut monitor, mut flood_thread, mut http_thread) = (None, None, None);
     let result = testbed.run_workload(&workload, &options, |testbed, progress| {
         match &mut monitor {
             _ if progress.phase != Phase::Timed => return Ok(()),
@@ -118,7 +155,16 @@ pub fn run_case(
             None => reconnecting_clients = Some(ReconnectingClients::start(testbed, operator)?),
             Some(clients) => clients.poll_progress(testbed)?,
         }
-        if flood_thread.is_none() && (case == Case::MassCancel || progress.elapsed >= START_TIME) {
+        if flood_thread.is_some()
+            || http_thread.is_some()
+            || progress.elapsed < case.get_connect_time()
+        {
+            return Ok(());
+        }
+        if case.has_gateway() || case == Case::StatusConnections {
+            http_thread = Some(http::start_http_flood(testbed, case, scale)?);
+        } else {
+            testbed.trigger_adversary()?;
             flood_thread = Some(flood::start_flood(testbed, case, scale)?);
         }
         Ok(())
@@ -128,6 +174,9 @@ pub fn run_case(
     if let Some(thread) = flood_thread {
         thread.join().expect("the flood does not panic")?;
     }
+    let http =
+        http_thread.map(|thread| thread.join().expect("the flood does not panic")).transpose()?;
+    let pending_request_count = count_pending_requests(&mut testbed, operator)?;
     let mut failures = testbed.list_exited_nodes(None)?;
     failures.extend(crate::report::list_load_failures(&result));
     let [same_shard, other_shard] = summarize_probes(&workload, &result);
@@ -142,12 +191,21 @@ pub fn run_case(
     if let Some(seconds) = reconnect_seconds {
         print!(" reconnects {seconds:.2} s;");
     }
+    if let Some(HttpReport { max_probe_wait_ms, received_bytes, gateway_memory_bytes }) = &http {
+        print!(" HTTP probe {max_probe_wait_ms:.0} ms;");
+        if let Some(memory_bytes) = gateway_memory_bytes {
+            print!(" gateway {} MiB, sent {} MiB;", memory_bytes >> 20, received_bytes >> 20);
+        }
+    }
+    print!(" {pending_request_count} pending;");
     println!(" {} MiB; restart {restart_seconds:.1} s", node_memory_bytes >> 20);
     output.write_report(&IsolationReport {
         case,
         scale,
         same_shard,
         other_shard,
+        http,
+        pending_request_count,
         node_memory_bytes,
         restart_seconds,
         reconnect_seconds,

@@ -12,6 +12,7 @@ pub mod stages;
 use crate::proxy::{LinkConditions, Proxy};
 use anyhow::{Context, Result, ensure};
 use qcx_cluster::*;
+use qcx_config::KeyFile;
 use qcx_protocol::genesis::DEFAULT_CHECKPOINT_INTERVAL;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
@@ -201,9 +202,13 @@ impl Testbed {
 
     /// Returns the key with which `run_workload` registers `account`.
     pub fn derive_account_key(&self, account: AccountId) -> Result<SecretKey> {
+        Ok(self.derive_key_file(account)?.to_secret_key())
+    }
+
+    pub fn derive_key_file(&self, account: AccountId) -> Result<KeyFile> {
         let custodian_keys = self.cluster.load_authority_keys(AuthorityRole::Custodian)?;
         let keys = AccountKeys::new(&self.cluster.genesis.compute_cluster_id(), &custodian_keys[0]);
-        Ok(SecretKey::from_seed(&keys.derive_seed(account)))
+        Ok(KeyFile::from_seed(keys.derive_seed(account)))
     }
 
     /// Replaces the current partition.

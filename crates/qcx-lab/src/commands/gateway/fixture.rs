@@ -136,10 +136,19 @@ impl Fixture {
         Ok(sdk.get_markets(sdk.find_pair(PAIR_NAME).await?.shard).await?.sequence)
     }
 
+    fn open_process(&self) -> Result<procfs::process::Process> {
+        let pid = self.gateway.id().context("the gateway has exited")?;
+        Ok(procfs::process::Process::new(pid as i32)?)
+    }
+
+    /// The largest resident size of the gateway process so far, in bytes.
+    pub fn read_peak_memory(&self) -> Result<u64> {
+        Ok(self.open_process()?.status()?.vmhwm.context("the gateway has exited")? << 10)
+    }
+
     /// The CPU time of the gateway process.
     pub fn read_cpu_time(&self) -> Result<Duration> {
-        let pid = self.gateway.id().context("the gateway has exited")?;
-        let stat = procfs::process::Process::new(pid as i32)?.stat()?;
+        let stat = self.open_process()?.stat()?;
         Ok(Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32)
     }
 }

@@ -1,7 +1,7 @@
 //! Sends the same events through each interface of a gateway process, and through the SDK.
 
 mod connections;
-mod fixture;
+pub mod fixture;
 mod load;
 
 use anyhow::{Result, bail, ensure};
