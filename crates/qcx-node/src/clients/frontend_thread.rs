@@ -1,21 +1,26 @@
 //! The event loop of one frontend stage and its client sockets.
 
 use super::addresses::AddressPermit;
+use super::call_quota::CallQuota;
 use super::table::ClientTable;
 use crate::mailbox::Inbox;
 use crate::peers::Lane;
 use crate::router::Router;
 use crate::shared::Shared;
 use crate::{BoxedFrontend, NodeError};
+use qcx_protocol::message::{CallId, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::{GroupId, Timestamp};
+use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::{FrontendInput, FrontendNotice};
 use qcx_replica::stage::StageReport;
-use qcx_replica::{ConnectionId, Effect, Outbox};
+use qcx_replica::{ConnectionId, Effect, Outbox, ReplicaInput};
 use qcx_transport::{Connection, ReadPacer};
 use std::time::Duration;
 
 /// Also bounds how long deferred notices accumulate in the mailbox.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+/// Authorizing this many ranges takes about as long as queueing one read.
+const FEED_RANGES_PER_WEIGHT: usize = 16;
 
 pub(crate) enum FrontendCommand {
     /// A connection that has completed its handshake.
@@ -32,6 +37,7 @@ struct FrontendThread<'a> {
     stage: BoxedFrontend,
     stage_deadline: Timestamp,
     clients: ClientTable<'a>,
+    call_quota: CallQuota,
     outbox: Outbox,
 }
 
@@ -43,7 +49,9 @@ pub(crate) fn run_frontend_thread(
 ) -> Result<(), NodeError> {
     let clients = ClientTable::new(shared, index, inbox.poller.registry().try_clone()?);
     let (stage_deadline, outbox) = (Timestamp::ZERO, Outbox::new());
-    let mut thread = FrontendThread { shared, index, stage, stage_deadline, clients, outbox };
+    let call_quota = CallQuota::default();
+    let mut thread =
+        FrontendThread { shared, index, stage, stage_deadline, clients, call_quota, outbox };
     let mut next_eviction_at = Timestamp::ZERO;
     let mut pacer =
         ReadPacer::new(Duration::from_micros(shared.config.network.client_read_interval_us));
@@ -75,6 +83,19 @@ pub(crate) fn run_frontend_thread(
         Router::new(shared, Lane::Consensus).finish_intake_batch(index.into());
     }
     Ok(())
+}
+
+/// Returns the connection's serial, the call and the weight of a read or lookup.
+fn describe_call(input: &ReplicaInput) -> Option<(u64, CallId, usize)> {
+    let ReplicaInput::Execution(input) = input else { return None };
+    match input {
+        ExecutionInput::Lookup { connection, call, lookup: Lookup::Feeds(ranges) } => {
+            Some((connection.serial, *call, 1 + ranges.len() / FEED_RANGES_PER_WEIGHT))
+        }
+        ExecutionInput::Lookup { connection, call, .. }
+        | ExecutionInput::Read { connection, call, .. } => Some((connection.serial, *call, 1)),
+        _ => None,
+    }
 }
 
 impl<'a> FrontendThread<'a> {
@@ -147,8 +168,22 @@ impl<'a> FrontendThread<'a> {
         }
         self.stage_deadline = self.stage.poll(now, &mut self.outbox).unwrap_or(Timestamp::MAX);
         let mut router = Router::new(self.shared, Lane::Consensus);
+        self.call_quota.recount_calls();
         for effect in self.outbox.drain(..) {
             match effect {
+                Effect::Deliver(group, input) => {
+                    let Some((serial, call, weight)) = describe_call(&input) else {
+                        router.deliver_input(group, input, None);
+                        continue;
+                    };
+                    if let Some(permit) = self.call_quota.acquire_permit(group, serial, weight) {
+                        router.deliver_input(group, input, Some(permit));
+                    } else {
+                        let refusal =
+                            NodeMessage::CallRefused { call, cause: RefusalCause::Overloaded };
+                        self.clients.queue_output(serial, |client| client.queue_message(&refusal));
+                    }
+                }
                 Effect::SendToClient(id, message) if id.frontend_index == self.index => {
                     self.clients.queue_output(id.serial, |client| client.queue_message(&message));
                 }

@@ -1,6 +1,7 @@
 //! Client connections, from the handshake to the frontend stage.
 
 mod addresses;
+mod call_quota;
 mod frontend_thread;
 mod handshake;
 mod table;

@@ -18,6 +18,12 @@ use std::time::Duration;
 /// Large enough that the frontend stage sees its own overload and refuses requests explicitly.
 const MAX_READ_BYTES_PER_ITERATION: usize = 16 << 20;
 const MAX_READ_BYTES_PER_CLIENT: usize = 512 << 10;
+/// Frames are decoded after each such step, which bounds a connection's input buffer.
+const READ_STEP_BYTES: usize = 64 << 10;
+/// A client's calls beyond this cost wait in `ClientTable::call_queue`, so that a burst of pings,
+/// logins or reads delays no other client. See `estimate_call_cost`.
+const MAX_CALL_COST_PER_TURN: usize = 256;
+const MAX_CALL_TURNS_PER_ITERATION: usize = 15;
 /// A late read takes this many records one by one, and the rest together.
 const MAX_TIMED_RECORD_COUNT: usize = 64;
 /// A client's output beyond this size waits in `ClientTable::bulk_queue`, so that encrypting a
@@ -31,6 +37,7 @@ struct Client {
     connection: Connection,
     address_permit: AddressPermit,
     last_read_at: Timestamp,
+    /// Also true while it is in `call_queue`.
     is_in_read_queue: bool,
     is_in_flush_queue: bool,
     is_in_bulk_queue: bool,
@@ -48,6 +55,8 @@ pub(super) struct ClientTable<'a> {
     next_serial: u64,
     /// Served round-robin.
     read_queue: VecDeque<u64>,
+    /// Clients with frames that are read but not decoded. Served round-robin, and not read.
+    call_queue: VecDeque<u64>,
     flush_queue: VecDeque<u64>,
     /// Clients with shared frames or a backlog to write. Served round-robin.
     bulk_queue: VecDeque<u64>,
@@ -69,6 +78,7 @@ impl<'a> ClientTable<'a> {
             clients: HashMap::default(),
             next_serial: 0,
             read_queue: VecDeque::new(),
+            call_queue: VecDeque::new(),
             flush_queue: VecDeque::new(),
             bulk_queue: VecDeque::new(),
             shared_frames: Vec::new(),
@@ -158,7 +168,8 @@ impl<'a> ClientTable<'a> {
     }
 
     pub fn has_input(&self) -> bool {
-        !self.read_queue.is_empty() && !self.shared.lifecycle.is_draining()
+        !(self.read_queue.is_empty() && self.call_queue.is_empty())
+            && !self.shared.lifecycle.is_draining()
     }
 
     /// Reads each readable client at most once, and passes each message with its receive time.
@@ -175,6 +186,31 @@ impl<'a> ClientTable<'a> {
             }
         }
         self.shared.client_metrics.received_bytes.inc_by(total_size as u64);
+        for _ in 0..MAX_CALL_TURNS_PER_ITERATION {
+            let Some(serial) = self.call_queue.pop_front() else { break };
+            let (id, now) = (self.to_connection_id(serial), self.shared.clock.now());
+            if let Some(client @ Client { close_deadline: None, .. }) =
+                self.clients.get_mut(&serial)
+            {
+                let result =
+                    client.decode_messages(&mut 0, |message| handle_message(id, message, now));
+                self.finish_turn(serial, result);
+            }
+        }
+    }
+
+    /// `decode_result` is that of `Client::decode_messages`.
+    fn finish_turn(&mut self, serial: u64, decode_result: Result<bool, String>) {
+        let Some(client) = self.clients.get_mut(&serial) else { return };
+        match decode_result {
+            Ok(true) if client.connection.is_readable() => self.read_queue.push_back(serial),
+            Ok(true) => client.is_in_read_queue = false,
+            Ok(false) => self.call_queue.push_back(serial),
+            Err(description) => {
+                self.shared.client_metrics.invalid_frame_count.inc();
+                self.close_with_error(serial, description);
+            }
+        }
     }
 
     /// Returns the number of bytes read.
@@ -191,39 +227,34 @@ impl<'a> ClientTable<'a> {
         let progress = &self.shared.intake.read_progress[usize::from(self.frontend_index)];
         client.last_read_at = self.shared.clock.now();
         let is_late = client.last_read_at > progress.get_deadline();
-        let (mut total_size, mut frame_error, mut read_result) = (0, None, Ok(()));
-        for record_index in 0..=MAX_TIMED_RECORD_COUNT {
+        let (mut total_size, mut call_cost) = (0, 0);
+        let (mut decode_result, mut read_result) = (Ok(true), Ok(()));
+        for record_index in 0.. {
             let is_timed = is_late && record_index < MAX_TIMED_RECORD_COUNT;
             // A thread is most often preempted when a system call returns.
             let read_at = self.shared.clock.now();
             let result = if is_timed {
                 client.connection.receive_record()
             } else {
-                client.connection.receive(MAX_READ_BYTES_PER_CLIENT).map(|size| (size, None))
+                client.connection.receive(READ_STEP_BYTES).map(|size| (size, None))
             };
             let (size, arrived_at) = result.as_ref().copied().unwrap_or_default();
             let received_at =
                 arrived_at.map_or(read_at, |time| self.shared.clock.convert_wall_time(time));
-            frame_error = client
-                .decode_messages(|message| handle_message(connection_id, message, received_at))
-                .err();
+            decode_result = client.decode_messages(&mut call_cost, |message| {
+                handle_message(connection_id, message, received_at)
+            });
             (total_size, read_result) = (total_size + size, result.map(drop));
-            let has_more = is_timed
+            let has_more = (is_timed || size == READ_STEP_BYTES)
                 && client.connection.is_readable()
                 && total_size < MAX_READ_BYTES_PER_CLIENT;
-            if !has_more || frame_error.is_some() || read_result.is_err() {
+            if !has_more || decode_result != Ok(true) || read_result.is_err() {
                 break;
             }
         }
-        client.is_in_read_queue = client.connection.is_readable();
-        if client.is_in_read_queue {
-            self.read_queue.push_back(serial);
-        }
-        if let Some(description) = frame_error {
-            self.shared.client_metrics.invalid_frame_count.inc();
-            self.close_with_error(serial, description);
-        } else if let Err(error) = &read_result {
-            self.remove_client(serial, error);
+        match read_result {
+            Err(error) if decode_result.is_ok() => self.remove_client(serial, &error),
+            _ => self.finish_turn(serial, decode_result),
         }
         total_size
     }
@@ -373,17 +404,22 @@ impl Client {
         result
     }
 
+    /// Returns false if it stopped because `call_cost` reached `MAX_CALL_COST_PER_TURN`.
     fn decode_messages(
         &mut self,
+        call_cost: &mut usize,
         mut handle_message: impl FnMut(ClientMessage),
-    ) -> Result<(), String> {
+    ) -> Result<bool, String> {
         while let Some(frame) = self.connection.next_frame().map_err(|error| error.to_string())? {
-            let message = codec::decode(frame);
-            handle_message(
-                message.map_err(|error| format!("frame is not a valid message: {error}"))?,
-            );
+            let message = codec::decode(frame)
+                .map_err(|error| format!("frame is not a valid message: {error}"))?;
+            *call_cost += estimate_call_cost(&message, frame.len());
+            handle_message(message);
+            if *call_cost >= MAX_CALL_COST_PER_TURN {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn flush(&mut self) -> Result<(), TransportError> {
@@ -393,6 +429,16 @@ impl Client {
             self.connection.shutdown_write()?;
         }
         Ok(())
+    }
+}
+
+/// Roughly the microseconds that the frontend needs. Requests are limited by admission instead.
+fn estimate_call_cost(message: &ClientMessage, frame_size: usize) -> usize {
+    match message {
+        ClientMessage::Submit(_) => 0,
+        ClientMessage::Login { .. } => 16,
+        ClientMessage::SubscribeMarket { .. } => 4,
+        _ => 1 + frame_size / 256,
     }
 }
 

@@ -23,7 +23,7 @@ pub(crate) struct QuotaCharge<'a> {
 
 /// Returns its size to the quota when dropped.
 pub(crate) struct QuotaPermit {
-    queued_bytes: Arc<AtomicUsize>,
+    queued_size: Arc<AtomicUsize>,
     size: usize,
 }
 
@@ -45,14 +45,21 @@ impl QuotaCharge<'_> {
             dropped_count.inc();
             return None;
         }
-        queued_bytes.fetch_add(self.size, Relaxed);
-        Some(QuotaPermit { queued_bytes: queued_bytes.clone(), size: self.size })
+        Some(QuotaPermit::new(queued_bytes, self.size))
+    }
+}
+
+impl QuotaPermit {
+    /// Adds `size` to `queued_size`.
+    pub fn new(queued_size: &Arc<AtomicUsize>, size: usize) -> Self {
+        queued_size.fetch_add(size, Relaxed);
+        Self { queued_size: queued_size.clone(), size }
     }
 }
 
 impl Drop for QuotaPermit {
     fn drop(&mut self) {
-        self.queued_bytes.fetch_sub(self.size, Relaxed);
+        self.queued_size.fetch_sub(self.size, Relaxed);
     }
 }
 

@@ -162,3 +162,19 @@ fn every_subscriber_receives_a_mass_cancel_completely() {
         assert_eq!(removal_count, ORDER_COUNT);
     }
 }
+
+/// The pongs of one iteration have the same `time`.
+#[test]
+fn burst_of_calls_is_answered_in_order_over_many_iterations() {
+    let cluster = TestCluster::start(|_| {});
+    let mut client = connect_client(&cluster);
+    for call in 0..100_000 {
+        client.connection.queue_message(&ClientMessage::Ping { call }).unwrap();
+    }
+    let times = Vec::from_iter((0..100_000).map(|expected| match client.receive_message() {
+        NodeMessage::Pong { call, time } if call == expected => time,
+        message => panic!("expected the pong of call {expected}: {message:?}"),
+    }));
+    let max_call_count = times.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap();
+    assert!(max_call_count < 5000, "{max_call_count}");
+}
