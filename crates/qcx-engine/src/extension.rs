@@ -3,7 +3,7 @@
 //! Snapshot format 2 is format 1 followed by these values. A shard at `RulesVersion::V1` writes
 //! format 1, so every field keeps its default value until the activation.
 
-use crate::metering::ScanBudget;
+use crate::metering::{AccountScanBudget, ShardScanBudget};
 use crate::number_zones::ZoneState;
 use crate::tags::RecentTags;
 use qcx_protocol::event::Authorizer;
@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ShardExtension {
     pub rules_version: RulesVersion,
+    pub scan_budget: ShardScanBudget,
 }
 
 impl ShardExtension {
@@ -29,5 +30,5 @@ pub(crate) struct AccountExtension {
     /// A new number space gets an entry with its second zone or its first future number.
     pub number_zones: BTreeMap<Authorizer, Box<ZoneState>>,
     pub tags: Option<Box<RecentTags>>,
-    pub scan_budget: ScanBudget,
+    pub scan_budget: AccountScanBudget,
 }

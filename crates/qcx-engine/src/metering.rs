@@ -28,27 +28,30 @@ pub struct AccountWork {
     pub rejected_scans: WorkUnits,
 }
 
-/// Limits one account's rejected scans. The shard's events refill it, rather than time, so the work
+/// Limits rejected scans. The shard's events refill it, rather than time, so the work
 /// between two checkpoints is bounded by their event count.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct ScanBudget {
+pub(crate) struct ScanBudget<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits> {
     spent: WorkUnits,
     updated_at: Sequence,
 }
 
-impl ScanBudget {
-    /// Covers the three scans of the largest order that can fill.
-    const CAPACITY: WorkUnits = 1 << 20;
-    const REFILL_PER_EVENT: WorkUnits = 64;
+/// Covers the three scans of the largest order that can fill.
+pub(crate) type AccountScanBudget = ScanBudget<{ 1 << 20 }, 64>;
+/// The budgets of 16 accounts, so that fewer cannot exhaust it.
+pub(crate) type ShardScanBudget = ScanBudget<{ 16 << 20 }, 1024>;
 
+impl<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits>
+    ScanBudget<CAPACITY, REFILL_PER_EVENT>
+{
     pub fn get_balance(self, sequence: Sequence) -> WorkUnits {
         let event_count = sequence.saturating_sub(self.updated_at);
-        let refill = event_count.saturating_mul(Self::REFILL_PER_EVENT);
-        Self::CAPACITY.saturating_sub(self.spent.saturating_sub(refill))
+        let refill = event_count.saturating_mul(REFILL_PER_EVENT);
+        CAPACITY.saturating_sub(self.spent.saturating_sub(refill))
     }
 
     pub fn spend_work(&mut self, work: WorkUnits, sequence: Sequence) {
-        let spent = Self::CAPACITY - self.get_balance(sequence) + work;
+        let spent = CAPACITY - self.get_balance(sequence) + work;
         *self = Self { spent, updated_at: sequence };
     }
 }
@@ -84,10 +87,8 @@ impl WorkMeter {
         }
     }
 
-    /// Attributes to `account` the work that was added since `total()` returned `start_total`.
     #[inline]
-    pub fn attribute_work(&mut self, account: AccountId, start_total: WorkUnits) {
-        let work = self.total - start_total;
+    pub fn attribute_work(&mut self, account: AccountId, work: WorkUnits) {
         if work >= MIN_ATTRIBUTED_WORK {
             self.by_account.entry(account).or_default().total += work;
         }

@@ -142,7 +142,10 @@ impl ShardState {
             first_vacant: NO_SLOT,
             transfers: Arc::default(),
             waiting: WaitingSlots::default(),
-            extension: ShardExtension { rules_version: venue.genesis.get_initial_rules() },
+            extension: ShardExtension {
+                rules_version: venue.genesis.get_initial_rules(),
+                ..Default::default()
+            },
         }
     }
 

@@ -201,6 +201,6 @@ pub enum RejectReason {
     RulesChanged,
     #[error("the shard already applies this rules version or a later one")]
     RulesAlreadyActive,
-    #[error("checking the order exceeds the account's scan budget; send a smaller order")]
+    #[error("checking the order exceeds a scan budget; send a smaller order")]
     ScanLimitExceeded,
 }

@@ -2,6 +2,7 @@
 
 use super::{ActionResult, ShardEngine};
 use crate::account::AccountIndex;
+use crate::metering::WorkUnits;
 use qcx_protocol::outcome::{Outcome, RemovalCause};
 use qcx_protocol::{OrderNumber, Timestamp};
 use std::time::Duration;
@@ -22,17 +23,36 @@ impl ShardEngine {
     /// Removes orders in time order, so the result does not depend on batch boundaries.
     pub fn advance_time(&mut self, time: Timestamp) {
         self.time = self.time.max(time);
+        // Consecutive removals of one account's orders are charged together, like one event.
+        let mut charge: Option<(AccountIndex, WorkUnits)> = None;
         while let Some(deadline) =
             self.get_next_removal_time().filter(|&deadline| deadline <= self.time)
         {
             self.root = None;
-            if let Some((expiry, slot)) = self.books.get_next_expiry()
+            let start_total = self.meter.total();
+            let account = if let Some((expiry, slot)) = self.books.get_next_expiry()
                 && expiry == deadline
             {
+                let account = self.books.get_order(slot).account;
                 self.remove_order(slot, RemovalCause::Expired);
-            } else if let Some((_, account)) = self.dead_man_deadlines.pop_first() {
+                account
+            } else {
+                let (_, account) =
+                    self.dead_man_deadlines.pop_first().expect("deadline is no expiry");
                 self.trigger_dead_man_switch(account);
+                account
+            };
+            if charge.is_none_or(|(charged, _)| charged != account) {
+                self.charge_removals(charge.replace((account, start_total)), start_total);
             }
+        }
+        self.charge_removals(charge, self.meter.total());
+    }
+
+    /// `charge` holds the owner of the orders and the meter's total before their removal.
+    fn charge_removals(&mut self, charge: Option<(AccountIndex, WorkUnits)>, end_total: WorkUnits) {
+        if let Some((account, start_total)) = charge {
+            self.meter.attribute_work(self.accounts[account].id, end_total - start_total);
         }
     }
 

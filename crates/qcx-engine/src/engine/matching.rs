@@ -153,7 +153,9 @@ impl ShardEngine {
         if self.rules_version() < RulesVersion::V2 {
             return u64::MAX;
         }
-        self.accounts[taker.account].settings.extension.scan_budget.get_balance(self.sequence)
+        let account_budget = self.accounts[taker.account].settings.extension.scan_budget;
+        let shard_balance = self.extension.scan_budget.get_balance(self.sequence);
+        account_budget.get_balance(self.sequence).min(shard_balance)
     }
 
     pub(super) fn charge_rejected_scan(&mut self, taker: &Taker, scan: &Scan) {
@@ -164,6 +166,7 @@ impl ShardEngine {
         if self.rules_version() >= RulesVersion::V2 {
             let extension = &mut self.accounts[taker.account].settings_mut().extension;
             extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
+            self.extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
         }
     }
 

@@ -216,7 +216,7 @@ impl ShardEngine {
         self.root = None;
         let start_total = self.meter.total();
         let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
-        self.meter.attribute_work(request.account, start_total);
+        self.meter.attribute_work(request.account, self.meter.total() - start_total);
         let routing = Routing {
             account,
             signer: (!self.accounts[account].is_owner(&request.key)).then_some(request.key),

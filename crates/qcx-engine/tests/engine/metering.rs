@@ -3,6 +3,7 @@
 use crate::harness::*;
 use RejectReason::*;
 use qcx_reference::ReferenceShard;
+use std::time::Duration;
 
 /// Returns the outcomes and the work of one block.
 fn place_orders(
@@ -94,4 +95,51 @@ fn scan_budget_matches_the_reference_matcher() {
     }
     assert!(expected.contains(&Ok(Outcome::Rejected(ScanLimitExceeded))));
     assert!(shard.execute_block(&requests) == expected);
+}
+
+#[test]
+fn rejected_scans_of_many_accounts_share_the_budget_of_the_shard() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    let mut reference = ReferenceShard::new(&GENESIS, ShardId(0));
+    let (mut requests, mut expected) = (Vec::new(), Vec::new());
+    for account in (1..=25).map(AccountId) {
+        let mut actions = vec![Action::Register { owner_key: get_owner_key(account) }];
+        actions
+            .extend([QUOTE, BASE].map(|asset| Action::Deposit { asset, amount: Amount(1 << 60) }));
+        if account.0 == 1 {
+            actions.extend((1..=20_000).map(|price| Action::Place(create_sell(1, price))));
+        } else {
+            actions.extend(vec![Action::Place(create_fok_buy(20_000, 19_999)); 50]);
+        }
+        for action in actions {
+            let request = shard.create_request(account, [action]);
+            expected
+                .push(Ok(reference.execute_event(account, &request.events[0]).unwrap().outcome));
+            requests.push(request);
+        }
+    }
+    assert!(shard.execute_block(&requests) == expected);
+    let work = shard.engine.last_batch_work();
+    assert!(work < 19_000_000, "{work}");
+    shard.engine = shard.restore_engine();
+    let (outcomes, work) = place_orders(&mut shard, B, &[create_fok_buy(20_000, 19_999)]);
+    assert_eq!((outcomes, work), (vec![Outcome::Rejected(ScanLimitExceeded)], EVENT_WORK + 1024));
+    assert_eq!(shard.place_order(B, create_fok_buy(1, 1)), create_placed(&[(1, 1)], 0, 0));
+}
+
+#[test]
+fn expiry_and_dead_man_switch_are_charged_to_the_owner_of_the_orders() {
+    let mut shard = TestShard::with_escrow(1 << 60);
+    let time_in_force = TimeInForce::GoodTillTime(shard.time + Duration::from_secs(1));
+    place_orders(&mut shard, A, &[Order { time_in_force, ..create_sell(1, 100) }; 1000]);
+    place_orders(&mut shard, B, &[create_sell(1, 100); 500]);
+    shard.assert_applied(B, Action::SetDeadManSwitch { timeout_ms: Some(1000) });
+    shard.advance_time(Duration::from_secs(2));
+    let charges = shard.leaves.list_account_work(ShardId(0));
+    let charges = Vec::from_iter(charges.map(|(account, work)| (account, work.total)));
+    assert_eq!(charges, [(A, 8000), (B, 4000)]);
+
+    place_orders(&mut shard, B, &[create_sell(1, 100); 500]);
+    shard.assert_applied(B, Action::SetDeadManSwitch { timeout_ms: Some(0) });
+    assert!(shard.leaves.list_account_work(ShardId(0)).map(|(_, work)| work.total).eq([4000]));
 }

@@ -57,7 +57,8 @@ pub struct ReferenceShard {
     received_transfers: BTreeSet<(ShardId, u64)>,
     dead_man_deadlines: BTreeMap<AccountId, Timestamp>,
     /// The balance of each used scan budget, after the event with this sequence number.
-    scan_balances: HashMap<AccountId, (u64, Sequence)>,
+    /// `None` is the key of the shard's budget.
+    scan_balances: HashMap<Option<AccountId>, (u64, Sequence)>,
     time: Timestamp,
     sequence: Sequence,
     notifications: Vec<(AccountId, Record)>,

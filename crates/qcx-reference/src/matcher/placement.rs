@@ -14,6 +14,8 @@ use qcx_protocol::*;
 const MAX_FILLS_PER_ORDER: usize = 250_000;
 const MAX_SCAN_BALANCE: u64 = 1_048_576;
 const SCAN_REFILL_PER_EVENT: u64 = 64;
+/// The shard's scan budget is this many times an account's.
+const SHARD_SCAN_FACTOR: u64 = 16;
 
 /// An incoming order with everything that its validation and planning depend on.
 struct Taker {
@@ -91,7 +93,7 @@ impl ReferenceShard {
         Ok(Outcome::Placed { fills, open_quantity, cancelled_quantity })
     }
 
-    /// A rejection changes only the account's scan budget.
+    /// A rejection changes only the scan budgets.
     fn check_plan(&mut self, taker: &Taker, plan: &Plan) -> Result<(), RejectReason> {
         let may_remain = taker.order.time_in_force != TimeInForce::Fok;
         let result =
@@ -103,17 +105,21 @@ impl ReferenceShard {
         if self.rules_version < RulesVersion::V2 {
             return result;
         }
-        let balance = self.scan_balances.get(&taker.account).map_or(
-            MAX_SCAN_BALANCE,
-            |(balance, sequence)| {
-                MAX_SCAN_BALANCE.min(balance + (self.sequence - sequence) * SCAN_REFILL_PER_EVENT)
-            },
-        );
-        let length = self.compute_scan_length(taker, plan);
-        require_that(length <= balance, RejectReason::ScanLimitExceeded).and(result).inspect_err(
+        let balances =
+            [(Some(taker.account), 1), (None, SHARD_SCAN_FACTOR)].map(|(key, factor)| {
+                let (capacity, refill) =
+                    (factor * MAX_SCAN_BALANCE, factor * SCAN_REFILL_PER_EVENT);
+                let (balance, sequence) =
+                    self.scan_balances.get(&key).copied().unwrap_or((capacity, 0));
+                (key, capacity.min(balance + (self.sequence - sequence) * refill))
+            });
+        let (length, limit) =
+            (self.compute_scan_length(taker, plan), balances[0].1.min(balances[1].1));
+        require_that(length <= limit, RejectReason::ScanLimitExceeded).and(result).inspect_err(
             |_| {
-                self.scan_balances
-                    .insert(taker.account, (balance.saturating_sub(length), self.sequence));
+                for (key, balance) in balances {
+                    self.scan_balances.insert(key, (balance - length.min(limit), self.sequence));
+                }
             },
         )
     }
