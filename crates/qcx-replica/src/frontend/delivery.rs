@@ -31,14 +31,16 @@ pub fn deliver_batch(
     let mut add_deliveries = |connections: &[ConnectionId], leaf_index: u32| {
         deliveries.extend(connections.iter().map(|&connection| (connection, leaf_index)));
     };
+    let mut has_shared_key = false;
     for (key, leaf_index) in &batch.recipients {
-        add_deliveries(sessions.find_connections(key), *leaf_index);
+        let connections = sessions.find_connections(key);
+        has_shared_key |= connections.len() > 1;
+        add_deliveries(connections, *leaf_index);
     }
     let mut shared_updates = Vec::new();
     for leaves in batch.market_leaves.chunk_by(|left, right| left.0 == right.0) {
         let subscribers = sessions.find_subscribers(leaves[0].0);
-        let sizes = leaves.iter().map(|&(_, leaf_index)| batch.leaves[leaf_index as usize].len());
-        if subscribers.len() > 1 && sizes.sum::<usize>() >= MIN_SHARED_BYTES {
+        if subscribers.len() > 1 && is_large(batch, leaves) {
             shared_updates.push((subscribers.to_vec(), leaves));
         } else {
             leaves.iter().for_each(|&(_, leaf_index)| add_deliveries(subscribers, leaf_index));
@@ -47,10 +49,20 @@ pub fn deliver_batch(
     deliveries.sort_unstable();
     deliveries.dedup();
     let encoder = BatchEncoder { batch, header_digest: batch.header.compute_digest(), signature };
+    // One key can be logged in on many connections, which then share its large messages.
+    let mut large_deliveries = BTreeMap::<_, Vec<_>>::new();
     for leaves in deliveries.chunk_by(|left, right| left.0 == right.0) {
         let connection = leaves[0].0;
-        let messages = encoder.create_messages(sessions.start_delivery(connection), leaves);
-        outbox.extend(messages.map(|message| Effect::SendToClient(connection, message)));
+        let mode = sessions.start_delivery(connection);
+        if has_shared_key && is_large(batch, leaves) {
+            let leaves = Vec::from_iter(leaves.iter().map(|&(_, leaf_index)| ((), leaf_index)));
+            large_deliveries.entry((mode, leaves)).or_default().push(connection);
+        } else {
+            encoder.send_leaves(&[connection], mode, leaves, outbox);
+        }
+    }
+    for ((mode, leaves), connections) in large_deliveries {
+        encoder.send_leaves(&connections, mode, &leaves, outbox);
     }
     let mut leaf_count = deliveries.len();
     for (subscribers, leaves) in shared_updates {
@@ -61,13 +73,15 @@ pub fn deliver_batch(
             subscribers_by_mode.entry(mode).or_default().push(connection);
         }
         for (mode, subscribers) in subscribers_by_mode {
-            let messages = encoder.create_messages(mode, leaves);
-            outbox.extend(
-                messages.map(|message| Effect::SendToClients(subscribers.clone(), message)),
-            );
+            encoder.send_leaves(&subscribers, mode, leaves, outbox);
         }
     }
     leaf_count
+}
+
+fn is_large<R>(batch: &ExecutedBatch, leaves: &[(R, u32)]) -> bool {
+    let sizes = leaves.iter().map(|&(_, leaf_index)| batch.leaves[leaf_index as usize].len());
+    sizes.sum::<usize>() >= MIN_SHARED_BYTES
 }
 
 struct BatchEncoder<'a> {
@@ -77,6 +91,19 @@ struct BatchEncoder<'a> {
 }
 
 impl BatchEncoder<'_> {
+    fn send_leaves<R>(
+        &self,
+        connections: &[ConnectionId],
+        mode: DeliveryMode,
+        leaves: &[(R, u32)],
+        outbox: &mut Outbox,
+    ) {
+        outbox.extend(self.create_messages(mode, leaves).map(|message| match *connections {
+            [connection] => Effect::SendToClient(connection, message),
+            _ => Effect::SendToClients(connections.to_vec(), message),
+        }));
+    }
+
     /// `remaining` holds pairs of a recipient and the index of a leaf, in ascending order.
     fn create_messages<R>(
         &self,

@@ -289,3 +289,12 @@ fn signature_mode_starts_eight_deliveries_after_a_login() {
         NodeMessage::BatchSignature { group: GROUP, header_digest, signature, leaf_count };
     assert!(matches!(&effects[8..], [Effect::SendToClient(_, actual)] if *actual == expected));
 }
+
+#[test]
+fn large_account_update_is_one_message_for_all_connections_of_its_key() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connections = Vec::from_iter((0..100).map(|_| harness.log_in_accounts([1])));
+    send_scanning_batch(&mut harness, 0);
+    let effects = harness.poll_effects();
+    assert!(matches!(&effects[..], [Effect::SendToClients(actual, _)] if *actual == connections));
+}
