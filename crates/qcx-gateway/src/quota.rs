@@ -33,6 +33,8 @@ pub struct Quota {
     output_bytes: Arc<Semaphore>,
     bulk_job_lock: Mutex<()>,
     update_lock: Mutex<()>,
+    /// Held from loading a stored update until it is encoded, so a client holds one at a time.
+    pub replay_lock: Mutex<()>,
 }
 
 fn take_permit(
@@ -56,6 +58,7 @@ impl Quota {
             output_bytes: Semaphore::new(MAX_OUTPUT_BYTES).into(),
             bulk_job_lock: Mutex::default(),
             update_lock: Mutex::default(),
+            replay_lock: Mutex::default(),
         }
     }
 

@@ -1,10 +1,15 @@
 //! REST endpoints for the venue's public data.
 
 use super::account::PairFilter;
-use super::extractors::{Authenticated, Json, Path, Query, SharedServices};
+use super::extractors::{
+    Authenticated, Json, Path, Query, SharedServices, create_json_response, encode_json,
+};
 use crate::error::ApiResult;
 use crate::health::Health;
+use crate::quota::Quota;
 use crate::values::scale_step;
+use axum::body::Bytes;
+use axum::response::Response;
 use futures_util::future::join_all;
 use qcx_protocol::rules::Listing;
 use serde::Deserialize;
@@ -57,32 +62,44 @@ pub struct LimitQuery {
     limit: Option<usize>,
 }
 
+/// Encodes a list whose length the client selects, within the client's share of time and memory.
+async fn encode_list(
+    quota: &Quota,
+    create_list: impl FnOnce() -> Value + Send + 'static,
+) -> ApiResult<Response> {
+    let (output, ()) = quota.run_bulk_job(|| (encode_json(&create_list()) + "\n", ())).await;
+    Ok(create_json_response(Bytes::from_owner(output)))
+}
+
 pub async fn get_book(
     services: SharedServices,
-    _: Authenticated,
+    Authenticated(principal): Authenticated,
     Path(pair): Path<String>,
     Query(query): Query<LimitQuery>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
     let market = services.market_data.get_market(&pair).await?;
-    let book = market.lock_book();
-    let [bids, asks] = book.list_levels(query.limit.unwrap_or(DEFAULT_LIMIT));
-    let sequence = book.sequence;
-    drop(book);
-    Ok(Json(json!({"pair": market.pair.name, "sequence": sequence, "bids": bids, "asks": asks})))
+    let list_levels = move || {
+        let book = market.lock_book();
+        let [bids, asks] = book.list_levels(query.limit.unwrap_or(DEFAULT_LIMIT));
+        let sequence = book.sequence;
+        drop(book);
+        json!({"pair": market.pair.name, "sequence": sequence, "bids": bids, "asks": asks})
+    };
+    encode_list(&principal.quota, list_levels).await
 }
 
 pub async fn list_trades(
     services: SharedServices,
-    _: Authenticated,
+    Authenticated(principal): Authenticated,
     Path(pair): Path<String>,
     Query(query): Query<LimitQuery>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
     let market = services.market_data.get_market(&pair).await?;
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
     market.history.wait_for_trades(&market.pair, limit).await;
     let last_index = market.lock_book().sequence;
     let trades = market.history.list_trades(&market.pair, last_index, limit).await;
-    Ok(Json(json!({"trades": trades})))
+    encode_list(&principal.quota, move || json!({"trades": trades})).await
 }
 
 #[derive(Deserialize)]
@@ -94,12 +111,13 @@ pub struct CandleQuery {
 
 pub async fn list_candles(
     services: SharedServices,
-    _: Authenticated,
+    Authenticated(principal): Authenticated,
     Path(pair): Path<String>,
     Query(query): Query<CandleQuery>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
     let market = services.market_data.get_market(&pair).await?;
     let interval_seconds = query.interval_seconds.unwrap_or(DEFAULT_CANDLE_INTERVAL);
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    Ok(Json(json!(market.history.list_candles(&market.pair, interval_seconds, limit).await)))
+    let candles = market.history.list_candles(&market.pair, interval_seconds, limit).await;
+    encode_list(&principal.quota, move || json!(candles)).await
 }

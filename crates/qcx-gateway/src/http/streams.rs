@@ -85,19 +85,24 @@ impl Subscriber {
         }
         let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
         responder.send_result(Ok(json!({"after": positions})));
+        let quota = &self.principal.quota;
         loop {
+            let slot = self.queue.reserve().await.ok()?;
+            let _guard =
+                if stream.is_replaying() { Some(quota.replay_lock.lock().await) } else { None };
             let update = match stream.next_update().await {
                 Ok(update) => update,
                 Err(error) => {
                     let message =
                         json!({"type": "error", "id": null, "error": ApiError::from(error)});
-                    return self.send_update(|| encode_json(&message)).await;
+                    slot.send(quota.encode_update(|| encode_json(&message)).await);
+                    return Some(());
                 }
             };
             let (shard, feed_index) = (update.receipt_id.shard, update.receipt_id.feed_index);
             let message =
                 AccountMessage { channel: Channel::Account, shard, feed_index, update: &update };
-            self.send_update(|| encode_json(&message)).await?;
+            slot.send(quota.encode_update(|| encode_json(&message)).await);
         }
     }
 

@@ -172,6 +172,13 @@ impl ReportStream {
         self.entry.accounts[&self.account].shards.iter().map(|feed| feed.get_index()).collect()
     }
 
+    /// Whether `next_update` loads a stored update without waiting.
+    pub fn is_replaying(&self) -> bool {
+        self.is_behind
+            && std::iter::zip(&self.last_indexes, self.list_latest_indexes())
+                .any(|(&last, latest)| last < latest)
+    }
+
     /// Continues `shard` after `last_index`. With `skip_pruned`, pruned updates are not an error.
     pub fn resume_after(
         &mut self,

@@ -62,6 +62,8 @@ pub enum Case {
     ExpiryLimit,
     /// 40 requests to a gateway for a list of 100,000 open orders
     GatewayOrderLists,
+    /// 40 requests to a gateway for a whole book of 270,000 levels
+    GatewayBooks,
     /// 500 subscriptions to the orders of a book of 100,000 orders
     GatewaySubscriptions,
     /// 100 replays of an account feed of 100,000 orders
@@ -88,7 +90,11 @@ impl Case {
         use Case::*;
         matches!(
             self,
-            GatewayOrderLists | GatewaySubscriptions | GatewayReplays | GatewayConnections
+            GatewayOrderLists
+                | GatewayBooks
+                | GatewaySubscriptions
+                | GatewayReplays
+                | GatewayConnections
         )
     }
 
@@ -102,7 +108,9 @@ impl Case {
         let start_us = START_TIME.as_micros() as i64;
         let preload_count = match self {
             Self::SelfCrossingFok => 30_000,
-            Self::OversizedFok | Self::ColludingFok | Self::DepthReads => 270_000,
+            Self::OversizedFok | Self::ColludingFok | Self::DepthReads | Self::GatewayBooks => {
+                270_000
+            }
             Self::BookReads => 500_000,
             Self::Lookups => 1_000_000,
             Self::SharedKey
@@ -116,7 +124,7 @@ impl Case {
             let account = SENDER.0 + index / ORDERS_PER_ACCOUNT;
             let row = create_order(PRELOAD_TIME_US, AccountId(account), PAIR, index);
             match self {
-                Self::OversizedFok | Self::ColludingFok | Self::DepthReads => {
+                Self::OversizedFok | Self::ColludingFok | Self::DepthReads | Self::GatewayBooks => {
                     Row { account: AccountId(account + 1), price: Price(PRICE.0 + index), ..row }
                 }
                 _ => row,

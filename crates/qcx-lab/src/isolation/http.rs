@@ -172,9 +172,13 @@ async fn flood_gateway(
     let mut connections = JoinSet::new();
     for _ in 0..connection_count * scale {
         let (client, subscription) = (sender.clone(), subscription.clone());
+        let book_request = format!("GET /v1/markets/{pair_name}/book?limit=1000000");
         connections.spawn(async move {
             match subscription {
                 Some(params) => client.read_channel(params).await,
+                None if case == Case::GatewayBooks => {
+                    client.send_request(&book_request, "").await.map(drop)
+                }
                 None => client.list_orders().await,
             }
         });
