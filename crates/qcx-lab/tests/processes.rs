@@ -153,6 +153,14 @@ fn timed_resubmissions_return_their_original_receipts() {
 }
 
 #[test]
+fn requests_for_metrics_do_not_exclude_readiness_checks() {
+    let lab = Lab::new();
+    lab.run_command("bench --case status-connections --report report.json");
+    let report: Value = serde_json::from_str(&lab.read_file("report.json")).unwrap();
+    assert!(report["http"]["max_probe_wait_ms"].is_f64(), "{report}");
+}
+
+#[test]
 fn isolation_case_reports_both_probes_and_the_restart() {
     let lab = Lab::new();
     lab.run_command("bench --case waiting-reads --report report.json");

@@ -3,8 +3,8 @@
 mod case;
 mod faulty_peer;
 mod flood;
-mod reconnects;
 mod http;
+mod reconnects;
 
 pub use case::Case;
 pub use faulty_peer::FaultyPeer;
@@ -25,6 +25,8 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 const FAULTY_OPERATOR: OperatorId = OperatorId::ALL[3];
+/// Longer than the age of a report in `/status`.
+const STATUS_DELAY: Duration = Duration::from_millis(300);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -109,11 +111,9 @@ fn count_pending_requests(testbed: &mut Testbed, operator: OperatorId) -> Result
     let mut request_count = 0;
     for node in testbed.cluster.iter_operator_nodes(operator) {
         let text = qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/status")?;
-        let status: serde_json::Value = serde_json::from_str(&text)?;
-        for group in status["groups"].as_array().context("/status has no groups")? {
-            let count = group["ordering"]["pending_request_count"].as_u64();
-            request_count += count.context("/status has no pending_request_count")?;
-        }
+        let groups = serde_json::from_str::<qcx_node::NodeStatus>(&text)?.groups;
+        request_count +=
+            groups.iter().map(|group| group.ordering.pending_request_count).sum::<u64>();
     }
     Ok(request_count)
 }
@@ -176,6 +176,7 @@ pub fn run_case(
     }
     let http =
         http_thread.map(|thread| thread.join().expect("the flood does not panic")).transpose()?;
+    std::thread::sleep(STATUS_DELAY);
     let pending_request_count = count_pending_requests(&mut testbed, operator)?;
     let mut failures = testbed.list_exited_nodes(None)?;
     failures.extend(crate::report::list_load_failures(&result));

@@ -8,14 +8,14 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 use tokio::task::AbortHandle;
 
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -30,6 +30,7 @@ pub(crate) fn run_status_server(
         .route("/ready", get(serve_readiness))
         .route("/status", get(serve_status))
         .route("/metrics", get(serve_metrics))
+        .layer(Extension(ReportLock::default()))
         .with_state(shared.clone());
     let stop_signal = Arc::new(Notify::new());
     let stop_sender = stop_signal.clone();
@@ -74,13 +75,36 @@ async fn serve_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse
     }
 }
 
-async fn serve_status(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    Json(collect_status(&shared))
+type ReportLock = Arc<Mutex<()>>;
+
+/// Builds one report at a time on another thread, so that reports delay neither new connections nor
+/// `/health` and `/ready`.
+async fn run_report<T: Send + 'static>(
+    lock: ReportLock,
+    build_report: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let guard = lock.lock_owned().await;
+    let task = tokio::task::spawn_blocking(move || (build_report(), guard));
+    task.await.expect("a report does not panic").0
 }
 
-async fn serve_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+async fn serve_status(
+    State(shared): State<Arc<Shared>>,
+    Extension(lock): Extension<ReportLock>,
+) -> impl IntoResponse {
+    run_report(lock, move || Json(collect_status(&shared)).into_response()).await
+}
+
+async fn serve_metrics(
+    State(shared): State<Arc<Shared>>,
+    Extension(lock): Extension<ReportLock>,
+) -> impl IntoResponse {
+    run_report(lock, move || encode_metrics(&shared).into_response()).await
+}
+
+fn encode_metrics(shared: &Shared) -> impl IntoResponse {
     let mut families = shared.metrics.gather();
-    families.extend(convert_status(&collect_status(&shared)).gather());
+    families.extend(convert_status(&collect_status(shared)).gather());
     let text = TextEncoder.encode_to_string(&families).expect("gathered metrics are valid");
     ([(header::CONTENT_TYPE, TEXT_FORMAT)], text)
 }
