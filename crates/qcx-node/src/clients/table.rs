@@ -168,8 +168,7 @@ impl<'a> ClientTable<'a> {
     }
 
     pub fn has_input(&self) -> bool {
-        !(self.read_queue.is_empty() && self.call_queue.is_empty())
-            && !self.shared.lifecycle.is_draining()
+        self.read_queue.len() + self.call_queue.len() > 0 && !self.shared.lifecycle.is_draining()
     }
 
     /// Reads each readable client at most once, and passes each message with its receive time.
