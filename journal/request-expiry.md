@@ -21,3 +21,19 @@ A request that waits for its predecessor had the same fault, because its deadlin
 
 The cost is time priority. After a stall longer than `request_lifetime`, orders of different accounts rank by the arrival
 of their latest version, not of their first.
+
+## The first block's time
+
+That fix assumed that the first batch after a stall has the current time. With two nodes paused and a timeout of 300 ms,
+31 of 90 market orders still filled after the pause, in batches that were dated 11 to 287 ms into the stall. A batch's time
+is the third largest watermark, and a log's watermark stops at its last request. The first test had missed this,
+because its second order was signed again and again, which kept the watermarks current.
+
+| option | assessment |
+| --- | --- |
+| Seal empty segments throughout a stall | They fill the limit of 2,048 uncommitted segments, and a leader that resumes may have read only the oldest. |
+| Voters refuse a block with an old time | A backlog of several blocks needs such blocks, and one fast clock would cost a vote. |
+| A time chosen by the leader | It changes the block format, and needs a new rule against a lying leader. |
+| **Raise the watermarks when a stall ends; leaders wait up to 250 ms for them** | It acts only if a pooled request expired during the stall. |
+
+It cannot cover a block that was proposed before the stall, a lying leader, or a backlog above one block of 16,384 requests.

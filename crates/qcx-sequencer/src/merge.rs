@@ -56,6 +56,10 @@ impl Sequencer {
         self.horizon
     }
 
+    pub fn get_watermark(&self, author: OperatorId) -> Timestamp {
+        self.watermarks[author.index()]
+    }
+
     /// Whether the next block advances the horizon even if it is empty.
     pub fn is_awaiting_block(&self) -> bool {
         self.horizon < self.get_complete_until()

@@ -378,6 +378,7 @@ impl Ordering {
     /// Returns whether this replica proposed or voted.
     fn advance_view(&mut self) -> bool {
         let dependencies = borrow_dependencies!(self);
+        self.consensus.poll_stall(dependencies);
         let has_acted =
             self.consensus.try_propose(dependencies) || self.consensus.try_vote(dependencies);
         self.route_events();

@@ -95,3 +95,29 @@ fn backlog_beyond_the_segment_limit_commits_within_two_seconds() -> TestResult {
     simulation.check_liveness()?;
     simulation.finish().map(drop)
 }
+
+/// No later request raises the watermarks, so the logs alone would date the first block in the stall.
+#[test]
+fn only_request_of_a_stall_expires() -> TestResult {
+    for seed in 0..24 {
+        let mut simulation = start_simulation(seed)?;
+        commit_orders(&mut simulation, 5 + seed as usize % 4)?;
+        let (nodes, links) = ([0, 1], list_links_between(&[0, 1], &[2, 3]));
+        let faults: Vec<_> = match seed % 3 {
+            0 => nodes.map(|node| Fault::Pause { node, is_clock_frozen: false }).into(),
+            1 => nodes.map(Fault::Kill).into(),
+            _ => vec![Fault::Partition(links, LinkFailure::Buffer)],
+        };
+        faults.into_iter().for_each(|fault| simulation.inject_fault(fault, SECOND));
+        let deadline = Some(simulation.estimate_shard_time(1, ShardId(0)) + SECOND / 3);
+        let options = SubmitOptions { deadline, ..SubmitOptions::default() };
+        let expiring =
+            simulation.submit_action(1, ShardId(0), Action::CancelAll { pair: PairId(0) }, options);
+        simulation.run_for(SECOND)?;
+        simulation.wait_for_clients()?;
+        let result = &simulation.get_record(expiring).result;
+        assert!(matches!(result, Some(Err(SubmissionFailure::Expired { .. }))), "seed {seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}

@@ -28,6 +28,7 @@ pub(super) struct ArrivalLogs {
     peer_logs: [PeerLog; OPERATOR_COUNT],
     segments_fetched_at: [Option<Timestamp>; OPERATOR_COUNT],
     committed_cut: Cut,
+    requested_watermark: Timestamp,
     clock: LogClock,
     quota: LogQuota,
 }
@@ -45,6 +46,7 @@ impl ArrivalLogs {
             peer_logs: Default::default(),
             segments_fetched_at: Default::default(),
             committed_cut,
+            requested_watermark: Timestamp::ZERO,
             clock: LogClock::default(),
             quota: LogQuota::default(),
         }
@@ -227,10 +229,18 @@ impl ArrivalLogs {
         env.pacing.get_seal_interval().unwrap_or(unpaced_interval) + backoff
     }
 
+    /// Makes the log publish a watermark of at least `time`, even without a new entry.
+    pub fn request_watermark(&mut self, time: Timestamp) {
+        self.requested_watermark = time;
+    }
+
     /// The local time from which the horizon waits for this log's watermark.
     fn find_watermark_deadline(&self, chain: &CommittedChain) -> Option<Timestamp> {
-        let deadline =
-            chain.list_deadlines().filter(|&time| time > self.own_log.watermark()).min()?;
+        let deadline = chain
+            .list_deadlines()
+            .chain([self.requested_watermark])
+            .filter(|&time| time > self.own_log.watermark())
+            .min()?;
         Some(deadline - self.clock.offset())
     }
 

@@ -9,6 +9,7 @@ mod messages;
 mod persistence;
 mod proposing;
 mod repair;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod timeouts;
@@ -89,6 +90,7 @@ pub(super) struct Consensus {
     pacemaker: Pacemaker,
     tree: BlockTree,
     view_state: ViewState,
+    stall: stall::StallState,
     latest_proposals: [Option<Signed<ProposalStatement>>; OPERATOR_COUNT],
     latest_statements: [LatestStatements; OPERATOR_COUNT],
     /// When the latest proposal by any leader arrived.
@@ -108,6 +110,7 @@ impl Consensus {
             pacemaker: Pacemaker::new(env.group, env.operator, Certificates::genesis(env.group)),
             tree: BlockTree::new(root, root_cut),
             view_state: ViewState::default(),
+            stall: Default::default(),
             latest_proposals: Default::default(),
             latest_statements: Default::default(),
             last_proposal_at: Timestamp::ZERO,

@@ -51,7 +51,9 @@ impl Consensus {
             return false;
         }
         let Some(parent_cut) = self.find_certified_cut() else { return false };
-        if !self.poll_proposal_timer(dependencies, &parent_cut) {
+        if !self.poll_proposal_timer(dependencies, &parent_cut)
+            || !self.poll_watermarks(dependencies, self.pacemaker.high_qc().block(), &parent_cut)
+        {
             return false;
         }
         let Some(permit) = self.safety.acquire_proposal_permit(view) else {

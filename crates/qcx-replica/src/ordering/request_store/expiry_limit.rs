@@ -84,7 +84,11 @@ impl ExpiryLimit {
     }
 
     pub fn get_limit(&self, now: Timestamp) -> Timestamp {
+        self.get_peer_clock(now) + MAX_LOGGED_LIFETIME
+    }
+
+    pub fn get_peer_clock(&self, now: Timestamp) -> Timestamp {
         let clock = (i128::from(now.0) + self.second_highest_offset).clamp(0, u64::MAX.into());
-        Timestamp(clock as u64) + MAX_LOGGED_LIFETIME
+        Timestamp(clock as u64)
     }
 }

@@ -61,6 +61,15 @@ impl RequestStore {
         self.pool.get(key)
     }
 
+    /// The second highest of the peers' log clocks.
+    pub fn get_peer_clock(&self, now: Timestamp) -> Timestamp {
+        self.expiry_limit.get_peer_clock(now)
+    }
+
+    pub fn has_expiry_in(&self, range: std::ops::Range<Timestamp>) -> bool {
+        self.pool.iter_keys().any(|key| range.contains(&key.expires_at))
+    }
+
     /// Whether a log entry for `key` needs no fetch.
     pub fn is_available(&self, sequencer: &Sequencer, key: &RequestKey) -> bool {
         self.pool.get(key).is_some() || sequencer.is_settled(key)

@@ -85,6 +85,10 @@ impl RequestPool {
         self.requests.get(key).map(|pooled| &pooled.request)
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = &RequestKey> {
+        self.requests.keys()
+    }
+
     pub fn has_state(&self, key: &RequestKey, state: PoolState) -> bool {
         self.requests.get(key).is_some_and(|pooled| pooled.state == state)
     }
