@@ -27,7 +27,7 @@ def to_text(value: Any, wire_type: Any = None) -> Any:
         name: to_text(getattr(value, name), field_type)
         for name, field_type in get_field_types(struct).items()
     }
-    if not hasattr(struct, "tag"):
+    if "tag" in content or not hasattr(struct, "tag"):
         return content
     return {struct.tag: content.get("value", content)} if content else struct.tag
 
