@@ -12,6 +12,7 @@
 //! the simulator runs the same stages in one event loop. See `stage` for the contract.
 
 pub mod audit;
+pub mod channel;
 pub mod checkpoints;
 mod committees;
 pub mod context;

@@ -36,7 +36,7 @@ impl Environment {
             config,
             now: Timestamp::ZERO,
             intake_watermark: Timestamp::ZERO,
-            pacing: Pacing::default(),
+            pacing: Pacing::new(context.group),
             committees: context.committees.get_chain(),
             node_committees: context.committees.clone(),
             next_poll_at: Timestamp::MAX,

@@ -1,24 +1,36 @@
 //! Limits the block rate of a node that hosts several active groups; see journal/cheap-groups.md.
 //!
-//! A paced group works in rounds: each log seals one segment, and one block holds all four. A
-//! peer's segment starts the round of the other logs too, so the operators need not agree on the
-//! interval or its phase. A Byzantine peer can at most double the rate of rounds.
+//! A paced group works in rounds: each log seals one segment, and one block holds all four. Rounds
+//! start at multiples of the interval, so the groups of a channel share their wake-ups, socket writes
+//! and fsyncs. A peer's segment also starts a round, so the operators need not agree on the interval
+//! or the time. A Byzantine peer can at most double the rate of rounds.
 
-use qcx_protocol::Timestamp;
+use crate::channel::{CHANNEL_COUNT, select_channel};
+use qcx_protocol::{GroupId, Timestamp};
 use std::time::Duration;
 
-#[derive(Default)]
 pub(super) struct Pacing {
+    channel: u16,
     interval: Option<Duration>,
     sealed_at: Timestamp,
     has_peer_started_round: bool,
 }
 
 impl Pacing {
+    pub fn new(group: GroupId) -> Self {
+        Self {
+            channel: select_channel(group),
+            interval: None,
+            sealed_at: Timestamp::ZERO,
+            has_peer_started_round: false,
+        }
+    }
+
     /// The square root minimizes the sum of the waiting time and the node's cost for blocks.
+    /// Rounding keeps the interval constant while the count fluctuates.
     pub fn set_active_group_count(&mut self, group_count: usize, base_interval: Duration) {
-        self.interval =
-            (group_count > 1).then(|| base_interval.mul_f64(((group_count - 1) as f64).sqrt()));
+        self.interval = (group_count > 1)
+            .then(|| base_interval.mul_f64(((group_count.next_power_of_two() - 1) as f64).sqrt()));
     }
 
     /// `None` while the node has at most one active group.
@@ -42,8 +54,15 @@ impl Pacing {
 
     /// The minimum time from the last seal to the next, if the group is paced.
     pub fn get_seal_interval(&self) -> Option<Duration> {
-        self.interval
-            .map(|interval| if self.has_peer_started_round { interval / 2 } else { interval })
+        let interval = self.interval?;
+        if self.has_peer_started_round {
+            return Some(interval / 2);
+        }
+        let period_ns = (interval.as_nanos() as u64).max(1);
+        // The channels take turns, which spreads their load over the interval.
+        let offset_ns = period_ns / u64::from(CHANNEL_COUNT) * u64::from(self.channel);
+        let earliest_ns = (self.sealed_at + interval / 2).0 + offset_ns;
+        Some(Timestamp(earliest_ns.next_multiple_of(period_ns) - offset_ns) - self.sealed_at)
     }
 }
 
@@ -51,18 +70,33 @@ impl Pacing {
 mod tests {
     use super::*;
 
+    fn create_pacing(group: u16, group_count: usize, sealed_at: u64) -> Pacing {
+        let mut pacing = Pacing::new(GroupId(group));
+        pacing.set_active_group_count(group_count, Duration::from_nanos(100));
+        pacing.record_seal(Timestamp(sealed_at));
+        pacing
+    }
+
+    fn find_seal_time(pacing: &Pacing) -> Option<u64> {
+        Some((pacing.sealed_at() + pacing.get_seal_interval()?).0)
+    }
+
+    #[test]
+    fn groups_of_one_channel_seal_together() {
+        assert_eq!(find_seal_time(&create_pacing(0, 1, 1010)), None);
+        assert_eq!(find_seal_time(&create_pacing(0, 2, 1010)), Some(1100));
+        assert_eq!(find_seal_time(&create_pacing(5, 2, 960)), Some(1100));
+        assert_eq!(find_seal_time(&create_pacing(1, 2, 1010)), Some(1075));
+    }
+
     #[test]
     fn only_a_segment_in_the_second_half_of_the_interval_starts_a_round() {
-        let (mut pacing, to_duration) = (Pacing::default(), Duration::from_nanos);
-        pacing.set_active_group_count(1, to_duration(10));
-        assert_eq!(pacing.get_seal_interval(), None);
-        pacing.set_active_group_count(65, to_duration(10));
-        pacing.record_seal(Timestamp(100));
-        pacing.record_peer_segment(Timestamp(139));
-        assert_eq!(pacing.get_seal_interval(), Some(to_duration(80)));
-        pacing.record_peer_segment(Timestamp(140));
-        assert_eq!(pacing.get_seal_interval(), Some(to_duration(40)));
-        pacing.record_seal(Timestamp(140));
-        assert_eq!(pacing.get_seal_interval(), Some(to_duration(80)));
+        let mut pacing = create_pacing(0, 2, 1000);
+        pacing.record_peer_segment(Timestamp(1049));
+        assert_eq!(find_seal_time(&pacing), Some(1100));
+        pacing.record_peer_segment(Timestamp(1050));
+        assert_eq!(find_seal_time(&pacing), Some(1050));
+        pacing.record_seal(Timestamp(1060));
+        assert_eq!(find_seal_time(&pacing), Some(1200));
     }
 }

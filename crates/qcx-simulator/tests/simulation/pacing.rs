@@ -4,7 +4,7 @@ use crate::*;
 
 #[test]
 fn each_round_is_one_block_and_no_view_times_out() -> TestResult {
-    let config = SimulationConfig { active_group_counts: [65; 4], ..SimulationConfig::new(0) };
+    let config = SimulationConfig { active_group_counts: [64; 4], ..SimulationConfig::new(0) };
     let interval = Duration::from_micros(8 * config.replica.ordering.pacing_interval_us);
     let mut simulation = Simulation::start(config, None)?;
     commit_orders(&mut simulation, 10)?;

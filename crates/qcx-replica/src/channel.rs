@@ -3,13 +3,17 @@
 
 use qcx_protocol::GroupId;
 
+pub(crate) const CHANNEL_COUNT: u16 = 4;
+
 /// The XOR of the base-4 digits, which balances consecutive groups and every 2nd, 4th or 8th.
-fn select_channel(group: GroupId) -> u16 {
-    (0..u16::BITS).step_by(2).fold(0, |channel, shift| channel ^ ((group.0 >> shift) & 3))
+pub(crate) fn select_channel(group: GroupId) -> u16 {
+    (0..u16::BITS)
+        .step_by(2)
+        .fold(0, |channel, shift| channel ^ ((group.0 >> shift) % CHANNEL_COUNT))
 }
 
 /// Returns the groups of each channel that has any, in the order of `groups`.
-pub(crate) fn divide_into_channels(groups: &[GroupId]) -> Vec<Vec<GroupId>> {
+pub fn divide_into_channels(groups: &[GroupId]) -> Vec<Vec<GroupId>> {
     let mut channels = std::collections::BTreeMap::<_, Vec<_>>::new();
     for &group in groups {
         channels.entry(select_channel(group)).or_default().push(group);
