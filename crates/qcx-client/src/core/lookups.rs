@@ -1,7 +1,7 @@
 //! Searches of certified history, at one replica after another.
 //!
 //! A result proves itself, so one replica suffices. Absence and denial need several. A caller waits
-//! for an outcome, so its lookup is hedged: two replicas have it at a time.
+//! for an outcome, so its lookup is hedged: a second replica gets it long before the timeout.
 
 use super::calls::{CallTable, MAX_CALLS_IN_FLIGHT};
 use super::context::Context;
@@ -10,9 +10,12 @@ use super::types::{EventId, FeedId, NodeIndex, OperatorSet};
 use qcx_protocol::message::{CallId, ClientMessage, Lookup};
 use qcx_protocol::*;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// More lookups than this are bulk work, whose throughput hedging would halve.
 const MAX_HEDGED_LOOKUPS: usize = 128;
+/// Only a single lookup is hedged at once, so that a retry storm does not cost the nodes twice.
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Applies while few of the lookups are of feeds, whose replies are far larger.
 const MAX_OUTCOMES_IN_FLIGHT: usize = 1024;
 
@@ -60,6 +63,8 @@ struct PendingLookup {
     awaited: OperatorSet,
     /// Still set at the next attempt only after a timeout.
     is_timer_running: bool,
+    /// Whether the timer only starts the hedge, so that the first recipient is still awaited.
+    is_hedge_delayed: bool,
     reports: MissReports,
 }
 
@@ -146,6 +151,7 @@ impl Lookups {
             operator: OperatorId::ALL[(call ^ context.config.seed) as usize % OPERATOR_COUNT],
             awaited: OperatorSet::EMPTY,
             is_timer_running: false,
+            is_hedge_delayed: false,
             reports: MissReports::default(),
         };
         self.calls.insert(target, call);
@@ -173,15 +179,20 @@ impl Lookups {
         };
         self.table.start_attempts(|call, pending| {
             if std::mem::take(&mut pending.is_timer_running) {
-                self.slow_operator = std::mem::take(&mut pending.awaited).iter().next();
+                self.slow_operator = pending.awaited.iter().next();
+                if !pending.is_hedge_delayed {
+                    pending.awaited = OperatorSet::EMPTY;
+                }
             }
             let shard = pending.target.shard();
             let round_count = pending.attempt_count / OPERATOR_COUNT as u32;
             let is_hedged = can_hedge && matches!(pending.target, LookupTarget::Outcome(_));
+            pending.is_hedge_delayed =
+                is_hedged && pending.attempt_count == 0 && self.calls.len() > 1;
             let recipients = pending.select_recipients(
                 context.sessions.list_connected(shard),
                 self.slow_operator,
-                if is_hedged { WEAK_QUORUM } else { 1 },
+                if is_hedged && !pending.is_hedge_delayed { WEAK_QUORUM } else { 1 },
             );
             if pending.awaited.is_empty() {
                 return context.now;
@@ -197,7 +208,11 @@ impl Lookups {
             context.sessions.send_message(shard, recipients, &message);
             context.statistics.lookup_count += recipients.len() as u64;
             pending.is_timer_running = true;
-            let timeout = context.config.compute_call_timeout(round_count);
+            let timeout = if pending.is_hedge_delayed {
+                HEDGE_DELAY
+            } else {
+                context.config.compute_call_timeout(round_count)
+            };
             context.now + context.sessions.estimate_round_trip(shard) + timeout
         });
     }

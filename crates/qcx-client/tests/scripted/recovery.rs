@@ -167,3 +167,20 @@ fn retry_does_not_overtake_a_waiting_event_with_an_earlier_deadline() {
     venue.run_milliseconds(500);
     assert!([first, second, third].map(|id| venue.get_execution(id).sequence()).is_sorted());
 }
+
+#[test]
+fn concurrent_resubmissions_are_hedged_only_after_a_delay() {
+    for has_silent_node in [false, true] {
+        let mut venue = Venue::new();
+        for number in 1..=8 {
+            venue.submit_event(create_buy(number));
+            venue.run_milliseconds(5);
+        }
+        venue.run_milliseconds(20);
+        venue.replicas[0].is_delayed = has_silent_node;
+        let ids = Vec::from_iter((1..=8).map(|number| venue.submit_event(create_buy(number))));
+        venue.run_milliseconds(60);
+        assert!(ids.into_iter().all(|id| venue.get_execution(id).is_resubmission));
+        assert_eq!(venue.core.statistics().lookup_count, if has_silent_node { 10 } else { 8 });
+    }
+}
