@@ -204,6 +204,7 @@ fn edit_batch(
         return false;
     };
     let mut copy = ExecutedBatch {
+        outcomes: Vec::new(),
         tree: build_tree(&batch.leaves),
         leaves: batch.leaves.clone(),
         recipients: batch.recipients.clone(),

@@ -28,7 +28,7 @@ mod waiting;
 
 pub use engine::{EVENTS_PER_WINDOW, ShardEngine, execute_requests, prefetch_requests};
 pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
-pub use output::{EncodedLeaf, KeyChange, LeafBuffer, Recipients};
+pub use output::{EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
 pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::StateHasher;

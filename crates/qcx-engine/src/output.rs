@@ -2,10 +2,10 @@
 
 use crate::account::{AccountIndex, Accounts};
 use crate::metering::AccountWork;
-use qcx_protocol::event::Event;
+use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
-use qcx_protocol::{AccountId, PublicKey, RequestPart, Sequence, ShardId, codec};
+use qcx_protocol::{AccountId, OrderNumber, PublicKey, RequestPart, Sequence, ShardId, codec};
 use serde::Serialize;
 use std::ops::Range;
 
@@ -42,12 +42,21 @@ pub struct KeyChange {
     pub is_added: bool,
 }
 
+/// The leaf that holds an event's `Record::Executed`. History indexes it without decoding the leaf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutcomeLocation {
+    pub leaf_index: u32,
+    pub authorizer: Authorizer,
+    pub number: OrderNumber,
+}
+
 /// The leaves of a batch, in the order in which the shards appended them.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct LeafBuffer {
     bytes: Vec<u8>,
     keys: Vec<PublicKey>,
     leaves: Vec<LeafRanges>,
+    outcomes: Vec<OutcomeLocation>,
     key_changes: Vec<KeyChange>,
     pub(crate) account_work: Vec<(ShardId, AccountId, AccountWork)>,
 }
@@ -65,6 +74,7 @@ impl LeafBuffer {
         self.bytes.clear();
         self.keys.clear();
         self.leaves.clear();
+        self.outcomes.clear();
         self.key_changes.clear();
         self.account_work.clear();
     }
@@ -80,6 +90,11 @@ impl LeafBuffer {
     /// The concatenation of all leaves.
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    /// In leaf order.
+    pub fn outcomes(&self) -> &[OutcomeLocation] {
+        &self.outcomes
     }
 
     /// In execution order within each shard.
@@ -133,6 +148,8 @@ impl Routing {
 /// A record in `BatchOutput::record_bytes`.
 struct PendingRecord<R> {
     routing: R,
+    /// Only for a `Record::Executed`.
+    event_id: Option<(Authorizer, OrderNumber)>,
     bytes: Range<usize>,
 }
 
@@ -160,7 +177,7 @@ impl BatchOutput {
 
     pub fn push_record(&mut self, routing: Routing, record: &Record) {
         let bytes = self.encode_record(record);
-        self.feed_records.push(PendingRecord { routing, bytes });
+        self.feed_records.push(PendingRecord { routing, event_id: None, bytes });
     }
 
     /// Equivalent to `push_record` with `Record::Executed`, without cloning `event`.
@@ -172,7 +189,8 @@ impl BatchOutput {
         outcome: &Outcome,
     ) {
         let bytes = self.encode_record(&(EXECUTED_RECORD_TAG, sequence, event, outcome));
-        self.feed_records.push(PendingRecord { routing, bytes });
+        let event_id = Some((event.action.authorizer(), event.number));
+        self.feed_records.push(PendingRecord { routing, event_id, bytes });
     }
 
     pub fn push_skipped(&mut self, request: &RequestPart, event: &Event, cause: SkipCause) {
@@ -181,7 +199,11 @@ impl BatchOutput {
             event: event.clone(),
             cause,
         });
-        self.skipped_records.push(PendingRecord { routing: (request.account, request.key), bytes });
+        self.skipped_records.push(PendingRecord {
+            routing: (request.account, request.key),
+            event_id: None,
+            bytes,
+        });
     }
 
     /// Appends the feed leaves, the leaves of skipped events and the market leaves to `leaves`.
@@ -253,7 +275,11 @@ impl BatchOutput {
         leaves: &mut LeafBuffer,
     ) {
         codec::encode_into(&(ACCOUNT_LEAF_TAG, fields, records.len()), &mut leaves.bytes);
+        let leaf_index = leaves.len() as u32;
         for record in records {
+            if let Some((authorizer, number)) = record.event_id {
+                leaves.outcomes.push(OutcomeLocation { leaf_index, authorizer, number });
+            }
             leaves.bytes.extend_from_slice(&self.record_bytes[record.bytes.clone()]);
         }
         let keys_start = leaves.keys.len();

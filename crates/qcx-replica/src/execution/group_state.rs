@@ -201,10 +201,12 @@ impl GroupState {
         let (mut leaves, mut hashes) =
             (Vec::with_capacity(leaf_count), Vec::with_capacity(leaf_count));
         let (mut recipients, mut market_leaves) = (Vec::with_capacity(leaf_count), Vec::new());
+        let mut outcomes = Vec::with_capacity(2 * leaf_count);
         let (mut key_changes, mut account_work) = (Vec::new(), Vec::new());
         for (shard, output) in outputs {
             key_changes.extend(&output.key_changes);
             account_work.extend(&output.account_work);
+            outcomes.extend(output.iter_outcomes(leaves.len() as u32));
             for leaf in output.iter_leaves() {
                 let index = leaves.len() as u32;
                 match leaf.recipients {
@@ -236,6 +238,7 @@ impl GroupState {
             leaves,
             recipients,
             market_leaves,
+            outcomes,
             key_changes,
             account_work,
             shard_delays: self.list_shard_delays(),

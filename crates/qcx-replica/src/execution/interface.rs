@@ -6,7 +6,7 @@ use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::verification::Verdicts;
 use bytes::Bytes;
-use qcx_engine::AccountWork;
+use qcx_engine::{AccountWork, OutcomeLocation};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleTree;
 use qcx_protocol::message::{CallId, Lookup};
@@ -76,6 +76,8 @@ pub struct ExecutedBatch {
     pub recipients: Vec<(PublicKey, u32)>,
     /// The shard and the index of each market leaf, in leaf order.
     pub market_leaves: Vec<(ShardId, u32)>,
+    /// In leaf order.
+    pub outcomes: Vec<OutcomeLocation>,
     pub key_changes: Vec<KeyChange>,
     /// The accounts that sent expensive events, once for each shard.
     pub account_work: Vec<(AccountId, AccountWork)>,
@@ -94,9 +96,15 @@ pub struct CertifiedBatch {
     pub leaves: Vec<Bytes>,
     /// The indexes of the block's requests with invalid signatures, in ascending order.
     pub invalid_indexes: Vec<u32>,
-    /// The tree over `leaves`, if execution has built it.
+    /// Present if the batch comes from execution, so that history hashes and decodes no leaf.
     #[serde(skip)]
-    pub tree: Option<MerkleTree>,
+    pub derived: Option<DerivedFromLeaves>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DerivedFromLeaves {
+    pub tree: MerkleTree,
+    pub outcomes: Vec<OutcomeLocation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

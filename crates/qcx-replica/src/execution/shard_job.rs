@@ -153,7 +153,11 @@ fn finish_batches(
     }));
     hasher.update_roots(engines.iter_mut().map(|(_, engine)| &mut **engine));
     let entries = buffer.iter().map(|leaf| (leaf.bytes.len(), leaf.recipients));
-    let leaves = Arc::new(HashedLeaves::new(Bytes::copy_from_slice(buffer.as_bytes()), entries));
+    let leaves = Arc::new(HashedLeaves::new(
+        Bytes::copy_from_slice(buffer.as_bytes()),
+        entries,
+        buffer.outcomes().into(),
+    ));
     let outputs = engines.iter().zip(leaf_ranges).map(|((lane, engine), leaf_range)| {
         let key_changes = (buffer.key_changes().iter())
             .filter(|change| change.shard == engine.shard())

@@ -2,7 +2,7 @@
 
 use crate::frontend::KeyChange;
 use bytes::Bytes;
-use qcx_engine::{AccountWork, Recipients, ShardSnapshot};
+use qcx_engine::{AccountWork, OutcomeLocation, Recipients, ShardSnapshot};
 use qcx_protocol::merkle::hash_leaf;
 use qcx_protocol::{AccountId, Digest, Height, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,7 @@ pub struct HashedLeaves {
     bytes: Bytes,
     keys: Vec<PublicKey>,
     entries: Vec<LeafEntry>,
+    outcomes: Vec<OutcomeLocation>,
 }
 
 struct LeafEntry {
@@ -60,6 +61,7 @@ impl HashedLeaves {
     pub fn new<'a>(
         bytes: Bytes,
         leaves: impl ExactSizeIterator<Item = (usize, Recipients<'a>)>,
+        outcomes: Vec<OutcomeLocation>,
     ) -> Self {
         let (mut keys, mut offset) = (Vec::with_capacity(leaves.len()), 0);
         let entries = Vec::from_iter(leaves.map(|(size, recipients)| {
@@ -74,13 +76,24 @@ impl HashedLeaves {
             let byte_range = offset - size..offset;
             LeafEntry { hash: hash_leaf(&bytes[byte_range.clone()]), byte_range, key_range }
         }));
-        Self { bytes, keys, entries }
+        Self { bytes, keys, entries, outcomes }
     }
 }
 
 impl ShardOutput {
+    /// `first_leaf_index` is the index of this output's first leaf in its batch.
+    pub fn iter_outcomes(&self, first_leaf_index: u32) -> impl Iterator<Item = OutcomeLocation> {
+        let (outcomes, Range { start, end }) = (&self.leaves.outcomes, self.leaf_range.clone());
+        let count_before =
+            |index| outcomes.partition_point(|outcome| outcome.leaf_index < index as u32);
+        outcomes[count_before(start)..count_before(end)].iter().map(move |&outcome| {
+            let leaf_index = outcome.leaf_index - start as u32 + first_leaf_index;
+            OutcomeLocation { leaf_index, ..outcome }
+        })
+    }
+
     pub fn iter_leaves(&self) -> impl ExactSizeIterator<Item = HashedLeaf<'_>> {
-        let HashedLeaves { bytes, keys, entries } = &*self.leaves;
+        let HashedLeaves { bytes, keys, entries, .. } = &*self.leaves;
         entries[self.leaf_range.clone()].iter().map(|entry| HashedLeaf {
             bytes: bytes.slice(entry.byte_range.clone()),
             hash: entry.hash,
@@ -107,13 +120,14 @@ impl From<StoredOutput> for ShardOutput {
         let entries = leaves.iter().map(|(bytes, keys)| {
             (bytes.len(), keys.as_deref().map_or(Recipients::MarketSubscribers, Recipients::Keys))
         });
+        let outcomes = crate::history::list_outcomes(leaves.iter().map(|(bytes, _)| bytes));
         Self {
             summary,
             snapshot: None,
             key_changes: Vec::new(),
             account_work: Vec::new(),
             leaf_range: 0..leaves.len(),
-            leaves: Arc::new(HashedLeaves::new(bytes, entries)),
+            leaves: Arc::new(HashedLeaves::new(bytes, entries, outcomes)),
         }
     }
 }

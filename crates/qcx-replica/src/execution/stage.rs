@@ -451,13 +451,14 @@ impl Execution {
             self.uncertified.pop_front().expect("each pending header has an uncertified batch");
         assert_eq!(batch.header, certificate.header);
         self.retransmission.cache_certificate(certificate.clone());
-        let (leaves, tree) = match Arc::try_unwrap(batch) {
-            Ok(batch) => (batch.leaves, Some(batch.tree)),
-            Err(shared) => (shared.leaves.clone(), Some(shared.tree.clone())),
+        let (leaves, tree, outcomes) = match Arc::try_unwrap(batch) {
+            Ok(batch) => (batch.leaves, batch.tree, batch.outcomes),
+            Err(shared) => (shared.leaves.clone(), shared.tree.clone(), shared.outcomes.clone()),
         };
+        let derived = Some(super::DerivedFromLeaves { tree, outcomes });
         let (block, invalid_indexes) = (block.certified().clone(), block.invalid_indexes().into());
         let certified =
-            Box::new(CertifiedBatch { certificate, block, leaves, invalid_indexes, tree });
+            Box::new(CertifiedBatch { certificate, block, leaves, invalid_indexes, derived });
         self.deliver_input(ReplicaInput::History(HistoryInput::Append(certified)), outbox);
     }
 

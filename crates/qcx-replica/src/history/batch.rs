@@ -1,6 +1,6 @@
 //! Verifies a certified batch from an untrusted source.
 
-use crate::execution::CertifiedBatch;
+use crate::execution::{CertifiedBatch, DerivedFromLeaves};
 use crate::verification::pair_with_verdicts;
 use bytes::Bytes;
 use qcx_protocol::codec::DecodeError;
@@ -39,6 +39,10 @@ impl From<BatchError> for io::Error {
 
 pub(super) fn build_outcome_tree(leaves: &[Bytes]) -> MerkleTree {
     MerkleTree::new(leaves.iter().map(|leaf| hash_leaf(leaf)))
+}
+
+pub(super) fn derive_from_leaves(leaves: &[Bytes]) -> DerivedFromLeaves {
+    DerivedFromLeaves { tree: build_outcome_tree(leaves), outcomes: super::list_outcomes(leaves) }
 }
 
 /// Checks that quorums certified every part of `batch` as the batch of `group` at `height`.

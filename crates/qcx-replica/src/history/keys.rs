@@ -1,9 +1,10 @@
 //! The keys under which history indexes a batch's leaves.
 
 use bytes::Bytes;
+use qcx_engine::OutcomeLocation;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::Lookup;
-use qcx_protocol::outcome::{AccountUpdate, Record};
+use qcx_protocol::outcome::Record;
 use qcx_protocol::{AccountId, OrderNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -26,24 +27,17 @@ pub enum IndexKey {
     },
 }
 
-/// Decodes like `Leaf`, but stops before a market update's changes.
+/// Decodes like `Leaf`, but stops before the records or the changes.
 #[derive(Deserialize)]
 enum LeafPrefix {
-    Account(AccountUpdate),
+    Account { shard: ShardId, account: AccountId, feed_index: Option<u64>, record_count: usize },
     Market { shard: ShardId, feed_index: u64 },
 }
 
-/// Decodes like `Leaf`, but stops before the feed index.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LeafOwner {
     Account(ShardId, AccountId),
     Market(ShardId),
-}
-
-impl LeafOwner {
-    fn from_leaf(leaf: &[u8]) -> Option<Self> {
-        postcard::from_bytes(leaf).ok()
-    }
 }
 
 impl IndexKey {
@@ -59,12 +53,14 @@ impl IndexKey {
 
     /// `leaf` must be certified.
     pub fn is_in_leaf(self, leaf: &[u8]) -> bool {
-        if LeafOwner::from_leaf(leaf) != Some(self.owner()) {
-            return false;
+        let (feed_key, mut event_ids) = parse_leaf(leaf);
+        match self {
+            Self::Feed { .. } => feed_key == Some(self),
+            Self::Outcome { authorizer, number, .. } => {
+                feed_key.is_some_and(|key| key.owner() == self.owner())
+                    && event_ids.any(|id| id == (authorizer, number))
+            }
         }
-        let mut is_match = false;
-        visit_leaf_keys(leaf, |key| is_match |= key == self);
-        is_match
     }
 
     /// Returns the first key and the last feed index of each range that `lookup` asks for.
@@ -111,10 +107,19 @@ pub struct BatchKeys {
 }
 
 impl BatchKeys {
-    pub fn from_leaves(leaves: &[Bytes]) -> Self {
-        let mut hashes = Vec::with_capacity(3 * leaves.len());
-        let ends = leaves.iter().map(|leaf| {
-            visit_leaf_keys(leaf, |key| hashes.push(key.compute_hash()));
+    pub fn new(leaves: &[Bytes], outcomes: &[OutcomeLocation]) -> Self {
+        let mut hashes = Vec::with_capacity(leaves.len() + outcomes.len());
+        let mut outcomes = outcomes.iter().peekable();
+        let ends = leaves.iter().zip(0..).map(|(leaf, leaf_index)| {
+            let (feed_key, _) = parse_leaf(leaf);
+            hashes.extend(feed_key.map(IndexKey::compute_hash));
+            while let Some(IndexKey::Feed { shard, account: Some(account), .. }) = feed_key
+                && let Some(&OutcomeLocation { authorizer, number, .. }) =
+                    outcomes.next_if(|outcome| outcome.leaf_index == leaf_index)
+            {
+                hashes
+                    .push(IndexKey::Outcome { shard, account, authorizer, number }.compute_hash());
+            }
             hashes.len() as u32
         });
         Self { offsets: std::iter::once(0).chain(ends).collect(), hashes }
@@ -129,22 +134,41 @@ impl BatchKeys {
     }
 }
 
-/// Calls `visit` with each key of a certified leaf.
-fn visit_leaf_keys(leaf: &[u8], mut visit: impl FnMut(IndexKey)) {
-    match postcard::from_bytes(leaf).expect("a quorum certified the leaf, so an engine encoded it")
-    {
+/// Recovers from certified leaves what `LeafBuffer::outcomes` reported.
+pub fn list_outcomes<'a>(leaves: impl IntoIterator<Item = &'a Bytes>) -> Vec<OutcomeLocation> {
+    Vec::from_iter(leaves.into_iter().zip(0..).flat_map(|(leaf, leaf_index)| {
+        let (_, event_ids) = parse_leaf(leaf);
+        event_ids.map(move |(authorizer, number)| OutcomeLocation {
+            leaf_index,
+            authorizer,
+            number,
+        })
+    }))
+}
+
+/// Returns the feed key of a certified leaf, and lazily decodes the IDs of its executed events.
+fn parse_leaf(
+    mut leaf: &[u8],
+) -> (Option<IndexKey>, impl Iterator<Item = (Authorizer, OrderNumber)>) {
+    let (feed_key, record_count) = match take_value(&mut leaf) {
         LeafPrefix::Market { shard, feed_index } => {
-            visit(IndexKey::Feed { shard, account: None, index: feed_index });
+            (Some(IndexKey::Feed { shard, account: None, index: feed_index }), 0)
         }
-        LeafPrefix::Account(AccountUpdate { shard, account, feed_index, records }) => {
-            let Some(index) = feed_index else { return };
-            visit(IndexKey::Feed { shard, account: Some(account), index });
-            for record in &records {
-                if let Record::Executed { event, .. } = record {
-                    let (authorizer, number) = (event.action.authorizer(), event.number);
-                    visit(IndexKey::Outcome { shard, account, authorizer, number });
-                }
-            }
+        LeafPrefix::Account { shard, account, feed_index, record_count } => {
+            let account = Some(account);
+            (feed_index.map(|index| IndexKey::Feed { shard, account, index }), record_count)
         }
-    }
+    };
+    let event_ids = (0..record_count).filter_map(move |_| match take_value(&mut leaf) {
+        Record::Executed { event, .. } => Some((event.action.authorizer(), event.number)),
+        _ => None,
+    });
+    (feed_key, event_ids)
+}
+
+fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes)
+        .expect("a quorum certified the leaf, so an engine encoded it");
+    value
 }

@@ -17,6 +17,7 @@ mod store;
 
 pub use batch::{BatchError, verify_batch};
 pub use interface::*;
+pub use keys::list_outcomes;
 pub use lookup_queue::{MAX_LOOKUP_JOB_COUNT, SearchedLookups};
 pub use record::{decode_batch, encode_batch};
 pub use stage::HistoryStage;

@@ -134,10 +134,9 @@ impl BatchStore {
 
     /// Stores and indexes `batch`, unless that is already done.
     pub fn append_batch(&mut self, batch: &CertifiedBatch) -> io::Result<()> {
-        let (height, keys) =
-            (batch.certificate.header.height, BatchKeys::from_leaves(&batch.leaves));
+        let height = batch.certificate.header.height;
+        let (record, keys) = record::encode_batch_with_keys(batch);
         if !self.lock_records().stored_heights().contains(&height) {
-            let record = record::encode_batch_with_keys(batch, &keys);
             self.appended_bytes += record.len() as u64;
             self.lock_records().append_record(height, &record)?;
         }
@@ -187,7 +186,8 @@ impl BatchStore {
     /// Indexes `records`, which are those of consecutive heights from `first_height`.
     pub fn index_records(&mut self, first_height: Height, records: &[Bytes]) -> io::Result<()> {
         (first_height..).zip(records).try_for_each(|(height, record)| {
-            let keys = BatchKeys::from_leaves(&record::decode_leaves(record)?);
+            let leaves = record::decode_leaves(record)?;
+            let keys = BatchKeys::new(&leaves, &super::list_outcomes(&leaves));
             self.lock_index().insert_keys(height, keys.hashes())
         })
     }

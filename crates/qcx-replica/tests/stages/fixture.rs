@@ -137,7 +137,9 @@ pub fn execute_block(
     block: &CommittedBlock,
 ) -> ExecutedBatch {
     let verified = VerifiedBlock::verify(&venue.committee.cluster_id, block.certified.clone());
-    state.execute_block(verified, std::slice::from_ref(&venue.committee), block.time)
+    let batch = state.execute_block(verified, std::slice::from_ref(&venue.committee), block.time);
+    assert_eq!(batch.outcomes, qcx_replica::history::list_outcomes(&batch.leaves));
+    batch
 }
 
 /// Polls `stage` and runs its jobs until it has nothing more to do at `now`.

@@ -158,7 +158,7 @@ impl Chain {
         let certificate =
             SignedHeader { header: executed.header, signatures: sign_by_quorum(&executed.header) };
         self.batches.push(CertifiedBatch {
-            tree: None,
+            derived: None,
             certificate,
             block,
             leaves: executed.leaves,

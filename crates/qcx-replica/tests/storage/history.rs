@@ -292,6 +292,18 @@ fn a_flood_of_lookups_is_refused_and_does_not_delay_another_connection() {
 }
 
 #[test]
+fn lookups_end_with_their_connection() {
+    let mut history = open_history(&MemoryDisk::new());
+    append_batches(&mut history, &BATCHES);
+    (0..1000).for_each(|_| send_lookup(&mut history, 1, create_outcome_lookup(2)));
+    history.advance_time(Duration::ZERO);
+    history.send_input(HistoryInput::Disconnected(ConnectionId { frontend_index: 0, serial: 1 }));
+    let effects = history.advance_time(SECOND);
+    assert!(!effects.iter().any(|effect| matches!(effect, Effect::SendToClient(..))));
+    assert_complete(&mut history);
+}
+
+#[test]
 fn frontends_learn_when_the_disk_fills_and_recovers() {
     let disk = MemoryDisk::new();
     let mut history = open_history(&disk);

@@ -5,3 +5,4 @@ mod chain;
 mod checkpoints;
 mod driver;
 mod history;
+mod history_records;

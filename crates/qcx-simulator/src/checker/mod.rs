@@ -320,6 +320,9 @@ impl Checker {
 
     fn check_batch(&mut self, batch: &CertifiedBatch) -> Result<(), Violation> {
         let header = &batch.certificate.header;
+        let outcomes = batch.derived.as_ref().map(|derived| &derived.outcomes);
+        let is_indexable = outcomes == Some(&qcx_replica::history::list_outcomes(&batch.leaves));
+        require!(is_indexable, Agreement, "the outcome locations differ from the leaves");
         for leaf in &batch.leaves {
             let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
             for record in update.records {

@@ -18,6 +18,7 @@ struct DiskState {
     files: BTreeMap<String, Arc<Mutex<FileState>>>,
     capacity_bytes: Option<u64>,
     remaining_sync_count: Option<u64>,
+    read_bytes: u64,
 }
 
 #[derive(Clone, Default)]
@@ -79,6 +80,11 @@ impl MemoryDisk {
 
     pub fn get_used_bytes(&self) -> u64 {
         lock_state(&self.0).get_used_bytes()
+    }
+
+    /// Returns the total size of all reads so far.
+    pub fn get_read_bytes(&self) -> u64 {
+        lock_state(&self.0).read_bytes
     }
 
     /// Sets the durable contents of a file.
@@ -197,6 +203,7 @@ impl FileReader for MemoryFile {
     }
 
     fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
+        lock_state(&self.disk.0).read_bytes += size as u64;
         let file = lock_state(&self.file);
         let bytes = file.bytes.get(offset as usize..).and_then(|suffix| suffix.get(..size));
         Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())

@@ -32,20 +32,47 @@ struct StoredSegment {
     entries: Vec<(i32, i64)>,
 }
 
+/// Assigns the indexes. A key whose digest starts like another's is merely stored repeatedly.
+struct KeyTable {
+    keys: Vec<RequestKey>,
+    indexes_by_prefix: HashMap<u32, i32>,
+}
+
+fn get_digest_prefix(key: &RequestKey) -> u32 {
+    u32::from_le_bytes(key.digest.0.as_chunks().0[0])
+}
+
+impl KeyTable {
+    fn new(requests: &[SignedRequest]) -> Self {
+        let mut keys = Vec::with_capacity(2 * requests.len());
+        keys.extend(requests.iter().inspect(|request| request.prefetch()).map(RequestKey::from));
+        let mut indexes_by_prefix = HashMap::with_capacity(keys.capacity());
+        indexes_by_prefix.extend(keys.iter().map(get_digest_prefix).zip(0..));
+        Self { keys, indexes_by_prefix }
+    }
+
+    fn get_or_insert_index(&mut self, key: RequestKey) -> i32 {
+        match self.indexes_by_prefix.get(&get_digest_prefix(&key)) {
+            Some(&index) if self.keys[index as usize] == key => index,
+            _ => {
+                let index = self.keys.len() as i32;
+                self.indexes_by_prefix.insert(get_digest_prefix(&key), index);
+                self.keys.push(key);
+                index
+            }
+        }
+    }
+}
+
 impl<'a> StoredBlock<'a> {
     pub fn new(CertifiedBlock { block, certificate, requests }: &'a CertifiedBlock) -> Self {
-        let mut indexes = HashMap::with_capacity(2 * requests.len());
-        indexes.extend(requests.iter().map(RequestKey::from).zip(0..));
-        let mut other_keys = Vec::new();
+        let mut table = KeyTable::new(requests);
         let extensions = block.extensions.each_ref().map(|segments| {
             let mut previous_index = 0;
             Vec::from_iter(segments.iter().map(|segment| {
                 let mut previous_time = segment.watermark();
                 let entries = segment.entries().iter().map(|&Entry { key, timestamp }| {
-                    let index = *indexes.entry(key).or_insert_with(|| {
-                        other_keys.push(key);
-                        (requests.len() + other_keys.len() - 1) as i32
-                    });
+                    let index = table.get_or_insert_index(key);
                     let time_difference = timestamp.0.wrapping_sub(previous_time.0) as i64;
                     previous_time = timestamp;
                     (index - std::mem::replace(&mut previous_index, index), time_difference)
@@ -58,7 +85,8 @@ impl<'a> StoredBlock<'a> {
                 }
             }))
         });
-        let (certificate, requests) = (Cow::Borrowed(certificate), requests.into());
+        let (certificate, requests) = (Cow::Borrowed(certificate), Cow::from(requests));
+        let other_keys = table.keys.split_off(requests.len());
         let Block { view, author, parent, .. } = **block;
         Self { view, author, parent, certificate, requests, other_keys, extensions }
     }

@@ -14,7 +14,7 @@ pub use reader::RecordReader;
 pub use version_1::ConversionCache;
 
 use super::BatchError;
-use super::batch::build_outcome_tree;
+use super::batch::derive_from_leaves;
 use super::keys::BatchKeys;
 use crate::execution::CertifiedBatch;
 use block::StoredBlock;
@@ -58,19 +58,20 @@ impl Summary {
 }
 
 pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
-    encode_batch_with_keys(batch, &BatchKeys::from_leaves(&batch.leaves))
+    encode_batch_with_keys(batch).0
 }
 
-pub fn encode_batch_with_keys(batch: &CertifiedBatch, keys: &BatchKeys) -> Vec<u8> {
-    let tree = (batch.tree.as_ref())
-        .map_or_else(|| Cow::Owned(build_outcome_tree(&batch.leaves)), Cow::Borrowed);
+pub fn encode_batch_with_keys(batch: &CertifiedBatch) -> (Vec<u8>, BatchKeys) {
+    let derived = (batch.derived.as_ref())
+        .map_or_else(|| Cow::Owned(derive_from_leaves(&batch.leaves)), Cow::Borrowed);
+    let keys = BatchKeys::new(&batch.leaves, &derived.outcomes);
+    let block = (StoredBlock::new(&batch.block), &batch.invalid_indexes);
     let request_sizes = (batch.block.requests.iter())
         .map(|request| request.as_bytes().len() + TYPICAL_REQUEST_OVERHEAD_BYTES);
-    let certificate = batch.certificate.clone();
-    let mut writer = write_results(certificate, &batch.leaves, &tree, keys, request_sizes.sum());
-    let block = (StoredBlock::new(&batch.block), &batch.invalid_indexes);
+    let (certificate, block_size) = (batch.certificate.clone(), request_sizes.sum());
+    let mut writer = write_results(certificate, &batch.leaves, &derived.tree, &keys, block_size);
     writer.append_part(|bytes| codec::encode_into(&block, bytes));
-    writer.into_record()
+    (writer.into_record(), keys)
 }
 
 /// Writes all parts except the block, for which it reserves `block_size` bytes.
@@ -118,7 +119,7 @@ pub fn decode_batch_with_limit(
     let ((block, invalid_indexes), _): ((StoredBlock, _), _) =
         decode_with_limit(&reader.read_part(summary.block_part())?, max_bytes)?;
     let (certificate, block) = (summary.certificate, Arc::new(block.restore_block()?));
-    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes, tree: None })
+    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes, derived: None })
 }
 
 pub fn decode_leaves(record: &Bytes) -> Result<Vec<Bytes>, BatchError> {

@@ -3,7 +3,7 @@
 
 use crate::execution::CertifiedBatch;
 use crate::history::BatchError;
-use crate::history::batch::build_outcome_tree;
+use crate::history::batch::derive_from_leaves;
 use crate::history::keys::BatchKeys;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -33,7 +33,7 @@ fn decompress_record(record: &[u8]) -> Result<Vec<u8>, BatchError> {
 pub fn decode_batch(record: &[u8], max_bytes: usize) -> Result<CertifiedBatch, BatchError> {
     let ((certificate, leaves, block, invalid_indexes), _) =
         decode_with_limit(&decompress_record(record)?, max_bytes)?;
-    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes, tree: None })
+    Ok(CertifiedBatch { certificate, leaves, block, invalid_indexes, derived: None })
 }
 
 pub fn decode_results(record: &[u8]) -> Result<(SignedHeader, Vec<Bytes>), BatchError> {
@@ -69,8 +69,9 @@ impl ConversionCache {
 
     pub fn convert_record(&self, height: Height, record: &[u8]) -> Result<Bytes, BatchError> {
         let (certificate, leaves) = decode_results(record)?;
-        let (tree, keys) = (build_outcome_tree(&leaves), BatchKeys::from_leaves(&leaves));
-        let writer = super::write_results(certificate, &leaves, &tree, &keys, 0);
+        let derived = derive_from_leaves(&leaves);
+        let keys = BatchKeys::new(&leaves, &derived.outcomes);
+        let writer = super::write_results(certificate, &leaves, &derived.tree, &keys, 0);
         let converted = Bytes::from(writer.into_record().into_boxed_slice());
 
         let CacheContents { records, insertion_order, byte_count } = &mut *self.contents.lock();
