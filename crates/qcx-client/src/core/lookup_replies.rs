@@ -53,6 +53,8 @@ impl ClientCore {
     fn apply_lookup_reply(&mut self, LookupReply { node, call, batches }: LookupReply) {
         let miss = if batches.is_empty() { LookupMiss::Absent } else { LookupMiss::Inconclusive };
         let (batch_count, delivered_count) = (batches.len(), self.feeds.delivered_count());
+        let leaves = batches.iter().flat_map(|batch| &batch.leaves);
+        self.lookups.record_reply_size(leaves.map(|leaf| leaf.bytes.len()).sum());
         let certificates = verify_history(&mut self.context, node, batches, &mut self.leaf_buffer);
         let is_outcome_lookup = self.lookups.is_outcome_lookup(call);
         self.dispatch_leaves(is_outcome_lookup);

@@ -18,6 +18,8 @@ const MAX_HEDGED_LOOKUPS: usize = 128;
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Applies while few of the lookups are of feeds, whose replies are far larger.
 const MAX_OUTCOMES_IN_FLIGHT: usize = 1024;
+/// An outcome comes in a leaf of up to 64 KiB. More bytes than this would queue past the timeout.
+const MAX_OUTCOME_BYTES_IN_FLIGHT: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LookupTarget {
@@ -105,6 +107,8 @@ pub(super) struct Lookups {
     calls: BTreeMap<LookupTarget, CallId>,
     /// The operator that timed out last. No lookup starts with it.
     slow_operator: Option<OperatorId>,
+    /// How many outcomes may be in flight beyond `MAX_CALLS_IN_FLIGHT`.
+    extra_outcome_count: usize,
 }
 
 impl Lookups {
@@ -115,6 +119,14 @@ impl Lookups {
     /// Whether so many lookups are pending that their replies arrive together.
     pub fn is_busy(&self) -> bool {
         self.calls.len() > MAX_CALLS_IN_FLIGHT
+    }
+
+    /// Widens the window by one if replies of this size leave room, and narrows it otherwise.
+    pub fn record_reply_size(&mut self, byte_count: usize) {
+        let limit = MAX_OUTCOMES_IN_FLIGHT.min(MAX_OUTCOME_BYTES_IN_FLIGHT / byte_count.max(1));
+        let count = self.extra_outcome_count;
+        self.extra_outcome_count =
+            if MAX_CALLS_IN_FLIGHT + count < limit { count + 1 } else { count.saturating_sub(1) };
     }
 
     pub fn can_send(&self) -> bool {
@@ -174,7 +186,7 @@ impl Lookups {
         let can_hedge = self.calls.len() <= MAX_HEDGED_LOOKUPS;
         // Outcomes sort before feeds.
         self.table.max_calls_in_flight = match self.calls.keys().nth_back(MAX_CALLS_IN_FLIGHT) {
-            Some(LookupTarget::Outcome(_)) => MAX_OUTCOMES_IN_FLIGHT,
+            Some(LookupTarget::Outcome(_)) => MAX_CALLS_IN_FLIGHT + self.extra_outcome_count,
             _ => MAX_CALLS_IN_FLIGHT,
         };
         self.table.start_attempts(|call, pending| {
