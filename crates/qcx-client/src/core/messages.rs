@@ -143,7 +143,6 @@ impl ClientCore {
     }
 
     fn on_batch(&mut self, node: NodeIndex, batch: BatchMessage) {
-        self.context.sessions.record_delivery(node);
         self.assembler.add_batch(&mut self.context, node, batch, &mut self.leaf_buffer);
         self.dispatch_leaves(false);
     }

@@ -53,6 +53,8 @@ use submissions::Submissions;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Applies while submissions are pending, to detect a step of shard time or a dead connection.
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A client whose submissions all complete sooner takes no such sample.
+const CLOCK_SAMPLE_DELAY: Duration = Duration::from_millis(100);
 
 /// A client for any number of accounts and keys, with one connection per node.
 ///
@@ -76,6 +78,8 @@ pub struct ClientCore {
     next_tick_at: Timestamp,
     next_ping_at: Timestamp,
     next_clock_sample_at: Timestamp,
+    /// Since when submissions have been pending without a pause, or `Timestamp::MAX`.
+    pending_since: Timestamp,
 }
 
 impl ClientCore {
@@ -117,6 +121,7 @@ impl ClientCore {
             next_tick_at: Timestamp::ZERO,
             next_ping_at: Timestamp::ZERO,
             next_clock_sample_at: Timestamp::ZERO,
+            pending_since: Timestamp::MAX,
         })
     }
 
@@ -321,9 +326,11 @@ impl ClientCore {
             self.context.sessions.ping_nodes(now);
             self.feeds.poll_next_feed(&mut self.context, &mut self.lookups);
         }
-        if self.next_clock_sample_at <= now && self.context.pending_submission_count > 0 {
+        let has_pending = self.context.pending_submission_count > 0;
+        self.pending_since = if has_pending { self.pending_since.min(now) } else { Timestamp::MAX };
+        if self.next_clock_sample_at <= now && now - self.pending_since >= CLOCK_SAMPLE_DELAY {
             self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
-            self.context.sessions.ping_nodes_without_deliveries(now);
+            self.context.sessions.resample_clocks(now);
         }
         if self.next_tick_at <= now {
             self.next_tick_at = now + TICK_INTERVAL;

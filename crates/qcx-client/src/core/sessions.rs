@@ -36,8 +36,6 @@ struct Session {
     silence: Duration,
     /// How much longer the node may be verifying logins, which it does not acknowledge.
     login_allowance: Duration,
-    /// Whether a batch has arrived since the last `ping_nodes_without_deliveries`.
-    has_delivered: bool,
 }
 
 struct Node {
@@ -336,7 +334,6 @@ impl Sessions {
             silent_ping_count: 0,
             silence: Duration::ZERO,
             login_allowance,
-            has_delivered: false,
         });
         entry.first_welcome_at.get_or_insert(now);
         entry.has_reported_fault = false;
@@ -406,24 +403,6 @@ impl Sessions {
 
     pub fn ping_nodes(&mut self, now: Timestamp) {
         (0..self.nodes.len()).for_each(|node| self.send_ping(now, node));
-    }
-
-    pub fn record_delivery(&mut self, node: NodeIndex) {
-        if let Some(session) = &mut self.nodes[node].session {
-            session.has_delivered = true;
-        }
-    }
-
-    /// A delivery shows that the connection works and that the node accepts the client's expiries.
-    pub fn ping_nodes_without_deliveries(&mut self, now: Timestamp) {
-        for node in 0..self.nodes.len() {
-            if let Some(session) = &mut self.nodes[node].session
-                && !std::mem::take(&mut session.has_delivered)
-                && session.ping.is_none()
-            {
-                self.send_ping(now, node);
-            }
-        }
     }
 
     /// Pings the nodes that have no ping outstanding.
