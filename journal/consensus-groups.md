@@ -1,3 +1,5 @@
+The costs of several groups are superseded by [many groups in one node](cheap-groups.md).
+
 # One consensus instance for a group of shards
 
 ## Problem

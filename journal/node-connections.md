@@ -1,3 +1,5 @@
+Threads and connections per group are superseded by [many groups in one node](cheap-groups.md).
+
 # Connections and threads of a node
 
 A wake-up takes about 37 µs and costs its sender 12 µs, and a socket call costs about the same for
