@@ -118,7 +118,7 @@ BUGS = {
         "select_second_smallest(*timestamps)",
         "*timestamps.iter().min().unwrap()",
     ),
-    "no-tombstones": ("qcx-sequencer/src/merge.rs", "|| tombstones.contains(key)", ""),
+    "no-tombstones": ("qcx-sequencer/src/merge.rs", "|| self.tombstones.contains(key)", ""),
     "one-attestation-suffices": (
         "qcx-replica/src/verification/verdict_table.rs",
         ">= WEAK_QUORUM",

@@ -147,23 +147,21 @@ impl Pacemaker {
         vote.filter(|vote| vote.statement.block.view == view)
     }
 
-    /// Stores a vote, and returns the new QC that it completes.
-    pub fn add_vote(
+    pub fn insert_vote(&mut self, voter: OperatorId, vote: Signed<VoteStatement>) {
+        let view = vote.statement.block.view;
+        let slot = &mut self.votes[view as usize % VOTE_WINDOW][voter.index()];
+        if slot.is_none_or(|stored| stored.statement.block.view <= view) {
+            *slot = Some(vote);
+        }
+    }
+
+    /// Verifies the stored votes for `statement`, if there is a quorum of them.
+    pub fn form_qc(
         &mut self,
         committees: &CommitteeChain,
-        voter: OperatorId,
-        vote: Signed<VoteStatement>,
+        statement: VoteStatement,
     ) -> Option<QuorumCertificate> {
-        let statement = vote.statement;
         let shares = &mut self.votes[statement.block.view as usize % VOTE_WINDOW];
-        let slot = &mut shares[voter.index()];
-        if slot.is_some_and(|stored| stored.statement.block.view > statement.block.view) {
-            return None;
-        }
-        *slot = Some(vote);
-        if statement.block.view <= self.certificates.high_qc.view() {
-            return None;
-        }
         let committee = committees.get_committee(statement.epoch).ok()?;
         let quorum = collect_quorum(shares, committee, self.operator, |other| *other == statement)?;
         let signatures = (quorum.into_iter())

@@ -134,7 +134,8 @@ fn invalid_and_repeated_shares_neither_form_nor_block_a_certificate() {
     // Operator 3 sends shares that carry the signature of operator 0.
     for (sender, signer) in [(3, 0), (0, 0), (1, 1), (1, 1), (3, 0), (2, 2)] {
         let operator = OperatorId::ALL[sender];
-        let qc = pacemaker.add_vote(&committee, operator, sign_statement(signer, VOTE));
+        pacemaker.insert_vote(operator, sign_statement(signer, VOTE));
+        let qc = pacemaker.form_qc(&committee, VOTE);
         pacemaker.add_timeout(&committee, operator, sign_statement(signer, TIMEOUT)).unwrap();
         assert_eq!(qc, (sender == 2).then(|| create_qc(&[0, 1, 2])));
         assert_eq!(pacemaker.high_tc().cloned(), (sender == 2).then(|| create_tc(&[0, 1, 2])));

@@ -123,6 +123,7 @@ impl<'a> Router<'a> {
             ReplicaInput::Ordering(Admit(_)) if is_paced() => {
                 self.shared.config.replica.ordering.pacing_interval_us
             }
+            ReplicaInput::Ordering(Admit(_)) => 1_000,
             ReplicaInput::Ordering(Executed { deadline: None, .. } | Archived { .. }) => 5_000,
             ReplicaInput::Ordering(Executed { .. }) => 1_000,
             ReplicaInput::Execution(ExecutionInput::Peer(_, ExecutionMessage::Headers(_))) => 8_000,

@@ -150,6 +150,7 @@ impl PeerMessage {
     pub fn select_lane(&self) -> Lane {
         match self {
             Self::Ordering(OrderingMessage::ProbeReply { lane, .. }) => *lane,
+            Self::Ordering(OrderingMessage::Hedged(..)) => Lane::Bulk,
             _ => Lane::Consensus,
         }
     }

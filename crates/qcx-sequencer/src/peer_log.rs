@@ -1,6 +1,7 @@
 //! The uncommitted segments received from one peer, and which of their request bodies are held.
 
 use crate::*;
+use foldhash::HashSet;
 use qcx_protocol::Timestamp;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -149,17 +150,24 @@ impl PeerLog {
         })
     }
 
-    /// The consecutive, fully available segments after `tip` that fit in one block.
+    /// The consecutive segments after `tip` that fit in one block, and whose requests are available
+    /// or in `expected_keys`.
     pub fn select_extension(
         &mut self,
         tip: &LogTip,
         is_available: impl Fn(&RequestKey) -> bool + Copy,
+        expected_keys: &HashSet<RequestKey>,
     ) -> Vec<&SignedSegment> {
         let mut parent = *tip;
         let successors = self.segments.range_mut(tip.segment_count.saturating_add(1)..);
         limit_extension(successors.map_while(|(_, buffered)| {
             let is_linked = buffered.signed.parent == std::mem::replace(&mut parent, buffered.tip);
-            (is_linked && buffered.check.resume(is_available)).then_some(&buffered.signed)
+            let is_allowed =
+                |entry: &Entry| expected_keys.contains(&entry.key) || is_available(&entry.key);
+            let check = &mut buffered.check;
+            (is_linked
+                && (check.resume(is_available) || check.unchecked_entries().iter().all(is_allowed)))
+            .then_some(&buffered.signed)
         }))
     }
 }

@@ -43,10 +43,14 @@ fn extension_stops_at_a_gap_a_fork_or_a_missing_request() {
     let mut log = PeerLog::default();
     log.insert_segment(segments[0].clone(), Timestamp::ZERO);
     log.insert_segment(segments[2].clone(), Timestamp::ZERO);
-    assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true).len(), 1);
+    assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true, &Default::default()).len(), 1);
     log.insert_segment(create_segments(2)[1].clone(), Timestamp::ZERO);
-    assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true).len(), 1);
+    assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true, &Default::default()).len(), 1);
     assert!(log.insert_segment(segments[1].clone(), Timestamp::ZERO).is_some());
-    assert_eq!(log.select_extension(&LogTip::EMPTY, |key| *key != create_key(2)).len(), 2);
-    assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true).len(), 3);
+    assert_eq!(
+        log.select_extension(&LogTip::EMPTY, |key| *key != create_key(2), &Default::default())
+            .len(),
+        2
+    );
+    assert_eq!(log.select_extension(&LogTip::EMPTY, |_| true, &Default::default()).len(), 3);
 }

@@ -32,6 +32,9 @@ pub fn run_twins_seed(seed: u64) -> Result<Statistics, Violation> {
     // Without reputation, the twins keep leading their views after they have equivocated.
     config.replica.ordering.disabled_defence =
         (!rng.random_bool(0.3)).then_some(Defence::LeaderReputation);
+    if seed.is_multiple_of(2) {
+        config.replica.ordering.min_optimistic_round_trip_us = 0;
+    }
     catch_panic(|| {
         let mut simulation = Simulation::start(config, Some(Adversary::Twins(operator)))?;
         for _ in 0..ROUND_COUNT {

@@ -123,6 +123,12 @@ impl AttackStage {
         let is_active = context.adversary.is_active();
         for effect in self.stage_effects.drain(..) {
             match effect {
+                // A true copy would undo the attack on its original.
+                Effect::Broadcast(_, PeerMessage::Ordering(OrderingMessage::Hedged(..)))
+                    if is_active =>
+                {
+                    continue;
+                }
                 Effect::Broadcast(_, PeerMessage::Ordering(message)) if is_active => {
                     attack.route_message(&context.replica.operator.peers(), message, context);
                     continue;
@@ -148,8 +154,9 @@ impl Stage for AttackStage {
 
     fn handle(&mut self, mut input: OrderingInput, now: Timestamp, outbox: &mut Outbox) {
         self.context.now = now;
+        let is_copy = matches!(input, OrderingInput::Peer(_, OrderingMessage::Hedged(..)));
         if !self.context.adversary.is_active()
-            || self.attack.filter_input(&mut input, &mut self.context)
+            || (!is_copy && self.attack.filter_input(&mut input, &mut self.context))
         {
             self.stage.handle(input, now, &mut self.stage_effects);
         }

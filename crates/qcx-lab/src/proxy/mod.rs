@@ -113,7 +113,9 @@ impl Relay {
                 is_listener_readable |= event.token() == LISTENER_TOKEN;
                 let Token(token) = event.token();
                 if let Some(connection) = self.connections.get_mut(&(token / 2)) {
-                    connection.pipes[token % 2].is_source_readable = true;
+                    let pipe = &mut connection.pipes[token % 2];
+                    pipe.is_source_readable = true;
+                    pipe.is_source_closing |= event.is_read_closed();
                 }
             }
             if is_listener_readable {

@@ -4,13 +4,13 @@
 //! log, the leader attaches that log for a while, so a Byzantine replica that feeds only leaders
 //! delays few views.
 
-use super::{OrderingInput, OrderingMessage, Proposal};
+use super::{HedgedMessage, OrderingInput, OrderingMessage, Proposal};
 use crate::execution::ExecutionInput;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use foldhash::HashMap;
 use qcx_consensus::{Block, BlockId, View};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId, Timestamp};
-use qcx_sequencer::{MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, Segment};
+use qcx_sequencer::{MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, MAX_SEGMENT_ENTRIES, Segment};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -162,6 +162,8 @@ impl LogState {
 
 #[derive(Default)]
 struct PeerState {
+    /// The view of the peer's latest compact proposal.
+    latest_view: View,
     incomplete: Option<IncompleteProposal>,
     /// This replica's latest compact proposal, until the peer fetches it.
     fetchable: Option<Proposal>,
@@ -290,6 +292,14 @@ impl ProposalCompactor {
                     self.send_proposal(proposal, outbox);
                     continue;
                 }
+                Effect::Broadcast(_, PeerMessage::Ordering(OrderingMessage::Hedged(_, copy))) => {
+                    if let HedgedMessage::Proposal(proposal) = copy
+                        && proposal.block.count_entries() >= self.min_entry_count
+                    {
+                        let compact = CompactProposal::new(proposal, [usize::MAX; OPERATOR_COUNT]);
+                        *copy = HedgedMessage::CompactProposal(compact.into());
+                    }
+                }
                 Effect::Deliver(_, ReplicaInput::Execution(ExecutionInput::Execute(committed))) => {
                     let block = &committed.certified.block;
                     self.committed_view = block.view;
@@ -308,12 +318,30 @@ impl Stage for ProposalCompactor {
     type Input = OrderingInput;
 
     fn handle(&mut self, input: OrderingInput, now: Timestamp, outbox: &mut Outbox) {
+        let input = match input {
+            OrderingInput::Peer(
+                author,
+                OrderingMessage::Hedged(_, HedgedMessage::CompactProposal(compact)),
+            ) => {
+                if compact.proposal.block.view <= self.peers[author.index()].latest_view {
+                    return;
+                }
+                OrderingInput::Peer(author, OrderingMessage::CompactProposal(compact))
+            }
+            input => input,
+        };
         match &input {
             // The wrapped stage penalizes the sender.
             OrderingInput::Peer(sender, message) if message.validate(*sender).is_err() => {
                 return self.stage.handle(input, now, &mut self.effects);
             }
             OrderingInput::Peer(author, OrderingMessage::Segment(signed)) => {
+                self.caches[author.index()].insert_segment(&signed.segment);
+            }
+            OrderingInput::Peer(
+                author,
+                OrderingMessage::Hedged(_, HedgedMessage::Segment(signed)),
+            ) if signed.segment.entries().len() <= MAX_SEGMENT_ENTRIES => {
                 self.caches[author.index()].insert_segment(&signed.segment);
             }
             OrderingInput::Peer(author, OrderingMessage::Proposal(proposal)) => {
@@ -324,6 +352,7 @@ impl Stage for ProposalCompactor {
         }
         match input {
             OrderingInput::Peer(author, OrderingMessage::CompactProposal(compact)) => {
+                self.peers[author.index()].latest_view = compact.proposal.block.view;
                 let incomplete = &mut self.peers[author.index()].incomplete;
                 *incomplete = Some(IncompleteProposal::new(*compact, incomplete.take()));
                 self.expand_proposal(author, now);

@@ -13,6 +13,7 @@ pub struct OrderingConfig {
     pub block_interval_us: u64,
     /// With several active groups on the node, the time between a group's blocks is this value
     /// times the square root of the number of other ones.
+    /// A single group is paced from 24,000 requests/s on, at 0.7 times this value.
     pub pacing_interval_us: u64,
     /// Minimum time between two batches of the verification stage.
     pub verification_interval_us: u64,
@@ -23,6 +24,12 @@ pub struct OrderingConfig {
     pub relay_delay_us: u64,
     /// Whether to commit a block without waiting for its child; see journal/commit-path.md.
     pub order_votes: bool,
+    /// From this round trip between operators on, a leader proposes before its parent has a QC. That
+    /// doubles the block rate; see journal/wide-area-latency.md.
+    pub min_optimistic_round_trip_us: u64,
+    /// From this round trip on, segments, proposals and votes are also sent on the bulk connection,
+    /// so that a lost packet delays none of them.
+    pub min_hedged_round_trip_us: u64,
     /// Lower bound of the adaptive view timeout.
     pub min_view_timeout_ms: u64,
     /// A peer that has lost its disk too, so that a rejoin relies on the other two being honest.
@@ -64,6 +71,8 @@ impl Default for OrderingConfig {
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
             order_votes: true,
+            min_optimistic_round_trip_us: 3000,
+            min_hedged_round_trip_us: 8000,
             min_view_timeout_ms: 5,
             lost_peer: None,
             disabled_defence: None,

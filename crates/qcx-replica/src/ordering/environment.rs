@@ -3,7 +3,7 @@
 //! It holds no signing key.
 
 use super::pacing::Pacing;
-use super::{OrderingConfig, OrderingMessage};
+use super::{HedgedMessage, OrderingConfig, OrderingMessage};
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, SharedCommittees};
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange, CommitteeChange};
 use qcx_protocol::{CommitteeChain, Genesis, GroupId, OperatorId, Timestamp};
@@ -19,6 +19,8 @@ pub(super) struct Environment {
     /// The frontends have delivered every request that they received up to this time.
     pub intake_watermark: Timestamp,
     pub pacing: Pacing,
+    /// This replica's nonce, while broadcasts are hedged.
+    pub hedging_nonce: Option<u64>,
     committees: Arc<CommitteeChain>,
     /// May be ahead of `committees`, because any stage of the node can add a change.
     node_committees: SharedCommittees,
@@ -37,6 +39,7 @@ impl Environment {
             now: Timestamp::ZERO,
             intake_watermark: Timestamp::ZERO,
             pacing: Pacing::new(context.group),
+            hedging_nonce: None,
             committees: context.committees.get_chain(),
             node_committees: context.committees.clone(),
             next_poll_at: Timestamp::MAX,
@@ -83,6 +86,7 @@ impl Environment {
 
     pub fn begin_poll(&mut self, now: Timestamp) {
         (self.now, self.next_poll_at) = (now, Timestamp::MAX);
+        self.pacing.update_interval(Duration::from_micros(self.config.pacing_interval_us), now);
     }
 
     pub fn next_poll_at(&self) -> Timestamp {
@@ -123,7 +127,12 @@ impl Environment {
     }
 
     pub fn broadcast_message(&mut self, message: OrderingMessage) {
-        self.push_effect(Effect::Broadcast(self.group, PeerMessage::Ordering(message)));
+        let copy = self.hedging_nonce.and_then(|nonce| {
+            Some(OrderingMessage::Hedged(nonce, HedgedMessage::copy_message(&message)?))
+        });
+        for message in std::iter::once(message).chain(copy) {
+            self.push_effect(Effect::Broadcast(self.group, PeerMessage::Ordering(message)));
+        }
     }
 
     pub fn deliver_input(&mut self, input: ReplicaInput) {

@@ -1,7 +1,7 @@
 //! Messages between the ordering stages of a group's replicas.
 
 use super::compaction::HeldCounts;
-use super::{CertifiedBlock, CompactProposal};
+use super::{CertifiedBlock, CompactProposal, HedgedMessage};
 use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
@@ -61,6 +61,10 @@ pub enum OrderingMessage {
         lane: Lane,
         sent_at: Timestamp,
     },
+    /// A copy on the bulk lane, with the sender's `Heartbeat::nonce`.
+    Hedged(u64, HedgedMessage),
+    /// What an equivocating leader proposed to the sender.
+    ConflictingProposal(OperatorId, Signed<ProposalStatement>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,8 +74,16 @@ pub struct Proposal {
     pub signature: Signature,
     /// For each extended log, its author's signature on the new tip.
     pub tip_signatures: [Option<Signature>; OPERATOR_COUNT],
+    /// Has no signatures in an optimistic proposal.
     pub parent_qc: QuorumCertificate,
     pub tc: Option<TimeoutCertificate>,
+}
+
+impl Proposal {
+    /// Whether it was sent before its parent had a QC.
+    pub fn is_optimistic(&self) -> bool {
+        self.parent_qc.signatures.is_empty() && self.parent_qc.view() > 0 && self.tc.is_none()
+    }
 }
 
 /// Sent periodically, so that any lost certificate is repaired without a request.

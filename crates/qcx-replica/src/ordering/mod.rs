@@ -27,6 +27,7 @@ mod environment;
 #[cfg(test)]
 mod fixture;
 mod heartbeats;
+mod hedging;
 mod interface;
 mod message;
 mod pacing;
@@ -41,6 +42,7 @@ mod validation;
 
 pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::{Defence, OrderingConfig};
+pub use hedging::HedgedMessage;
 pub use interface::*;
 pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
 pub use stage::Ordering;

@@ -1,4 +1,5 @@
-//! Limits the block rate of a node that hosts several active groups; see journal/cheap-groups.md.
+//! Limits the block rate of a busy group, and of a node that hosts several active groups; see
+//! journal/cheap-groups.md and journal/ordering-cost.md.
 //!
 //! A paced group works in rounds: each log seals one segment, and one block holds all four. Rounds
 //! start at multiples of the interval, so the groups of a channel share their wake-ups, socket writes
@@ -9,31 +10,51 @@ use crate::channel::{CHANNEL_COUNT, select_channel};
 use qcx_protocol::{GroupId, Timestamp};
 use std::time::Duration;
 
+/// A group is busy for `BUSY_PERIOD` after it has admitted this many requests within `LOAD_WINDOW`.
+const BUSY_REQUEST_COUNT: usize = 1200;
+const LOAD_WINDOW: Duration = Duration::from_millis(50);
+const BUSY_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
 pub(super) struct Pacing {
     channel: u16,
     interval: Option<Duration>,
+    active_group_count: usize,
+    window_end: Timestamp,
+    window_request_count: usize,
+    busy_until: Timestamp,
     sealed_at: Timestamp,
     has_peer_started_round: bool,
 }
 
 impl Pacing {
     pub fn new(group: GroupId) -> Self {
-        Self {
-            channel: select_channel(group),
-            interval: None,
-            sealed_at: Timestamp::ZERO,
-            has_peer_started_round: false,
+        Self { channel: select_channel(group), ..Self::default() }
+    }
+
+    pub fn set_active_group_count(&mut self, group_count: usize) {
+        self.active_group_count = group_count;
+    }
+
+    pub fn record_requests(&mut self, request_count: usize, now: Timestamp) {
+        if now >= self.window_end {
+            (self.window_end, self.window_request_count) = (now + LOAD_WINDOW, 0);
+        }
+        self.window_request_count += request_count;
+        if self.window_request_count >= BUSY_REQUEST_COUNT {
+            self.busy_until = now + BUSY_PERIOD;
         }
     }
 
     /// The square root minimizes the sum of the waiting time and the node's cost for blocks.
     /// Rounding keeps the interval constant while the count fluctuates.
-    pub fn set_active_group_count(&mut self, group_count: usize, base_interval: Duration) {
-        self.interval = (group_count > 1)
-            .then(|| base_interval.mul_f64(((group_count.next_power_of_two() - 1) as f64).sqrt()));
+    pub fn update_interval(&mut self, base_interval: Duration, now: Timestamp) {
+        let factor = (self.active_group_count.next_power_of_two() as f64 - 1.0).max(0.5).sqrt();
+        self.interval = (self.active_group_count > 1 || now < self.busy_until)
+            .then(|| base_interval.mul_f64(factor));
     }
 
-    /// `None` while the node has at most one active group.
+    /// `None` while this is the only active group, and it is not busy.
     pub fn interval(&self) -> Option<Duration> {
         self.interval
     }
@@ -72,7 +93,8 @@ mod tests {
 
     fn create_pacing(group: u16, group_count: usize, sealed_at: u64) -> Pacing {
         let mut pacing = Pacing::new(GroupId(group));
-        pacing.set_active_group_count(group_count, Duration::from_nanos(100));
+        pacing.set_active_group_count(group_count);
+        pacing.update_interval(Duration::from_nanos(100), Timestamp::ZERO);
         pacing.record_seal(Timestamp(sealed_at));
         pacing
     }
@@ -98,5 +120,15 @@ mod tests {
         assert_eq!(find_seal_time(&pacing), Some(1050));
         pacing.record_seal(Timestamp(1060));
         assert_eq!(find_seal_time(&pacing), Some(1200));
+    }
+
+    #[test]
+    fn single_group_is_paced_only_while_it_is_busy() {
+        let (mut pacing, start) = (create_pacing(0, 1, 0), Timestamp::ZERO);
+        pacing.record_requests(BUSY_REQUEST_COUNT, start);
+        for (now, is_paced) in [(start, true), (start + BUSY_PERIOD, false)] {
+            pacing.update_interval(LOAD_WINDOW, now);
+            assert_eq!(pacing.interval().is_some(), is_paced);
+        }
     }
 }

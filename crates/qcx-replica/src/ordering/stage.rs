@@ -6,6 +6,7 @@ use super::committed_chain::CommittedChain;
 use super::consensus::{Consensus, ConsensusEvent, Dependencies};
 use super::environment::Environment;
 use super::heartbeats::Heartbeats;
+use super::hedging::should_hedge;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
 use super::recovery::Recovery;
@@ -121,9 +122,11 @@ impl Ordering {
 
     fn admit_requests(&mut self, requests: Vec<AdmittedRequest>) {
         self.reporter.record_admission();
+        self.env.pacing.record_requests(requests.len(), self.env.now);
         if !self.is_accepting() {
             return;
         }
+        requests.iter().for_each(|admitted| admitted.request.prefetch());
         let event_counts = requests.iter().map(|admitted| admitted.request.event_count());
         self.fetcher.credit_admission(event_counts.sum());
         self.route_events();
@@ -208,6 +211,9 @@ impl Ordering {
             Message::Block(block, proposal) => {
                 consensus.handle_fetched_block(env, health, block, proposal)?
             }
+            Message::ConflictingProposal(author, proposal) => {
+                consensus.compare_proposals(env, health, author, proposal)?;
+            }
             Message::FetchChain { first_height } => {
                 serve_chain(env, health, chain, consensus, sender, first_height)
             }
@@ -219,7 +225,13 @@ impl Ordering {
                 env.send_message(sender, Message::ProbeReply { lane, sent_at })
             }
             Message::ProbeReply { lane, sent_at } => {
-                health[sender].probes.record_reply(lane, sent_at.min(env.now))
+                health[sender].probes.record_reply(lane, sent_at, env.now)
+            }
+            // A copy passes through a queue, where it could outlast its sender's key.
+            Message::Hedged(nonce, copy) => {
+                if consensus.safety().get_peer_nonce(sender) == Some(nonce) {
+                    self.route_peer_message(sender, copy.into_original(nonce))?;
+                }
             }
             // `ProposalCompactor` consumes these.
             Message::CompactProposal(_) | Message::FetchProposal { .. } => {}
@@ -235,13 +247,16 @@ impl Ordering {
     fn route_segment(&mut self, author: OperatorId, signed: SignedSegment) {
         let watermark = signed.segment.watermark();
         self.logs.record_peer_clock(self.chain.sequencer(), author, watermark, self.env.now);
-        if !self.logs.is_committed(author, &signed)
-            && self.try_charge_segment(author, &signed.segment)
+        if !self.logs.is_known(author, &signed) && self.try_charge_segment(author, &signed.segment)
         {
-            let Self { env, health, logs, fetcher, .. } = self;
+            let Self { env, health, chain, store, logs, fetcher, .. } = self;
             env.pacing.record_peer_segment(env.now);
-            let fetch_at = fetcher.schedule_segment_fetch(env, health, &signed.segment);
+            let fetch_at = fetcher.compute_fetch_time(env, health, &signed.segment);
             logs.insert_segment(env, health, author, signed, fetch_at);
+            let is_available = |key: &_| store.is_available(chain.sequencer(), key);
+            if logs.resume_checks(author, is_available).next().is_some() {
+                fetcher.schedule_scan(fetch_at);
+            }
         }
     }
 
@@ -468,8 +483,7 @@ impl Stage for Ordering {
             OrderingInput::Admit(requests) => self.admit_requests(requests),
             OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
             OrderingInput::ActiveGroupCount(group_count) => {
-                let base_interval = Duration::from_micros(env.config.pacing_interval_us);
-                env.pacing.set_active_group_count(group_count, base_interval);
+                env.pacing.set_active_group_count(group_count)
             }
             OrderingInput::Verified(requests) => self.apply_verdicts(requests),
             OrderingInput::Peer(sender, message) => self.receive_peer_message(sender, message),
@@ -503,9 +517,12 @@ impl Stage for Ordering {
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.env.begin_poll(now);
         self.adopt_committee_changes();
+        self.env.hedging_nonce = should_hedge(&self.env, &self.health, &self.logs)
+            .then_some(self.consensus.safety().nonce());
+        self.consensus.resume_optimistic_proposals();
         // A proposal or vote is on every request's path, so it leaves before the other steps run.
         if self.consensus.is_voting()
-            && (self.consensus.try_order_vote(borrow_dependencies!(self)) || self.advance_view())
+            && (self.consensus.try_order_vote(borrow_dependencies!(self)) | self.advance_view())
         {
             self.env.flush_effects(outbox);
             return Some(now);
@@ -520,6 +537,9 @@ impl Stage for Ordering {
         if self.heartbeats.poll_timer(&mut self.env, self.consensus.is_voting()) {
             self.send_heartbeats(&self.env.operator.peers());
             self.sweep_requests();
+            if self.store.request_count() > 0 {
+                self.health.sample_round_trips(&self.env);
+            }
             self.env.halt_if_retired();
         }
         let Self { env, health, chain, store, logs, consensus, fetcher, reporter, .. } = self;

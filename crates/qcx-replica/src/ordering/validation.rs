@@ -86,8 +86,11 @@ impl OrderingMessage {
             }),
             Self::Certificate(qc) => validate_qc(qc),
             Self::Block(block, _) => validate_block(block),
+            // It is validated as its original.
+            Self::Hedged(..) => Ok(()),
             // These have a fixed size, and are stored only in their sender's slots.
             Self::Vote(_)
+            | Self::ConflictingProposal(..)
             | Self::OrderVote { .. }
             | Self::FetchSegments { .. }
             | Self::FetchBlock(..)

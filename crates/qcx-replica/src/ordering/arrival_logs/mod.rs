@@ -10,6 +10,7 @@ use super::environment::Environment;
 use super::peer_health::PeerHealth;
 use super::safety_rules::TipSigner;
 use super::{Defence, OrderingMessage};
+use foldhash::{HashMap, HashSet};
 use log_clock::LogClock;
 use log_quota::LogQuota;
 use qcx_consensus::{Conflict, Signed};
@@ -20,6 +21,8 @@ use std::time::Duration;
 /// An uncommitted segment of this age indicates a stall.
 const STALL_AGE: Duration = Duration::from_millis(200);
 const MAX_SEGMENT_BACKOFF: Duration = Duration::from_millis(25);
+/// More segments hardly lower the latency, and each is a further packet that can be lost.
+const SEGMENTS_PER_ROUND_TRIP: u32 = 16;
 
 pub(super) struct ArrivalLogs {
     own_log: OwnLog,
@@ -130,8 +133,15 @@ impl ArrivalLogs {
         is_voting && !self.own_log.commit_tip(&cut[env.operator.index()])
     }
 
-    pub fn is_committed(&self, author: OperatorId, signed: &SignedSegment) -> bool {
+    /// Whether the segment is buffered, or its position is committed.
+    pub fn is_known(&self, author: OperatorId, signed: &SignedSegment) -> bool {
         signed.parent.segment_count < self.committed_cut[author.index()].segment_count
+            || self.get_peer_log(author).find_tip(&signed.compute_tip()).is_some()
+    }
+
+    /// The age of this replica's oldest uncommitted segment.
+    pub fn get_uncommitted_age(&self, now: Timestamp) -> Duration {
+        now - self.own_log.get_successor_time(self.own_log.base_tip()).unwrap_or(now)
     }
 
     /// Charges `segment` to its author's quota. Beyond the quota, complains and returns false.
@@ -188,24 +198,45 @@ impl ArrivalLogs {
         self.peer_logs.iter_mut().for_each(|log| log.rewind_checks(&is_dropped));
     }
 
+    /// The missing requests that two peers have logged. One of the two is honest, so every replica
+    /// is about to receive them, from their clients or by a fetch.
+    pub fn find_expected_keys(
+        &mut self,
+        is_available: impl Fn(&RequestKey) -> bool + Copy,
+    ) -> HashSet<RequestKey> {
+        let (mut first_authors, mut expected_keys) = (HashMap::default(), HashSet::default());
+        for author in OperatorId::ALL {
+            let entries = self
+                .resume_checks(author, is_available)
+                .flat_map(|check| check.unchecked_entries());
+            for Entry { key, .. } in entries.take(MAX_EXTENSION_ENTRIES) {
+                if !is_available(key) && *first_authors.entry(*key).or_insert(author) != author {
+                    expected_keys.insert(*key);
+                }
+            }
+        }
+        expected_keys
+    }
+
     /// The segments of `author` after `cut` that fit in a block. A leader includes only segments
-    /// whose requests it can serve to the voters.
+    /// whose requests it can serve to the voters, or that are in `expected_keys`.
     pub fn select_extension(
         &mut self,
         env: &Environment,
         author: OperatorId,
         cut: &Cut,
         is_available: impl Fn(&RequestKey) -> bool + Copy,
+        expected_keys: &HashSet<RequestKey>,
     ) -> Vec<&SignedSegment> {
         let tip = &cut[author.index()];
         if author == env.operator {
             return self.own_log.select_extension(tip);
         }
-        self.peer_logs[author.index()].select_extension(tip, is_available)
+        self.peer_logs[author.index()].select_extension(tip, is_available, expected_keys)
     }
 
     pub fn poll(&mut self, env: &mut Environment, health: &PeerHealth, chain: &CommittedChain) {
-        let interval = self.get_segment_interval(env);
+        let interval = self.get_segment_interval(env, health);
         if self.own_log.can_seal()
             && (self.own_log.has_unsealed_entries()
                 || self
@@ -221,11 +252,11 @@ impl ArrivalLogs {
     }
 
     /// Grows while nothing commits, because every proposal names all the uncommitted segments.
-    fn get_segment_interval(&self, env: &Environment) -> Duration {
-        let oldest_sealed_at =
-            self.own_log.get_successor_time(self.own_log.base_tip()).unwrap_or(env.now);
-        let backoff = ((env.now - (oldest_sealed_at + STALL_AGE)) / 8).min(MAX_SEGMENT_BACKOFF);
-        let unpaced_interval = Duration::from_micros(env.config.segment_interval_us);
+    fn get_segment_interval(&self, env: &Environment, health: &PeerHealth) -> Duration {
+        let backoff = (self.get_uncommitted_age(env.now).saturating_sub(STALL_AGE) / 8)
+            .min(MAX_SEGMENT_BACKOFF);
+        let unpaced_interval = Duration::from_micros(env.config.segment_interval_us)
+            .max(health.get_round_trip(env) / SEGMENTS_PER_ROUND_TRIP);
         env.pacing.get_seal_interval().unwrap_or(unpaced_interval) + backoff
     }
 

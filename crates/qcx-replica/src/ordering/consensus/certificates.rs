@@ -2,7 +2,7 @@
 
 use super::{Consensus, Environment, PeerHealth, ViewState};
 use crate::ordering::message::PeerError;
-use qcx_consensus::{Certificates, QuorumCertificate, TimeoutCertificate};
+use qcx_consensus::{BlockId, Certificates, QuorumCertificate, TimeoutCertificate};
 
 impl Consensus {
     pub(super) fn process_certificates(
@@ -19,14 +19,22 @@ impl Consensus {
         received.high_tc.as_ref().map_or(Ok(()), |tc| self.process_tc(env, health, tc))
     }
 
-    /// Verifies and records a QC, if it is higher than all known ones.
+    /// Whether the QC of `block` is higher than all known ones, or an optimistic proposal lacks it.
+    pub(super) fn is_qc_needed(&self, block: BlockId) -> bool {
+        let mut candidates = self.optimistic_candidates.iter().flatten();
+        block.view > self.pacemaker.high_qc().view()
+            || (self.tree.get_certificate(block).is_none()
+                && candidates.any(|candidate| candidate.proposal.block.parent == block))
+    }
+
+    /// Verifies and records a QC if it is needed.
     pub fn process_high_qc(
         &mut self,
         env: &Environment,
         health: &mut PeerHealth,
         qc: &QuorumCertificate,
     ) -> Result<(), PeerError> {
-        if qc.view() > self.pacemaker.high_qc().view() {
+        if self.is_qc_needed(qc.block()) {
             self.process_qc(env, health, qc)?;
         }
         Ok(())
@@ -92,7 +100,7 @@ impl Consensus {
         self.update_network_delay(&finished, env.now);
         if let (Some(leader), Some(started_at)) = (finished.leader, finished.timer_started_at)
             && finished.view + 1 == view
-            && !(has_failed && finished.is_leader_suspected)
+            && !(has_failed && finished.is_failure_charged)
         {
             let max_delay =
                 2 * self.get_fetch_timeout(health).max(self.get_base_timeout(env, health));

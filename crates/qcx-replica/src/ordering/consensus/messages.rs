@@ -69,7 +69,10 @@ impl Consensus {
         if author != env.operator {
             signed.verify(env.committees().latest(), author)?;
         }
-        self.process_qc(env, health, parent_qc)?;
+        let is_optimistic = proposal.is_optimistic();
+        if !is_optimistic {
+            self.process_qc(env, health, parent_qc)?;
+        }
         if let Some(tc) = tc {
             self.process_tc(env, health, tc)?;
             if self.pacemaker.high_tc() != Some(tc) {
@@ -77,13 +80,26 @@ impl Consensus {
             }
         }
         self.latest_proposals[author.index()] = Some(signed);
-        self.tree.insert_block(id, block.clone());
-        if id.view == self.pacemaker.view() {
-            self.last_proposal_at = env.now;
-            let candidate = Candidate { id, proposal, cut: None, checks: Vec::new() };
-            self.view_state.candidates.push(candidate);
+        let (received_at, cut, checks) = (env.now, None, Vec::new());
+        let candidate = Candidate { id, proposal, received_at, is_optimistic, cut, checks };
+        if is_optimistic {
+            self.optimistic_candidates[author.index()] = Some(candidate);
+            self.resume_optimistic_proposals();
+        } else {
+            self.accept_candidate(candidate);
         }
         Ok(())
+    }
+
+    /// The certificates of the candidate's proposal must be verified.
+    pub(super) fn accept_candidate(&mut self, candidate: Candidate) {
+        assert!(!candidate.proposal.is_optimistic(), "the parent of {:?} has no QC", candidate.id);
+        self.tree.insert_block(candidate.id, candidate.proposal.block.clone());
+        if candidate.id.view == self.pacemaker.view() {
+            self.last_proposal_at = candidate.received_at;
+            self.view_state.qc_formed_at.take_if(|_| !candidate.is_optimistic);
+            self.view_state.candidates.push(candidate);
+        }
     }
 
     pub fn handle_vote(
@@ -105,9 +121,14 @@ impl Consensus {
         if latest.is_none_or(|latest| latest.statement.block.view < view) {
             *latest = Some(vote);
         }
-        if let Some(qc) = self.pacemaker.add_vote(env.committees(), voter, vote) {
+        self.pacemaker.insert_vote(voter, vote);
+        if self.is_qc_needed(vote.statement.block)
+            && let Some(qc) = self.pacemaker.form_qc(env.committees(), vote.statement)
+        {
             self.record_verified_qc(env, health, qc);
-            self.view_state.qc_formed_at = Some(env.now);
+            if self.pacemaker.high_qc().view() == view {
+                self.view_state.qc_formed_at = Some(env.now);
+            }
         }
         Ok(())
     }

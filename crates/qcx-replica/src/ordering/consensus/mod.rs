@@ -6,6 +6,7 @@
 
 mod certificates;
 mod messages;
+mod optimistic;
 mod persistence;
 mod proposing;
 mod repair;
@@ -57,10 +58,12 @@ pub(super) struct BodyCheck {
     holder: OperatorId,
 }
 
-/// A justified proposal of the current view that waits for its ancestors or request bodies.
+/// A proposal that waits for its parent's QC, its ancestors or request bodies.
 struct Candidate {
     id: BlockId,
     proposal: Proposal,
+    received_at: Timestamp,
+    is_optimistic: bool,
     /// Set once the parent is known and the log tips are verified.
     cut: Option<Cut>,
     checks: Vec<BodyCheck>,
@@ -72,12 +75,12 @@ struct ViewState {
     leader: Option<OperatorId>,
     candidates: Vec<Candidate>,
     propose_at: Option<Timestamp>,
-    /// When this replica formed the QC that opened the view, until it forwards that QC.
+    /// When this replica formed the QC that opened the view, until it or a proposal forwards it.
     qc_formed_at: Option<Timestamp>,
     /// The fallback to round-robin chose the leader whose view has just failed.
     has_leader_failed: bool,
-    /// The view was abandoned for a silence that an earlier view has already charged to its leader.
-    is_leader_suspected: bool,
+    /// The view was abandoned for a cause that an earlier view has already charged to a leader.
+    is_failure_charged: bool,
     timer_started_at: Option<Timestamp>,
     /// How long this replica's oldest segment outside the proposed cut had been published.
     cut_age: Duration,
@@ -92,6 +95,8 @@ pub(super) struct Consensus {
     view_state: ViewState,
     stall: stall::StallState,
     latest_proposals: [Option<Signed<ProposalStatement>>; OPERATOR_COUNT],
+    /// Each author's proposal that waits for its parent's QC.
+    optimistic_candidates: [Option<Candidate>; OPERATOR_COUNT],
     latest_statements: [LatestStatements; OPERATOR_COUNT],
     /// When the latest proposal by any leader arrived.
     last_proposal_at: Timestamp,
@@ -112,6 +117,7 @@ impl Consensus {
             view_state: ViewState::default(),
             stall: Default::default(),
             latest_proposals: Default::default(),
+            optimistic_candidates: Default::default(),
             latest_statements: Default::default(),
             last_proposal_at: Timestamp::ZERO,
             requested_block: None,
@@ -149,6 +155,7 @@ impl Consensus {
         self.safety.reset_seat(seat);
         self.pacemaker.remove_shares(seat);
         self.latest_proposals[seat.index()] = None;
+        self.optimistic_candidates[seat.index()] = None;
         self.latest_statements[seat.index()] = LatestStatements::default();
         // The retired key may have authenticated their segments.
         for candidate in &mut self.view_state.candidates {

@@ -2,7 +2,8 @@
 
 use super::{Consensus, Dependencies};
 use crate::ordering::{OrderingMessage, Proposal};
-use qcx_consensus::Block;
+use foldhash::HashSet;
+use qcx_consensus::{Block, View, select_leader};
 use qcx_protocol::{OperatorId, QUORUM, Signature};
 use qcx_sequencer::{Cut, RequestKey, Segment, TipStatement};
 use std::sync::Arc;
@@ -18,9 +19,10 @@ fn select_signed_extension(
     Dependencies { env, health, store, logs, sequencer }: &mut Dependencies,
     author: OperatorId,
     parent_cut: &Cut,
+    expected_keys: &HashSet<RequestKey>,
 ) -> Option<(Vec<Arc<Segment>>, Signature)> {
     let is_available = |key: &RequestKey| store.is_available(sequencer, key);
-    let extension = logs.select_extension(env, author, parent_cut, is_available);
+    let extension = logs.select_extension(env, author, parent_cut, is_available, expected_keys);
     let last = extension.last()?;
     if author != env.operator
         && let statement = (TipStatement { group: env.group, tip: last.compute_tip() })
@@ -39,20 +41,29 @@ fn count_extended_logs(
 ) -> usize {
     let is_available = |key: &RequestKey| store.is_available(sequencer, key);
     (OperatorId::ALL.into_iter())
-        .filter(|&author| !logs.select_extension(env, author, parent_cut, is_available).is_empty())
+        .filter(|&author| {
+            !logs
+                .select_extension(env, author, parent_cut, is_available, &HashSet::default())
+                .is_empty()
+        })
         .count()
 }
 
 impl Consensus {
     /// Proposes if this replica leads the view and there is work. Returns whether it did.
     pub fn try_propose(&mut self, dependencies: &mut Dependencies) -> bool {
-        let (view, author) = (self.pacemaker.view(), dependencies.env.operator);
-        if self.pacemaker.leader() != author || self.safety.may_have_proposed(view) {
+        let expected_qc = self.find_expected_qc(dependencies.env, dependencies.health);
+        let parent = expected_qc.as_ref().unwrap_or(self.pacemaker.high_qc()).statement;
+        let view = self.pacemaker.view() + View::from(expected_qc.is_some());
+        let author = dependencies.env.operator;
+        if select_leader(view, &parent) != author || self.safety.may_have_proposed(view) {
             return false;
         }
-        let Some(parent_cut) = self.find_certified_cut() else { return false };
-        if !self.poll_proposal_timer(dependencies, &parent_cut)
-            || !self.poll_watermarks(dependencies, self.pacemaker.high_qc().block(), &parent_cut)
+        let Some(parent_cut) = self.tree.compute_cut(parent.block) else { return false };
+        // Fewer logs sequence nothing, so their block gains nothing from an early start.
+        if (expected_qc.is_some() && count_extended_logs(dependencies, &parent_cut) < QUORUM)
+            || !self.poll_proposal_timer(dependencies, &parent_cut)
+            || !self.poll_watermarks(dependencies, parent.block, &parent_cut)
         {
             return false;
         }
@@ -63,11 +74,18 @@ impl Consensus {
             return false;
         };
         dependencies.logs.flush_own_log(dependencies.env, dependencies.health);
-        let parent_qc = self.pacemaker.high_qc().clone();
+        let parent_qc = expected_qc.unwrap_or_else(|| self.pacemaker.high_qc().clone());
         let mut block =
             Block { view, author, parent: parent_qc.block(), extensions: Default::default() };
+        // Over a long link, a client's retransmission arrives while the proposal is in transit.
+        let Dependencies { env, store, logs, sequencer, .. } = dependencies;
+        let expected_keys = env
+            .hedging_nonce
+            .map(|_| logs.find_expected_keys(|key| store.is_available(sequencer, key)))
+            .unwrap_or_default();
         let tip_signatures = OperatorId::ALL.map(|author| {
-            let (segments, signature) = select_signed_extension(dependencies, author, &parent_cut)?;
+            let (segments, signature) =
+                select_signed_extension(dependencies, author, &parent_cut, &expected_keys)?;
             block.extensions[author.index()] = segments;
             Some(signature)
         });

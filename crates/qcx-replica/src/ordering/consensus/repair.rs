@@ -62,18 +62,16 @@ impl Consensus {
     }
 
     /// An honest author gets three honest votes. So do the three replicas besides a Byzantine one,
-    /// and every replica forms a QC from those. The next proposal carries the QC too.
+    /// and every replica forms a QC from those.
     fn may_peer_lack_qc(&self, env: &Environment, health: &PeerHealth) -> bool {
-        let (qc, leader) = (self.pacemaker.high_qc(), self.pacemaker.leader());
-        let latest_proposal = self.latest_proposals[leader.index()];
+        let qc = self.pacemaker.high_qc();
         let is_vote_missing = |voter: OperatorId| {
             let vote = self.pacemaker.get_vote(voter, qc.view());
             vote.is_none_or(|vote| vote.statement != qc.statement)
                 && (voter == env.operator || health[voter].is_responsive(env.now))
         };
-        latest_proposal.is_none_or(|proposal| proposal.statement.block.view <= qc.view())
-            && (self.tree.get_block(qc.block()))
-                .is_none_or(|stored| stored.block.author.peers().into_iter().any(is_vote_missing))
+        (self.tree.get_block(qc.block()))
+            .is_none_or(|stored| stored.block.author.peers().into_iter().any(is_vote_missing))
     }
 
     pub fn serve_block(
@@ -97,7 +95,7 @@ impl Consensus {
 
     pub fn handle_fetched_block(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         health: &mut PeerHealth,
         block: Arc<Block>,
         proposal: Option<Signed<ProposalStatement>>,
@@ -111,13 +109,33 @@ impl Consensus {
         let Some(id) = self.requested_block.filter(is_match) else { return Ok(()) };
         let author = block.author;
         self.tree.insert_block(id, block);
-        if let (Some(received), Some(forwarded)) = (self.latest_proposals[author.index()], proposal)
-            && received.statement.block.view == id.view
+        if let Some(forwarded) = proposal
+            && let Some(received) = self.compare_proposals(env, health, author, forwarded)?
         {
+            // One complaint excludes nobody, and each equivocation can orphan an optimistic proposal.
+            env.broadcast_message(OrderingMessage::ConflictingProposal(author, received));
+        }
+        Ok(())
+    }
+
+    /// Returns the proposal that `author` sent to this replica, if `forwarded` conflicts with it.
+    pub fn compare_proposals(
+        &self,
+        env: &Environment,
+        health: &mut PeerHealth,
+        author: OperatorId,
+        forwarded: Signed<ProposalStatement>,
+    ) -> Result<Option<Signed<ProposalStatement>>, PeerError> {
+        let id = forwarded.statement.block;
+        let conflicting =
+            self.latest_proposals[author.index()].filter(|Signed { statement, .. }| {
+                statement.block.view == id.view && statement.block != id
+            });
+        if let Some(received) = conflicting {
             // An invalid signature is the fault of the forwarding peer, not of the author.
             forwarded.verify(env.committees().latest(), author)?;
             health.record_conflict(env, author, Conflict::Proposals([received, forwarded]));
         }
-        Ok(())
+        Ok(conflicting)
     }
 }

@@ -68,9 +68,9 @@ impl Consensus {
         let mut watermarks = OperatorId::ALL.map(|author| {
             let blocks = path.iter().filter_map(|&id| self.tree.get_block(id));
             let proposed = blocks.flat_map(|stored| &stored.block.extensions[author.index()]);
-            let extension = logs.select_extension(env, author, parent_cut, |key| {
-                store.is_available(sequencer, key)
-            });
+            let is_available = |key: &_| store.is_available(sequencer, key);
+            let extension =
+                logs.select_extension(env, author, parent_cut, is_available, &Default::default());
             let last = proposed.chain(extension.iter().map(|signed| &signed.segment)).next_back();
             last.map_or(sequencer.get_watermark(author), |segment| segment.watermark())
         });

@@ -29,7 +29,8 @@ impl Consensus {
             health[self.pacemaker.leader()].suspect_if_silent(started_at, env.now);
             self.time_out_view(dependencies);
         } else if self.is_view_abandoned(env, health) {
-            self.view_state.is_leader_suspected = health[self.pacemaker.leader()].is_suspected();
+            self.view_state.is_failure_charged =
+                health[self.pacemaker.leader()].is_suspected() || self.is_proposal_orphaned();
             self.time_out_view(dependencies);
         }
     }
@@ -50,6 +51,7 @@ impl Consensus {
         let (view, leader) = (self.pacemaker.view(), self.pacemaker.leader());
         if self.pacemaker.list_timed_out().count() >= WEAK_QUORUM
             || self.view_state.has_leader_failed
+            || self.is_proposal_orphaned()
             || health[leader].is_ignored(env.now)
         {
             return true;

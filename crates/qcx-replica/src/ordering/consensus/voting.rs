@@ -76,7 +76,7 @@ impl Consensus {
                 return Ok(None);
             };
             let cut = self.verify_extensions(dependencies, candidate, parent_cut)?;
-            self.view_state.cut_age = self.compute_cut_age(dependencies, &cut);
+            self.view_state.cut_age = self.compute_cut_age(dependencies, candidate, &cut);
             candidate.cut = Some(cut);
         }
         let Dependencies { store, sequencer, .. } = dependencies;
@@ -89,6 +89,7 @@ impl Consensus {
     fn compute_cut_age(
         &self,
         Dependencies { env, health, logs, .. }: &Dependencies,
+        candidate: &Candidate,
         cut: &Cut,
     ) -> Duration {
         let sealed_at = logs.own_log().get_successor_time(&cut[env.operator.index()]);
@@ -97,7 +98,10 @@ impl Consensus {
         let has_fetched = health[self.pacemaker.leader()].was_served_since(sealed_at);
         let fetch_time =
             health.reputation().get_typical_delay().filter(|_| has_fetched).unwrap_or_default() / 2;
-        env.now - (sealed_at + fetch_time)
+        // The previous leader decides whether a proposal can be optimistic, so both kinds must score
+        // alike. The transit of an optimistic one precedes its view.
+        let transit_time = health.get_round_trip(env) / 2 * u32::from(candidate.is_optimistic);
+        candidate.received_at - (sealed_at + fetch_time) + transit_time
     }
 
     /// A leader may serve a request to one voter only. If it is invalid, that voter never logs it.
@@ -128,14 +132,13 @@ impl Consensus {
     /// Checks that each log's author wrote the proposed segments, and lists those to fetch for.
     fn verify_extensions(
         &mut self,
-        Dependencies { env, health, logs, .. }: &Dependencies,
+        Dependencies { env, health, store, logs, sequencer }: &Dependencies,
         Candidate { proposal, checks, .. }: &mut Candidate,
         mut cut: Cut,
     ) -> Result<Cut, PeerError> {
         let Proposal { block, tip_signatures, .. } = &*proposal;
         // The requests have already had time to reach the leader.
         let fetch_at = env.now + health.get_relay_delay(env) / 4;
-        self.events.push_back(ConsensusEvent::NeedBodies { fetch_at });
         let mut uncharged = Vec::new();
         for (author, segments) in OperatorId::ALL.into_iter().zip(&block.extensions) {
             let tip = &mut cut[author.index()];
@@ -156,8 +159,13 @@ impl Consensus {
                     });
                 }
                 if !is_own && !received.is_some_and(AvailabilityCheck::is_complete) {
-                    let availability = AvailabilityCheck::new(segment.clone(), fetch_at);
-                    checks.push(BodyCheck { author, holder: block.author, availability });
+                    let mut availability = received
+                        .cloned()
+                        .unwrap_or_else(|| AvailabilityCheck::new(segment.clone(), fetch_at));
+                    if !availability.resume(|key| store.is_available(sequencer, key)) {
+                        availability.fetch_at = fetch_at;
+                        checks.push(BodyCheck { author, holder: block.author, availability });
+                    }
                 }
             }
             if !is_authenticated {
@@ -168,6 +176,9 @@ impl Consensus {
             }
         }
         self.events.extend(uncharged);
+        if !checks.is_empty() {
+            self.events.push_back(ConsensusEvent::NeedBodies { fetch_at });
+        }
         Ok(cut)
     }
 

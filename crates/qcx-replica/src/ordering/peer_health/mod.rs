@@ -8,6 +8,7 @@ mod tests;
 use super::Defence;
 use super::environment::Environment;
 use super::message::PeerError;
+use crate::stage::Lane;
 use peer::Peer;
 use qcx_consensus::{Conflict, Evidence, EvidenceError, Reputation, View};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
@@ -127,6 +128,19 @@ impl PeerHealth {
         let max_delay =
             self.reputation.get_typical_delay().map_or(Duration::MAX, |delay| delay / 4);
         Duration::from_micros(env.config.relay_delay_us).min(max_delay)
+    }
+
+    /// The median round trip to the peers, which one Byzantine peer cannot raise above an honest one.
+    pub fn get_round_trip(&self, env: &Environment) -> Duration {
+        let mut round_trips = env.operator.peers().map(|peer| self[peer].probes.round_trip());
+        round_trips.sort_unstable();
+        round_trips[1].unwrap_or_default()
+    }
+
+    pub fn sample_round_trips(&mut self, env: &Environment) {
+        for peer in env.operator.peers() {
+            self[peer].probes.record_fetch(Lane::Consensus, env.now);
+        }
     }
 
     pub fn poll_probes(&mut self, env: &mut Environment) {

@@ -1,4 +1,4 @@
-//! Tells a lost reply from a slow one.
+//! Tells a lost reply from a slow one, and measures the round trip.
 //!
 //! A fetch that is repeated on a timer queues a duplicate behind the slow reply, until duplicates
 //! fill the link. So a `Probe` follows each fetch, and its `ProbeReply` queues behind the fetch's
@@ -12,12 +12,17 @@ use std::time::Duration;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The estimate of the round trip grows by at most 1 ms in each second, so that queues hardly raise it.
+const ROUND_TRIP_GROWTH_DIVISOR: u32 = 1000;
+
 /// The state of one peer, indexed by `Lane`.
 #[derive(Default)]
 pub struct Probes {
     fetched_at: [Option<Timestamp>; Lane::ALL.len()],
     answered_until: [Timestamp; Lane::ALL.len()],
     next_probe_at: Timestamp,
+    round_trip: Option<Duration>,
+    sampled_at: Timestamp,
 }
 
 impl Probes {
@@ -36,7 +41,18 @@ impl Probes {
         is_permitted
     }
 
-    pub fn record_reply(&mut self, lane: Lane, sent_at: Timestamp) {
+    pub(super) fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    pub fn record_reply(&mut self, lane: Lane, sent_at: Timestamp, now: Timestamp) {
+        let sent_at = sent_at.min(now);
+        if lane == Lane::Consensus {
+            let growth =
+                (now - std::mem::replace(&mut self.sampled_at, now)) / ROUND_TRIP_GROWTH_DIVISOR;
+            let limit = self.round_trip.map_or(Duration::MAX, |round_trip| round_trip + growth);
+            self.round_trip = Some(limit.min(now - sent_at));
+        }
         self.answered_until[lane as usize] = sent_at.max(self.answered_until[lane as usize]);
     }
 

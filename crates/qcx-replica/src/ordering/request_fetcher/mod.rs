@@ -111,17 +111,15 @@ impl RequestFetcher {
 
     /// Returns when to fetch what a segment that arrives now may lack. A request that was already
     /// fetched from another peer in vain is not about to arrive.
-    pub fn schedule_segment_fetch(
-        &mut self,
+    pub fn compute_fetch_time(
+        &self,
         env: &Environment,
         health: &PeerHealth,
         segment: &Segment,
     ) -> Timestamp {
         let is_overdue = !self.fetches.is_empty()
             && segment.entries().iter().any(|entry| self.fetches.contains_key(&entry.key));
-        let fetch_at = if is_overdue { env.now } else { env.now + health.get_relay_delay(env) };
-        self.schedule_scan(fetch_at);
-        fetch_at
+        if is_overdue { env.now } else { env.now + health.get_relay_delay(env) }
     }
 
     pub fn poll(&mut self, dependencies: &mut Dependencies, consensus: &mut Consensus) {

@@ -12,14 +12,19 @@ fn fetch_is_repeated_only_after_a_probe_and_accepts_only_requested_bodies() {
     let keys = requests.each_ref().map(RequestKey::from);
     let signed = create_segment(PEERS[0], &keys[..1]);
     let Components { env, health, logs, .. } = &mut components;
-    let fetch_at = fetcher.schedule_segment_fetch(env, health, &signed.segment);
+    let fetch_at = fetcher.compute_fetch_time(env, health, &signed.segment);
+    fetcher.schedule_scan(fetch_at);
     logs.insert_segment(env, health, PEERS[0], signed, fetch_at);
     for (seconds, has_probe_reply, expected_count) in
         [(0, false, 0), (1, false, 1), (2, false, 0), (3, true, 1)]
     {
         components.set_time(START_TIME + seconds * SECOND);
         if has_probe_reply {
-            components.health[PEERS[0]].probes.record_reply(Lane::Consensus, components.env.now);
+            components.health[PEERS[0]].probes.record_reply(
+                Lane::Consensus,
+                Timestamp::MAX,
+                components.env.now,
+            );
         }
         fetcher.poll(&mut components.borrow_dependencies(), &mut consensus);
         assert_eq!(take_messages(&mut components.env).len(), expected_count, "{seconds} s");
