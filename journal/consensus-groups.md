@@ -38,7 +38,7 @@ is the group, fixed in the genesis, not the shard.
 | option | result |
 | --- | --- |
 | A default of four groups per node | Rejected: [p50 is 1.5 to 1.6 times as high](../docs/operations.md#add-machines), also for a venue that never grows. |
-| Splitting a group while it trades | Not built. Its history, ID index and receipts would span two header chains. |
+| Splitting a group while it trades | Built later [for single shards](shard-move.md). Its history, ID index and receipts would span two header chains. |
 | A required `--groups` | Chosen. A value above the shard count, which was silently lowered, is an error. |
 
 Following the manual on separate machines at 5,000 events/s, four operators in turn moved a group of one shard to

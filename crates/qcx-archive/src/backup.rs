@@ -37,7 +37,7 @@ pub fn create_backup(disk: &dyn Disk, backup: &ObjectDirectory) -> io::Result<Co
         |file| matches!(file, FileName::Checkpoint { .. }),
         |file| matches!(file, FileName::OpenSegment { .. }),
         |file| file.get_heights().is_some(),
-        |file| matches!(file, FileName::CommitteeChain { .. }),
+        |file| matches!(file, FileName::CommitteeChain { .. } | FileName::FinalState),
     ];
     let (mut sizes, mut summary) = (backup.list_files()?, CopySummary::default());
     for is_in_phase in phases {
@@ -92,7 +92,9 @@ fn is_superseded(file: &FileName, files: &[FileName], sizes: &BTreeMap<String, u
         _ => false,
     });
     match file {
-        FileName::SealedSegment { .. } | FileName::CommitteeChain { .. } => false,
+        FileName::SealedSegment { .. } | FileName::CommitteeChain { .. } | FileName::FinalState => {
+            false
+        }
         FileName::Checkpoint { .. } => successors.count() >= RETAINED_CHECKPOINT_COUNT,
         FileName::OpenSegment { .. } | FileName::IndexRun { .. } => successors.count() > 0,
     }
@@ -120,7 +122,7 @@ pub fn restore_backup(
     });
     sizes.retain(|name, _| match (FileName::parse(name), end_height) {
         (None, _) => name == SAVED_LOG_FILE_NAME && end_height.is_none(),
-        (Some(FileName::CommitteeChain { .. }), _) | (_, None) => true,
+        (Some(FileName::CommitteeChain { .. } | FileName::FinalState), _) | (_, None) => true,
         (Some(FileName::Checkpoint { height, .. }), Some(end)) => height < end,
         (Some(file), Some(end)) => file.get_heights().is_some_and(|heights| heights.end <= end),
     });

@@ -17,7 +17,7 @@ pub struct Cluster {
     pub directory: PathBuf,
     pub genesis: Genesis,
     pub topology: Topology,
-    /// Indexed by `4 × cell + operator`, followed by the nodes of `move_replica`.
+    /// Indexed by `4 × cell + operator`, followed by the nodes of `add_node`.
     pub nodes: Vec<Node>,
     port_reservations: Vec<PortReservation>,
 }
@@ -105,16 +105,27 @@ impl Cluster {
         source_index: usize,
         group: GroupId,
     ) -> Result<&mut Node, ClusterError> {
-        let ports = reserve_ports(3)?;
-        let [client_address, peer_address, status_address] =
-            [0, 1, 2].map(|index| ports[index].address);
-        self.port_reservations.extend(ports);
-        let directory = get_node_directory(&self.directory, self.nodes.len());
         let source = &mut self.nodes[source_index];
         source.info.groups.retain(|&hosted| hosted != group);
         let remaining_groups: Vec<_> =
             source.info.groups.iter().map(|group| i64::from(group.0)).collect();
         source.override_config(&toml::toml!(groups = remaining_groups))?;
+        self.add_node(source_index, group)
+    }
+
+    /// Configures a new, stopped node with an empty disk for `group`, like node `source_index` of
+    /// the same operator, and rewrites the topology file.
+    pub fn add_node(
+        &mut self,
+        source_index: usize,
+        group: GroupId,
+    ) -> Result<&mut Node, ClusterError> {
+        let ports = reserve_ports(3)?;
+        let [client_address, peer_address, status_address] =
+            [0, 1, 2].map(|index| ports[index].address);
+        self.port_reservations.extend(ports);
+        let directory = get_node_directory(&self.directory, self.nodes.len());
+        let source = &self.nodes[source_index];
         let info = NodeInfo {
             operator: source.info.operator,
             groups: vec![group],

@@ -16,12 +16,15 @@ use std::collections::BTreeMap;
 pub(crate) struct ShardExtension {
     pub rules_version: RulesVersion,
     pub scan_budget: ShardScanBudget,
+    /// Whether `Action::MoveShard` has executed.
+    pub has_moved: bool,
 }
 
 impl ShardExtension {
     /// Writes the end of the state root's input to `bytes`, which is zeroed.
     pub fn write_root_fields(&self, bytes: &mut [u8]) {
         bytes[0] = self.rules_version as u8;
+        bytes[1] = self.has_moved.into();
     }
 }
 

@@ -97,7 +97,8 @@ impl HealthMonitor {
         let (status, topology) = (self.sdk.get_status().await?, self.sdk.get_topology().await?);
         let (committee, disconnected) = (status.committee, status.disconnected_nodes);
         let mut shards = self.shards.lock().clone();
-        for shard in &mut shards {
+        for (shard, group) in shards.iter_mut().zip(status.shard_groups) {
+            shard.group = group;
             let is_connected = |&operator: &OperatorId| {
                 let node = topology.find_node(shard.group, operator);
                 node.is_some_and(|node| disconnected.iter().all(|(other, _)| other != node))

@@ -236,6 +236,11 @@ fn single_shard_moves_to_new_nodes_while_it_trades() {
 }
 
 #[test]
+fn busiest_shard_leaves_its_group_while_it_trades() {
+    run_procedure("move-shard --shards 3 --groups 1");
+}
+
+#[test]
 fn every_operator_is_replaced_while_the_venue_trades() {
     run_procedure("replace-operators");
 }

@@ -45,7 +45,24 @@ impl std::fmt::Display for Owner {
 /// groups then stay empty.
 pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
     let identity = NodeIdentity::load(config)?;
-    let _lock = lock_data_directory(config, &identity)?;
+    initialize_groups(config, &identity, identity.committees.get_epoch() == 0)
+}
+
+/// Like `initialize`, in any epoch, for dedicated groups that have never run.
+pub fn initialize_dedicated_groups(config: &NodeConfig) -> Result<(), NodeError> {
+    let identity = NodeIdentity::load(config)?;
+    match identity.groups.iter().find(|group| group.get_dedicated_shard().is_none()) {
+        Some(&group) => Err(NodeError::NotDedicated(group)),
+        None => initialize_groups(config, &identity, true),
+    }
+}
+
+fn initialize_groups(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+    are_groups_new: bool,
+) -> Result<(), NodeError> {
+    let _lock = lock_data_directory(config, identity)?;
     let mut disks = Vec::new();
     for &group in &identity.groups {
         let directory = config.get_group_directory(group);
@@ -55,7 +72,7 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
         }
         disks.push((group, directory, disk));
     }
-    if identity.committees.get_epoch() > 0 {
+    if !are_groups_new {
         return Ok(());
     }
     disks.into_iter().try_for_each(|(group, directory, disk)| {

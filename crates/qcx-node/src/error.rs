@@ -11,6 +11,12 @@ pub enum NodeError {
     Config(#[from] qcx_config::ConfigError),
     #[error("groups lists group {0}, which is not in the genesis")]
     UnknownGroup(GroupId),
+    #[error(
+        "groups lists the dedicated group {group} and its source group {source_group}; they need separate nodes"
+    )]
+    HostedSourceGroup { group: GroupId, source_group: GroupId },
+    #[error("group {0} is in the genesis, so it is not a dedicated group")]
+    NotDedicated(GroupId),
     #[error("this node does not host group {0}")]
     GroupNotHosted(GroupId),
     #[error("seat {0} is this node's own; name the other operator that has lost its disk")]

@@ -42,7 +42,11 @@ impl NodeIdentity {
             let cause = format!("the key is not the tls_key of {} in {source}", seat.name);
             return Err(ConfigError::new_invalid(&config.tls_key_file, cause).into());
         }
-        let mut groups = genesis.list_groups();
+        let mut groups = if config.groups.is_empty() {
+            genesis.list_groups()
+        } else {
+            genesis.list_possible_groups()
+        };
         if let Some(&group) = config.groups.iter().find(|group| !groups.contains(group)) {
             return Err(NodeError::UnknownGroup(group));
         }
@@ -50,7 +54,24 @@ impl NodeIdentity {
         let cluster_id = chain.latest().cluster_id;
         let committees = SharedCommittees::new(chain, operator);
         let tls = TlsIdentity::from_seed(tls_key.seed());
-        Ok(Self { genesis, cluster_id, committees, operator, groups, signing_key, tls })
+        let identity = Self { genesis, cluster_id, committees, operator, groups, signing_key, tls };
+        match identity
+            .list_source_groups()
+            .into_iter()
+            .find(|(_, source)| identity.groups.contains(source))
+        {
+            Some((group, source_group)) => {
+                Err(NodeError::HostedSourceGroup { group, source_group })
+            }
+            None => Ok(identity),
+        }
+    }
+
+    /// Returns each hosted dedicated group with its source group.
+    pub fn list_source_groups(&self) -> Vec<(GroupId, GroupId)> {
+        let find_source =
+            |&group: &GroupId| Some((group, self.genesis.get_group(group.get_dedicated_shard()?)?));
+        self.groups.iter().filter_map(find_source).collect()
     }
 
     /// Requires an address for every peer of every hosted group.
@@ -60,6 +81,15 @@ impl NodeIdentity {
             let mut peers = self.operator.peers().into_iter();
             if let Some(peer) = peers.find(|&peer| topology.find_node(group, peer).is_none()) {
                 let cause = format!("no node of operator {peer} hosts group {group}");
+                return Err(ConfigError::new_invalid(path, cause));
+            }
+        }
+        for (group, source) in self.list_source_groups() {
+            if topology.find_node(source, self.operator).is_none() {
+                let cause = format!(
+                    "no node of operator {} hosts group {source}, the source of group {group}",
+                    self.operator
+                );
                 return Err(ConfigError::new_invalid(path, cause));
             }
         }

@@ -9,6 +9,7 @@
 //! | `log-0` | the write-ahead log of all groups |
 //! | `worker-N` | the verification and execution stages of all groups, and their jobs |
 //! | `history-N`, `checkpoint-N` | those stages of all groups |
+//! | `source-N` | dedicated group N's connection to the node of its source group |
 //! | `status` | HTTP endpoints |
 
 mod acceptor;
@@ -36,9 +37,10 @@ mod router;
 mod scheduling;
 mod shared;
 mod shared_log;
+mod source_thread;
 
 pub use config::{LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
-pub use data_directory::initialize;
+pub use data_directory::{initialize, initialize_dedicated_groups};
 pub use error::NodeError;
 pub use heap::retain_freed_pages;
 pub use monitoring::status::{GroupStatus, NodeStatus, ThreadStatus};

@@ -21,7 +21,7 @@ pub fn open_directory_read_only(
     genesis: &Genesis,
 ) -> Result<GroupDisks, NodeError> {
     let mut disks = GroupDisks::new();
-    for group in genesis.list_groups() {
+    for group in genesis.list_possible_groups() {
         let directory = join_group_directory(data_directory, group);
         if directory.try_exists()? {
             disks.insert(group, Arc::new(DirectoryDisk::open_unlocked(directory)?));

@@ -15,6 +15,7 @@ use crate::pool::StageRunner;
 use crate::scheduling::Priority::{self, Background, Batch, CommitPath, Device};
 use crate::shared::{ChannelInboxes, GroupIndex, Shared};
 use crate::shared_log::split_shared_log;
+use crate::source_thread::{SourceCommand, run_source_thread};
 use crate::{NodeConfig, NodeError};
 use qcx_protocol::topology::Topology;
 use qcx_replica::channel::divide_into_channels;
@@ -86,6 +87,7 @@ impl Node {
         let capacity = ClientCapacity::reserve_descriptors(&shared)?;
         let frontend_inboxes: Vec<_> =
             (0..frontend_count).map(|_| shared.add_frontend()).collect::<io::Result<_>>()?;
+        let source_inboxes = shared.add_sources()?;
         let mut replicas = Vec::new();
         for (group, replica) in groups.into_iter().zip(open_replicas(
             &shared.config,
@@ -112,6 +114,11 @@ impl Node {
             let stage = wrapper.wrap_frontend(&context, stage);
             node.spawn_thread(inbox.get_thread_name(), CommitPath, move |shared| {
                 run_frontend_thread(shared, index, stage, inbox)
+            })?;
+        }
+        for (group, inbox) in source_inboxes {
+            node.spawn_thread(inbox.get_thread_name(), Batch, move |shared| {
+                run_source_thread(shared, group, inbox)
             })?;
         }
         node.spawn_thread("accept-peers".into(), CommitPath, |shared| {
@@ -201,6 +208,11 @@ impl Node {
 
     fn apply_topology(&self, topology: Topology) {
         let (topology, mut wake_list) = (Arc::new(topology), WakeList::default());
+        for (group, source_group) in self.shared.identity.list_source_groups() {
+            let node = topology.find_node(source_group, self.shared.identity.operator);
+            let address = node.expect("load_topology requires it").client_address.clone();
+            self.shared.sources[&group].push(SourceCommand::SetAddress(address), &mut wake_list);
+        }
         for channel in &self.shared.channels {
             for lane in [Lane::Consensus, Lane::Bulk] {
                 let command = LinkCommand::SetTopology(topology.clone());

@@ -6,6 +6,7 @@ use crate::mailbox::WakeList;
 use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand, QuotaPermit, Recipients};
 use crate::shared::Shared;
+use crate::source_thread::SourceCommand;
 use qcx_protocol::{GroupId, Timestamp, codec};
 use qcx_replica::execution::{ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
@@ -55,6 +56,9 @@ impl<'a> Router<'a> {
             }
             Effect::SendToClients(..) => {
                 unreachable!("a frontend thread sends its own shared frames")
+            }
+            Effect::SendToSource(group, message) => {
+                self.shared.sources[&group].push(SourceCommand::Send(message), &mut self.wake_list);
             }
             Effect::DisconnectClient(connection) => {
                 self.send_to_frontend(connection, FrontendCommand::Close(connection));

@@ -12,6 +12,7 @@ use crate::ordering_thread::OrderingCommand;
 use crate::peers::{Lane, LinkCommand, QueueQuota};
 use crate::pool::Pool;
 use crate::router::Delivery;
+use crate::source_thread::SourceCommand;
 use prometheus::Histogram;
 use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId};
 use qcx_replica::checkpoints::CheckpointInput;
@@ -21,6 +22,7 @@ use qcx_replica::history::HistoryInput;
 use qcx_replica::log_writer::LogInput;
 use qcx_replica::verification::VerificationInput;
 use qcx_transport::Clock;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -47,6 +49,8 @@ pub(crate) struct Shared {
     pub groups: Vec<GroupHandle>,
     pub channels: Vec<ChannelHandle>,
     pub frontends: Vec<FrontendHandle>,
+    /// For each dedicated group.
+    pub sources: BTreeMap<GroupId, Arc<Mailbox<SourceCommand>>>,
 }
 
 pub(crate) struct GroupHandle {
@@ -118,6 +122,7 @@ impl Shared {
             groups: Vec::new(),
             channels: Vec::new(),
             frontends: Vec::new(),
+            sources: BTreeMap::new(),
         };
         Ok((shared, log_inbox))
     }
@@ -180,6 +185,16 @@ impl Shared {
         let (mailbox, client_count) = (inbox.mailbox.clone(), AtomicUsize::new(0));
         self.frontends.push(FrontendHandle { mailbox, client_count, report: Latest::default() });
         Ok(inbox)
+    }
+
+    pub fn add_sources(&mut self) -> io::Result<Vec<(GroupId, Inbox<SourceCommand>)>> {
+        let mut inboxes = Vec::new();
+        for (group, _) in self.identity.list_source_groups() {
+            let inbox = self.create_inbox("source", group.0.into())?;
+            self.sources.insert(group, inbox.mailbox.clone());
+            inboxes.push((group, inbox));
+        }
+        Ok(inboxes)
     }
 
     fn create_inbox<T>(&self, stage: &str, index: usize) -> io::Result<Inbox<T>> {

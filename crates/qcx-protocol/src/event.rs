@@ -110,6 +110,8 @@ pub enum Action {
     /// Executes the inner action unless its tag's ID is used. The feed gets a `Record::Tagged`, and
     /// then the records of the inner action under this event's number.
     Tagged(Box<TaggedAction>),
+    /// Freezes the shard at the end of this batch. It continues in its dedicated group.
+    MoveShard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +169,7 @@ impl Action {
             | Self::ListPair { .. }
             | Self::SetRules { .. }
             | Self::ActivateRules { .. }
+            | Self::MoveShard
             | Self::CollectFees { .. } => Authorizer::Administrators,
             Self::Register { .. } | Self::Deposit { .. } | Self::ApprovedTransferIn(_) => {
                 Authorizer::Custodians

@@ -115,7 +115,7 @@ impl Genesis {
 
     pub fn list_shards(&self, group: GroupId) -> Vec<ShardId> {
         let shards = (0..self.shard_groups.len() as u16).map(ShardId);
-        shards.filter(|&shard| self.get_group(shard) == Some(group)).collect()
+        shards.filter(|&shard| self.is_group_of_shard(group, shard)).collect()
     }
 
     /// Finds a market by name, ignoring ASCII case.

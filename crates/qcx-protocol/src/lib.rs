@@ -21,6 +21,7 @@ pub mod rate_limit;
 pub mod receipt;
 pub mod request;
 pub mod rules;
+pub mod shard_move;
 pub mod signature;
 pub mod signed_request;
 pub mod tag;

@@ -72,10 +72,13 @@ impl MerkleProof {
 
     /// Returns `None` if `leaf_index` is outside a tree of this depth.
     pub fn compute_root(&self, leaf_bytes: &[u8]) -> Option<Digest> {
+        self.compute_root_from_hash(hash_leaf(leaf_bytes))
+    }
+
+    pub fn compute_root_from_hash(&self, mut node: Digest) -> Option<Digest> {
         if self.siblings.len() > 32 || u64::from(self.leaf_index) >> self.siblings.len() != 0 {
             return None;
         }
-        let mut node = hash_leaf(leaf_bytes);
         for (depth, sibling) in self.siblings.iter().enumerate() {
             let is_left = (self.leaf_index >> depth) & 1 == 0;
             let pair = if is_left { [node.0, sibling.0] } else { [sibling.0, node.0] };

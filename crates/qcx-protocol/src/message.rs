@@ -6,6 +6,7 @@ use crate::event::Authorizer;
 use crate::header::{Header, SignedHeader};
 use crate::merkle::MerkleProof;
 use crate::query::{Read, ReadAnswer};
+use crate::shard_move::SourceRequest;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
 use bytes::Bytes;
@@ -50,6 +51,12 @@ pub enum ClientMessage {
     },
     /// Selects the message that delivers the connection's leaves of each later batch.
     SetDelivery(DeliveryMode),
+    /// Needs a login of the signing key of the node's own operator.
+    CallSource {
+        call: CallId,
+        shard: ShardId,
+        request: SourceRequest,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -165,6 +172,16 @@ pub enum NodeMessage {
         header_digest: Digest,
         signature: Signature,
         leaf_count: u32,
+    },
+    /// From a node of the shard's dedicated group: the move is final, and the node has the state.
+    ShardMoved {
+        shard: ShardId,
+    },
+    /// Answers `SourceRequest::FinalState`.
+    FinalStateChunk {
+        call: CallId,
+        chunk: Bytes,
+        is_last: bool,
     },
 }
 

@@ -203,4 +203,6 @@ pub enum RejectReason {
     RulesAlreadyActive,
     #[error("checking the order exceeds a scan budget; send a smaller order")]
     ScanLimitExceeded,
+    #[error("the shard has already moved, or still applies rules version 1")]
+    ShardNotMovable,
 }

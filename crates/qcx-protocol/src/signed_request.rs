@@ -280,10 +280,8 @@ impl SignedRequest {
         RequestPart { request, digest: self.digest() }
     }
 
-    /// Returns `None` unless all shards exist and are in one group.
-    pub fn find_group(&self, genesis: &Genesis) -> Option<GroupId> {
-        let mut groups = self.iter_part_summaries().map(|part| genesis.get_group(part.shard));
-        groups.next()?.filter(|&first| groups.all(|group| group == Some(first)))
+    pub fn is_for_group(&self, genesis: &Genesis, group: GroupId) -> bool {
+        self.iter_part_summaries().all(|part| genesis.is_group_of_shard(group, part.shard))
     }
 
     #[inline]

@@ -22,6 +22,13 @@ pub fn get_event_id(account: AccountId, event: &Event) -> EventId {
     (account, event.action.authorizer(), event.number)
 }
 
+/// Added to the heights of a dedicated group, so that a shard's heights increase across its move.
+pub(crate) const DEDICATED_HEIGHT_OFFSET: Height = 1_000_000_000_000_000;
+
+pub(crate) fn get_shard_height(header: &Header) -> Height {
+    header.height + header.group.get_dedicated_shard().map_or(0, |_| DEDICATED_HEIGHT_OFFSET)
+}
+
 /// When an event was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SendInterval {
@@ -149,7 +156,8 @@ impl ClientLog {
         update: &AccountUpdate,
     ) {
         self.record_header(header);
-        let received = ReceivedUpdate { client, received_at, height: header.height, update };
+        let received =
+            ReceivedUpdate { client, received_at, height: get_shard_height(header), update };
         self.get_shard_mut(update.shard).updates.push(&received);
     }
 

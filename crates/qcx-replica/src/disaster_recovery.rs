@@ -9,6 +9,7 @@ use crate::execution::CertifiedBatch;
 use crate::history::decode_batch;
 use crate::log_writer::{LogRecord, VotingState};
 use crate::replica::decode_log_records;
+use crate::shard_move::FinalState;
 use qcx_consensus::{
     Block, Certificates, QuorumCertificate, SafetyState, View, VoteStatement, select_leader,
 };
@@ -38,6 +39,9 @@ pub struct ChainTip {
     pub last_header: Option<SignedHeader>,
     /// Whether the disk is that of a stopped node, and so holds every block that the node voted for.
     pub has_log: bool,
+    /// Of a dedicated group that has its shard's final state: a height that covers the move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_height: Option<Height>,
 }
 
 /// A credited transfer whose debit is above the tip of its source group.
@@ -62,7 +66,9 @@ impl ChainTip {
                 && rank_certificate(&record.certificates.high_qc) >= rank_certificate(&certificate)
         });
         let last_header = batch.map(|batch| batch.certificate);
-        let mut tip = Self { height, certificate, last_header, has_log };
+        let source_height =
+            FinalState::read_from_disk(&**disk).ok().map(|state| state.certificate.header.height);
+        let mut tip = Self { height, certificate, last_header, has_log, source_height };
         tip.extend_from_log(&records);
         Ok(tip)
     }

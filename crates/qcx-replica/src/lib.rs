@@ -23,6 +23,7 @@ pub mod history;
 pub mod log_writer;
 pub mod ordering;
 pub mod replica;
+pub mod shard_move;
 pub mod stage;
 mod status_reporter;
 mod transfer;

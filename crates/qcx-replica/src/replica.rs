@@ -6,6 +6,7 @@ use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInpu
 use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
 use crate::log_writer::{LogInput, LogRecord, LogWriter, VotingState};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
+use crate::shard_move::DedicatedExecution;
 use crate::verification::{Verification, VerificationInput};
 use crate::{ReplicaContext, Stage};
 use qcx_consensus::Certificates;
@@ -106,7 +107,18 @@ impl Replica {
             let (ordering_state, execution_state) =
                 snapshot.map(|snapshot| (snapshot.ordering, snapshot.execution)).unzip();
             let header = execution_state.as_ref().map(|state| state.header);
-            let execution = Execution::new(context.clone(), config.execution, execution_state)?;
+            let (context, config) = (context.clone(), config.execution);
+            let execution: Box<dyn Stage<Input = ExecutionInput>> =
+                match group.get_dedicated_shard() {
+                    Some(shard) => Box::new(DedicatedExecution::new(
+                        context,
+                        config,
+                        disk.clone(),
+                        shard,
+                        execution_state,
+                    )?),
+                    None => Box::new(Execution::new(context, config, execution_state)?),
+                };
             Ok((checkpoints, ordering_state.unwrap_or_default(), header, execution))
         };
         let open_history = || HistoryStage::open(context.clone(), config.history, disk.clone());
@@ -126,7 +138,7 @@ impl Replica {
             )),
             log: Box::new(log),
             verification: Box::new(verification),
-            execution: Box::new(execution),
+            execution,
             history: Box::new(history),
             checkpoints: Box::new(checkpoints),
         })

@@ -109,6 +109,8 @@ pub enum Effect {
     SendToClient(ConnectionId, NodeMessage),
     /// From a frontend to its own connections, which share one encoding of the message.
     SendToClients(Vec<ConnectionId>, NodeMessage),
+    /// Sends a message from a dedicated group to this operator's node of the source group.
+    SendToSource(GroupId, Box<qcx_protocol::message::ClientMessage>),
     /// Closes the connection after its queued frames.
     DisconnectClient(ConnectionId),
     /// Stops the node with this error message, as after a failed fsync.

@@ -70,13 +70,17 @@ impl Simulation {
         account: AccountId,
         secret_key: SecretKey,
     ) -> usize {
-        let create_address = |operator| NodeAddress {
+        let create_address = |(group, operator)| NodeAddress {
             operator,
-            groups: vec![GROUP],
+            groups: vec![group],
             client_address: String::new(),
             peer_address: String::new(),
         };
-        let topology = Topology { nodes: OperatorId::ALL.map(create_address).into() };
+        let replicas = self
+            .list_groups()
+            .into_iter()
+            .flat_map(|group| OperatorId::ALL.map(|operator| (group, operator)));
+        let topology = Topology { nodes: replicas.map(create_address).collect() };
         let config = ClientConfig { seed: self.rng.random(), ..ClientConfig::default() };
         let mut core =
             ClientCore::new(self.genesis(), &topology, config).expect("the topology is complete");
@@ -103,6 +107,7 @@ impl Simulation {
             let node = if has_twin && client % 2 == 1 { OPERATOR_COUNT } else { operator.index() };
             self.open_connection(client, node);
         }
+        (OPERATOR_COUNT..topology.nodes.len()).for_each(|node| self.open_connection(client, node));
         client
     }
 
@@ -226,7 +231,11 @@ impl Simulation {
         let (now, client) = (self.now(), &mut self.clients[index]);
         let mut record_update = |certified: &CertifiedUpdate| {
             let receipt = certified.to_receipt();
-            self.checker.observe_receipt(&receipt);
+            self.checker.record_confirmed_index(&receipt.update);
+            match receipt.certificate.header.group {
+                GROUP => self.checker.observe_receipt(&receipt),
+                _ => self.dedicated_checker.observe_receipt(&receipt),
+            }
             self.client_log.record_update(
                 index as u32,
                 START_TIME + now,
@@ -253,7 +262,10 @@ impl Simulation {
             ClientEvent::ReadCompleted(id, result) => {
                 let answer = *result.expect("a read without a deadline does not time out");
                 let started_at = client.pending_reads.remove(&id).expect("a read completes once");
-                self.checker.observe_answer(&answer);
+                match client.core.list_shard_groups()[usize::from(answer.read.shard.0)] {
+                    GROUP => self.checker.observe_answer(&answer),
+                    _ => self.dedicated_checker.observe_answer(&answer),
+                }
                 self.client_log.record_read(
                     index as u32,
                     START_TIME + started_at,
@@ -263,7 +275,7 @@ impl Simulation {
                 client.answers.insert(id, answer);
             }
             ClientEvent::NodeFault(node, fault)
-                if self.checker.is_honest(OperatorId::ALL[node])
+                if self.checker.is_honest(OperatorId::ALL[node % OPERATOR_COUNT])
                     && !matches!(fault, NodeFault::Closed(_)) =>
             {
                 self.checker.report_violation(

@@ -1,6 +1,6 @@
 //! `qcx-lab simulate`.
 
-use crate::{Statistics, Violation, run_seed, run_twins_seed};
+use crate::{Scenario, Statistics, Violation, run_seed, run_twins_seed};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Run Twins scenarios, in which two nodes share one operator's key.
     #[arg(long)]
     twins: bool,
+    /// Run scenarios in which a shard moves to its dedicated group.
+    #[arg(long, conflicts_with = "twins")]
+    move_shard: bool,
     /// Start no further seed after this many have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: u64,
@@ -37,7 +40,11 @@ fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let simulate = if arguments.twins { run_twins_seed } else { run_seed };
+    let simulate = match (arguments.twins, arguments.move_shard) {
+        (true, _) => run_twins_seed,
+        (_, true) => |seed| Scenario::generate_shard_move(seed).run(None),
+        _ => run_seed,
+    };
     run_with(arguments, simulate)
 }
 

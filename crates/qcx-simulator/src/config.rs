@@ -10,6 +10,8 @@ use std::time::Duration;
 pub struct SimulationConfig {
     pub seed: u64,
     pub shard_count: u16,
+    /// Nodes 4 to 7 host this shard's dedicated group. It excludes `Adversary::Twins`.
+    pub moved_shard: Option<qcx_protocol::ShardId>,
     /// Client `i` owns `AccountId(i)` in every shard, with `derive_test_key("account", i)`.
     pub client_count: usize,
     pub checkpoint_interval: u64,
@@ -39,6 +41,7 @@ impl SimulationConfig {
         Self {
             seed,
             shard_count: 1,
+            moved_shard: None,
             client_count: 2,
             checkpoint_interval: 1000,
             genesis_format_version: GENESIS_FORMAT_VERSION,

@@ -1,19 +1,29 @@
 //! Connections between clients and frontends: ordered streams that lose their frames on a close.
 
 use crate::network::Stream;
-use crate::node::START_TIME;
+use crate::node::{Input, START_TIME};
 use crate::scheduler::Task;
-use crate::{NodeIndex, Simulation};
+use crate::{GROUP, NodeIndex, Simulation};
 use qcx_protocol::message::{ClientMessage, NodeMessage};
 use qcx_protocol::{OPERATOR_COUNT, codec};
-use qcx_replica::ConnectionId;
+use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendInput;
+use qcx_replica::shard_move::DedicatedInput;
+use qcx_replica::{ConnectionId, ReplicaInput};
 use std::time::Duration;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Initiator {
+    Client(usize),
+    DedicatedNode(NodeIndex),
+}
+
 pub(crate) struct Connection {
-    client: usize,
+    initiator: Initiator,
+    /// A dedicated node's messages before its `Login` were meant for its previous connection.
+    is_logged_in: bool,
     node: NodeIndex,
     to_node: Stream,
     to_client: Stream,
@@ -29,25 +39,62 @@ impl Simulation {
             self.scheduler.schedule_task(now + RECONNECT_INTERVAL, Task::Connect { client, node });
             return;
         }
+        self.insert_connection(Initiator::Client(client), node);
+    }
+
+    pub(crate) fn connect_to_source(&mut self, node: NodeIndex) {
+        let (context, initiator) = (&self.nodes[node].context, Initiator::DedicatedNode(node));
+        let source = context.operator.index();
+        if context.group == GROUP
+            || self.nodes[node].process.is_none()
+            || self.find_initiated_connection(initiator, source).is_some()
+        {
+            return;
+        }
+        if self.nodes[source].process.is_some() {
+            return self.insert_connection(initiator, source);
+        }
+        self.scheduler.schedule_task(self.now() + RECONNECT_INTERVAL, Task::ConnectToSource(node));
+    }
+
+    fn enqueue_dedicated_input(&mut self, node: NodeIndex, input: DedicatedInput) {
+        self.enqueue_input(
+            node,
+            Input::Replica(ReplicaInput::Execution(ExecutionInput::Dedicated(input))),
+        );
+    }
+
+    fn insert_connection(&mut self, initiator: Initiator, node: NodeIndex) {
         self.connection_count += 1;
         let id = ConnectionId { frontend_index: 0, serial: self.connection_count };
-        let connection =
-            Connection { client, node, to_node: Stream::default(), to_client: Stream::default() };
+        let (to_node, to_client) = Default::default();
+        let connection = Connection { initiator, is_logged_in: false, node, to_node, to_client };
         self.connections.insert(id, connection);
         self.enqueue_frontend_input(node, FrontendInput::Connected(id));
     }
 
     pub(crate) fn close_connection(&mut self, id: ConnectionId, downtime: Duration) {
-        let Some(Connection { client, node, .. }) = self.connections.remove(&id) else { return };
+        let Some(Connection { initiator, node, .. }) = self.connections.remove(&id) else { return };
         self.enqueue_frontend_input(node, FrontendInput::Disconnected(id));
-        self.clients[client].core.on_disconnected(self.nodes[node].context.operator.index());
-        self.schedule_flush(client);
-        let time = self.now() + downtime.max(RECONNECT_INTERVAL);
-        self.scheduler.schedule_task(time, Task::Connect { client, node });
+        let task = match initiator {
+            Initiator::Client(client) => {
+                let topology_index = self.get_topology_index(node);
+                self.clients[client].core.on_disconnected(topology_index);
+                self.schedule_flush(client);
+                Task::Connect { client, node }
+            }
+            Initiator::DedicatedNode(node) => {
+                self.enqueue_dedicated_input(node, DedicatedInput::Disconnected);
+                Task::ConnectToSource(node)
+            }
+        };
+        self.scheduler.schedule_task(self.now() + downtime.max(RECONNECT_INTERVAL), task);
     }
 
     pub(crate) fn close_node_connections(&mut self, node: NodeIndex, downtime: Duration) {
-        let connections = self.connections.iter().filter(|(_, connection)| connection.node == node);
+        let connections = self.connections.iter().filter(|(_, connection)| {
+            connection.node == node || connection.initiator == Initiator::DedicatedNode(node)
+        });
         for id in connections.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.close_connection(id, downtime);
         }
@@ -56,8 +103,8 @@ impl Simulation {
     /// Stops the client permanently. Its frames in flight are lost.
     pub(crate) fn crash_client(&mut self, client: usize) {
         self.clients[client].has_crashed = true;
-        for operator_index in 0..OPERATOR_COUNT {
-            if let Some(id) = self.find_connection(client, operator_index) {
+        for topology_index in 0..self.nodes.len() {
+            if let Some(id) = self.find_connection(client, topology_index) {
                 self.close_connection(id, Duration::ZERO);
             }
         }
@@ -73,11 +120,19 @@ impl Simulation {
     pub(crate) fn find_connection(
         &self,
         client: usize,
-        operator_index: usize,
+        topology_index: usize,
+    ) -> Option<ConnectionId> {
+        self.find_initiated_connection(Initiator::Client(client), topology_index)
+    }
+
+    fn find_initiated_connection(
+        &self,
+        initiator: Initiator,
+        topology_index: usize,
     ) -> Option<ConnectionId> {
         let is_match = |connection: &Connection| {
-            connection.client == client
-                && self.nodes[connection.node].context.operator.index() == operator_index
+            connection.initiator == initiator
+                && self.get_topology_index(connection.node) == topology_index
         };
         self.connections.iter().find(|(_, connection)| is_match(connection)).map(|(&id, _)| id)
     }
@@ -91,7 +146,8 @@ impl Simulation {
         let arrival = self.network.draw_arrival(self.now(), &mut self.rng);
         let delay = self.connections.get(&id).and_then(|connection| {
             let operator = self.nodes[connection.node].context.operator;
-            Some(self.clients[connection.client].delays?[operator.index()])
+            let Initiator::Client(client) = connection.initiator else { return None };
+            Some(self.clients[client].delays?[operator.index()])
         });
         delay.map_or(arrival, |delay| {
             self.now().max(arrival - self.config.network.min_delay) + delay
@@ -105,7 +161,24 @@ impl Simulation {
         operator_index: usize,
         message: &ClientMessage,
     ) {
-        let Some(id) = self.find_connection(client, operator_index) else { return };
+        if let Some(id) = self.find_connection(client, operator_index) {
+            self.send_to_frontend(id, message);
+        }
+    }
+
+    pub(crate) fn send_to_source(&mut self, node: NodeIndex, message: &ClientMessage) {
+        let mut connections = self.connections.iter_mut();
+        if let Some((&id, connection)) = connections
+            .find(|(_, connection)| connection.initiator == Initiator::DedicatedNode(node))
+        {
+            connection.is_logged_in |= matches!(message, ClientMessage::Login { .. });
+            if connection.is_logged_in {
+                self.send_to_frontend(id, message);
+            }
+        }
+    }
+
+    fn send_to_frontend(&mut self, id: ConnectionId, message: &ClientMessage) {
         let frame = codec::encode(message);
         if let Some(arrival) = self.route_frame(id, &frame, |connection| &mut connection.to_node) {
             self.scheduler.schedule_task(arrival, Task::DeliverToFrontend(id, frame));
@@ -141,8 +214,16 @@ impl Simulation {
     }
 
     pub(crate) fn receive_node_frame(&mut self, id: ConnectionId, frame: &[u8]) {
-        let Some(&Connection { client, node, .. }) = self.connections.get(&id) else { return };
+        let Some(&Connection { initiator, node, .. }) = self.connections.get(&id) else { return };
         let message = codec::decode(frame).expect("an encoded NodeMessage decodes");
+        let client = match initiator {
+            Initiator::Client(client) => client,
+            Initiator::DedicatedNode(node) => {
+                return self
+                    .enqueue_dedicated_input(node, DedicatedInput::Message(Box::new(message)));
+            }
+        };
+        let topology_index = self.get_topology_index(node);
         let (now, operator) = (START_TIME + self.now(), self.nodes[node].context.operator);
         let (core, context) = (&mut self.clients[client].core, &self.nodes[node].context);
         // The SDK's driver closes a connection whose TLS key is retired.
@@ -152,7 +233,7 @@ impl Simulation {
         {
             return self.close_connection(id, Duration::ZERO);
         }
-        core.on_message(now, operator.index(), message);
+        core.on_message(now, topology_index, message);
         self.flush_client(client);
     }
 }

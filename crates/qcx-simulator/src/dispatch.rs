@@ -40,7 +40,7 @@ impl Simulation {
             genesis: node.context.genesis.clone(),
             cluster_id: node.context.cluster_id,
             operator: node.context.operator,
-            groups: vec![GROUP],
+            groups: vec![node.context.group],
             committees: node.context.committees.clone(),
         };
         let frontend =
@@ -65,6 +65,7 @@ impl Simulation {
             self.schedule_stage(index, stage, now);
         }
         self.schedule_link_reports(index, true);
+        self.connect_to_source(index);
     }
 
     pub(crate) fn stop_node(&mut self, index: NodeIndex, downtime: Duration) {
@@ -75,7 +76,8 @@ impl Simulation {
         for (_, task) in process.queues.iter().filter_map(|queue| queue.next_run) {
             self.scheduler.cancel_task(task);
         }
-        self.checker.record_stop(node.context.operator);
+        let (group, operator) = (node.context.group, node.context.operator);
+        self.get_checker_mut(group).record_stop(operator);
         self.statistics.add_count("node stops", 1);
         self.close_node_connections(index, Duration::ZERO);
         // Peers see a killed process close its sockets, but not a machine that loses power.
@@ -97,7 +99,10 @@ impl Simulation {
     }
 
     fn schedule_link_reports(&mut self, index: NodeIndex, is_connected: bool) {
-        let peers: Vec<_> = (0..self.nodes.len()).collect();
+        let group = self.nodes[index].context.group;
+        let peers = Vec::from_iter(
+            (0..self.nodes.len()).filter(|&peer| self.nodes[peer].context.group == group),
+        );
         for (node, peer) in list_links_between(&[index], &peers) {
             let time = self.network.draw_arrival(self.now(), &mut self.rng);
             self.scheduler.schedule_task(time, Task::ReportLink { node, peer, is_connected });
@@ -113,7 +118,7 @@ impl Simulation {
         }
     }
 
-    fn enqueue_input(&mut self, index: NodeIndex, input: Input) {
+    pub(crate) fn enqueue_input(&mut self, index: NodeIndex, input: Input) {
         let Some(process) = &mut self.nodes[index].process else { return };
         let stage = input.get_stage();
         process.queues[stage as usize].inputs.push(input);
@@ -174,7 +179,13 @@ impl Simulation {
             let node = &self.nodes[index];
             if node.process.is_some() {
                 tracing::debug!("{effect:?}");
-                self.checker.observe_effect(node.context.operator, &node.disk, &effect);
+                let (group, operator, disk) =
+                    (node.context.group, node.context.operator, node.disk.clone());
+                let checker = self.get_checker_mut(group);
+                let previous_height = checker.get_executed_height();
+                checker.observe_effect(operator, &disk, &effect);
+                let heights = previous_height + 1..=checker.get_executed_height();
+                self.execution_order.extend(heights.map(|height| (group, height)));
                 self.dispatch_effect(index, stage.get_lane(), effect);
             }
         }
@@ -200,6 +211,7 @@ impl Simulation {
             Effect::SendToClients(connections, message) => {
                 connections.into_iter().for_each(|id| self.send_to_client(id, &message));
             }
+            Effect::SendToSource(_, message) => self.send_to_source(index, &message),
             Effect::DisconnectClient(connection) => self.close_after_queued_frames(connection),
             Effect::Halt(cause) => self.halt_node(index, &cause),
             Effect::Report(_, report) => self.record_report(index, report),
@@ -273,6 +285,7 @@ impl Simulation {
         let now = self.now();
         for (recipient, node) in self.nodes.iter().enumerate() {
             if operators.contains(&node.context.operator)
+                && node.context.group == self.nodes[sender].context.group
                 && (self.message_filter)(sender, recipient, message)
             {
                 let link = (sender, recipient);

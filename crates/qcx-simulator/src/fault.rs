@@ -160,7 +160,8 @@ impl Simulation {
             }
         };
         if may_be_undetectable {
-            self.checker.record_rollback(node.context.operator);
+            let (group, operator) = (node.context.group, node.context.operator);
+            self.get_checker_mut(group).record_rollback(operator);
         }
     }
 }

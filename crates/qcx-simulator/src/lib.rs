@@ -16,6 +16,7 @@ mod operations;
 mod phases;
 mod scenario;
 mod scheduler;
+mod shard_move;
 mod simulation;
 mod twins;
 mod venue_workload;

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const MAX_NODE_COUNT: usize = OPERATOR_COUNT + 1;
+const MAX_NODE_COUNT: usize = 2 * OPERATOR_COUNT;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkConditions {

@@ -4,7 +4,7 @@ use crate::checker::{Replay, require};
 use crate::*;
 use qcx_client::{Execution, FeedId, SubmissionFailure};
 use qcx_protocol::query::{AccountQuery, Query, QueryResult};
-use qcx_protocol::{Height, OperatorId, ShardId};
+use qcx_protocol::{GroupId, Height, OperatorId, ShardId};
 use qcx_reference::checker::ExecutedEvent;
 use qcx_reference::log::get_event_id;
 use qcx_reference::{CheckOptions, check_log};
@@ -21,8 +21,10 @@ pub const LIVENESS_LIMIT: Duration = Duration::from_secs(2);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Simulation {
-    fn list_running_honest_nodes(&self) -> Vec<NodeIndex> {
-        let nodes = (0..self.nodes.len()).filter(|&node| self.nodes[node].process.is_some());
+    fn list_running_honest_nodes(&self, group: GroupId) -> Vec<NodeIndex> {
+        let nodes = (0..self.nodes.len()).filter(|&node| {
+            self.nodes[node].process.is_some() && self.nodes[node].context.group == group
+        });
         nodes.filter(|&node| self.checker.is_honest(self.nodes[node].context.operator)).collect()
     }
 
@@ -68,7 +70,7 @@ impl Simulation {
     pub fn check_liveness(&mut self) -> Result<(), Violation> {
         let deadline = self.now() + LIVENESS_LIMIT;
         let mut backlog = self.checker.list_pending_requests();
-        let mut nodes = self.list_running_honest_nodes();
+        let mut nodes = self.list_running_honest_nodes(GROUP);
         nodes.shuffle(&mut self.rng);
         let probe =
             self.submit_order(0, nodes.iter().take(2).map(|&node| OperatorId::ALL[node]).collect());
@@ -135,8 +137,14 @@ impl Simulation {
     /// Requires every running honest node to vote, and to hold the certified history of all blocks
     /// that are committed now.
     pub fn wait_for_convergence(&mut self) -> Result<(), Violation> {
-        let (height, nodes) =
-            (self.checker.get_committed_height(), self.list_running_honest_nodes());
+        self.list_groups().into_iter().try_for_each(|group| self.wait_for_group_convergence(group))
+    }
+
+    fn wait_for_group_convergence(&mut self, group: GroupId) -> Result<(), Violation> {
+        let (height, nodes) = (
+            self.get_checker_mut(group).get_committed_height(),
+            self.list_running_honest_nodes(group),
+        );
         let is_current = |NodeStatus { ordering, execution, history, .. }: &NodeStatus| {
             ordering.is_voting
                 && execution.certified_height.min(history.archived_height) >= height
@@ -158,14 +166,24 @@ impl Simulation {
     pub fn finish(mut self) -> Result<Statistics, Violation> {
         self.wait_for_clients()?;
         self.audit_accounts()?;
-        let height = self.checker.get_committed_height();
+        let groups = self.list_groups().into_iter();
+        let heights = BTreeMap::from_iter(
+            groups.map(|group| (group, self.get_checker_mut(group).get_committed_height())),
+        );
         self.wait_for_convergence()?;
-        self.replay_history(height)?;
-        self.checker.check_answer_sequences()?;
-        for faulty in OperatorId::ALL {
-            if faulty.peers().into_iter().all(|operator| self.checker.is_honest(operator)) {
-                self.statistics
-                    .add_count("fair-order checks", self.checker.fair_order.check_order(faulty)?);
+        let mut blocks = self.execution_order.clone();
+        blocks.retain(|(group, height)| *height <= heights[group]);
+        self.replay_history(&blocks)?;
+        for group in self.list_groups() {
+            let initial_sequence = group
+                .get_dedicated_shard()
+                .map_or(0, |shard| self.checker.get_last_sequence(shard));
+            self.get_checker_mut(group).check_answer_sequences(initial_sequence)?;
+            for faulty in OperatorId::ALL {
+                if faulty.peers().into_iter().all(|operator| self.checker.is_honest(operator)) {
+                    let count = self.get_checker_mut(group).fair_order.check_order(faulty)?;
+                    self.statistics.add_count("fair-order checks", count);
+                }
             }
         }
         let options = CheckOptions { collect_events: true, ..CheckOptions::default() };
@@ -180,19 +198,25 @@ impl Simulation {
         Ok(self.statistics)
     }
 
-    /// Replays the batches up to `last_height` from the honest nodes' disks.
-    fn replay_history(&mut self, last_height: Height) -> Result<(), Violation> {
-        let nodes = self.list_running_honest_nodes();
+    /// Replays the batches of `blocks` from the honest nodes' disks.
+    fn replay_history(&mut self, blocks: &[(GroupId, Height)]) -> Result<(), Violation> {
+        let nodes = self.list_running_honest_nodes(GROUP);
         let open_store = |&node: &NodeIndex| {
             HistoryStore::open_read_only(Arc::new(self.get_disk(node).copy_contents())).ok()
         };
-        let mut stores: Vec<_> = nodes.iter().filter_map(open_store).collect();
+        let open_stores = |group| {
+            (
+                group,
+                Vec::from_iter(self.list_running_honest_nodes(group).iter().filter_map(open_store)),
+            )
+        };
+        let mut stores = BTreeMap::from_iter(self.list_groups().into_iter().map(open_stores));
         let context = &self.nodes[nodes[0]].context;
         let (mut replay, chain) =
             (Replay::new(&context.genesis, &mut self.statistics), context.committees.get_chain());
-        for height in 1..=last_height {
+        for &(group, height) in blocks {
             // A node finds a corrupt record only when it reads it.
-            let batch = (stores.iter_mut())
+            let batch = (stores.entry(group).or_default().iter_mut())
                 .find_map(|store| decode_batch(&store.read_record(height).ok()??).ok());
             let batch = batch.ok_or_else(|| Violation {
                 check: Check::Durability,

@@ -26,6 +26,8 @@ pub enum Step {
     VenueOperation,
     /// See `Simulation::start_rules_activation`.
     RulesActivation,
+    /// See `Simulation::start_shard_move`.
+    ShardMove,
 }
 
 #[derive(Clone, Debug)]
@@ -163,6 +165,7 @@ impl Scenario {
                     Step::Fault(fault, duration) => simulation.inject_fault(fault, duration),
                     Step::Operation => start_operation(&mut simulation),
                     Step::RulesActivation => simulation.start_rules_activation(),
+                    Step::ShardMove => simulation.start_shard_move(),
                     Step::VenueOperation => simulation.start_venue_operation(),
                 }
             }
@@ -174,8 +177,8 @@ impl Scenario {
             simulation.check_liveness()?;
             if self.has_final_power_loss {
                 simulation.wait_for_clients()?;
-                simulation
-                    .inject_fault(Fault::LosePower((0..OPERATOR_COUNT).collect()), Duration::ZERO);
+                let nodes = (0..simulation.nodes.len()).collect();
+                simulation.inject_fault(Fault::LosePower(nodes), Duration::ZERO);
             }
             simulation.finish()
         })

@@ -12,6 +12,7 @@ pub(crate) enum Task {
     DeliverToPeer { sender: NodeIndex, recipient: NodeIndex, frame: Rc<[u8]> },
     ReportLink { node: NodeIndex, peer: NodeIndex, is_connected: bool },
     Connect { client: usize, node: NodeIndex },
+    ConnectToSource(NodeIndex),
     Disconnect(ConnectionId),
     DeliverToFrontend(ConnectionId, Vec<u8>),
     DeliverToClient(ConnectionId, Vec<u8>),

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Groups share no state, so a simulation has only this one.
+/// Groups share no state, so a simulation has only this one, unless a shard moves.
 pub const GROUP: GroupId = GroupId(0);
 
 /// What a run exercised.
@@ -55,6 +55,9 @@ pub struct Simulation {
     pub(crate) connections: BTreeMap<ConnectionId, Connection>,
     pub(crate) connection_count: u64,
     pub(crate) checker: Checker,
+    pub(crate) dedicated_checker: Checker,
+    /// The blocks of both groups, in the order of their first execution, which is causal.
+    pub(crate) execution_order: Vec<(GroupId, Height)>,
     pub(crate) client_log: ClientLog,
     pub(crate) statistics: Statistics,
 }
@@ -73,24 +76,29 @@ impl Simulation {
         if let Some(Adversary::Twins(operator)) = adversary {
             operators.push(operator);
         }
-        let create_node = |operator: OperatorId| {
+        let create_node = |(group, operator): (GroupId, OperatorId)| {
             let signing_key = derive_test_key("operator", operator.index() as u64);
-            Node::new(ReplicaContext::new(genesis.clone(), GROUP, operator, signing_key))
+            Node::new(ReplicaContext::new(genesis.clone(), group, operator, signing_key))
         };
+        let mut replicas = Vec::from_iter(operators.into_iter().map(|operator| (GROUP, operator)));
+        if let Some(shard) = config.moved_shard {
+            replicas.extend(OperatorId::ALL.map(|operator| (shard.to_dedicated_group(), operator)));
+        }
+        let create_checker =
+            || Checker::new(committee.cluster_id, adversary.as_ref().map(Adversary::operator));
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(config.seed),
             scheduler: Scheduler::default(),
             network: Network::new(config.network),
             message_filter: Box::new(|_, _, _| true),
-            nodes: operators.into_iter().map(create_node).collect(),
+            nodes: replicas.into_iter().map(create_node).collect(),
             clients: Vec::new(),
             venue_clients: VenueClients::default(),
             connections: BTreeMap::new(),
             connection_count: 0,
-            checker: Checker::new(
-                committee.cluster_id,
-                adversary.as_ref().map(Adversary::operator),
-            ),
+            checker: create_checker(),
+            dedicated_checker: create_checker(),
+            execution_order: Vec::new(),
             client_log: ClientLog::default(),
             statistics: Statistics::default(),
             config,
@@ -164,6 +172,7 @@ impl Simulation {
                 self.report_link(node, peer, is_connected)
             }
             Task::Connect { client, node } => self.open_connection(client, node),
+            Task::ConnectToSource(node) => self.connect_to_source(node),
             Task::Disconnect(connection) => self.close_connection(connection, Duration::ZERO),
             Task::DeliverToFrontend(connection, frame) => {
                 self.receive_client_frame(connection, &frame)

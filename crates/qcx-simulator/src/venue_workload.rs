@@ -164,7 +164,7 @@ impl Simulation {
         self.submit_event(client, shard, Event { number, action }, options)
     }
 
-    fn submit_approved_actions(
+    pub(crate) fn submit_approved_actions(
         &mut self,
         owner: usize,
         shard: ShardId,

@@ -5,6 +5,7 @@
 pub mod checkpoint;
 pub mod committee;
 pub mod disk;
+pub mod final_state;
 mod frame;
 pub mod history;
 pub mod index;

@@ -14,6 +14,7 @@ pub enum FileName {
     IndexRun { heights: Range<u64>, page_count: u64 },
     Checkpoint { height: u64, record_count: u64 },
     CommitteeChain { epoch: u64 },
+    FinalState,
 }
 
 impl FileName {
@@ -31,6 +32,7 @@ impl FileName {
             }
             ("checkpoint", &[height, record_count]) => Self::Checkpoint { height, record_count },
             ("committee", &[epoch]) => Self::CommitteeChain { epoch },
+            ("state", &[0]) => Self::FinalState,
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -54,9 +56,10 @@ impl FileName {
     pub fn get_heights(&self) -> Option<&Range<u64>> {
         match self {
             Self::SealedSegment { heights } | Self::IndexRun { heights, .. } => Some(heights),
-            Self::OpenSegment { .. } | Self::Checkpoint { .. } | Self::CommitteeChain { .. } => {
-                None
-            }
+            Self::OpenSegment { .. }
+            | Self::Checkpoint { .. }
+            | Self::CommitteeChain { .. }
+            | Self::FinalState => None,
         }
     }
 
@@ -65,9 +68,10 @@ impl FileName {
         match self {
             Self::SealedSegment { .. } => true,
             Self::IndexRun { page_count, .. } => *page_count >= FINAL_RUN_PAGE_COUNT,
-            Self::OpenSegment { .. } | Self::Checkpoint { .. } | Self::CommitteeChain { .. } => {
-                false
-            }
+            Self::OpenSegment { .. }
+            | Self::Checkpoint { .. }
+            | Self::CommitteeChain { .. }
+            | Self::FinalState => false,
         }
     }
 }
@@ -82,6 +86,7 @@ impl fmt::Display for FileName {
             Self::IndexRun { heights: Range { start, end }, page_count } => {
                 write!(formatter, "{start:014}-{end:014}-{page_count}.index")
             }
+            Self::FinalState => write!(formatter, "{:014}.state", 0),
             Self::CommitteeChain { epoch } => write!(formatter, "{epoch:014}.committee"),
             Self::Checkpoint { height, record_count } => {
                 write!(formatter, "{height:014}-{record_count}.checkpoint")

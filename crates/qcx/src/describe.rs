@@ -136,6 +136,7 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             let rules_version = version.to_number();
             describe!("activate rules version {rules_version}", rules_version)
         }
+        Action::MoveShard => describe!("move the shard to its dedicated group"),
         Action::Tagged(ref tagged) => describe_action(formatter, &tagged.action),
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);

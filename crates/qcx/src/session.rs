@@ -35,6 +35,13 @@ impl Session {
         Ok(Self { context: context.clone(), client, topology })
     }
 
+    pub fn reload_topology(&mut self) -> Result<()> {
+        let topology = self.context.load_topology()?;
+        self.client.set_topology(topology.clone()).wait()?;
+        self.topology = topology;
+        Ok(())
+    }
+
     pub fn genesis(&self) -> &Genesis {
         self.client.genesis()
     }
@@ -54,14 +61,36 @@ impl Session {
 
     /// Waits for a quorum of the shard's nodes, whatever the state of other shards.
     pub fn connect_shard(&self, shard: ShardId) -> Result<()> {
-        let group = self.genesis().shard_groups[usize::from(self.check_shard(shard)?.0)];
-        let is_host = |node: &NodeAddress| node.groups.contains(&group);
-        let host_count = self.topology.nodes.iter().filter(|node| is_host(node)).count();
+        let source_group = self.genesis().shard_groups[usize::from(self.check_shard(shard)?.0)];
+        self.connect_any_group(shard, &[source_group, shard.to_dedicated_group()])
+    }
+
+    /// Waits for a quorum of the nodes without which a moved shard would not trade.
+    pub fn connect_dedicated_group(&self, shard: ShardId) -> Result<()> {
+        let group = self.check_shard(shard)?.to_dedicated_group();
+        let host_count =
+            self.topology.nodes.iter().filter(|node| node.groups.contains(&group)).count();
+        ensure!(
+            host_count == OPERATOR_COUNT,
+            "topology.toml lists {host_count} nodes of group {group}, to which shard {shard} moves; expected {OPERATOR_COUNT}"
+        );
+        self.connect_any_group(shard, &[group])
+            .with_context(|| format!("start the nodes of group {group} before the move"))
+    }
+
+    fn connect_any_group(&self, shard: ShardId, groups: &[GroupId]) -> Result<()> {
         let (start, mut is_stopped) = (Instant::now(), None);
         loop {
             let mut failures = self.client.get_status().wait()?.disconnected_nodes;
-            failures.retain(|(node, _)| is_host(node));
-            let connected_count = host_count - failures.len();
+            failures.retain(|(node, _)| groups.iter().any(|group| node.groups.contains(group)));
+            let count_connected = |group| {
+                let is_connected = |node: &&NodeAddress| {
+                    node.groups.contains(group)
+                        && failures.iter().all(|(failed, _)| failed != *node)
+                };
+                self.topology.nodes.iter().filter(is_connected).count()
+            };
+            let connected_count = groups.iter().map(count_connected).max().unwrap_or(0);
             if connected_count >= QUORUM {
                 return Ok(());
             }

@@ -105,6 +105,14 @@ class ClientMessageSetDelivery:
     value: DeliveryMode
 
 
+@dataclass(frozen=True, slots=True)
+class ClientMessageCallSource:
+    tag: ClassVar[str] = "CallSource"
+    call: U64
+    shard: ShardId
+    request: SourceRequest
+
+
 ClientMessage: TypeAlias = (
     ClientMessageSubmit
     | ClientMessageLogin
@@ -113,7 +121,23 @@ ClientMessage: TypeAlias = (
     | ClientMessageLookup
     | ClientMessageSubscribeMarket
     | ClientMessageSetDelivery
+    | ClientMessageCallSource
 )
+
+
+@dataclass(frozen=True, slots=True)
+class SourceRequestFinalState:
+    tag: ClassVar[str] = "FinalState"
+    offset: U64
+
+
+@dataclass(frozen=True, slots=True)
+class SourceRequestLookup:
+    tag: ClassVar[str] = "Lookup"
+    value: Lookup
+
+
+SourceRequest: TypeAlias = SourceRequestFinalState | SourceRequestLookup
 
 
 class DeliveryMode(StrEnum):
@@ -258,6 +282,20 @@ class NodeMessageBatchSignature:
     leaf_count: U32
 
 
+@dataclass(frozen=True, slots=True)
+class NodeMessageShardMoved:
+    tag: ClassVar[str] = "ShardMoved"
+    shard: ShardId
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMessageFinalStateChunk:
+    tag: ClassVar[str] = "FinalStateChunk"
+    call: U64
+    chunk: Bytes
+    is_last: bool
+
+
 NodeMessage: TypeAlias = (
     NodeMessageWelcome
     | NodeMessageBatch
@@ -270,6 +308,8 @@ NodeMessage: TypeAlias = (
     | NodeMessageCommitteeChanged
     | NodeMessageCompactBatch
     | NodeMessageBatchSignature
+    | NodeMessageShardMoved
+    | NodeMessageFinalStateChunk
 )
 
 
@@ -458,6 +498,11 @@ class ActionTagged:
     value: TaggedAction
 
 
+@dataclass(frozen=True, slots=True)
+class ActionMoveShard:
+    tag: ClassVar[str] = "move_shard"
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -480,6 +525,7 @@ Action: TypeAlias = (
     | ActionConditionalReplace
     | ActionActivateRules
     | ActionTagged
+    | ActionMoveShard
 )
 
 
@@ -865,6 +911,7 @@ class RejectReason(StrEnum):
     RULES_CHANGED = "rules_changed"
     RULES_ALREADY_ACTIVE = "rules_already_active"
     SCAN_LIMIT_EXCEEDED = "scan_limit_exceeded"
+    SHARD_NOT_MOVABLE = "shard_not_movable"
 
 
 @dataclass(frozen=True, slots=True)

@@ -60,6 +60,8 @@ pub struct ClientStatus {
     /// Whether three nodes of every shard are connected.
     pub is_ready: bool,
     pub committee: Committee,
+    /// The group of each shard, as far as the client has learned of moves.
+    pub shard_groups: Vec<GroupId>,
     /// The needed nodes that are not connected, each with the cause.
     pub disconnected_nodes: Vec<(NodeAddress, String)>,
     pub statistics: ClientStatistics,
@@ -183,6 +185,7 @@ impl Client {
             let status = ClientStatus {
                 is_ready: core.is_ready(),
                 committee: core.committee().clone(),
+                shard_groups: core.list_shard_groups(),
                 disconnected_nodes: disconnected.collect(),
                 statistics: core.statistics(),
             };

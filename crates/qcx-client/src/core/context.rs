@@ -16,8 +16,6 @@ pub(super) struct Context {
     pub authorities: Authorities,
     pub sessions: Sessions,
     pub verifier: Verifier,
-    /// The highest verified height, indexed by group.
-    pub heights: Vec<Height>,
     pub events: VecDeque<ClientEvent>,
     pub statistics: ClientStatistics,
     pub pending_submission_count: usize,
@@ -66,8 +64,6 @@ impl Context {
     }
 
     pub fn observe_height(&mut self, group: GroupId, height: Height) {
-        if let Some(highest) = self.heights.get_mut(usize::from(group.0)) {
-            *highest = height.max(*highest);
-        }
+        self.sessions.observe_height(group, height);
     }
 }

@@ -242,6 +242,24 @@ impl Feeds {
         }
     }
 
+    pub fn on_shard_moved(&mut self, context: &mut Context, lookups: &mut Lookups, shard: ShardId) {
+        // The shard may have been the one that names its previous group's shared lookup.
+        let shared_ids = Vec::from_iter(self.shared.values().flatten().copied());
+        for first_shard in std::mem::take(&mut self.shared).into_keys() {
+            lookups.cancel_lookup(LookupTarget::Gaps(first_shard));
+        }
+        for id in shared_ids {
+            let feed = self.feeds.get_mut(&id).expect("a removed feed leaves the shared lookup");
+            feed.lookup = FeedLookup::Idle;
+            feed.update_lookup(context, lookups, &mut self.shared, id);
+        }
+        if self.feeds.contains_key(&FeedId::Market(shard)) {
+            let message = ClientMessage::SubscribeMarket { shard, is_enabled: true };
+            context.sessions.send_message(shard, OperatorSet::ALL, &message);
+        }
+        self.synchronize_group(context, lookups, shard.to_dedicated_group());
+    }
+
     /// Synchronizes one feed, in rotation. This finds a last update that only one node delivered.
     pub fn poll_next_feed(&mut self, context: &mut Context, lookups: &mut Lookups) {
         let start = self.last_polled.map_or(Bound::Unbounded, Bound::Excluded);

@@ -30,7 +30,9 @@ impl ClientCore {
     pub fn on_message(&mut self, now: Timestamp, node: NodeIndex, message: NodeMessage) {
         self.context.now = now;
         let context = &mut self.context;
+        // A node announces a move once, possibly while its session waits for paced logins.
         if context.sessions.record_activity(node) == matches!(message, NodeMessage::Welcome { .. })
+            && !matches!(message, NodeMessage::ShardMoved { .. })
         {
             return;
         }
@@ -101,6 +103,8 @@ impl ClientCore {
                     self.context.sessions.reconnect_node(node);
                 }
             }
+            NodeMessage::ShardMoved { shard } => self.on_shard_moved(node, shard),
+            NodeMessage::FinalStateChunk { .. } => {}
             NodeMessage::Error { description } => {
                 let description = description.chars().take(MAX_DESCRIPTION_CHARACTERS).collect();
                 context.report_fault(node, NodeFault::Closed(description));

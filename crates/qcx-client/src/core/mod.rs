@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod delivery_modes;
 mod feeds;
+mod group_table;
 mod leaves;
 mod lookup_replies;
 mod lookups;
@@ -18,6 +19,7 @@ mod pipeline;
 mod reads;
 mod retry_budget;
 mod sessions;
+mod shard_moves;
 mod signing;
 mod submissions;
 mod topology;
@@ -100,7 +102,6 @@ impl ClientCore {
             authorities: approval_lifetime::Authorities::new(genesis, cluster_id),
             sessions: Sessions::new(genesis, cluster_id, topology)?,
             verifier,
-            heights: vec![0; genesis.list_groups().len()],
             events: VecDeque::new(),
             statistics: ClientStatistics::default(),
             pending_submission_count: 0,

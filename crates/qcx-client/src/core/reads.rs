@@ -79,6 +79,16 @@ impl Reads {
         self.table.insert(call, pending);
     }
 
+    /// Discards the answers and the `min_height` that belong to the shard's previous group.
+    pub fn restart_reads(&mut self, shard: ShardId) {
+        let reads = self.table.iter().filter(|(_, pending)| pending.read.shard == shard);
+        for call in Vec::from_iter(reads.map(|(&call, _)| call)) {
+            let pending = self.table.get_mut(call).expect("the call is pending");
+            (pending.attempt_count, pending.answers) = (0, Vec::new());
+            self.table.end_attempt(call, None);
+        }
+    }
+
     pub fn send_reads(&mut self, context: &mut Context) {
         self.table.start_attempts(|call, pending| {
             let Context { now, sessions, config, .. } = context;
@@ -95,7 +105,7 @@ impl Reads {
                 pending.read.min_time > pending.required_time.max(time + MAX_LEAD_TIME);
             if has_disagreement || has_clock_stepped_back || pending.attempt_count == 0 {
                 pending.read.min_time = pending.required_time.max(time + pending.lead_time);
-                pending.read.min_height = context.heights[usize::from(sessions.get_group(shard).0)];
+                pending.read.min_height = sessions.get_verified_height(shard);
             }
             pending.responders = pending.answers.iter().map(|(operator, _)| *operator).collect();
             let message = ClientMessage::Read { call, read: pending.read.clone() };

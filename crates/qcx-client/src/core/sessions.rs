@@ -1,5 +1,6 @@
 //! Routing from shards to nodes, and each connection's logins and clock samples.
 
+use super::group_table::GroupTable;
 use super::paced_logins::{MIN_PACED_KEY_COUNT, PacedLogins};
 use super::types::{ClientOutput, InputError, KeyId, NodeIndex, OperatorSet};
 use foldhash::{HashMap, HashSet};
@@ -23,6 +24,7 @@ const LOGIN_ALLOWANCE: Duration = Duration::from_millis(1);
 /// After this time, a new client accepts two clock samples that differ by at most the tolerance.
 const THIRD_SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
 const TWO_SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
+const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state of a connection that has received its `Welcome`.
 struct Session {
@@ -63,13 +65,17 @@ struct Group {
     latest_key: Option<KeyId>,
     /// Whether a call has named one of the group's shards.
     is_used: bool,
+    verified_height: Height,
+    /// Of a dedicated group: the operators that have announced its shard's move.
+    announcers: OperatorSet,
 }
 
 pub(super) struct Sessions {
     pub cluster_id: Digest,
     pub outputs: VecDeque<ClientOutput>,
+    /// Each shard's current group.
     shard_groups: Vec<GroupId>,
-    groups: Vec<Group>,
+    groups: GroupTable<Group>,
     nodes: Vec<Node>,
     keys: Vec<SecretKey>,
     key_ids: HashMap<PublicKey, KeyId>,
@@ -92,7 +98,7 @@ impl Sessions {
             cluster_id,
             outputs: VecDeque::new(),
             shard_groups: genesis.shard_groups.clone(),
-            groups: vec![Group::default(); genesis.list_groups().len()],
+            groups: GroupTable::new(genesis.list_groups().len()),
             nodes: Vec::new(),
             keys: Vec::new(),
             key_ids: HashMap::default(),
@@ -105,12 +111,16 @@ impl Sessions {
 
     /// Each known node keeps its index and operator in `topology`.
     pub fn set_routes(&mut self, topology: &Topology) -> Result<(), InputError> {
-        let mut routes = vec![[None; OPERATOR_COUNT]; self.groups.len()];
+        let mut routes = HashMap::<GroupId, [Option<NodeIndex>; OPERATOR_COUNT]>::default();
+        let find_dedicated_shard = |group: GroupId| {
+            group.get_dedicated_shard().filter(|&shard| self.check_shard(shard).is_ok())
+        };
         let mut hosted_groups = vec![Vec::new(); topology.nodes.len()];
         for (index, address) in topology.nodes.iter().enumerate() {
             for &group in &address.groups {
-                if let Some(nodes) = routes.get_mut(usize::from(group.0))
-                    && let slot @ None = &mut nodes[address.operator.index()]
+                if (self.groups.get(group).is_some() || find_dedicated_shard(group).is_some())
+                    && let slot @ None =
+                        &mut routes.entry(group).or_default()[address.operator.index()]
                 {
                     *slot = Some(index);
                     hosted_groups[index].push(group);
@@ -118,8 +128,7 @@ impl Sessions {
             }
         }
         for &group in &self.shard_groups {
-            let node_count =
-                routes.get(usize::from(group.0)).into_iter().flatten().flatten().count();
+            let node_count = routes.get(&group).into_iter().flatten().flatten().count();
             if node_count < QUORUM {
                 return Err(InputError::TooFewNodes { group, node_count });
             }
@@ -136,7 +145,19 @@ impl Sessions {
             round_trip: Duration::ZERO,
         }));
         self.nodes.iter_mut().zip(hosted_groups).for_each(|(node, groups)| node.groups = groups);
-        self.groups.iter_mut().zip(routes).for_each(|(group, nodes)| group.nodes = nodes);
+        for shard in self.iter_shards() {
+            let group = shard.to_dedicated_group();
+            if routes.contains_key(&group) && self.groups.get(group).is_none() {
+                let Group { ref keys, is_used, .. } = self.groups[self.get_group(shard)];
+                self.groups.insert_dedicated(
+                    group,
+                    Group { keys: keys.clone(), is_used, ..Group::default() },
+                );
+            }
+        }
+        for (id, group) in self.groups.iter_mut() {
+            group.nodes = routes.remove(&id).unwrap_or_default();
+        }
         self.count_sessions();
         Ok(())
     }
@@ -163,12 +184,15 @@ impl Sessions {
 
     pub fn mark_shard_used(&mut self, shard: ShardId) -> Result<GroupId, InputError> {
         let group = self.check_shard(shard)?;
-        self.groups[usize::from(group.0)].is_used = true;
+        self.groups[group].is_used = true;
+        if let Some(dedicated) = self.groups.get_mut(shard.to_dedicated_group()) {
+            dedicated.is_used = true;
+        }
         Ok(group)
     }
 
     pub fn is_group_used(&self, group: GroupId) -> bool {
-        self.groups[usize::from(group.0)].is_used
+        self.groups[group].is_used
     }
 
     pub fn list_hosted_groups(&self, node: NodeIndex) -> &[GroupId] {
@@ -180,8 +204,35 @@ impl Sessions {
         self.shard_groups[usize::from(shard.0)]
     }
 
+    /// Returns whether this announcement has routed `shard` to its dedicated group.
+    pub fn record_move_announcement(&mut self, node: NodeIndex, shard: ShardId) -> bool {
+        let group = shard.to_dedicated_group();
+        if !self.hosts_group(node, group)
+            || !self.has_received_welcome(node)
+            || self.get_group(shard) == group
+        {
+            return false;
+        }
+        let announcers = &mut self.groups[group].announcers;
+        announcers.insert(self.nodes[node].operator);
+        if announcers.len() >= QUORUM {
+            self.shard_groups[usize::from(shard.0)] = group;
+        }
+        announcers.len() >= QUORUM
+    }
+
+    pub fn observe_height(&mut self, group: GroupId, height: Height) {
+        if let Some(group) = self.groups.get_mut(group) {
+            group.verified_height = height.max(group.verified_height);
+        }
+    }
+
+    pub fn get_verified_height(&self, shard: ShardId) -> Height {
+        self.groups[self.get_group(shard)].verified_height
+    }
+
     fn get_nodes(&self, shard: ShardId) -> [Option<NodeIndex>; OPERATOR_COUNT] {
-        self.groups[usize::from(self.get_group(shard).0)].nodes
+        self.groups[self.get_group(shard)].nodes
     }
 
     fn iter_nodes(&self, shard: ShardId) -> impl Iterator<Item = &Node> {
@@ -208,7 +259,7 @@ impl Sessions {
     }
 
     pub fn hosts_group(&self, node: NodeIndex, group: GroupId) -> bool {
-        self.groups.get(usize::from(group.0)).is_some_and(|group| group.nodes.contains(&Some(node)))
+        self.groups.get(group).is_some_and(|group| group.nodes.contains(&Some(node)))
     }
 
     pub fn hosts_shard(&self, node: NodeIndex, shard: ShardId) -> bool {
@@ -227,14 +278,18 @@ impl Sessions {
 
     /// Logs `key` in on the current and all later connections to the shard's nodes.
     pub fn log_in(&mut self, key: KeyId, shard: ShardId) -> Result<(), InputError> {
-        let group_index = usize::from(self.mark_shard_used(shard)?.0);
+        let current_group = self.mark_shard_used(shard)?;
         if key.0 as usize >= self.keys.len() {
             return Err(InputError::UnknownKey);
         }
-        let group = &mut self.groups[group_index];
-        if group.latest_key.replace(key) != Some(key) && group.keys.insert(key) {
-            for node in self.groups[group_index].nodes.into_iter().flatten() {
-                self.send_login(node, key);
+        for group in [current_group, shard.to_dedicated_group()] {
+            if let Some(group) = self.groups.get_mut(group)
+                && group.latest_key.replace(key) != Some(key)
+                && group.keys.insert(key)
+            {
+                for node in group.nodes.into_iter().flatten() {
+                    self.send_login(node, key);
+                }
             }
         }
         Ok(())
@@ -251,7 +306,7 @@ impl Sessions {
     }
 
     fn list_keys(&self, node: NodeIndex) -> Vec<KeyId> {
-        let groups = self.nodes[node].groups.iter().map(|group| &self.groups[usize::from(group.0)]);
+        let groups = self.nodes[node].groups.iter().map(|group| &self.groups[*group]);
         let mut keys: Vec<KeyId> = groups.flat_map(|group| group.keys.iter().copied()).collect();
         keys.sort_unstable();
         keys.dedup();
@@ -261,7 +316,7 @@ impl Sessions {
     fn count_sessions(&mut self) {
         for node in 0..self.nodes.len() {
             let counts = self.nodes[node].groups.iter().map(|group| {
-                let nodes = self.groups[usize::from(group.0)].nodes.into_iter().flatten();
+                let nodes = self.groups[*group].nodes.into_iter().flatten();
                 nodes.filter(|&index| self.has_session(index)).count()
             });
             self.nodes[node].min_session_count = counts.min().unwrap_or(OPERATOR_COUNT);
@@ -458,12 +513,31 @@ impl Sessions {
     /// The median of at least three replicas' clocks, which lies between two honest clocks. Of
     /// four it is the lower one, so that two honest replicas accept the expiry whatever a liar says.
     pub fn estimate_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
+        if self.is_route_uncertain(now, shard) {
+            return None;
+        }
         // A disconnected node's sample is never corrected, so it counts only when it is needed.
         let connected = self.iter_nodes(shard).filter(|node| node.session.is_some());
         let offset = find_median(connected.filter_map(|node| node.clock_offset))
             .or_else(|| find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset)))
             .or_else(|| self.find_agreed_offset(now, shard))?;
         Some(Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64))
+    }
+
+    /// A new client waits for a listed dedicated group, whose announcements precede its first pongs.
+    /// It would otherwise send to the former group first, and take a resubmission for its own retry.
+    fn is_route_uncertain(&self, now: Timestamp, shard: ShardId) -> bool {
+        let Some(dedicated) = self.groups.get(shard.to_dedicated_group()) else { return false };
+        let nodes = dedicated.nodes.iter().flatten().map(|&index| &self.nodes[index]);
+        let is_waiting_for_move = |node: &&Node| {
+            !node.round_trip.is_zero() && !dedicated.announcers.contains(node.operator)
+        };
+        dedicated.announcers.len() < QUORUM
+            && nodes.filter(is_waiting_for_move).count() < WEAK_QUORUM
+            && self
+                .iter_nodes(shard)
+                .filter_map(|node| node.first_welcome_at)
+                .all(|time| now < time + ROUTE_TIMEOUT)
     }
 
     /// The larger of the only two samples. One is honest, so a liar adds at most the tolerance.

@@ -319,6 +319,7 @@ impl Venue {
         let Some(mut connection) = self.replicas[node].connection.take() else { return };
         let replica = &mut self.replicas[node];
         match message {
+            ClientMessage::CallSource { .. } => panic!("a client sent CallSource"),
             ClientMessage::Submit(request) => {
                 assert!(connection.keys.contains(&request.key));
                 let request = request.decode_part(0);

@@ -109,8 +109,8 @@ impl ShardEngine {
     ) -> ActionResult {
         let asset = self.find_asset(&proof.asset_name).ok_or(RejectReason::UnknownAsset)?;
         let account = self.check_credit(index, asset, proof.amount)?;
-        let source_group = self.venue.genesis.get_group(proof.source);
-        let is_wrong_group = source_group != Some(proof.certificate.header.group);
+        let is_wrong_group =
+            !self.venue.genesis.is_group_of_shard(proof.certificate.header.group, proof.source);
         reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
         let signers = self.committees.get(proof.signer_epoch as usize);
         let signers = signers.ok_or(RejectReason::FutureTransferEpoch)?;

@@ -11,7 +11,11 @@ impl ShardEngine {
     /// The earliest consensus time at which the shard changes without a request. The replica must
     /// commit a batch that reaches it, also on an idle shard.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.get_next_removal_time().into_iter().chain(self.waiting.next_deadline()).min()
+        self.get_next_removal_time()
+            .into_iter()
+            .chain(self.waiting.next_deadline())
+            .min()
+            .filter(|_| !self.is_frozen)
     }
 
     fn get_next_removal_time(&self) -> Option<Timestamp> {
@@ -22,6 +26,9 @@ impl ShardEngine {
 
     /// Removes orders in time order, so the result does not depend on batch boundaries.
     pub fn advance_time(&mut self, time: Timestamp) {
+        if self.is_frozen {
+            return;
+        }
         self.time = self.time.max(time);
         // Consecutive removals of one account's orders are charged together, like one event.
         let mut charge: Option<(AccountIndex, WorkUnits)> = None;

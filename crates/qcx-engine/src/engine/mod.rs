@@ -8,6 +8,7 @@ mod orders;
 mod prefetch;
 mod queries;
 mod requests;
+mod shard_move;
 mod tagging;
 
 pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests};
@@ -59,6 +60,8 @@ pub struct ShardEngine {
     dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex)>,
     output: BatchOutput,
     meter: WorkMeter,
+    is_frozen: bool,
+    is_in_dedicated_group: bool,
     /// `None` from a change until the next `StateHasher::update_roots`.
     pub(crate) root: Option<Digest>,
 }
@@ -98,6 +101,8 @@ impl ShardEngine {
             books,
             transfers: state.transfers,
             waiting: WaitingRequests::new(&state.waiting),
+            is_frozen: state.extension.has_moved,
+            is_in_dedicated_group: false,
             extension: state.extension,
             dead_man_deadlines,
             output: BatchOutput::default(),
@@ -139,7 +144,10 @@ impl ShardEngine {
     /// Handles the deadlines up to `time`, the header's time, and appends the batch's leaves.
     pub fn finish_batch(&mut self, time: Timestamp, leaves: &mut LeafBuffer) {
         self.advance_time(time);
-        self.skip_expired_requests();
+        if !self.is_frozen {
+            self.skip_expired_requests();
+        }
+        self.is_frozen = self.extension.has_moved && !self.is_in_dedicated_group;
         for (account, work) in self.meter.finish_batch() {
             leaves.account_work.push((self.shard, account, work));
         }

@@ -38,6 +38,9 @@ impl ShardEngine {
         approver: Option<Authorizer>,
         time: Timestamp,
     ) {
+        if self.is_frozen {
+            return;
+        }
         self.advance_time(time);
         let mut context = self.create_context(request);
         // It leaves no record, like a request that expires before it is ordered.
@@ -261,6 +264,7 @@ impl ShardEngine {
             Action::TransferIn(ref proof) => self.credit_transfer(account, proof, false),
             Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
             Action::ActivateRules { version } => self.activate_rules(version),
+            Action::MoveShard => self.move_shard(),
             Action::Tagged(_) => unreachable!("record_tag has removed the only tag"),
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {

@@ -34,7 +34,8 @@ pub fn run(Arguments { procedure, common }: Arguments) -> Result<()> {
     let topology_file = Some(testbed.cluster.directory.join("topology.toml"));
     let options = LoadOptions { topology_file, ..options };
     let (mut has_run, mut final_count) = (false, None);
-    let result = testbed.run_workload(&workload, &options, |testbed, progress| {
+    let mut procedure_log = qcx_reference::ClientLog::default();
+    let mut result = testbed.run_workload(&workload, &options, |testbed, progress| {
         let completed_count = progress.completed_count;
         if progress.phase != Phase::Timed || completed_count < WARM_UP_EVENT_COUNT {
             return Ok(());
@@ -44,13 +45,14 @@ pub fn run(Arguments { procedure, common }: Arguments) -> Result<()> {
             let outcome = procedure.run_steps(&mut testbed.cluster, &workload);
             options.is_stop_requested.store(outcome.is_err(), Relaxed);
             eprintln!("{procedure:?} took {:.1?}", started_at.elapsed());
-            return outcome;
+            return outcome.map(|log| procedure_log = log);
         }
         let final_count = *final_count.get_or_insert(completed_count + WARM_UP_EVENT_COUNT);
         options.is_stop_requested.store(completed_count >= final_count, Relaxed);
         Ok(())
     })?;
 
+    result.log.merge(procedure_log);
     let mut failures = Vec::new();
     if !options.is_stop_requested.load(Relaxed) {
         failures.push("the load ended before the procedure; raise --seconds".to_owned());

@@ -6,6 +6,7 @@ pub mod nemesis;
 pub mod procedures;
 pub mod raw_client;
 pub mod resources;
+mod shard_move;
 mod signature_flood;
 pub mod stages;
 

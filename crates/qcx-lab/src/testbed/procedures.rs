@@ -1,10 +1,13 @@
 //! The procedures of docs/operations.md, performed with the `qcx` commands that operators use.
 
+use super::shard_move::move_busiest_shard;
 use anyhow::{Context, Result, ensure};
 use qcx_client::{Client, ClientConfig, Wait};
 use qcx_cluster::{AuthorityRole, Cluster, Node, fetch_endpoint};
 use qcx_node::{GroupStatus, NodeConfig, NodeStatus};
+use qcx_protocol::header::Header;
 use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, SecretKey};
+use qcx_reference::ClientLog;
 use qcx_storage::DirectoryDisk;
 use qcx_storage::names::FileName;
 use qcx_workload::{AccountKeys, Workload};
@@ -14,7 +17,7 @@ use std::time::{Duration, Instant};
 
 pub const WARM_UP_EVENT_COUNT: u64 = 1000;
 const RESUBMITTED_ROW_COUNT: usize = 100;
-const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -23,6 +26,8 @@ pub enum Procedure {
     RollingRestart,
     /// Move group 1 to four new nodes, two with its data and two with empty disks
     MoveGroup,
+    /// Move the busiest shard to its dedicated group, on four new nodes
+    MoveShard,
     /// Change every seat in turn: two key rotations, and two successors with empty disks
     ReplaceOperators,
     /// Resubmit order IDs whose batches are only in the archive
@@ -54,7 +59,8 @@ impl Procedure {
         Ok(())
     }
 
-    pub fn run_steps(self, cluster: &mut Cluster, workload: &Workload) -> Result<()> {
+    /// Returns the record of the events that the procedure itself executed.
+    pub fn run_steps(self, cluster: &mut Cluster, workload: &Workload) -> Result<ClientLog> {
         let mut operators = OperatorId::ALL.into_iter();
         match self {
             Self::RollingRestart => restart_nodes(cluster),
@@ -66,12 +72,14 @@ impl Procedure {
             }
             Self::ResubmitFromArchive => resubmit_from_archive(cluster, workload),
             Self::TwoLostDisks => recover_two_lost_disks(cluster),
-        }
+            Self::MoveShard => return move_busiest_shard(cluster, workload),
+        }?;
+        Ok(ClientLog::default())
     }
 }
 
 /// Runs `qcx` in the node's directory.
-fn run_command(node: &Node, arguments: &str) -> Result<()> {
+pub(super) fn run_command(node: &Node, arguments: &str) -> Result<()> {
     let output = Command::new(&node.command.executable)
         .args(arguments.split_whitespace())
         .envs([("QCX_CLUSTER", "."), ("QCX_TIMEOUT", "60s")])
@@ -92,7 +100,7 @@ pub(super) fn is_serving(node: &Node) -> bool {
     fetch_groups(node).is_ok_and(|groups| groups.iter().all(|group| group.is_serving))
 }
 
-fn wait_until(
+pub(super) fn wait_until(
     node: &Node,
     expected_state: &str,
     mut condition: impl FnMut() -> Result<bool>,
@@ -219,6 +227,19 @@ fn resubmit_from_archive(cluster: &mut Cluster, workload: &Workload) -> Result<(
     }
     // The restart discards cached batches and open files.
     restart_nodes(cluster)?;
+    for header in resubmit_rows(cluster, workload)? {
+        let archived_height = groups[usize::from(header.group.0)].ordering.committed_height;
+        ensure!(
+            header.height <= archived_height,
+            "a resubmission has a receipt of height {}; expected at most {archived_height}",
+            header.height
+        );
+    }
+    Ok(())
+}
+
+/// Submits the first timed rows again, and returns the headers of their original receipts.
+pub(super) fn resubmit_rows(cluster: &Cluster, workload: &Workload) -> Result<Vec<Header>> {
     let client = Client::new(&cluster.genesis, &cluster.topology, ClientConfig::default())?;
     let client = client.with_timeout(STEP_TIMEOUT);
     let custodian_keys = cluster.load_authority_keys(AuthorityRole::Custodian)?;
@@ -231,18 +252,12 @@ fn resubmit_from_archive(cluster: &mut Cluster, workload: &Workload) -> Result<(
         let account = client.open_account(row.account, key).without_chaining();
         resubmissions.push((row, account.submit_event(shard, row.to_event())));
     }
-    for (row, pending) in resubmissions {
+    let headers = resubmissions.into_iter().map(|(row, pending)| {
         let execution = pending.wait()?;
         ensure!(execution.is_resubmission, "is_resubmission is false for {row:?}");
-        let header = execution.update().header();
-        let archived_height = groups[usize::from(header.group.0)].ordering.committed_height;
-        ensure!(
-            header.height <= archived_height,
-            "{row:?} has a receipt of height {}; expected at most {archived_height}",
-            header.height
-        );
-    }
-    Ok(())
+        Ok(*execution.update().header())
+    });
+    headers.collect()
 }
 
 fn recover_two_lost_disks(cluster: &mut Cluster) -> Result<()> {

@@ -3,6 +3,7 @@
 use super::report::{CheckReport, ExecutedEvent, Trade, report_violation};
 use crate::log::{CompletedRead, EventId, ReceivedUpdate, ShardLog, get_event_id};
 use foldhash::HashMap;
+use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{AccountUpdate, Outcome, Record, SkipCause};
 use qcx_protocol::*;
 
@@ -27,6 +28,8 @@ pub struct History {
     pub duplicates: Vec<(EventId, Height)>,
     /// The height of each update in each account's feed.
     pub feed_heights: HashMap<AccountId, Vec<Height>>,
+    /// The last height of the source group that affects a moved shard.
+    pub move_height: Option<Height>,
 }
 
 impl History {
@@ -38,6 +41,18 @@ impl History {
         }
         for (account, updates) in updates_by_account {
             history.add_feed(account, updates, report);
+        }
+        let is_move = |executed: &&ExecutedEvent| {
+            (&executed.event.action, &executed.outcome) == (&Action::MoveShard, &Outcome::Applied)
+        };
+        if let Some(moved) = history.events.iter().find(is_move) {
+            history.move_height = Some(moved.height);
+            // The source group answers no read from a state that includes the move.
+            for read in
+                history.reads.iter_mut().filter(|read| read.answer.sequence >= moved.sequence)
+            {
+                read.answer.height += crate::log::DEDICATED_HEIGHT_OFFSET;
+            }
         }
         history.reads.sort_by_key(|read| (read.answer.sequence, read.answer.height));
         history.notifications.sort_by_cached_key(|notification| notification.sequence);

@@ -40,13 +40,10 @@ pub fn check_log(genesis: &Genesis, log: &ClientLog, options: &CheckOptions) -> 
     let group_times = check_headers(log.headers.iter().collect(), &mut report);
     let check = |(index, log)| {
         let shard = ShardId(index as u16);
-        let times = genesis.get_group(shard).and_then(|group| group_times.get(&group));
-        check_shard(
-            ReferenceShard::new(genesis, shard),
-            times.unwrap_or(&HeaderTimes::default()),
-            log,
-            options,
-        )
+        let groups =
+            group_times.iter().filter(|(group, _)| genesis.is_group_of_shard(**group, shard));
+        let times = HeaderTimes(groups.flat_map(|(_, times)| &times.0).copied().collect());
+        check_shard(ReferenceShard::new(genesis, shard), times, log, options)
     };
     let shard_reports: Vec<_> = match options.is_parallel {
         true => log.shards.par_iter().enumerate().with_max_len(1).map(check).collect(),
@@ -60,7 +57,7 @@ pub fn check_log(genesis: &Genesis, log: &ClientLog, options: &CheckOptions) -> 
 
 fn check_shard(
     reference: ReferenceShard,
-    times: &HeaderTimes,
+    mut times: HeaderTimes,
     log: &ShardLog,
     options: &CheckOptions,
 ) -> CheckReport {
@@ -68,7 +65,10 @@ fn check_shard(
     let history = History::assemble(log, &mut report);
     order::check_submissions(log, &history, options, &mut report);
     reads::check_monotonicity(log, &history.reads, &mut report);
-    Replay { reference, history: &history, times, report: &mut report }.check_history();
+    if let Some(height) = history.move_height {
+        times.apply_move(height);
+    }
+    Replay { reference, history: &history, times: &times, report: &mut report }.check_history();
     if options.collect_trades {
         report.trades = history.join_trades();
     }
@@ -95,7 +95,11 @@ fn check_headers(
     }
     let mut group_times = BTreeMap::<_, HeaderTimes>::new();
     for header in headers {
-        group_times.entry(header.group).or_default().0.push((header.height, header.time));
+        group_times
+            .entry(header.group)
+            .or_default()
+            .0
+            .push((crate::log::get_shard_height(header), header.time));
     }
     group_times
 }

@@ -7,7 +7,7 @@ use super::history::{History, Notification};
 use super::reads::check_read;
 use super::report::{CheckReport, ExecutedEvent, report_violation};
 use crate::ReferenceShard;
-use crate::log::CompletedRead;
+use crate::log::{CompletedRead, DEDICATED_HEIGHT_OFFSET};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::*;
 
@@ -16,6 +16,15 @@ use qcx_protocol::*;
 pub struct HeaderTimes(pub Vec<(Height, Timestamp)>);
 
 impl HeaderTimes {
+    /// Removes the source group's later headers. A shard's time does not decrease across its move.
+    pub fn apply_move(&mut self, move_height: Height) {
+        self.0.retain(|&(height, _)| height <= move_height || height >= DEDICATED_HEIGHT_OFFSET);
+        let move_time = self.find_time(move_height);
+        for (_, time) in self.0.iter_mut().filter(|(height, _)| *height > move_height) {
+            *time = move_time.max(*time);
+        }
+    }
+
     /// Returns the time of the latest recorded header at or below `height`.
     fn find_time(&self, height: Height) -> Timestamp {
         let end = self.0.partition_point(|(recorded, _)| *recorded <= height);

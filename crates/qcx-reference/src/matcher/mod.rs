@@ -39,6 +39,7 @@ pub struct Execution {
 pub struct ReferenceShard {
     shard: ShardId,
     rules_version: RulesVersion,
+    has_moved: bool,
     shard_groups: Vec<GroupId>,
     /// From genesis to the current block.
     committees: Vec<Committee>,
@@ -79,6 +80,7 @@ impl ReferenceShard {
         Self {
             shard,
             rules_version: genesis.get_initial_rules(),
+            has_moved: false,
             shard_groups: genesis.shard_groups.clone(),
             committees: vec![Committee::from_genesis(genesis)],
             authority_keys: custodians.chain(administrators).collect(),
@@ -161,6 +163,11 @@ impl ReferenceShard {
             Action::ActivateRules { version } => {
                 require_that(version > self.rules_version, RejectReason::RulesAlreadyActive)?;
                 self.rules_version = version;
+            }
+            Action::MoveShard => {
+                let is_movable = self.rules_version >= RulesVersion::V2 && !self.has_moved;
+                require_that(is_movable, RejectReason::ShardNotMovable)?;
+                self.has_moved = true;
             }
             Action::ListAsset { asset, ref name } => self.add_asset(asset, name)?,
             Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules)?,

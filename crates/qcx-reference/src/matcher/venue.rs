@@ -118,7 +118,9 @@ impl ReferenceShard {
         let asset = *listed.ok_or(UnknownAsset)?.0;
         self.check_credit(account, asset, proof.amount)?;
         let source_group = self.shard_groups.get(usize::from(proof.source.0));
-        require_that(source_group == Some(&proof.certificate.header.group), InvalidTransferProof)?;
+        let groups =
+            [*source_group.ok_or(InvalidTransferProof)?, proof.source.to_dedicated_group()];
+        require_that(groups.contains(&proof.certificate.header.group), InvalidTransferProof)?;
         let signers =
             self.committees.get(proof.signer_epoch as usize).ok_or(FutureTransferEpoch)?;
         require_that(proof.verify(account, self.shard, signers), InvalidTransferProof)?;

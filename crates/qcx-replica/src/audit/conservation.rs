@@ -11,6 +11,26 @@ use std::collections::BTreeMap;
 pub struct Supplies(BTreeMap<(ShardId, AssetId), u128>);
 
 impl Supplies {
+    /// A dedicated group starts with holdings, which the audit of its source group covers.
+    pub fn from_holdings<'a>(
+        engines: impl IntoIterator<Item = &'a ShardEngine>,
+    ) -> Result<Self, Violation> {
+        Self::default().apply_holdings(engines, u128::checked_add)
+    }
+
+    fn apply_holdings<'a>(
+        mut self,
+        engines: impl IntoIterator<Item = &'a ShardEngine>,
+        operation: fn(u128, u128) -> Option<u128>,
+    ) -> Result<Self, Violation> {
+        for engine in engines {
+            for (asset, amount) in engine.create_snapshot().list_holdings() {
+                self.update_supply(engine.shard(), asset, amount, operation)?;
+            }
+        }
+        Ok(self)
+    }
+
     /// `action` must have succeeded in `engine`.
     pub fn record_action(
         &mut self,
@@ -50,12 +70,7 @@ impl Supplies {
         &self,
         engines: impl IntoIterator<Item = &'a ShardEngine>,
     ) -> Result<(), Violation> {
-        let mut remainders = self.clone();
-        for engine in engines {
-            for (asset, amount) in engine.create_snapshot().list_holdings() {
-                remainders.update_supply(engine.shard(), asset, amount, u128::checked_sub)?;
-            }
-        }
+        let remainders = self.clone().apply_holdings(engines, u128::checked_sub)?;
         match remainders.list_supplies().first() {
             Some(&Supply { shard, asset, .. }) => Err(Violation::NotConserved { shard, asset }),
             None => Ok(()),

@@ -6,7 +6,9 @@ mod conservation;
 mod replay;
 
 use crate::committees::read_stored_changes;
+use crate::execution::GroupState;
 use crate::history::{BatchError, decode_batch, verify_batch};
+use crate::shard_move::{FinalState, FinalStateError};
 use crate::verification::VerifiedBlock;
 use bytes::Bytes;
 use qcx_protocol::header::Header;
@@ -49,6 +51,8 @@ pub enum AuditError {
     MissingBatch(Height),
     #[error("violation at height {height}: {violation}")]
     Violation { height: Height, violation: Violation },
+    #[error("the moved shard's final state: {0}")]
+    FinalState(#[from] FinalStateError),
     #[error("the stored committee changes are invalid: {0}")]
     Committee(#[from] qcx_protocol::committee::CertificateError),
     #[error(transparent)]
@@ -91,7 +95,16 @@ pub fn audit_group(
     let last_height = store.get_last_height().max(checkpoint_height);
     let mut committees = CommitteeChain::from_genesis(genesis);
     committees.apply_changes(&read_stored_changes(&*disk)?)?;
-    let mut replay = Replay::new(genesis, group);
+    let state = match group.get_dedicated_shard() {
+        Some(shard) => {
+            let engine =
+                FinalState::read_from_disk(&*disk)?.restore_engine(genesis, &committees, shard)?;
+            GroupState::from_final_state(genesis, engine)
+        }
+        None => GroupState::new(genesis, group),
+    };
+    let mut replay =
+        Replay::new(genesis, group, state).map_err(|violation| violation.into_error(0))?;
     let (mut unread_heights, mut batches) = (1..last_height + 1, Vec::new());
     while !unread_heights.is_empty() || !batches.is_empty() {
         let first_height = unread_heights.start;

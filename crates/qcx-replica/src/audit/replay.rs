@@ -27,16 +27,16 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(genesis: &Genesis, group: GroupId) -> Self {
-        Self {
+    pub fn new(genesis: &Genesis, group: GroupId, state: GroupState) -> Result<Self, Violation> {
+        Ok(Self {
             venue: Venue::new(genesis),
             last_block: BlockId::GENESIS,
             sequencer: Sequencer::default(),
-            state: GroupState::new(genesis, group),
-            supplies: Supplies::default(),
+            supplies: Supplies::from_holdings(state.iter_engines())?,
+            state,
             unchecked_event_count: 0,
             report: AuditReport { group, ..AuditReport::default() },
-        }
+        })
     }
 
     pub fn replay_batches(

@@ -12,9 +12,9 @@ use super::shard_output::ShardOutput;
 use super::{ExecutedBatch, ExecutionSnapshot, SnapshotError};
 use crate::frontend::KeyChange;
 use crate::verification::VerifiedBlock;
-use qcx_engine::{Recipients, ShardEngine, Venue};
+use qcx_engine::{Recipients, ShardEngine, ShardSnapshot, Venue};
 use qcx_protocol::header::{Header, compute_requests_digest};
-use qcx_protocol::merkle::MerkleTree;
+use qcx_protocol::merkle::{MerkleProof, MerkleTree};
 use qcx_protocol::{Committee, Digest, Genesis, GroupId, Height, ShardId, Timestamp};
 use rayon::prelude::*;
 use std::cmp::Reverse;
@@ -69,6 +69,13 @@ impl GroupState {
     pub fn restore(genesis: &Genesis, snapshot: ExecutionSnapshot) -> Result<Self, SnapshotError> {
         let mut state = Self::new(genesis, snapshot.header.group);
         state.install_snapshot(snapshot).map(|()| state)
+    }
+
+    /// Creates a dedicated group's state at height 0, from its shard's frozen `engine`.
+    pub fn from_final_state(genesis: &Genesis, mut engine: ShardEngine) -> Self {
+        let group = engine.shard().to_dedicated_group();
+        engine.resume_after_move();
+        Self { lanes: vec![Lane::new(0, engine, 0)], ..Self::new(genesis, group) }
     }
 
     /// Queues the block after `get_queued_height`. `committees` lead from genesis to the one that
@@ -229,7 +236,7 @@ impl GroupState {
             requests_digest: compute_requests_digest(block.block.iter_requests()),
             time: block.time,
             outcomes_root: tree.root(),
-            state_root: compute_state_root(&self.lanes),
+            state_root: build_state_tree(&self.lanes).root(),
         };
         let event_count = block.routes.event_counts.iter().map(|&count| u64::from(count)).sum();
         ExecutedBatch {
@@ -294,15 +301,19 @@ impl GroupState {
             (snapshot, &self.venue);
         let engines =
             shards.into_par_iter().with_max_len(1).map(|shard| ShardEngine::restore(venue, shard));
-        let lanes =
-            engines.enumerate().map(|(index, engine)| Lane::new(index, engine, header.height));
+        let lanes = engines.enumerate().map(|(index, mut engine)| {
+            if header.group.get_dedicated_shard().is_some() {
+                engine.resume_after_move();
+            }
+            Lane::new(index, engine, header.height)
+        });
         let mut lanes: Vec<_> = lanes.collect();
         for lane in &mut lanes {
             if let Some(lagging) = lagging_shards.remove(&lane.shard) {
                 lane.restore_lag(lagging);
             }
         }
-        let (expected, actual) = (header.state_root, compute_state_root(&lanes));
+        let (expected, actual) = (header.state_root, build_state_tree(&lanes).root());
         if actual != expected {
             return Err(SnapshotError::WrongStateRoot { expected, actual });
         }
@@ -342,6 +353,20 @@ impl GroupState {
         self.lanes.iter().map(|lane| lane.record_count).sum()
     }
 
+    /// Whether the latest header covers the shard's move out of this group.
+    pub fn is_shard_frozen(&self, shard: ShardId) -> bool {
+        self.router
+            .find_lane(shard)
+            .is_some_and(|index| self.lanes[index].get_published_final_state().is_some())
+    }
+
+    /// Returns a frozen shard's state, with its path to the latest header's `state_root`.
+    pub fn prove_final_state(&self, shard: ShardId) -> Option<(ShardSnapshot, MerkleProof)> {
+        let index = self.router.find_lane(shard)?;
+        let snapshot = self.lanes[index].get_published_final_state()?.clone();
+        Some((snapshot, build_state_tree(&self.lanes).prove_leaf(index as u32)))
+    }
+
     pub fn hosts_shard(&self, shard: ShardId) -> bool {
         self.router.find_lane(shard).is_some()
     }
@@ -372,6 +397,6 @@ impl GroupState {
 }
 
 /// Shard roots are the tree's leaf hashes. Their hash domain differs from that of its nodes.
-fn compute_state_root(lanes: &[Lane]) -> Digest {
-    MerkleTree::new(lanes.iter().map(|lane| lane.published_root)).root()
+fn build_state_tree(lanes: &[Lane]) -> MerkleTree {
+    MerkleTree::new(lanes.iter().map(|lane| lane.published_root))
 }

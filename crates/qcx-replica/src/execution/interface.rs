@@ -4,6 +4,7 @@ use super::{ExecutionSnapshot, FinishedJob};
 use crate::ConnectionId;
 use crate::frontend::KeyChange;
 use crate::ordering::{CertifiedBlock, CommittedBlock};
+use crate::shard_move::{DedicatedInput, SourceInput};
 use crate::verification::Verdicts;
 use bytes::Bytes;
 use qcx_engine::{AccountWork, OutcomeLocation};
@@ -52,6 +53,8 @@ pub enum ExecutionInput {
     /// From this stage's job, for requests of the block at this height.
     LateVerdicts(Height, Verdicts),
     JobFinished(FinishedJob),
+    Source(SourceInput),
+    Dedicated(DedicatedInput),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use super::lag;
 use super::routing::{LaneIndex, RoutedBlock};
 use super::shard_job::ShardJob;
 use super::shard_output::{OutputSummary, ShardOutput, StoredOutput};
-use qcx_engine::ShardEngine;
+use qcx_engine::{ShardEngine, ShardSnapshot};
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{Digest, Height, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub struct Lane {
     pub executed_height: Height,
     /// Results that no header covers yet, oldest first.
     outputs: VecDeque<ShardOutput>,
+    /// With its root, once the engine is frozen. It is available while a job owns the engine.
+    final_state: Option<Box<(Digest, ShardSnapshot)>>,
     /// The shard's state root in the latest header.
     pub published_root: Digest,
     /// The nominal end of the last published batch while the shard lags, and otherwise zero.
@@ -48,6 +50,10 @@ pub struct LaggingShard {
     published_root: Digest,
     published_end: Timestamp,
     pub outputs: Vec<StoredOutput>,
+}
+
+fn capture_final_state(engine: &ShardEngine) -> Option<Box<(Digest, ShardSnapshot)>> {
+    engine.is_frozen().then(|| Box::new((engine.state_root(), engine.create_snapshot())))
 }
 
 impl Lane {
@@ -65,6 +71,7 @@ impl Lane {
             outputs: VecDeque::new(),
             published_root: engine.state_root(),
             published_end: Timestamp::ZERO,
+            final_state: capture_final_state(&engine),
             engine: Some(Box::new(engine)),
         }
     }
@@ -84,6 +91,12 @@ impl Lane {
     pub fn is_lagging(&self, height: Height) -> bool {
         self.executed_height < height
             || self.outputs.front().is_some_and(|output| output.summary.height <= height)
+    }
+
+    /// Returns the frozen state, if the latest header covers the move.
+    pub fn get_published_final_state(&self) -> Option<&ShardSnapshot> {
+        let (root, snapshot) = self.final_state.as_deref()?;
+        (*root == self.published_root).then_some(snapshot)
     }
 
     /// The engine may be ahead of the latest header.
@@ -133,6 +146,7 @@ impl Lane {
         (self.rules_version, self.shared_job) = (engine.rules_version(), None);
         self.record_count = engine.count_records();
         self.work_progress.store(0, Relaxed);
+        self.final_state = self.final_state.take().or_else(|| capture_final_state(&engine));
         self.engine = Some(engine);
         self.outputs.push_back(output);
     }

@@ -12,11 +12,19 @@ use std::collections::BTreeMap;
 /// A lookup waits for one job only, so the limit is reached only behind a very long one.
 const MAX_WAITING_PER_SHARD: usize = 4096;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LookupOrigin {
+    Client,
+    /// It has authorized the lookup against the current keys, which a frozen shard lacks.
+    DedicatedGroup,
+}
+
 struct WaitingLookup {
     caller: Caller,
     lookup: Lookup,
     /// The ranges of a `Lookup::Feeds` move here until they are checked.
     unchecked_ranges: Vec<FeedRange>,
+    origin: LookupOrigin,
 }
 
 enum Decision {
@@ -42,6 +50,7 @@ impl LookupAuthorizer {
         &mut self,
         caller: Caller,
         mut lookup: Lookup,
+        origin: LookupOrigin,
         state: &GroupState,
         outbox: &mut Outbox,
     ) {
@@ -50,7 +59,11 @@ impl LookupAuthorizer {
             _ => Vec::new(),
         };
         unchecked_ranges.truncate(MAX_FEED_RANGES);
-        self.process_lookup(WaitingLookup { caller, lookup, unchecked_ranges }, state, outbox);
+        self.process_lookup(
+            WaitingLookup { caller, lookup, unchecked_ranges, origin },
+            state,
+            outbox,
+        );
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId, outbox: &mut Outbox) {
@@ -105,7 +118,9 @@ impl WaitingLookup {
             Lookup::Feeds(ranges) => {
                 self.unchecked_ranges.retain(|&range| {
                     let engine = state.find_latest_engine(range.shard);
-                    ranges.extend(engine.and_then(|engine| restrict_range(range, engine)));
+                    ranges.extend(
+                        engine.and_then(|engine| restrict_range(range, engine, self.origin)),
+                    );
                     engine.is_none() && state.hosts_shard(range.shard)
                 });
                 return match self.unchecked_ranges.first() {
@@ -116,14 +131,17 @@ impl WaitingLookup {
             }
         };
         match state.find_latest_engine(shard) {
-            Some(engine) => authorize_in_shard(&self.lookup, engine),
+            Some(engine) => authorize_in_shard(&self.lookup, engine, self.origin),
             None if state.hosts_shard(shard) => Decision::WaitFor(shard),
             None => Decision::Refuse(RefusalCause::UnknownShard),
         }
     }
 }
 
-fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine) -> Decision {
+fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine, origin: LookupOrigin) -> Decision {
+    if engine.is_frozen() != (origin == LookupOrigin::DedicatedGroup) {
+        return Decision::Refuse(RefusalCause::UnknownShard);
+    }
     let (is_authorized, is_past_end) = match *lookup {
         Lookup::Outcome { account, key, authorizer, .. } => {
             (engine.can_read_outcome(account, &key, authorizer), false)
@@ -134,7 +152,7 @@ fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine) -> Decision {
         Lookup::MarketFeed { first_index, .. } => (true, first_index > engine.get_feed_index(None)),
         Lookup::Feeds(_) => (false, false),
     };
-    match (is_authorized, is_past_end) {
+    match (is_authorized || engine.is_frozen(), is_past_end) {
         (false, _) => Decision::Refuse(RefusalCause::Unauthorized),
         (true, true) => Decision::AnswerEmpty,
         (true, false) => Decision::Forward,
@@ -142,11 +160,20 @@ fn authorize_in_shard(lookup: &Lookup, engine: &ShardEngine) -> Decision {
 }
 
 /// Reduces `range` to the readable updates that exist.
-fn restrict_range(range: FeedRange, engine: &ShardEngine) -> Option<FeedRange> {
+fn restrict_range(
+    range: FeedRange,
+    engine: &ShardEngine,
+    origin: LookupOrigin,
+) -> Option<FeedRange> {
     let account = range.reader.map(|reader| reader.account);
     let last_index = engine.get_feed_index(account).min(range.last_index);
-    let is_readable =
-        range.reader.is_none_or(|reader| engine.can_read(reader.account, &reader.key));
+    let is_readable = match origin {
+        LookupOrigin::Client => {
+            !engine.is_frozen()
+                && range.reader.is_none_or(|reader| engine.can_read(reader.account, &reader.key))
+        }
+        LookupOrigin::DedicatedGroup => engine.is_frozen(),
+    };
     (is_readable && range.first_index.max(1) <= last_index)
         .then_some(FeedRange { last_index, ..range })
 }

@@ -3,7 +3,7 @@
 use super::block_queue::BlockQueue;
 use super::certifier::{Certifier, Divergence};
 use super::checkpoint_filter::CheckpointFilter;
-use super::lookups::LookupAuthorizer;
+use super::lookups::{LookupAuthorizer, LookupOrigin};
 use super::reads::{Caller, ReadQueue};
 use super::replay::Replay;
 use super::retransmission::Retransmission;
@@ -12,6 +12,7 @@ use crate::checkpoints::{CheckpointInput, Snapshot};
 use crate::frontend::FrontendNotice;
 use crate::history::HistoryInput;
 use crate::ordering::{CommittedBlock, OrderingInput, OrderingSnapshot};
+use crate::shard_move::{Exports, SourceInput};
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::verification::{Verdicts, VerifiedBlock, split_into_batches, verify_requests};
@@ -19,6 +20,7 @@ use crate::{Effect, Job, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stag
 use qcx_protocol::committee::{CertificateError, OperatorSignature};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::message::RefusalCause;
+use qcx_protocol::shard_move::SourceRequest;
 use qcx_protocol::{Height, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -86,6 +88,7 @@ pub struct Execution {
     retransmission: Retransmission,
     reads: ReadQueue,
     lookups: LookupAuthorizer,
+    exports: Exports,
     /// The replica answers clients from this height on.
     ready_height: Option<Height>,
     is_halted: bool,
@@ -108,7 +111,15 @@ impl Execution {
         if let Some(snapshot) = snapshot {
             state.install_snapshot(snapshot)?;
         }
-        Ok(Self {
+        Ok(Self::from_state(context, config, state))
+    }
+
+    pub(crate) fn from_state(
+        context: ReplicaContext,
+        config: ExecutionConfig,
+        state: GroupState,
+    ) -> Self {
+        Self {
             queue: BlockQueue::default(),
             committed_height: state.height(),
             executing_blocks: VecDeque::new(),
@@ -124,6 +135,7 @@ impl Execution {
             retransmission: Retransmission::new(&context),
             reads: ReadQueue::default(),
             lookups: LookupAuthorizer::new(context.group),
+            exports: Exports::default(),
             ready_height: None,
             is_halted: false,
             is_postponed: false,
@@ -134,7 +146,7 @@ impl Execution {
             context,
             config,
             state,
-        })
+        }
     }
 
     pub fn get_status(&self) -> ExecutionStatus {
@@ -220,12 +232,21 @@ impl Execution {
                 }
             }
             ExecutionInput::Lookup { connection, call, lookup } => {
-                self.lookups.add_lookup(Caller { connection, call }, lookup, &self.state, outbox);
+                self.lookups.add_lookup(
+                    Caller { connection, call },
+                    lookup,
+                    LookupOrigin::Client,
+                    &self.state,
+                    outbox,
+                );
             }
             ExecutionInput::Disconnected(connection) => {
                 self.reads.remove_connection(connection);
+                self.exports.remove_connection(connection);
                 self.lookups.remove_connection(connection, outbox);
             }
+            ExecutionInput::Source(input) => self.serve_dedicated_group(input, outbox),
+            ExecutionInput::Dedicated(_) => unreachable!("DedicatedExecution handles these"),
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Archived(last_header) => {
                 if last_header.height > self.state.height() {
@@ -239,6 +260,27 @@ impl Execution {
             }
         }
         Ok(())
+    }
+
+    fn serve_dedicated_group(&mut self, input: SourceInput, outbox: &mut Outbox) {
+        match input {
+            SourceInput::Call { connection, call, shard, request } => match request {
+                SourceRequest::FinalState { offset } => {
+                    self.exports.add_call((connection, shard), call, offset, outbox)
+                }
+                SourceRequest::Lookup(lookup) if self.state.is_shard_frozen(shard) => {
+                    let (caller, origin) =
+                        (Caller { connection, call }, LookupOrigin::DedicatedGroup);
+                    self.lookups.add_lookup(caller, lookup, origin, &self.state, outbox);
+                }
+                SourceRequest::Lookup(_) => {
+                    Caller { connection, call }.refuse_call(RefusalCause::Unavailable, outbox)
+                }
+            },
+            SourceInput::Encoded { connection, shard, bytes } => {
+                self.exports.add_encoding((connection, shard), bytes, outbox)
+            }
+        }
     }
 
     fn queue_block(&mut self, block: CommittedBlock, now: Timestamp) -> Result<(), ExecutionError> {
@@ -343,6 +385,7 @@ impl Execution {
         let signature = OperatorSignature { operator, signature: self.context.sign(&header) };
         let signed = SignedHeader { header, signatures: vec![signature] };
         self.certifier.add_own_header(signed.clone(), now)?;
+        self.exports.prove_states(&self.state);
         if self.is_serving() {
             if !batch.leaves.is_empty() {
                 self.notify_frontends(FrontendNotice::Batch(batch.clone(), signature), outbox);
@@ -383,6 +426,7 @@ impl Execution {
     fn skip_certification(&mut self) {
         self.certifier.skip_to_height(self.state.height());
         self.uncertified.clear();
+        self.exports.discard_proofs();
     }
 
     fn install_snapshot(&mut self, snapshot: ExecutionSnapshot) -> Result<(), ExecutionError> {
@@ -450,6 +494,7 @@ impl Execution {
         let UncertifiedBatch { block, batch } =
             self.uncertified.pop_front().expect("each pending header has an uncertified batch");
         assert_eq!(batch.header, certificate.header);
+        self.exports.add_certificate(&certificate, outbox);
         self.retransmission.cache_certificate(certificate.clone());
         let (leaves, tree, outcomes) = match Arc::try_unwrap(batch) {
             Ok(batch) => (batch.leaves, batch.tree, batch.outcomes),
@@ -464,7 +509,11 @@ impl Execution {
 
     fn report_progress(&mut self, outbox: &mut Outbox) {
         let (height, certified_height) = (self.state.height(), self.certifier.certified_height());
-        let deadlines = [self.state.get_next_deadline(), self.reads.get_consensus_deadline()];
+        let deadlines = [
+            self.state.get_next_deadline(),
+            self.reads.get_consensus_deadline(),
+            self.exports.get_consensus_deadline(&self.state),
+        ];
         let deadline = deadlines.into_iter().flatten().min();
         let progress = (height, certified_height, deadline);
         if self.reported_progress.replace(progress) != Some(progress) {

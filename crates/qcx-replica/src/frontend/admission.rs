@@ -62,6 +62,8 @@ struct GroupAdmission {
     /// `ExecutedBatch::shard_delays` of the latest batch, and the largest of them.
     shard_delays: HashMap<ShardId, Duration>,
     max_shard_delay: Duration,
+    /// Whether execution has published all keys, and so has a state.
+    has_keys: bool,
     /// For each account key, the number of the group's shards in which it is valid.
     key_shard_counts: HashMap<(AccountId, PublicKey), u16>,
 }
@@ -128,6 +130,7 @@ impl Admission {
         if is_complete {
             state.key_shard_counts.clear();
             self.senders.clear_authorizations();
+            state.has_keys = true;
         }
         for change in changes {
             if !change.is_added
@@ -169,11 +172,16 @@ impl Admission {
     }
 
     pub fn find_group(&self, shard: ShardId) -> Result<GroupId, RefusalCause> {
-        self.check_hosted(self.genesis.get_group(shard))
+        // No node hosts both groups.
+        let mut groups =
+            self.genesis.get_group(shard).into_iter().chain([shard.to_dedicated_group()]);
+        groups.find(|group| self.groups.contains_key(group)).ok_or(RefusalCause::UnknownShard)
     }
 
-    fn check_hosted(&self, group: Option<GroupId>) -> Result<GroupId, RefusalCause> {
-        group.filter(|group| self.groups.contains_key(group)).ok_or(RefusalCause::UnknownShard)
+    /// The shards of the hosted dedicated groups that have their state.
+    pub fn iter_moved_shards(&self) -> impl Iterator<Item = ShardId> {
+        let groups = self.groups.iter().filter(|(_, state)| state.has_keys);
+        groups.filter_map(|(group, _)| group.get_dedicated_shard())
     }
 
     /// Refuses an `expires_at` or `min_time` too far ahead. `group` is a result of `find_group`.
@@ -197,8 +205,14 @@ impl Admission {
         sessions: &Sessions,
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
-        let group = self.check_hosted(request.find_group(&self.genesis))?;
+        let group = self.find_group(request.first_shard())?;
+        if !request.is_for_group(&self.genesis, group) {
+            return Err(RefusalCause::UnknownShard);
+        }
         let state = &self.groups[&group];
+        if !state.has_keys && group.get_dedicated_shard().is_some() {
+            return Err(RefusalCause::Unavailable);
+        }
         if !state.load.is_accepting {
             let is_full = state.effective_backlog >= self.config.shedding_backlog_events;
             return Err(if is_full { RefusalCause::Overloaded } else { RefusalCause::Unavailable });

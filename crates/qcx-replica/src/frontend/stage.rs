@@ -10,6 +10,7 @@ use super::verifier::Verifier;
 use super::{FrontendConfig, FrontendContext, FrontendInput, FrontendNotice, FrontendStatus};
 use crate::execution::ExecutionInput;
 use crate::ordering::{AdmittedRequest, OrderingInput};
+use crate::shard_move::SourceInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
 use crate::verification::Verdicts;
@@ -102,6 +103,13 @@ impl Frontend {
             committee_changes: self.context.committees.get_chain().changes().to_vec(),
         };
         outbox.push(Effect::SendToClient(connection, welcome));
+        self.announce_moved_shards(connection, outbox);
+    }
+
+    fn announce_moved_shards(&self, connection: ConnectionId, outbox: &mut Outbox) {
+        let messages =
+            self.admission.iter_moved_shards().map(|shard| NodeMessage::ShardMoved { shard });
+        outbox.extend(messages.map(|message| Effect::SendToClient(connection, message)));
     }
 
     fn announce_committee(&mut self, outbox: &mut Outbox) {
@@ -139,6 +147,11 @@ impl Frontend {
             FrontendNotice::DiskFull(is_full) => self.admission.set_disk_full(group, is_full),
             FrontendNotice::Keys { changes, is_complete } => {
                 self.admission.apply_key_changes(group, &changes, is_complete);
+                if is_complete && group.get_dedicated_shard().is_some() {
+                    for connection in self.sessions.list_connections() {
+                        self.announce_moved_shards(connection, outbox);
+                    }
+                }
             }
             FrontendNotice::Verdicts(verdicts) => self.refuse_deferred_failures(&verdicts, outbox),
             FrontendNotice::Batch(batch, signature) => {
@@ -237,6 +250,10 @@ impl Frontend {
                 let route = self.route_lookup(connection, &lookup, now);
                 (call, route, ExecutionInput::Lookup { connection, call, lookup })
             }
+            ClientMessage::CallSource { call, shard, request } => {
+                let input = SourceInput::Call { connection, call, shard, request };
+                (call, self.route_source_call(connection, shard), ExecutionInput::Source(input))
+            }
             ClientMessage::Ping { call } => {
                 let pong = NodeMessage::Pong { call, time: self.admission.get_log_time(now) };
                 return outbox.push(Effect::SendToClient(connection, pong));
@@ -289,6 +306,21 @@ impl Frontend {
                 Ok(group)
             }
         }
+    }
+
+    /// The caller is this operator's own node, which has applied its clients' call limits.
+    fn route_source_call(
+        &mut self,
+        connection: ConnectionId,
+        shard: ShardId,
+    ) -> Result<GroupId, RefusalCause> {
+        let group = self.admission.find_group(shard)?;
+        let chain = self.context.committees.get_chain();
+        let key = &chain.latest().operators[self.context.operator.index()].signing_key;
+        let is_logged_in = self.sessions.is_logged_in(connection, key);
+        let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
+        session.ok_or(RefusalCause::Unauthorized)?.read_groups.insert(group);
+        Ok(group)
     }
 
     /// Checks the login of `key` and the connection's call limit, and returns the shard's group.

@@ -18,6 +18,8 @@ pub enum OrderingInput {
     IntakeWatermark(Timestamp),
     /// From the driver: how many groups of this node have recently received a request.
     ActiveGroupCount(usize),
+    /// From execution: the consensus time at which the shard left its source group.
+    MoveTime(Timestamp),
     /// From verification: fetched requests, each with whether its signature is valid.
     Verified(Vec<(RelayedRequest, bool)>),
     Peer(OperatorId, OrderingMessage),

@@ -482,6 +482,7 @@ impl Stage for Ordering {
         match input {
             OrderingInput::Admit(requests) => self.admit_requests(requests),
             OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
+            OrderingInput::MoveTime(time) => self.logs.advance_clock(time, env.now),
             OrderingInput::ActiveGroupCount(group_count) => {
                 env.pacing.set_active_group_count(group_count)
             }

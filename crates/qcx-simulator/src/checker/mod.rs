@@ -10,7 +10,7 @@ use fair_order::FairOrder;
 use qcx_consensus::{BlockId, View, VoteStatement};
 use qcx_protocol::header::{Header, compute_requests_digest};
 use qcx_protocol::message::NodeMessage;
-use qcx_protocol::outcome::{Leaf, Record};
+use qcx_protocol::outcome::{AccountUpdate, Leaf, Record};
 use qcx_protocol::query::ReadAnswer;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::signature::SignatureDomain;
@@ -135,6 +135,10 @@ impl Checker {
         self.blocks.last_key_value().map_or(0, |(&height, _)| height)
     }
 
+    pub fn get_executed_height(&self) -> Height {
+        self.headers.last_key_value().map_or(0, |(&height, _)| height)
+    }
+
     /// The highest view in which an honest operator has voted or timed out.
     pub fn get_highest_view(&self) -> View {
         self.signers.iter().map(Signer::get_highest_view).max().unwrap_or(0)
@@ -184,10 +188,13 @@ impl Checker {
         }
     }
 
-    pub fn observe_receipt(&mut self, receipt: &Receipt) {
-        let Receipt { update, certificate, .. } = receipt;
+    pub fn record_confirmed_index(&mut self, update: &AccountUpdate) {
         let index = self.confirmed_indexes.entry((update.shard, update.account)).or_default();
         *index = update.feed_index.unwrap_or(0).max(*index);
+    }
+
+    pub fn observe_receipt(&mut self, receipt: &Receipt) {
+        let Receipt { update, certificate, .. } = receipt;
         let signers: BTreeSet<_> =
             certificate.signatures.iter().map(|share| share.operator).collect();
         let leaf = codec::encode(&Leaf::Account(update.clone()));
@@ -351,11 +358,18 @@ impl Checker {
         Ok(())
     }
 
+    pub fn get_last_sequence(&self, shard: ShardId) -> Sequence {
+        self.sequences
+            .range((shard, 0)..=(shard, Height::MAX))
+            .next_back()
+            .map_or(0, |(_, &sequence)| sequence)
+    }
+
     /// Compares every answer with the certified history, which must be complete.
-    pub fn check_answer_sequences(&self) -> Result<(), Violation> {
+    pub fn check_answer_sequences(&self, initial_sequence: Sequence) -> Result<(), Violation> {
         for answer @ &(shard, height, sequence) in &self.answers {
             let mut batches = self.sequences.range((shard, 0)..=(shard, height));
-            let expected = batches.next_back().map_or(0, |(_, &sequence)| sequence);
+            let expected = batches.next_back().map_or(initial_sequence, |(_, &sequence)| sequence);
             require!(sequence == expected, UncommittedRead, "{answer:?}; expected {expected}");
         }
         Ok(())

@@ -18,6 +18,8 @@ pub(crate) struct Replay<'a> {
     genesis: &'a Genesis,
     statistics: &'a mut Statistics,
     shards: Vec<ReferenceShard>,
+    /// The only group that may change each shard.
+    shard_groups: Vec<GroupId>,
     /// The released requests with valid signatures that carry each event number.
     requests: BTreeMap<(ShardId, EventId), BTreeMap<Digest, RequestPart>>,
     /// The occurrences of each event number in those requests that have no record yet.
@@ -33,7 +35,17 @@ impl<'a> Replay<'a> {
         let shards = genesis.list_shards(crate::GROUP).into_iter();
         let shards = shards.map(|shard| ReferenceShard::new(genesis, shard)).collect();
         let (requests, unrecorded_counts, supplies, open_transfers) = Default::default();
-        Self { genesis, statistics, shards, requests, unrecorded_counts, supplies, open_transfers }
+        let shard_groups = genesis.shard_groups.clone();
+        Self {
+            genesis,
+            statistics,
+            shards,
+            shard_groups,
+            requests,
+            unrecorded_counts,
+            supplies,
+            open_transfers,
+        }
     }
 
     pub fn check_batch(
@@ -65,6 +77,15 @@ impl<'a> Replay<'a> {
             }
         }
         for (shard, records) in (0..).map(ShardId).zip(shard_records) {
+            let group = batch.certificate.header.group;
+            if self.shard_groups[usize::from(shard.0)] != group {
+                require!(
+                    records.is_empty(),
+                    Agreement,
+                    "group {group} changed shard {shard}: {records:?}"
+                );
+                continue;
+            }
             self.shards[usize::from(shard.0)].set_committees(committees);
             self.check_records(shard, batch.certificate.header.time, records)?;
         }
@@ -135,6 +156,9 @@ impl<'a> Replay<'a> {
                 "{event:?} has {outcome:?}; expected {result:?}"
             );
             expected.extend(execution.into_iter().flat_map(|execution| execution.notifications));
+            if (&event.action, &outcome) == (&Action::MoveShard, &Outcome::Applied) {
+                self.shard_groups[usize::from(shard.0)] = shard.to_dedicated_group();
+            }
             self.record_funds(shard, &event.action, &outcome)?;
         }
         require!(denials.is_empty(), Authorization, "authorized events were skipped: {denials:?}");
@@ -219,6 +243,7 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
             (Action::TransferIn(_) | Action::ApprovedTransferIn(_), _) => "credited transfers",
             (Action::RevokeKey { .. }, _) => "revoked keys",
             (Action::ActivateRules { .. }, _) => "rules activations",
+            (Action::MoveShard, _) => "shard moves",
             (Action::ListPair { .. }, _) => "listed pairs",
             (_, Outcome::FeesCollected { amount: Amount(1..) }) => "fee collections",
             _ => return None,

@@ -11,6 +11,7 @@ mod partitions;
 mod reputation;
 mod restarts;
 mod seeds;
+mod shard_move;
 mod wide_area;
 
 use qcx_client::OperatorSet;

@@ -50,6 +50,15 @@ enum Command {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Move a shard to the running nodes of its dedicated group, while it trades
+    ///
+    /// The dedicated group of shard N has the ID 10000 + N. The move cannot be reverted.
+    MoveShard {
+        /// The shard's ID
+        shard: ShardId,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// List a new asset in a shard
     ListAsset(AssetArguments),
     /// List a new pair, named BASE-QUOTE, in a shard
@@ -204,6 +213,10 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
                 VENUE_ACCOUNT,
                 action,
             )
+        }
+        Command::MoveShard { shard, proposal } => {
+            session.connect_dedicated_group(shard)?;
+            proposal.propose_action(session, shard, VENUE_ACCOUNT, Action::MoveShard)
         }
         Command::ListAsset(arguments) => propose_asset(session, arguments),
         Command::ListPair(arguments) => propose_pair(session, arguments),

@@ -40,11 +40,11 @@ pub struct Arguments {
     /// Number of administrators that must approve [default: a majority]
     #[arg(long, value_name = "COUNT")]
     administrator_threshold: Option<u8>,
-    /// Number of consensus groups, and so the most machines per operator that the venue can ever use
+    /// Number of consensus groups, each of which can run on its own machines
     ///
-    /// Shards move between machines in whole groups, and this number cannot be changed later. It is
+    /// Later, a shard can leave its group only for a group of its own. This number is
     /// at most the number of shards. Each further group on one machine costs CPU time and latency.
-    #[arg(long = "groups", value_name = "MAX_MACHINES_PER_OPERATOR")]
+    #[arg(long = "groups", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     group_count: u16,
     /// The directory for the two files

@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Fail unless the genesis file has this cluster ID, on which the operators agreed
     #[arg(long = "cluster-id", value_name = "HASH")]
     expected_cluster_id: Option<Digest>,
+    /// The node's groups are dedicated groups that have never run, in a venue that already trades
+    #[arg(long = "new-dedicated-group")]
+    is_new_dedicated_group: bool,
     /// For a new configuration file: which of the operator's nodes this is, from 0
     #[arg(long, value_name = "INDEX")]
     node_index: Option<usize>,
@@ -51,7 +54,11 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
             config.genesis_file.display()
         );
     }
-    qcx_node::initialize(&config)?;
+    if arguments.is_new_dedicated_group {
+        qcx_node::initialize_dedicated_groups(&config)?;
+    } else {
+        qcx_node::initialize(&config)?;
+    }
     let data_directory = config.data_directory.display().to_string();
     Ok(Report::new(
         format!(

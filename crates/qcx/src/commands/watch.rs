@@ -88,12 +88,19 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
 }
 
 /// Reports when the shard loses and regains its quorum, because an outage looks like an idle feed.
+/// Also applies each change of the topology file.
 fn spawn_connection_monitor(session: &Session, shard: ShardId) {
-    let session = session.clone();
+    let mut session = session.clone();
+    let mut watcher = qcx_config::FileWatcher::new(session.context.get_topology_path());
     std::thread::spawn(move || {
         let mut was_connected = true;
         loop {
             std::thread::sleep(MONITOR_INTERVAL);
+            if watcher.poll_change().is_some()
+                && let Err(error) = session.reload_topology()
+            {
+                print_notice(format_args!("warning: keeping the previous topology: {error}"));
+            }
             let result = session.connect_shard(shard);
             match (std::mem::replace(&mut was_connected, result.is_ok()), result) {
                 (true, Err(error)) => {

@@ -24,7 +24,7 @@ fn run_tar(workspace: &Workspace, mode: &str, fixture: &Path, members: &[String]
     assert!(command.args(members).status().unwrap().success());
 }
 
-fn unpack_fixture(fixture: &Path) -> (Workspace, Cluster) {
+pub fn unpack_fixture(fixture: &Path) -> (Workspace, Cluster) {
     let mut workspace = Workspace::start_cluster();
     let mut cluster = workspace.cluster.take().unwrap();
     cluster.nodes.iter_mut().try_for_each(Node::wipe).unwrap();

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-fn run_on_nodes(workspace: &Workspace, nodes: &[qcx_cluster::Node], command: &str) -> Value {
+pub fn run_on_nodes(workspace: &Workspace, nodes: &[qcx_cluster::Node], command: &str) -> Value {
     let results = nodes.iter().map(|node| {
         workspace.run_command(&format!("{command} --config {}", node.config_path().display()))
     });
@@ -16,7 +16,7 @@ fn wipe_and_restore(workspace: &Workspace, cluster: &mut Cluster) {
     run_on_nodes(workspace, &cluster.nodes, "restore backups");
 }
 
-fn recover_venue(workspace: &Workspace, nodes: &[qcx_cluster::Node]) -> Value {
+pub fn recover_venue(workspace: &Workspace, nodes: &[qcx_cluster::Node]) -> Value {
     let [.., result] = ["join", "approve", "apply"]
         .map(|step| run_on_nodes(workspace, nodes, &format!("disaster-recovery {step} plan.json")));
     result

@@ -9,6 +9,7 @@ mod funds;
 mod harness;
 mod lifecycle;
 mod setup;
+mod shard_move;
 mod storage;
 mod streams;
 mod topology;

@@ -63,6 +63,10 @@ impl ArrivalLogs {
         &self.peer_logs[author.index()]
     }
 
+    pub fn advance_clock(&mut self, time: Timestamp, now: Timestamp) {
+        self.clock.advance_to_horizon(time, now);
+    }
+
     /// The log clock minus the local clock.
     pub fn clock_offset(&self) -> Duration {
         self.clock.offset()

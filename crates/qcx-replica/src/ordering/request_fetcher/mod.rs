@@ -307,7 +307,7 @@ impl RequestFetcher {
         for request in requests {
             let key = RequestKey::from(&request);
             let Some(fetch) = self.fetches.remove(&key) else { continue };
-            if request.find_group(&env.genesis) != Some(env.group) {
+            if !request.is_for_group(&env.genesis, env.group) {
                 return Err(PeerError::Malformed("logged request is for a shard of another group"));
             }
             let is_accepted = fetch.has_second_holder

@@ -3,6 +3,7 @@ use crate::failure::FailureKind;
 use crate::report::{Report, join_values};
 use anyhow::{Result, ensure};
 use qcx_node::{GroupStatus, NodeStatus};
+use qcx_protocol::topology::Topology;
 use qcx_protocol::{Committee, Digest, Genesis, GroupId, OperatorId, QUORUM};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -55,7 +56,8 @@ pub fn run(context: &Context, Arguments { status_addresses }: Arguments) -> Resu
     let report = Report::from_rows("nodes", &node_columns, rows)
         .merge("\n\n", Report::from_rows("operators", &operator_columns, operators.into()));
     if is_whole_cluster {
-        return Ok(report.merge("\n\n", describe_availability(&genesis, &statuses)));
+        let topology = context.open_local_cluster()?.topology;
+        return Ok(report.merge("\n\n", describe_availability(&genesis, &topology, &statuses)));
     }
     let ready_count = statuses.iter().filter(|status| status.is_ready).count();
     Ok(Report {
@@ -115,12 +117,17 @@ fn is_backfilling(replica: &GroupStatus) -> bool {
     replica.history.missing_batch_count > 0 || (replica.is_serving && !replica.is_ready)
 }
 
-fn describe_availability(genesis: &Genesis, statuses: &[NodeStatus]) -> Report {
+fn describe_availability(
+    genesis: &Genesis,
+    topology: &Topology,
+    statuses: &[NodeStatus],
+) -> Report {
     let count_serving = |group: GroupId| {
         let replicas = statuses.iter().flat_map(|status| &status.groups);
         replicas.filter(|replica| replica.group == group && replica.is_serving).count()
     };
-    let mut groups = genesis.list_groups();
+    let mut groups = genesis.list_possible_groups();
+    groups.retain(|group| topology.nodes.iter().any(|node| node.groups.contains(group)));
     groups.retain(|&group| count_serving(group) < QUORUM);
     let json = json!({"unavailable_groups": groups});
     if groups.is_empty() {

@@ -125,7 +125,29 @@ impl Plan {
                 format!("{count} operators have joined for group {group}; {QUORUM} are required")
             })
         };
-        genesis.list_groups().into_iter().map(select_tip).collect()
+        let has_joined = |&group: &GroupId| {
+            group.get_dedicated_shard().is_none() || self.find_surviving_tip(group).is_some()
+        };
+        let groups = genesis.list_possible_groups().into_iter().filter(has_joined);
+        let tips = groups.map(select_tip).collect::<Result<_>>()?;
+        self.check_moves(genesis, &tips).map(|()| tips)
+    }
+
+    /// A shard whose move is lost would trade in two groups.
+    fn check_moves(&self, genesis: &Genesis, tips: &BTreeMap<GroupId, &ChainTip>) -> Result<()> {
+        for (&group, tip) in tips {
+            let Some(shard) = group.get_dedicated_shard() else { continue };
+            let source = genesis.shard_groups[usize::from(shard.0)];
+            let move_height = self.list_tips(group).filter_map(|tip| tip.source_height).min();
+            ensure!(
+                move_height
+                    .map_or(tip.last_header.is_none(), |height| height <= tips[&source].height),
+                "group {source} may have lost the move of shard {shard} to group {group}. Restore a \
+                 newer backup of group {source}, or empty the directories of group {group} on all \
+                 nodes, and start a new plan"
+            );
+        }
+        Ok(())
     }
 
     fn collect_signatures(
@@ -156,7 +178,7 @@ impl Plan {
     }
 
     pub fn describe(&self, genesis: &Genesis) -> Report {
-        let rows = genesis.list_groups().into_iter().filter_map(|group| {
+        let rows = genesis.list_possible_groups().into_iter().filter_map(|group| {
             let tip = self.find_surviving_tip(group)?;
             Some(json!({
                 "group": group,

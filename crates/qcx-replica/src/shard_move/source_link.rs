@@ -1,0 +1,193 @@
+//! A dedicated replica's session with its operator's replica of the source group.
+
+use crate::{ConnectionId, Effect, Outbox, ReplicaContext};
+use qcx_protocol::message::{
+    CallId, ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause,
+};
+use qcx_protocol::shard_move::SourceRequest;
+use qcx_protocol::{ShardId, Timestamp};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::time::Duration;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const DOWNLOAD_CALL: CallId = 0;
+/// Below the source node's limits for one connection.
+const MAX_LOOKUPS_IN_FLIGHT: usize = 32;
+const MAX_QUEUED_LOOKUPS: usize = 4096;
+/// The SDK has no more lookups in flight.
+const MAX_QUEUED_LOOKUPS_PER_CONNECTION: usize = 128;
+
+#[derive(Default)]
+struct Download {
+    bytes: Vec<u8>,
+    /// `None` while a call is in flight.
+    next_call_at: Option<Timestamp>,
+}
+
+pub struct SourceLink {
+    context: ReplicaContext,
+    shard: ShardId,
+    is_connected: bool,
+    download: Option<Download>,
+    /// No queue is empty. Connections take turns.
+    queued_lookups: BTreeMap<ConnectionId, VecDeque<(CallId, Lookup)>>,
+    queued_count: usize,
+    last_served: Option<ConnectionId>,
+    /// The client's connection and call, for each call to the source node.
+    sent_lookups: BTreeMap<CallId, (ConnectionId, CallId)>,
+    last_call: CallId,
+}
+
+pub fn refuse_call(
+    (connection, call): (ConnectionId, CallId),
+    cause: RefusalCause,
+    outbox: &mut Outbox,
+) {
+    outbox.push(Effect::SendToClient(connection, NodeMessage::CallRefused { call, cause }));
+}
+
+impl SourceLink {
+    pub fn new(context: ReplicaContext, shard: ShardId) -> Self {
+        Self {
+            context,
+            shard,
+            is_connected: false,
+            download: None,
+            queued_lookups: BTreeMap::new(),
+            queued_count: 0,
+            last_served: None,
+            sent_lookups: BTreeMap::new(),
+            last_call: DOWNLOAD_CALL,
+        }
+    }
+
+    pub fn start_download(&mut self, time: Timestamp) {
+        self.download = Some(Download { bytes: Vec::new(), next_call_at: Some(time) });
+    }
+
+    pub fn retry_download(&mut self, now: Timestamp) {
+        self.start_download(now + RETRY_INTERVAL);
+    }
+
+    pub fn queue_lookup(
+        &mut self,
+        connection: ConnectionId,
+        call: CallId,
+        lookup: Lookup,
+        outbox: &mut Outbox,
+    ) {
+        let own_count = self.queued_lookups.get(&connection).map_or(0, VecDeque::len);
+        if own_count >= MAX_QUEUED_LOOKUPS_PER_CONNECTION
+            || (own_count > 0 && self.queued_count >= MAX_QUEUED_LOOKUPS)
+        {
+            return refuse_call((connection, call), RefusalCause::Overloaded, outbox);
+        }
+        self.queued_lookups.entry(connection).or_default().push_back((call, lookup));
+        self.queued_count += 1;
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.queued_count -= self.queued_lookups.remove(&connection).map_or(0, |queue| queue.len());
+    }
+
+    /// Returns the encoded `FinalState` when its download is complete.
+    pub fn handle_message(
+        &mut self,
+        message: NodeMessage,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Option<Vec<u8>> {
+        match message {
+            NodeMessage::Welcome { challenge, .. } => {
+                self.is_connected = true;
+                let signature = self
+                    .context
+                    .sign(&LoginStatement { operator: self.context.operator, challenge });
+                let login =
+                    ClientMessage::Login { key: self.context.signing_key.public_key(), signature };
+                outbox.push(Effect::SendToSource(self.context.group, Box::new(login)));
+            }
+            NodeMessage::FinalStateChunk { chunk, is_last, .. } => {
+                let download = self.download.as_mut()?;
+                download.bytes.extend_from_slice(&chunk);
+                download.next_call_at = Some(now);
+                return self.download.take_if(|_| is_last).map(|download| download.bytes);
+            }
+            NodeMessage::CallRefused { call: DOWNLOAD_CALL, cause } if self.download.is_some() => {
+                tracing::warn!(shard = %self.shard, %cause, "the source node refused the final state");
+                self.retry_download(now);
+            }
+            NodeMessage::CallRefused { call, cause } => {
+                // Any other cause is about this link, and would mislead the client.
+                let cause = if cause == RefusalCause::Overloaded {
+                    cause
+                } else {
+                    RefusalCause::Unavailable
+                };
+                refuse_call(self.sent_lookups.remove(&call)?, cause, outbox);
+            }
+            NodeMessage::LookupReply { call, batches } => {
+                let (connection, call) = self.sent_lookups.remove(&call)?;
+                outbox.push(Effect::SendToClient(
+                    connection,
+                    NodeMessage::LookupReply { call, batches },
+                ));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn handle_disconnection(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.is_connected = false;
+        // The next connection gets another certificate, so the chunks would not match.
+        if self.download.is_some() {
+            self.start_download(now);
+        }
+        for caller in std::mem::take(&mut self.sent_lookups).into_values() {
+            refuse_call(caller, RefusalCause::Unavailable, outbox);
+        }
+    }
+
+    /// Returns when to call again.
+    pub fn send_calls(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        while self.sent_lookups.len() < MAX_LOOKUPS_IN_FLIGHT
+            && let Some((caller, lookup)) = self.pop_lookup()
+        {
+            if self.is_connected {
+                self.last_call += 1;
+                self.sent_lookups.insert(self.last_call, caller);
+                self.send_call(self.last_call, SourceRequest::Lookup(lookup), outbox);
+            } else {
+                refuse_call(caller, RefusalCause::Unavailable, outbox);
+            }
+        }
+        let download = self.download.as_mut().filter(|_| self.is_connected)?;
+        if download.next_call_at.take_if(|time| *time <= now).is_none() {
+            return download.next_call_at;
+        }
+        let offset = download.bytes.len() as u64;
+        self.send_call(DOWNLOAD_CALL, SourceRequest::FinalState { offset }, outbox);
+        None
+    }
+
+    fn pop_lookup(&mut self) -> Option<((ConnectionId, CallId), Lookup)> {
+        let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
+        let next = self.queued_lookups.range((start, Bound::Unbounded)).next();
+        let connection = *next.or(self.queued_lookups.first_key_value())?.0;
+        let queue = self.queued_lookups.get_mut(&connection)?;
+        let (call, lookup) = queue.pop_front()?;
+        if queue.is_empty() {
+            self.queued_lookups.remove(&connection);
+        }
+        self.queued_count -= 1;
+        self.last_served = Some(connection);
+        Some(((connection, call), lookup))
+    }
+
+    fn send_call(&self, call: CallId, request: SourceRequest, outbox: &mut Outbox) {
+        let message = ClientMessage::CallSource { call, shard: self.shard, request };
+        outbox.push(Effect::SendToSource(self.context.group, Box::new(message)));
+    }
+}

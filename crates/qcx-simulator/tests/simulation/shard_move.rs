@@ -1,0 +1,126 @@
+//! A shard moves to its dedicated group, on nodes 4 to 7.
+
+use crate::*;
+use qcx_protocol::ShardId;
+use qcx_replica::audit::audit_group;
+use std::sync::Arc;
+
+const SHARD: ShardId = ShardId(0);
+const LONG_DOWNTIME: Duration = Duration::from_secs(1000);
+
+fn start_with_dedicated_group() -> Result<Simulation, Violation> {
+    let config =
+        SimulationConfig { shard_count: 2, moved_shard: Some(SHARD), ..SimulationConfig::new(1) };
+    Simulation::start(config, None)
+}
+
+/// Commits orders until one has a receipt of the dedicated group.
+fn commit_orders_across_move(simulation: &mut Simulation) -> TestResult {
+    simulation.start_shard_move();
+    let last = *commit_orders(simulation, 5)?.last().unwrap();
+    assert_eq!(
+        simulation.wait_for_receipt(last, SECOND)?.update().header().group,
+        SHARD.to_dedicated_group()
+    );
+    Ok(())
+}
+
+fn assert_original_receipt(simulation: &mut Simulation, original: Submission) -> TestResult {
+    let record = simulation.get_record(original).clone();
+    let resubmission = simulation.submit_event(0, SHARD, record.event, record.options);
+    let execution = simulation.wait_for_receipt(resubmission, LIVENESS_LIMIT)?;
+    assert!(execution.is_resubmission);
+    assert_eq!(execution.update().header(), record.result.unwrap().unwrap().update().header());
+    Ok(())
+}
+
+#[test]
+fn move_pauses_the_shard_briefly_and_passes_the_audit() -> TestResult {
+    let mut simulation = start_with_dedicated_group()?;
+    let original = commit_orders(&mut simulation, 20)?[0];
+    let started_at = simulation.now();
+    commit_orders_across_move(&mut simulation)?;
+    assert!(simulation.now() - started_at < SECOND / 10);
+    assert_original_receipt(&mut simulation, original)?;
+    simulation.wait_for_convergence()?;
+    for node in 0..8 {
+        let (disk, group) =
+            (simulation.get_disk(node).copy_contents(), simulation.get_context(node).group);
+        assert!(
+            audit_group(simulation.genesis(), group, Arc::new(disk), |_, _| {})
+                .unwrap()
+                .event_count
+                > 0
+        );
+    }
+    assert_eq!(simulation.finish()?.get_count("shard moves"), 1);
+    Ok(())
+}
+
+#[test]
+fn move_and_old_receipts_need_only_three_operators() -> TestResult {
+    let mut simulation = start_with_dedicated_group()?;
+    let original = commit_orders(&mut simulation, 5)?[0];
+    simulation.inject_fault(Fault::LosePower(vec![2, 6]), LONG_DOWNTIME);
+    commit_orders_across_move(&mut simulation)?;
+    assert_original_receipt(&mut simulation, original)?;
+    simulation.heal_faults();
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn replica_without_its_source_node_starts_from_a_checkpoint() -> TestResult {
+    let mut simulation = start_with_dedicated_group()?;
+    simulation.inject_fault(Fault::Kill(2), LONG_DOWNTIME);
+    commit_orders_across_move(&mut simulation)?;
+    commit_orders(&mut simulation, 100)?;
+    assert!(
+        simulation
+            .run_until(10 * SECOND, |simulation| get_status(simulation, 6).execution.is_ready)?
+    );
+    simulation.inject_fault(Fault::Kill(7), LONG_DOWNTIME);
+    commit_orders(&mut simulation, 5)?;
+    simulation.heal_faults();
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn wiped_replica_fetches_the_final_state_from_an_idle_restarted_source_group() -> TestResult {
+    let mut simulation = start_with_dedicated_group()?;
+    commit_orders_across_move(&mut simulation)?;
+    simulation.inject_fault(Fault::LosePower(vec![0, 1, 2, 3]), SECOND);
+    simulation.run_for(3 * SECOND)?;
+    simulation.inject_fault(Fault::DamageDisk(5, DiskDamage::Wipe), Duration::ZERO);
+    simulation.run_for(LIVENESS_LIMIT)?;
+    assert!(get_status(&simulation, 5).execution.is_ready);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn move_needs_rules_version_2_and_happens_once() -> TestResult {
+    let config = SimulationConfig {
+        genesis_format_version: 1,
+        moved_shard: Some(SHARD),
+        ..SimulationConfig::new(2)
+    };
+    let mut simulation = Simulation::start(config, None)?;
+    simulation.start_shard_move();
+    simulation.run_for(SECOND)?;
+    assert!(!get_status(&simulation, 4).execution.is_ready);
+    simulation.start_rules_activation();
+    simulation.wait_for_clients()?;
+    commit_orders_across_move(&mut simulation)?;
+    commit_orders_across_move(&mut simulation)?;
+    assert_eq!(simulation.finish()?.get_count("shard moves"), 1);
+    Ok(())
+}
+
+#[test]
+fn moves_with_seeded_faults_violate_nothing() {
+    for seed in 0..40 {
+        let statistics = Scenario::generate_shard_move(seed)
+            .run(None)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        assert_eq!(statistics.get_count("shard moves"), 1);
+    }
+}

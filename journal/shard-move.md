@@ -1,0 +1,34 @@
+# Moving one shard out of its group
+
+## Problem
+
+The unit of placement was the group, fixed in the genesis. A venue with one group could never add a machine, and
+a hot shard could not leave its neighbours. The genesis is the cluster ID, so it cannot be edited.
+
+## Decisions
+
+Only the chosen options were built. The others were rejected by reasoning.
+
+| question | options | choice |
+| --- | --- | --- |
+| Which group gets the shard? | An ID in the event, with a certified routing table in every replica, transfer check and client. Or an ID that follows from the shard. | 10000 + shard. No table exists, and a transfer proof is accepted from either group. A shard moves once, and two shards cannot share a new group. |
+| Who serves the old history? | Copy it. Or let clients ask both groups. Or let the new group forward. | Forward. Old batches hold all shards, so a copy is large. With clients asking, the frozen copy would authorize: a revoked key could still read, and a new key could not. A second, frozen engine tells exactly which side holds an outcome or update. |
+| How does the state travel? | New peer links between groups, or the client port of the same operator's node. | The client port, with a login of the operator's key. A replica can trust its own operator's "absent". A replica whose source node is down installs a peer's checkpoint instead. |
+| When do the new nodes start? | After the freeze, or before it without a state. | Before. Handshakes, logins and consensus are ready, so the pause is only the transfer. |
+| How does a client learn? | A new skip cause or message from the old group, which 0.1.0 clients cannot decode. Or a message from the new group. | Three announcements of the new group. They also show that it can give receipts, so nothing is refused. |
+| When does the shard freeze? | At the event, or at the end of its batch. | At the end, which costs one check per request instead of one per event. |
+
+## What the first version missed
+
+The first 110 simulator seeds had 21 failures.
+
+- **The two groups' clocks differ.** If the source group's consensus time was over 3 s ahead, the moved engine found
+  every request expired, and the shard stalled. The final state's time is now a floor of the new log clock.
+- **A replica without the state buffered blocks forever.** I assumed that ordering would fetch a checkpoint, but it
+  compares committed heights, and this replica commits. Execution now asks for one after 2 s.
+- **A new client sent to the old group first**, and so took a resubmission for its own retry. It now waits for the
+  dedicated group's announcements or pongs, for at most 2 s.
+- `qcx init` leaves groups empty after a committee change, so a new group could never have started. It has a flag for this.
+- A disaster recovery could restore the source group to before the move, and keep the dedicated group. It now refuses.
+- The checkers assumed one chain per shard. A dedicated block can commit before the move and execute after it, so the
+  replay follows the order of first execution.
