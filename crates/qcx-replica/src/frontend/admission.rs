@@ -5,7 +5,7 @@
 
 use super::delay_limit::{DelayLimit, DrainSample};
 use super::rate::RateEstimator;
-use super::senders::{AccountSlot, Sender, Senders};
+use super::senders::{AccountSlot, GroupBit, Sender, Senders};
 use super::sessions::Sessions;
 use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
@@ -48,6 +48,7 @@ pub struct Rank {
 
 #[derive(Default)]
 struct GroupAdmission {
+    bit: GroupBit,
     delay_limit: DelayLimit,
     load: OrderingLoad,
     /// The node's backlog as it affects this group. See `Admission::set_load`.
@@ -95,12 +96,20 @@ pub struct Admission {
 impl Admission {
     pub fn new(context: &FrontendContext, config: FrontendConfig) -> Self {
         let target_delay = Duration::from_millis(config.target_queue_delay_ms.get().into());
-        let create_state =
-            || GroupAdmission { delay_limit: DelayLimit::new(target_delay), ..Default::default() };
+        let create_state = |index| GroupAdmission {
+            bit: GroupBit::from_index(index),
+            delay_limit: DelayLimit::new(target_delay),
+            ..Default::default()
+        };
         Self {
             config,
             genesis: context.genesis.clone(),
-            groups: context.groups.iter().map(|&group| (group, create_state())).collect(),
+            groups: context
+                .groups
+                .iter()
+                .zip(0..)
+                .map(|(&group, index)| (group, create_state(index)))
+                .collect(),
             senders: Senders::default(),
             throughput: RateEstimator::default(),
         }
@@ -228,14 +237,14 @@ impl Admission {
         {
             Sender::Approved(hash_approvals(&part))
         } else if let Some(slot) = slot
-            && self.senders.get_account_mut(slot).authorization.contains(&login, group)
+            && self.senders.get_account_mut(slot).authorization.contains(&login, state.bit)
         {
             Sender::Account(slot)
         } else if sessions.is_logged_in(connection, &request.key)
             && state.key_shard_counts.contains_key(&(request.account, request.key))
         {
             let slot = self.senders.find_or_insert_account(request.account);
-            self.senders.get_account_mut(slot).authorization.insert(login, group);
+            self.senders.get_account_mut(slot).authorization.insert(login, state.bit);
             Sender::Account(slot)
         } else {
             Sender::Anonymous

@@ -79,15 +79,20 @@ impl Deferral {
         verdicts: &Verdicts,
         senders: &mut Senders,
     ) -> Vec<(ConnectionId, Digest)> {
-        let mut failures = Vec::new();
+        let mut completed = Vec::with_capacity(verdicts.valid.len().min(self.unverified.len()));
         verdicts.iter().for_each(|(digest, is_valid)| {
-            let Some(request) = self.unverified.remove(&digest.get_prefix()) else { return };
+            if let Some(request) = self.unverified.remove(&digest.get_prefix()) {
+                senders.prefetch_signatures(request.account);
+                completed.push((request, digest, is_valid));
+            }
+        });
+        let failures = completed.into_iter().filter_map(|(request, digest, is_valid)| {
             let history = &mut senders.get_account_mut(request.account).signatures;
             history.unverified_count -= 1;
             history.record_verdict(is_valid);
-            failures.extend((!is_valid).then_some((request.connection, digest)));
+            (!is_valid).then_some((request.connection, digest))
         });
-        failures
+        failures.collect()
     }
 
     /// Ordering drops a copy of an executed request, which then never gets a verdict.

@@ -6,7 +6,7 @@ use crate::ConnectionId;
 use foldhash::HashMap;
 use qcx_protocol::prefetch::prefetch;
 use qcx_protocol::rate_limit::TokenBucket;
-use qcx_protocol::{AccountId, GroupId, PublicKey, Timestamp};
+use qcx_protocol::{AccountId, PublicKey, Timestamp};
 use std::time::Duration;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
@@ -70,6 +70,16 @@ impl SignatureHistory {
 /// A key and a connection on which it is logged in. A login lasts as long as its connection.
 pub type Login = (ConnectionId, PublicKey);
 
+/// Identifies one of the node's first 64 groups. The others have no bit, and are never cached.
+#[derive(Clone, Copy, Default)]
+pub struct GroupBit(u64);
+
+impl GroupBit {
+    pub fn from_index(group_index: u32) -> Self {
+        Self(1u64.unbounded_shl(group_index))
+    }
+}
+
 /// The groups in which an account's latest login is known to have the right to send events.
 #[derive(Default)]
 pub struct AuthorizationCache {
@@ -78,20 +88,15 @@ pub struct AuthorizationCache {
 }
 
 impl AuthorizationCache {
-    /// A group without a bit is never cached.
-    fn get_group_bit(group: GroupId) -> u64 {
-        1u64.unbounded_shl(group.0.into())
+    pub fn contains(&self, login: &Login, group: GroupBit) -> bool {
+        self.login.as_ref() == Some(login) && self.group_bits & group.0 != 0
     }
 
-    pub fn contains(&self, login: &Login, group: GroupId) -> bool {
-        self.login.as_ref() == Some(login) && self.group_bits & Self::get_group_bit(group) != 0
-    }
-
-    pub fn insert(&mut self, login: Login, group: GroupId) {
+    pub fn insert(&mut self, login: Login, group: GroupBit) {
         if self.login.replace(login) != Some(login) {
             self.clear();
         }
-        self.group_bits |= Self::get_group_bit(group);
+        self.group_bits |= group.0;
     }
 
     pub fn clear(&mut self) {
@@ -123,6 +128,10 @@ impl Senders {
         let slot = *self.account_slots.get(&account)?;
         prefetch(&self.accounts[slot.0 as usize]);
         Some(slot)
+    }
+
+    pub fn prefetch_signatures(&self, slot: AccountSlot) {
+        prefetch(&self.accounts[slot.0 as usize].signatures);
     }
 
     /// `account` must be registered.
