@@ -38,5 +38,6 @@ pub use ids::*;
 pub use signature::{PublicKey, SecretKey, Signature};
 pub use signed_request::{
     PartBuffer, PartSummary, RequestClass, RequestError, RequestPart, SignedRequest,
+    UnhashedRequest,
 };
 pub use time::Timestamp;

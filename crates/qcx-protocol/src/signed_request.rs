@@ -207,15 +207,7 @@ impl SignedRequest {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RequestError> {
-        if !(SIGNATURE_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len()) {
-            return Err(RequestError::InvalidSize(bytes.len()));
-        }
-        CONTENT_BUFFER.with_borrow_mut(|content| {
-            content.clear();
-            let metadata = parse_request(bytes, content)?;
-            content.extend_from_slice(bytes);
-            Ok(Self(Arc::from_header_and_slice(metadata, content)))
-        })
+        Ok(UnhashedRequest::from_bytes(bytes)?.with_digest(REQUEST_DOMAIN.hash_bytes(bytes)))
     }
 
     #[inline]
@@ -241,13 +233,13 @@ impl SignedRequest {
 
     #[inline]
     pub fn first_shard(&self) -> ShardId {
-        PartSummary::decode(&self.split_content().0[0]).shard
+        PartSummary::decode(&split_content(&self.0).0[0]).shard
     }
 
     /// In increasing shard order.
     #[inline]
     pub fn iter_part_summaries(&self) -> impl Iterator<Item = PartSummary> {
-        self.split_content().0.iter().map(PartSummary::decode)
+        split_content(&self.0).0.iter().map(PartSummary::decode)
     }
 
     pub fn decode_parts(&self) -> impl Iterator<Item = RequestPart> {
@@ -262,7 +254,7 @@ impl SignedRequest {
     /// The result uses the memory of `events`.
     fn decode_part_into(&self, part_index: usize, mut events: Vec<Event>) -> RequestPart {
         const MESSAGE: &str = "parse_request has decoded the same bytes";
-        let (summaries, bytes) = self.split_content();
+        let (summaries, bytes) = split_content(&self.0);
         let PartSummary { shard, event_count, offset } =
             PartSummary::decode(&summaries[part_index]);
         let mut reader = Reader(&bytes[offset.into()..]);
@@ -291,7 +283,7 @@ impl SignedRequest {
 
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        self.split_content().1
+        split_content(&self.0).1
     }
 
     /// The input of signature verification under `SignatureDomain::Request`.
@@ -312,13 +304,51 @@ impl SignedRequest {
         prefetch(header);
         prefetch(&slice[..slice.len().min(MAX_PREFETCHED_BYTES)]);
     }
+}
 
-    #[inline]
-    fn split_content(&self) -> (&[[u8; PartSummary::ENCODED_BYTES]], &[u8]) {
-        let (summaries, bytes) =
-            self.0.slice.split_at(self.part_count() * PartSummary::ENCODED_BYTES);
-        (summaries.as_chunks().0, bytes)
+/// A `SignedRequest` that lacks its digest. Hashing many together takes half the time.
+pub struct UnhashedRequest(Arc<HeaderSlice<Metadata, [u8]>>);
+
+impl UnhashedRequest {
+    /// Returns `None` unless `frame` decodes as `ClientMessage::Submit`, which is variant 0.
+    pub fn from_frame(frame: &[u8]) -> Option<Self> {
+        let (0u32, bytes) = codec::decode(frame).ok()? else { return None };
+        Self::from_bytes(bytes).ok()
     }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, RequestError> {
+        if !(SIGNATURE_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len()) {
+            return Err(RequestError::InvalidSize(bytes.len()));
+        }
+        CONTENT_BUFFER.with_borrow_mut(|content| {
+            content.clear();
+            let metadata = parse_request(bytes, content)?;
+            content.extend_from_slice(bytes);
+            Ok(Self(Arc::from_header_and_slice(metadata, content)))
+        })
+    }
+
+    /// Empties `requests`, and yields them in order.
+    pub fn hash_requests(requests: &mut Vec<Self>) -> impl Iterator<Item = SignedRequest> {
+        let inputs = Vec::from_iter(requests.iter().map(|request| split_content(&request.0).1));
+        let digests = REQUEST_DOMAIN.hash_slices(&inputs);
+        requests.drain(..).zip(digests).map(|(request, digest)| request.with_digest(digest))
+    }
+
+    fn with_digest(mut self, digest: Digest) -> SignedRequest {
+        Arc::get_mut(&mut self.0).expect("this type is not Clone").header.digest = digest;
+        SignedRequest(self.0)
+    }
+}
+
+/// Returns the encoded summaries and the request's bytes.
+#[inline]
+fn split_content(
+    content: &HeaderSlice<Metadata, [u8]>,
+) -> (&[[u8; PartSummary::ENCODED_BYTES]], &[u8]) {
+    let table_size = usize::from(content.header.part_count) * PartSummary::ENCODED_BYTES;
+    let (summaries, bytes) = content.slice.split_at(table_size);
+    (summaries.as_chunks().0, bytes)
 }
 
 /// Validates `bytes`, whose size is in range, and appends each `PartSummary` to `summaries`.
@@ -344,7 +374,7 @@ fn parse_request(bytes: &[u8], summaries: &mut Vec<u8>) -> Result<Metadata, Requ
                 class: if has_approvals { RequestClass::Authenticated } else { class },
                 event_count: total_event_count,
                 part_count,
-                digest: REQUEST_DOMAIN.hash_bytes(bytes),
+                digest: Digest::ZERO,
                 header: RequestHeader { expires_at, account, key },
             });
         }

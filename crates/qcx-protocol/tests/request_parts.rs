@@ -106,3 +106,18 @@ fn only_a_single_part_may_have_approvals() {
     assert_eq!((single.class(), &*single.decode_part(0)), (RequestClass::Authenticated, &parts[0]));
     assert_eq!(sign_parts(parts), Err(RequestError::InconsistentParts));
 }
+
+#[test]
+fn batch_of_frames_yields_the_same_requests_as_single_decoding() {
+    let expected = Vec::from_iter((1..80).map(|count| sign_parts(create_parts(count)).unwrap()));
+    let mut frames = Vec::from_iter(
+        expected
+            .iter()
+            .map(|request| codec::encode(&message::ClientMessage::Submit(request.clone()))),
+    );
+    frames.push([&frames[0][..], &[0]].concat());
+    frames.push([&[1], &frames[0][1..]].concat());
+    let mut requests =
+        Vec::from_iter(frames.iter().filter_map(|frame| UnhashedRequest::from_frame(frame)));
+    assert_eq!(Vec::from_iter(UnhashedRequest::hash_requests(&mut requests)), expected);
+}

@@ -2,7 +2,8 @@
 
 use super::addresses::AddressPermit;
 use super::call_quota::CallQuota;
-use super::table::ClientTable;
+use super::request_batch::RequestBatch;
+use super::table::{ClientFrame, ClientTable};
 use crate::mailbox::Inbox;
 use crate::peers::Lane;
 use crate::router::Router;
@@ -39,6 +40,7 @@ struct FrontendThread<'a> {
     clients: ClientTable<'a>,
     call_quota: CallQuota,
     outbox: Outbox,
+    request_batch: RequestBatch,
 }
 
 pub(crate) fn run_frontend_thread(
@@ -50,8 +52,16 @@ pub(crate) fn run_frontend_thread(
     let clients = ClientTable::new(shared, index, inbox.poller.registry().try_clone()?);
     let (stage_deadline, outbox) = (Timestamp::ZERO, Outbox::new());
     let call_quota = CallQuota::default();
-    let mut thread =
-        FrontendThread { shared, index, stage, stage_deadline, clients, call_quota, outbox };
+    let mut thread = FrontendThread {
+        shared,
+        index,
+        stage,
+        stage_deadline,
+        clients,
+        call_quota,
+        outbox,
+        request_batch: RequestBatch::default(),
+    };
     let mut next_eviction_at = Timestamp::ZERO;
     let mut pacer =
         ReadPacer::new(Duration::from_micros(shared.config.network.client_read_interval_us));
@@ -152,10 +162,21 @@ impl<'a> FrontendThread<'a> {
     /// Relies on the stage admitting or refusing every request in the `poll` after its arrival.
     fn admit_requests(&mut self) -> Result<(), NodeError> {
         let min_time = self.shared.intake.begin_batch(self.index.into(), self.shared.clock.now());
-        self.clients.receive_messages(|connection, message, read_at| {
-            let input = FrontendInput::Message(connection, message);
-            self.stage.handle(input, read_at.max(min_time), &mut self.outbox);
+        let Self { clients, stage, outbox, request_batch, .. } = self;
+        let mut handle_message = |connection, message, read_at: Timestamp| {
+            stage.handle(
+                FrontendInput::Message(connection, message),
+                read_at.max(min_time),
+                outbox,
+            );
+        };
+        clients.receive_messages(|connection, frame, read_at| match frame {
+            ClientFrame::Request(request) => {
+                request_batch.push_request(connection, request, read_at, &mut handle_message)
+            }
+            ClientFrame::Other(message) => handle_message(connection, message, read_at),
         });
+        request_batch.flush_requests(handle_message);
         self.poll_stage()?.finish_intake_batch(self.index.into());
         Ok(())
     }

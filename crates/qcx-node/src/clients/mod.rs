@@ -4,6 +4,7 @@ mod addresses;
 mod call_quota;
 mod frontend_thread;
 mod handshake;
+mod request_batch;
 mod table;
 
 pub(crate) use frontend_thread::{FrontendCommand, run_frontend_thread};

@@ -6,9 +6,9 @@ use crate::shared::Shared;
 use foldhash::HashMap;
 use mio::event::Event;
 use mio::{Registry, Token};
-use qcx_protocol::Timestamp;
 use qcx_protocol::codec;
 use qcx_protocol::message::{ClientMessage, NodeMessage};
+use qcx_protocol::{Timestamp, UnhashedRequest};
 use qcx_replica::ConnectionId;
 use qcx_transport::{Connection, SharedFrame, TransportError};
 use std::collections::{BinaryHeap, VecDeque};
@@ -32,6 +32,11 @@ const MAX_BYTES_PER_WRITE: usize = 64 << 10;
 const MAX_BULK_WRITES_PER_ITERATION: usize = 32;
 /// How long a closing connection has to receive its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) enum ClientFrame {
+    Request(UnhashedRequest),
+    Other(ClientMessage),
+}
 
 struct Client {
     connection: Connection,
@@ -174,7 +179,7 @@ impl<'a> ClientTable<'a> {
     /// Reads each readable client at most once, and passes each message with its receive time.
     pub fn receive_messages(
         &mut self,
-        mut handle_message: impl FnMut(ConnectionId, ClientMessage, Timestamp),
+        mut handle_message: impl FnMut(ConnectionId, ClientFrame, Timestamp),
     ) {
         let mut total_size = 0;
         for _ in 0..self.read_queue.len() {
@@ -216,7 +221,7 @@ impl<'a> ClientTable<'a> {
     fn read_client(
         &mut self,
         serial: u64,
-        mut handle_message: impl FnMut(ConnectionId, ClientMessage, Timestamp),
+        mut handle_message: impl FnMut(ConnectionId, ClientFrame, Timestamp),
     ) -> usize {
         let connection_id = self.to_connection_id(serial);
         let Some(client @ Client { close_deadline: None, .. }) = self.clients.get_mut(&serial)
@@ -407,13 +412,17 @@ impl Client {
     fn decode_messages(
         &mut self,
         call_cost: &mut usize,
-        mut handle_message: impl FnMut(ClientMessage),
+        mut handle_message: impl FnMut(ClientFrame),
     ) -> Result<bool, String> {
         while let Some(frame) = self.connection.next_frame().map_err(|error| error.to_string())? {
+            if let Some(request) = UnhashedRequest::from_frame(frame) {
+                handle_message(ClientFrame::Request(request));
+                continue;
+            }
             let message = codec::decode(frame)
                 .map_err(|error| format!("frame is not a valid message: {error}"))?;
             *call_cost += estimate_call_cost(&message, frame.len());
-            handle_message(message);
+            handle_message(ClientFrame::Other(message));
             if *call_cost >= MAX_CALL_COST_PER_TURN {
                 return Ok(false);
             }
@@ -434,7 +443,6 @@ impl Client {
 /// Roughly the microseconds that the frontend needs. Requests are limited by admission instead.
 fn estimate_call_cost(message: &ClientMessage, frame_size: usize) -> usize {
     match message {
-        ClientMessage::Submit(_) => 0,
         ClientMessage::Login { .. } => 16,
         ClientMessage::SubscribeMarket { .. } => 4,
         _ => 1 + frame_size / 256,
