@@ -38,8 +38,8 @@ const DISK_FULL_CANCELLATION_RATE: f64 = 1_000.0;
 /// In work units, for one account in all shards: a few percent of a core.
 const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
 
-/// Orders admitted requests for the case that a frontend cannot verify them all. Lowest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Orders admitted requests for the case that a frontend cannot process them all. Lowest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
     is_order: bool,
     /// The bits of a positive float, which sort like its value.

@@ -24,6 +24,8 @@ pub struct FrontendConfig {
     pub target_queue_delay_ms: NonZeroU32,
     /// Requests admitted in one `poll`. The excess is refused, heaviest senders first.
     pub max_requests_per_poll: usize,
+    /// The same limit for the requests whose verification cannot be deferred.
+    pub max_verifications_per_poll: usize,
     /// Logged-in keys, summed over connections.
     pub max_logins: usize,
     /// The number of invalid request signatures at which a connection is closed.
@@ -40,12 +42,13 @@ impl Default for FrontendConfig {
             approved_limit: RateLimit { per_second: 200, burst: 10_000 },
             anonymous_limit: RateLimit { per_second: 2_000, burst: 20_000 },
             call_limit: RateLimit { per_second: 20_000, burst: 50_000 },
-            shedding_backlog_events: 200_000,
-            max_backlog_events: 400_000,
+            shedding_backlog_events: 400_000,
+            max_backlog_events: 800_000,
             target_queue_delay_ms: const { NonZeroU32::new(350).unwrap() },
-            max_requests_per_poll: 8_192,
+            max_requests_per_poll: 65_536,
+            max_verifications_per_poll: 8_192,
             max_logins: 1_000_000,
-            max_deferred_requests: 65_536,
+            max_deferred_requests: 262_144,
             max_invalid_signatures: 8,
         }
     }

@@ -55,6 +55,7 @@ struct Submission {
     received_at: Timestamp,
     group: GroupId,
     sender: Sender,
+    rank: Rank,
     /// Whether the signature is valid, unless its verification is deferred.
     verdict: Option<bool>,
 }
@@ -223,6 +224,7 @@ impl Frontend {
                         received_at,
                         group,
                         sender,
+                        rank: Rank::default(),
                         verdict: None,
                     });
                 }
@@ -379,35 +381,67 @@ impl Frontend {
         now: Timestamp,
         outbox: &mut Outbox,
     ) {
-        let mut ranks: Vec<(Rank, usize)> = Vec::with_capacity(submissions.len());
-        submissions.retain(|&Submission { connection, ref request, group, sender, .. }| {
-            let result = self.admission.admit_request(request, group, sender, now);
-            match result {
-                Ok(rank) => ranks.push((rank, ranks.len())),
-                Err(cause) => self.refuse_request(connection, request.digest(), cause, outbox),
-            }
-            result.is_ok()
-        });
-        if submissions.len() <= self.config.max_requests_per_poll {
+        submissions.retain_mut(
+            |Submission { connection, request, group, sender, rank, .. }| {
+                let result = self.admission.admit_request(request, *group, *sender, now);
+                match result {
+                    Ok(admitted_rank) => *rank = admitted_rank,
+                    Err(cause) => self.refuse_request(*connection, request.digest(), cause, outbox),
+                }
+                result.is_ok()
+            },
+        );
+        self.limit_submissions(submissions, self.config.max_requests_per_poll, |_| true, outbox);
+    }
+
+    /// Of the submissions that satisfy `is_counted`, keeps the `max_count` with the lowest ranks.
+    fn limit_submissions(
+        &mut self,
+        submissions: &mut Vec<Submission>,
+        max_count: usize,
+        is_counted: impl Fn(&Submission) -> bool,
+        outbox: &mut Outbox,
+    ) {
+        let counted = submissions.iter().filter(|submission| is_counted(submission));
+        if counted.clone().count() <= max_count {
             return;
         }
-        let cutoff = *ranks.clone().select_nth_unstable(self.config.max_requests_per_poll).1;
+        let ranks = Vec::from_iter(counted.map(|submission| submission.rank).zip(0usize..));
+        let cutoff = *ranks.clone().select_nth_unstable(max_count).1;
         let mut ranks = ranks.into_iter();
-        for submission in submissions.extract_if(.., |_| ranks.next() >= Some(cutoff)) {
+        let is_excess =
+            |submission: &mut Submission| is_counted(submission) && ranks.next() >= Some(cutoff);
+        for submission in submissions.extract_if(.., is_excess) {
             self.revoke_admission(&submission, RefusalCause::Overloaded, outbox);
         }
     }
 
-    /// Gives a verdict to each request that is not deferred.
-    fn verify_or_defer(&mut self, submissions: &mut [Submission]) {
+    /// A request that is not deferred counts as invalid until `verify_requests`.
+    fn defer_verifications(&mut self, submissions: &mut Vec<Submission>, outbox: &mut Outbox) {
         let senders = &mut self.admission.senders;
-        let immediate: Vec<_> = submissions
-            .iter_mut()
-            .filter(|Submission { connection, request, sender, .. }| {
-                let Sender::Account(account) = *sender else { return true };
-                !self.deferral.defer_request(*connection, request.digest(), account, senders)
-            })
-            .collect();
+        for Submission { connection, request, sender, verdict, .. } in submissions.iter_mut() {
+            let is_deferred = match *sender {
+                Sender::Account(slot) => {
+                    self.deferral.defer_request(*connection, request.digest(), slot, senders)
+                }
+                Sender::Approved(_) | Sender::Anonymous => false,
+            };
+            *verdict = (!is_deferred).then_some(false);
+        }
+        let max_count = self.config.max_verifications_per_poll;
+        self.limit_submissions(
+            submissions,
+            max_count,
+            |submission| submission.verdict.is_some(),
+            outbox,
+        );
+    }
+
+    fn verify_requests(&mut self, submissions: &mut [Submission]) {
+        let senders = &mut self.admission.senders;
+        let immediate = Vec::from_iter(
+            submissions.iter_mut().filter(|submission| submission.verdict.is_some()),
+        );
         self.status.verified_request_count += immediate.len() as u64;
         let items: Vec<_> = (immediate.iter())
             .map(|submission| (submission.connection, submission.request.as_signed_bytes()))
@@ -524,8 +558,9 @@ impl Stage for Frontend {
         self.deferral.remove_expired_requests(&mut self.admission.senders, now);
         let mut submissions = self.process_messages(now, outbox);
         self.shed_load(&mut submissions, now, outbox);
+        self.defer_verifications(&mut submissions, outbox);
         self.verify_approvals(&mut submissions, outbox);
-        self.verify_or_defer(&mut submissions);
+        self.verify_requests(&mut submissions);
         self.forward_requests(submissions, outbox);
         for connection in self.closed_connections.drain(..) {
             self.sessions.close(connection);

@@ -18,14 +18,14 @@ use std::time::Duration;
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// A hard memory bound. The frontends shed load well before it is reached.
-const MAX_BACKLOG_EVENTS: u64 = 500_000;
+const MAX_BACKLOG_EVENTS: u64 = 1_000_000;
 /// Memory holds each event until history has stored it. Beyond this many, a share of them counts as
 /// backlog, so that a slow history causes fair shedding instead of a refusal of every sender.
 const UNSTORED_EVENT_ALLOWANCE: u64 = 500_000;
-const UNSTORED_EVENTS_PER_BACKLOG_EVENT: u64 = 4;
+const UNSTORED_EVENTS_PER_BACKLOG_EVENT: u64 = 2;
 /// After an outage, clients send their queues at once, and no batch has shown the drain rate yet.
 /// The backlog limits therefore start low, and double each interval once blocks commit.
-const INITIAL_LIMIT_HALVING_COUNT: u32 = 3;
+const INITIAL_LIMIT_HALVING_COUNT: u32 = 4;
 const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(300);
 /// A replica that refuses requests during a short catch-up must fetch them before it can vote.
 const MAX_ADMISSION_VIEW_LAG: View = 512;

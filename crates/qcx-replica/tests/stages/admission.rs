@@ -169,7 +169,7 @@ fn a_restarted_replica_sheds_at_a_smaller_backlog() {
     let connection = harness.connect_registered_account(1);
     let load =
         OrderingLoad { is_accepting: true, backlog_event_count: 50_000, ..Default::default() };
-    for (limit_halving_count, expected) in [(3, Err(Overloaded)), (0, Ok(()))] {
+    for (limit_halving_count, expected) in [(4, Err(Overloaded)), (0, Ok(()))] {
         harness.send_notice(0, FrontendNotice::Load(OrderingLoad { limit_halving_count, ..load }));
         assert_eq!(harness.submit_action(connection, 0, 1, create_place()), expected);
     }

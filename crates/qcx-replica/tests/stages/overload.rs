@@ -255,8 +255,16 @@ fn reusing_a_favourable_expires_at_gains_at_most_twice_the_threshold() {
 
 #[test]
 fn saturated_frontend_keeps_cancellations_and_light_senders() {
-    let mut harness =
-        FrontendHarness::new(FrontendConfig { max_requests_per_poll: 100, ..Default::default() });
+    check_saturated_frontend(FrontendConfig { max_requests_per_poll: 100, ..Default::default() });
+    // 16 requests of the heavy sender and both of the light one need no verification at intake.
+    check_saturated_frontend(FrontendConfig {
+        max_verifications_per_poll: 82,
+        ..Default::default()
+    });
+}
+
+fn check_saturated_frontend(config: FrontendConfig) {
+    let mut harness = FrontendHarness::new(config);
     let (heavy, light) =
         (harness.connect_registered_account(1), harness.connect_registered_account(2));
     let (flood, light_orders) = (harness.sign_orders(1, 500), harness.sign_orders(2, 2));
