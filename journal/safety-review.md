@@ -116,7 +116,7 @@ before every fault was rejected: no crash or partition would occur during a back
 
 A third reader covered the changes since `33209ef`: order votes, deferred verification, compact proposals,
 prepared releases, spare files, kernel timestamps, transfer proofs, retired keys and the relay quota. With one
-faulty operator, neither reading nor [the sweeps](../docs/testing.md#results-of-long-runs) found a fork, a divergence
+faulty operator, neither reading nor [the sweeps](long-runs.md) found a fork, a divergence
 or an effect of an invalid signature. The sweeps found [one liveness bug](simulator-findings.md), number 11.
 Each bug in the product below has a test that failed before its fix. Times are simulated.
 
@@ -161,7 +161,7 @@ no honest operator was excluded, p99 was 12 ms against 7.6 ms, and the maximum w
 
 ## Final check
 
-A fourth reader repeated [the long runs](../docs/testing.md#results-of-long-runs) and read the third one's changes to checks.
+A fourth reader repeated [the long runs](long-runs.md) and read the third one's changes to checks.
 
 | change | verdict |
 | --- | --- |

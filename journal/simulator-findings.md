@@ -87,7 +87,7 @@ and the next ones in the script's order. The others were not run. At `5f1d307`, 
 
 ## The check of beddb13
 
-Another reader who wrote none of the code made [the long runs](../docs/testing.md#results-of-long-runs). The 100,000 seeds had
+Another reader who wrote none of the code made [the long runs](long-runs.md). The 100,000 seeds had
 879,214 faults and 36,330,246 events. Of their liveness probes, 78 took over 1 s and 3 over 1.5 s. `fairness --adversary all` had no
 overtake in 10,000 pairs for each adversary. Every test filter in `docs/guarantees.md` selected tests of its promise. The table lacked
 five promises of the other docs: no false denial, divergence, access, slow leaders, and archive and backup.

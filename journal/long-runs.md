@@ -1,0 +1,84 @@
+# Long runs, and the commits behind published figures
+
+[docs/testing.md](../docs/testing.md#long-runs) has the commands. This entry records their results.
+
+## Release 0.1.0
+
+All runs are of `beddb13`, built without LTO. Unless stated, real processes ran on one of the 8-vCPU machines of
+[scaling.md](../docs/scaling.md#method-and-limits), which also has a lost site and a lost server at peak load.
+
+| run | result |
+| --- | --- |
+| `simulate --seeds 95000000..95100000` | no violation |
+| `simulate --seeds 95000000..95010000 --twins` | no violation |
+| `simulate --seeds 95000000..95000300 --adversary all` | no violation |
+| each of the five procedures, once at 2,000 events/s and once with `--rate 20000` | every event certified, no violation; refusals only with two lost disks |
+
+Each run of `chaos --rate 5000 --groups 2` certified every event and had no wrong answer. Each command ran once.
+**The second run failed**, because an event waited over 2 s.
+
+| options | faults | longest wait with a quorum | [overtakes](fairness-by-send-times.md#chaos-runs) |
+| --- | --- | --- | --- |
+| `--seconds 1800 --seed 3338624376` | 232 | 1.0 s | 17,577 |
+| `--seconds 1800 --rtt-ms 30 --loss-percent 1 --seed 2656210480` | 284 | **2.1 s** | 6,128 |
+| `--seconds 300 --rtt-ms 30 --loss-percent 1 --seed 1029250739` | 86 | 1.4 s | 2,064 |
+| `--seconds 300 --faults crash-all --seed 1213924100`, with four groups | 78 | 1.8 s | 9,383 |
+
+`bench --profile peak --rate 10000 --seconds 30 --accounts 3000 --resting-orders 200000 --threads 2 --clients 16`, one
+run per fault, certified every event once, with no refusal or violation:
+
+| `--fault` | none | `kill` | `pause` | `partition` | `wipe` |
+| --- | --- | --- | --- | --- | --- |
+| p99, ms | 12 | 11 | 13 | 14 | 15 |
+| max, ms | 26 | 25 | 26 | 32 | 34 |
+
+### On separate machines
+
+Each operator had a 4-vCPU machine that hosted its nodes of two venues, each with two groups and default settings.
+The clients shared another, and the gateway had one with 2 vCPUs. Each run lasted 6 minutes, and faults could overlap.
+
+- `qcx-lab load` sent one venue 3,000 events/s through the SDK, and `qcx-lab check` checked the record. The generator was patched to
+  save each event's times, and to wait 90 s for progress instead of 30 s, which the longest partition exceeds.
+- A client that shares no code with qcx traded on the other venue through the gateway. It sent orders over REST, WebSocket and
+  FIX, and cancellations, withdrawals and transfers over REST. That client and its checker are not in the repository.
+- In the second run, operator 3 drew one of ten adversaries at each start, among them `forge`, `equivocate`, `reorder` and `censor`.
+
+| | honest | one lying operator |
+| --- | --- | --- |
+| kills and pauses of 1 to 4 operators or the gateway | 33 | 50 |
+| lost disks | 2 | 0 |
+| power losses of one operator; all four; the gateway; all five | 2; 2; 3; 2 | 3; 0; 4; 4 |
+| partitions | 2-2 for 61 s and 8 s, 1-3 for 15 s | 2-2 twice for 6 s |
+| SDK events, all certified; fills | 1,080,002; 48,171 | 1,080,002; 54,438 |
+| gateway requests; fills | 88,605; 51,909 | 87,761; 51,884 |
+| wrong answers | 0 | 0 |
+| overtakes among SDK events | 209 | 2,933 |
+| longest wait of an SDK event | 1.88 s | 1.97 s |
+| longest wait of a REST or WebSocket request | 1.4 s | **2.9 s** |
+| recoveries after which such a request waited over 2 s | 0 of 33 | **3 of 48** |
+
+- Nothing that was sent during a 2-2 partition was certified during it, with a margin of 2 s at each end.
+- Each client order ID executed once. Repeating every REST and WebSocket request at the end returned its original outcome.
+- The account feeds had no gap, and equalled both a replay from the start and the answers. FIX sessions received every fill.
+- Order and book reads never went backwards. The final balances and book equalled those computed from the record.
+- All 1,169 sampled receipts passed `qcx verify`, and `qcx audit` counted the clients' number of fills on each operator.
+- A wait counts from when three honest nodes, and any gateway on the path, had been started and were not partitioned. The three
+  waits over 2 s each followed a restart of the gateway, which then replayed its store's journal. After 88,000 requests, that journal had 84 MB, and
+  a start with a warm page cache took 1.2 to 1.4 s on 2 vCPUs.
+
+The power loss drops unsynced buffered writes, such as those of the gateway's store. It keeps `O_DIRECT` writes, which the
+write-ahead logs and history use, and tears no block. So only the simulator and unit tests check their fsyncs and torn writes.
+
+## Commits of the figures that were measured for 0.1.0
+
+| figure | commit |
+| --- | --- |
+| [Scaling](../docs/scaling.md): scale out | `98038e4` |
+| Scaling: least round trip, and a connection per account | `688e1f5`, without LTO |
+| Scaling: one operator fails | `57db2a6` to `656ace5`, without LTO |
+| Scaling: power loss at all four operators | `74acddb` and `656ace5` |
+| Scaling: all other runs | `ce7ef1d` |
+| [Threat model](../docs/threat-model.md#measurements): all adversaries, simulated and on real processes | about `5340d8a` |
+| Threat model: overtakes by gap on real processes | `2ea5777` |
+
+Of the 48 runs on real processes, `reorder` and `censor` had five each, `slow-leader`, `equivocate` and `forge` three each, and `race` two.
