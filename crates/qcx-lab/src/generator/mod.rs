@@ -9,7 +9,8 @@ pub use profile::{Profile, ProfileName};
 
 use qcx_protocol::genesis::Market;
 use qcx_protocol::*;
-use qcx_workload::{Deposit, Listing, PRELOAD_TIME_US, Row, Workload};
+use qcx_workload::{Deposit, Listing, Row, Workload};
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -35,21 +36,20 @@ pub fn generate_workload(profile: &Profile, seed: u64) -> Workload {
         Some(scenario) => market::generate_traffic(profile, scenario, &listing, seed),
         None => generate_fixed_price_traffic(profile, &listing, seed),
     };
-    if let Some(count) = profile.old_id_count {
-        append_old_ids(&mut rows, count, seed);
-    }
+    insert_old_ids(&mut rows, profile, seed);
     let mut workload = Workload { listing, deposits, rows };
     workload.update_expected_loads();
     workload
 }
 
-/// Turns `rows` into a preload, and appends `count` copies of random rows at time 0.
-fn append_old_ids(rows: &mut Vec<Row>, count: usize, seed: u64) {
-    rows.iter_mut().for_each(|row| row.time_us = PRELOAD_TIME_US);
-    let (mut random, preload_count) = (ChaCha8Rng::seed_from_u64(seed), rows.len());
-    for _ in 0..count {
-        rows.push(Row { time_us: 0, ..rows[random.random_range(0..preload_count)] });
-    }
+fn insert_old_ids(rows: &mut Vec<Row>, profile: &Profile, seed: u64) {
+    let time_us = i64::from(profile.seconds - 1) * 1_000_000;
+    let older_count = rows.partition_point(|row| row.time_us < time_us);
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let originals =
+        (0..profile.old_id_count).filter_map(|_| rows[..older_count].choose(&mut random));
+    let copies = Vec::from_iter(originals.map(|&row| Row { time_us, ..row }));
+    rows.splice(older_count..older_count, copies);
 }
 
 fn generate_fixed_price_traffic(

@@ -29,7 +29,7 @@ pub enum ProfileName {
     Overload,
     /// 40,000 events/s on one shard of 2,000,000 resting orders
     CatchUp,
-    /// 20,000 resubmissions at once, scattered over a preload of 20,000,000 events
+    /// The peak until history has 20,000,000 events, then 20,000 resubmissions at once
     OldIds,
     /// 2,000 events/s on 4 shards for 3 s, for tests
     Small,
@@ -52,8 +52,8 @@ pub struct Profile {
     pub has_extreme_bursts: bool,
     /// Whether a period of light load follows `seconds`.
     pub has_recovery_period: bool,
-    /// If set, all traffic is preloaded, and the timed phase only resubmits this many of its events.
-    pub old_id_count: Option<usize>,
+    /// This many random events are resubmitted together, one second before the end.
+    pub old_id_count: usize,
 }
 
 impl From<ProfileName> for Profile {
@@ -70,7 +70,7 @@ impl From<ProfileName> for Profile {
             scenario: None,
             has_extreme_bursts: false,
             has_recovery_period: false,
-            old_id_count: None,
+            old_id_count: 0,
         };
         let capacity =
             Self { rate: 1_000_000, batch_probability: 0.72, max_events_per_request: 7, ..peak };
@@ -100,7 +100,9 @@ impl From<ProfileName> for Profile {
                 Self { rate: 2_000_000, seconds: 10, has_recovery_period: true, ..capacity }
             }
             ProfileName::CatchUp => Self { rate: 40_000, shard_count: 1, pair_count: 6, ..peak },
-            ProfileName::OldIds => Self { seconds: 72, old_id_count: Some(20_000), ..peak },
+            ProfileName::OldIds => {
+                Self { seconds: 73, old_id_count: 20_000, ..ProfileName::Peak.into() }
+            }
             ProfileName::Small => Self {
                 rate: 2_000,
                 seconds: 3,
