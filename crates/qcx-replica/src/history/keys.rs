@@ -5,10 +5,15 @@ use qcx_engine::OutcomeLocation;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::Lookup;
 use qcx_protocol::outcome::Record;
+use qcx_protocol::prefetch::prefetch;
 use qcx_protocol::{AccountId, OrderNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use std::ops::Range;
+
+/// Other threads wrote the leaves, so each one is a cache miss.
+const PREFETCH_DISTANCE: usize = 8;
+const MAX_PREFETCHED_BYTES: usize = 256;
 
 /// The encoding of a key is part of the index format: only append variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -111,6 +116,9 @@ impl BatchKeys {
         let mut hashes = Vec::with_capacity(leaves.len() + outcomes.len());
         let mut outcomes = outcomes.iter().peekable();
         let ends = leaves.iter().zip(0..).map(|(leaf, leaf_index)| {
+            if let Some(later_leaf) = leaves.get(leaf_index as usize + PREFETCH_DISTANCE) {
+                prefetch(&later_leaf[..later_leaf.len().min(MAX_PREFETCHED_BYTES)]);
+            }
             let (feed_key, _) = parse_leaf(leaf);
             hashes.extend(feed_key.map(IndexKey::compute_hash));
             while let Some(IndexKey::Feed { shard, account: Some(account), .. }) = feed_key

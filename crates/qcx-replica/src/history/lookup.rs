@@ -12,8 +12,6 @@ use qcx_protocol::{Digest, Height};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-/// A few milliseconds of reads from the page cache. The search then waits for another turn.
-const MAX_STEPS_PER_TURN: usize = 512;
 /// Reading the next batch is faster than searching the index for this many keys.
 const MIN_TARGETS_PER_SCAN: usize = 4;
 
@@ -114,8 +112,8 @@ impl Search {
     }
 
     /// The batches up to `executed_height` must have been appended, or be gaps.
-    pub fn run_steps(&mut self, history: &StoredHistory) -> Progress {
-        let mut steps = (0..MAX_STEPS_PER_TURN).map(|_| self.run_step(history));
+    pub fn run_steps(&mut self, history: &StoredHistory, max_step_count: usize) -> Progress {
+        let mut steps = (0..max_step_count).map(|_| self.run_step(history));
         steps.find(|progress| !matches!(progress, Progress::Running)).unwrap_or(Progress::Running)
     }
 

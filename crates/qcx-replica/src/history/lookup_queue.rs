@@ -1,10 +1,13 @@
 //! Hands lookups to jobs, which run beside the stage. Connections take turns.
+//!
+//! An answer covers every executed batch, and history lacks the newest until they are certified.
+//! A match needs no later batch, so an outcome is first sought among the certified ones.
 
 use super::HistoryInput;
 use super::lookup::{Progress, Search};
 use super::store::StoredHistory;
 use crate::{ConnectionId, Effect, Job, Outbox, ReplicaInput};
-use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
+use qcx_protocol::message::{CallId, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::{GroupId, Height, Timestamp};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,6 +24,10 @@ const MAX_LOOKUP_COUNT: usize = 65_536;
 const MAX_LOOKUPS_PER_CONNECTION: usize = 4096;
 /// Limits the partial replies of the lookups that wait for another turn.
 const MAX_SUSPENDED_BYTES: usize = 64 << 20;
+/// A few milliseconds of reads from the page cache. The search then waits for another turn.
+const MAX_STEPS_PER_TURN: usize = 512;
+/// Bounds the work that is wasted if the outcome is in an uncertified batch.
+const MAX_EARLY_STEP_COUNT: usize = 32;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -28,6 +35,8 @@ struct QueuedLookup {
     connection: ConnectionId,
     call: CallId,
     search: Search,
+    /// Present while `search` covers only the certified batches.
+    complete_search: Option<Search>,
     weight: usize,
     cost: usize,
     expires_at: Timestamp,
@@ -54,11 +63,10 @@ struct ConnectionQueue {
 }
 
 impl ConnectionQueue {
-    /// Returns when the first lookup can start or end, unless it waits for a job.
-    fn get_due_time(&self, certified_height: Height) -> Option<Timestamp> {
-        let first = self.waiting.front().filter(|_| self.running_cost < MAX_COST_PER_CONNECTION)?;
-        let is_certified = first.search.executed_height() <= certified_height;
-        Some(if is_certified { self.retry_at.unwrap_or(Timestamp::ZERO) } else { first.expires_at })
+    /// Returns when the first lookup can start, unless it waits for a job.
+    fn get_due_time(&self) -> Option<Timestamp> {
+        let can_start = !self.waiting.is_empty() && self.running_cost < MAX_COST_PER_CONNECTION;
+        can_start.then_some(self.retry_at.unwrap_or(Timestamp::ZERO))
     }
 }
 
@@ -68,6 +76,8 @@ pub struct LookupQueue {
     queues: BTreeMap<ConnectionId, ConnectionQueue>,
     /// The connections that have waiting lookups, in the order of their turns.
     schedule: VecDeque<ConnectionId>,
+    /// The lookups that wait for the certificate of an executed batch.
+    uncertified: Vec<QueuedLookup>,
     lookup_count: usize,
     job_count: usize,
     suspended_bytes: usize,
@@ -80,9 +90,9 @@ impl LookupQueue {
 
     pub fn push_lookup(
         &mut self,
-        connection: ConnectionId,
-        call: CallId,
-        search: Search,
+        (connection, call): (ConnectionId, CallId),
+        lookup: &Lookup,
+        [certified_height, executed_height]: [Height; 2],
         now: Timestamp,
         outbox: &mut Outbox,
     ) {
@@ -91,6 +101,7 @@ impl LookupQueue {
             return;
         }
         let queued_count = self.queues.get(&connection).map_or(0, |queue| queue.total_weight);
+        let mut search = Search::new(lookup, executed_height);
         let weight = search.target_count().max(1);
         // The limit shrinks as the queue fills, so a few connections cannot exclude the others.
         let limit = MAX_LOOKUPS_PER_CONNECTION.min((MAX_LOOKUP_COUNT - self.lookup_count) / 4);
@@ -99,28 +110,36 @@ impl LookupQueue {
             return outbox.push(Effect::SendToClient(connection, refusal));
         }
         let queue = self.queues.entry(connection).or_default();
-        if queue.waiting.is_empty() {
-            self.schedule.push_back(connection);
-        }
-        let cost = if search.has_feed() { JOB_COST } else { 1 };
-        let expires_at = now + LOOKUP_TIMEOUT;
-        queue.waiting.push_back(QueuedLookup {
-            connection,
-            call,
-            search,
-            weight,
-            cost,
-            expires_at,
-        });
         queue.calls.insert(call);
         queue.total_weight += weight;
         self.lookup_count += weight;
+        let complete_search = (executed_height > certified_height && !search.has_feed())
+            .then(|| std::mem::replace(&mut search, Search::new(lookup, certified_height)));
+        let cost = if search.has_feed() { JOB_COST } else { 1 };
+        let expires_at = now + LOOKUP_TIMEOUT;
+        let lookup =
+            QueuedLookup { connection, call, search, complete_search, weight, cost, expires_at };
+        if lookup.search.executed_height() > certified_height {
+            self.uncertified.push(lookup);
+        } else {
+            self.schedule_lookup(lookup);
+        }
+    }
+
+    fn schedule_lookup(&mut self, lookup: QueuedLookup) {
+        let queue = self.queues.get_mut(&lookup.connection).expect("it has a call");
+        if queue.waiting.is_empty() {
+            self.schedule.push_back(lookup.connection);
+        }
+        self.suspended_bytes += lookup.search.reply_bytes();
+        queue.waiting.push_back(lookup);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         let Some(queue) = self.queues.remove(&connection) else { return };
         self.lookup_count -= queue.total_weight;
         self.schedule.retain(|&other| other != connection);
+        self.uncertified.retain(|lookup| lookup.connection != connection);
         for lookup in queue.waiting {
             self.suspended_bytes -= lookup.search.reply_bytes();
         }
@@ -134,16 +153,26 @@ impl LookupQueue {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Option<Timestamp> {
+        let is_ready = |lookup: &mut QueuedLookup| {
+            lookup.search.executed_height() <= certified_height || lookup.expires_at <= now
+        };
+        for lookup in Vec::from_iter(self.uncertified.extract_if(.., is_ready)) {
+            self.schedule_lookup(lookup);
+        }
+        let expires_at = self.uncertified.iter().map(|lookup| lookup.expires_at).min();
         while self.job_count < MAX_LOOKUP_JOB_COUNT {
-            let lookups = self.take_job_lookups(certified_height, now, outbox);
+            let lookups = self.take_job_lookups(now, outbox);
             if lookups.is_empty() {
-                let queues = self.queues.values();
-                return queues.filter_map(|queue| queue.get_due_time(certified_height)).min();
+                let due_times = self.queues.values().filter_map(ConnectionQueue::get_due_time);
+                return due_times.chain(expires_at).min();
             }
             let history = history.clone();
             let job = Job::new_blocking(move || {
                 let results = lookups.into_iter().map(|mut lookup| {
-                    let progress = lookup.search.run_steps(&history);
+                    let is_early = lookup.complete_search.is_some();
+                    let step_count =
+                        if is_early { MAX_EARLY_STEP_COUNT } else { MAX_STEPS_PER_TURN };
+                    let progress = lookup.search.run_steps(&history, step_count);
                     (lookup, progress)
                 });
                 ReplicaInput::History(HistoryInput::Searched(SearchedLookups(results.collect())))
@@ -151,20 +180,15 @@ impl LookupQueue {
             outbox.push(Effect::Spawn(group, job));
             self.job_count += 1;
         }
-        None
+        expires_at
     }
 
     /// Also ends the lookups that have timed out.
-    fn take_job_lookups(
-        &mut self,
-        certified_height: Height,
-        now: Timestamp,
-        outbox: &mut Outbox,
-    ) -> Vec<QueuedLookup> {
+    fn take_job_lookups(&mut self, now: Timestamp, outbox: &mut Outbox) -> Vec<QueuedLookup> {
         let (mut lookups, mut cost, mut skipped_count) = (Vec::new(), 0, 0);
         while skipped_count < self.schedule.len() {
             let queue = self.queues.get_mut(&self.schedule[0]).expect("it is scheduled");
-            if queue.get_due_time(certified_height).is_none_or(|time| time > now) {
+            if queue.get_due_time().is_none_or(|time| time > now) {
                 self.schedule.rotate_left(1);
                 skipped_count += 1;
                 continue;
@@ -194,16 +218,18 @@ impl LookupQueue {
         for (mut lookup, mut progress) in results.0 {
             let Some(queue) = self.queues.get_mut(&lookup.connection) else { continue };
             queue.running_cost -= lookup.cost;
+            if !matches!(&progress, Progress::Finished(batches) if !batches.is_empty())
+                && let Some(search) = lookup.complete_search.take()
+            {
+                self.uncertified.push(QueuedLookup { search, ..lookup });
+                continue;
+            }
             if matches!(progress, Progress::Blocked) {
                 queue.retry_at = Some(now + BLOCKED_RETRY_INTERVAL);
             }
             if matches!(progress, Progress::Blocked | Progress::Running) {
                 if self.suspended_bytes + lookup.search.reply_bytes() <= MAX_SUSPENDED_BYTES {
-                    self.suspended_bytes += lookup.search.reply_bytes();
-                    if queue.waiting.is_empty() {
-                        self.schedule.push_back(lookup.connection);
-                    }
-                    queue.waiting.push_back(lookup);
+                    self.schedule_lookup(lookup);
                     continue;
                 }
                 progress = lookup.search.abort_search();

@@ -2,7 +2,6 @@
 
 use super::backfill::Backfill;
 use super::index_maintenance::IndexMaintenance;
-use super::lookup::Search;
 use super::lookup_queue::LookupQueue;
 use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
@@ -129,8 +128,8 @@ impl HistoryStage {
                 self.record_header(*header, now);
             }
             HistoryInput::Lookup { connection, call, lookup, executed_height } => {
-                let search = Search::new(&lookup, executed_height);
-                self.lookups.push_lookup(connection, call, search, now, outbox);
+                let heights = [self.certified_height, executed_height];
+                self.lookups.push_lookup((connection, call), &lookup, heights, now, outbox);
                 self.status.lookup_count += 1;
             }
             HistoryInput::Disconnected(connection) => self.lookups.remove_connection(connection),

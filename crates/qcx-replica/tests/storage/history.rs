@@ -172,6 +172,7 @@ fn feeds_are_complete_and_in_order_after_a_restart() {
 fn a_lookup_waits_for_the_executed_batches() {
     let mut history = open_history(&MemoryDisk::new());
     append_batches(&mut history, &BATCHES[..299]);
+    assert_eq!(find_outcome_height(&mut history, 290), Ok(Some(290)));
     assert_eq!(find_outcome_height(&mut history, HEIGHT), Err(RefusalCause::Unavailable));
     send_lookup(&mut history, 0, create_outcome_lookup(HEIGHT));
     history.advance_time(SECOND);

@@ -8,7 +8,7 @@ use qcx_protocol::{Digest, codec};
 use serde::Deserialize;
 use std::ops::Range;
 
-const MAX_LEAF_COUNT: usize = 64;
+const MAX_LEAF_COUNT: usize = 32;
 /// Only a group of one leaf is larger.
 const MAX_GROUP_BYTES: usize = 8192;
 
