@@ -142,11 +142,11 @@ impl Connection {
 
     /// The memory that this connection alone holds for writing. It excludes shared frames.
     pub fn count_write_buffer_bytes(&self) -> usize {
-        self.outbound.own_frames.capacity() + self.encrypted_size
+        self.outbound.own_capacity() + self.encrypted_size
     }
 
     pub fn shrink_write_buffer(&mut self) {
-        self.outbound.own_frames.shrink_to_fit();
+        self.outbound.shrink_to_fit();
     }
 
     /// Whether `flush` may make progress without another event.
@@ -258,13 +258,13 @@ impl Connection {
     /// Encodes `message` directly into the write buffer.
     pub fn queue_message<T: Serialize>(&mut self, message: &T) -> Result<(), TransportError> {
         self.check_write_limit()?;
-        self.outbound.own_frames.push_frame(|buffer| codec::encode_into(message, buffer))
+        self.outbound.push_frame(|buffer| codec::encode_into(message, buffer))
     }
 
     /// Queues an encoded message. `payload` excludes the length prefix.
     pub fn queue_frame(&mut self, payload: &[u8]) -> Result<(), TransportError> {
         self.check_write_limit()?;
-        self.outbound.own_frames.push_frame(|buffer| buffer.extend_from_slice(payload))
+        self.outbound.push_frame(|buffer| buffer.extend_from_slice(payload))
     }
 
     pub fn queue_shared_frame(&mut self, frame: SharedFrame) -> Result<(), TransportError> {
