@@ -9,14 +9,14 @@ use crate::error::{ApiResult, ErrorCode};
 use crate::orders::{OrderReference, Request};
 use crate::quota::Output;
 use crate::services::Services;
-use axum::body::Bytes;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::body::{Body, Bytes};
 use axum::extract::{self, Extension};
 use axum::http::{HeaderMap, header};
 use axum::response::Response;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
 use qcx_protocol::ShardId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,12 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{self, Message};
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that reads nothing for this long is disconnected.
@@ -110,21 +116,28 @@ struct Connection {
     subscriptions: HashMap<(Channel, Option<String>), JoinSet<Option<()>>>,
 }
 
+type WebSocket = WebSocketStream<TokioIo<Upgraded>>;
+
 pub async fn accept_connection(
     extract::State(services): SharedServices,
     Extension(quota): Extension<ConnectionQuota>,
     headers: HeaderMap,
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    mut request: extract::Request,
 ) -> ApiResult<Response> {
     // Browsers cannot set the header, so they call `authenticate` instead.
     let has_header = headers.contains_key(header::AUTHORIZATION);
     let principal = has_header
         .then(|| quota.admit_client(authenticate_headers(&services, &headers)?))
         .transpose()?;
-    let upgrade = (upgrade.map_err(to_invalid_request)?.read_buffer_size(READ_BUFFER_BYTES))
-        .max_frame_size(MAX_REQUEST_BYTES)
-        .max_message_size(MAX_REQUEST_BYTES);
-    Ok(upgrade.on_upgrade(async move |socket| {
+    let response = create_response_with_body(&request, Body::empty).map_err(to_invalid_request)?;
+    let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES))
+        .max_frame_size(Some(MAX_REQUEST_BYTES))
+        .max_message_size(Some(MAX_REQUEST_BYTES));
+    let upgrade = hyper::upgrade::on(&mut request);
+    tokio::spawn(async move {
+        let Ok(stream) = upgrade.await else { return };
+        let socket =
+            WebSocket::from_raw_socket(TokioIo::new(stream), Role::Server, Some(config)).await;
         let (sink, source) = socket.split();
         let (responses, response_receiver) = mpsc::unbounded_channel();
         let (stream_queue, stream_receiver) = mpsc::channel(STREAM_QUEUE_CAPACITY);
@@ -142,7 +155,22 @@ pub async fn accept_connection(
             _ = connection.read_messages(source) => writer.await.unwrap_or_default(),
             _ = &mut writer => {}
         }
-    }))
+    });
+    Ok(response)
+}
+
+/// The socket's write buffer never shrinks, so it must not hold a whole snapshot.
+async fn send_fragments(
+    sink: &mut SplitSink<WebSocket, Message>,
+    mut text: Bytes,
+) -> tungstenite::Result<()> {
+    let mut kind = Data::Text;
+    while !text.is_empty() {
+        let fragment = text.split_to(text.len().min(MAX_UNFLUSHED_BYTES));
+        let opcode = OpCode::Data(std::mem::replace(&mut kind, Data::Continue));
+        sink.send(Message::Frame(Frame::message(fragment, opcode, text.is_empty()))).await?;
+    }
+    Ok(())
 }
 
 /// Ends when the connection fails, or when the reader has ended and every response is written.
@@ -164,13 +192,17 @@ async fn write_messages(
             },
             _ = pings.tick() => (Message::Ping(Bytes::new()), None),
         };
-        let is_large = matches!(&message, Message::Text(text) if text.len() > MAX_UNFLUSHED_BYTES);
         let write = async {
-            sink.feed(message).await?;
-            if is_large || (responses.is_empty() && stream_queue.is_empty()) {
+            match message {
+                Message::Text(text) if text.len() > MAX_UNFLUSHED_BYTES => {
+                    send_fragments(&mut sink, text.into()).await?
+                }
+                message => sink.feed(message).await?,
+            }
+            if responses.is_empty() && stream_queue.is_empty() {
                 sink.flush().await?;
             }
-            Ok::<_, axum::Error>(())
+            Ok::<_, tungstenite::Error>(())
         };
         timeout(WRITE_TIMEOUT, write).await.ok()?.ok()?;
     }
