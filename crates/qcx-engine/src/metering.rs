@@ -38,8 +38,8 @@ pub(crate) struct ScanBudget<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: 
 
 /// Covers the three scans of the largest order that can fill.
 pub(crate) type AccountScanBudget = ScanBudget<{ 1 << 20 }, 64>;
-/// The budgets of 16 accounts, so that fewer cannot exhaust it.
-pub(crate) type ShardScanBudget = ScanBudget<{ 16 << 20 }, 1024>;
+/// The budgets of four accounts. Spending it takes less than the second for which a shard may lag.
+pub(crate) type ShardScanBudget = ScanBudget<{ 4 << 20 }, 256>;
 
 impl<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits>
     ScanBudget<CAPACITY, REFILL_PER_EVENT>

@@ -102,7 +102,7 @@ fn rejected_scans_of_many_accounts_share_the_budget_of_the_shard() {
     let mut shard = TestShard::new(&GENESIS, 0);
     let mut reference = ReferenceShard::new(&GENESIS, ShardId(0));
     let (mut requests, mut expected) = (Vec::new(), Vec::new());
-    for account in (1..=25).map(AccountId) {
+    for account in (1..=9).map(AccountId) {
         let mut actions = vec![Action::Register { owner_key: get_owner_key(account) }];
         actions
             .extend([QUOTE, BASE].map(|asset| Action::Deposit { asset, amount: Amount(1 << 60) }));
@@ -120,10 +120,10 @@ fn rejected_scans_of_many_accounts_share_the_budget_of_the_shard() {
     }
     assert!(shard.execute_block(&requests) == expected);
     let work = shard.engine.last_batch_work();
-    assert!(work < 19_000_000, "{work}");
+    assert!(work < 5_000_000, "{work}");
     shard.engine = shard.restore_engine();
     let (outcomes, work) = place_orders(&mut shard, B, &[create_fok_buy(20_000, 19_999)]);
-    assert_eq!((outcomes, work), (vec![Outcome::Rejected(ScanLimitExceeded)], EVENT_WORK + 1024));
+    assert_eq!((outcomes, work), (vec![Outcome::Rejected(ScanLimitExceeded)], EVENT_WORK + 256));
     assert_eq!(shard.place_order(B, create_fok_buy(1, 1)), create_placed(&[(1, 1)], 0, 0));
 }
 

@@ -15,7 +15,7 @@ const MAX_FILLS_PER_ORDER: usize = 250_000;
 const MAX_SCAN_BALANCE: u64 = 1_048_576;
 const SCAN_REFILL_PER_EVENT: u64 = 64;
 /// The shard's scan budget is this many times an account's.
-const SHARD_SCAN_FACTOR: u64 = 16;
+const SHARD_SCAN_FACTOR: u64 = 4;
 
 /// An incoming order with everything that its validation and planning depend on.
 struct Taker {
