@@ -54,8 +54,8 @@ impl<'a> Router<'a> {
                 let command = FrontendCommand::Send(connection, codec::encode(&message));
                 self.send_to_frontend(connection, command);
             }
-            Effect::SendToClients(..) => {
-                unreachable!("a frontend thread sends its own shared frames")
+            Effect::SendToClients(..) | Effect::MarkAccountClient(_) => {
+                unreachable!("a frontend thread carries these out itself")
             }
             Effect::SendToSource(group, message) => {
                 self.shared.sources[&group].push(SourceCommand::Send(message), &mut self.wake_list);

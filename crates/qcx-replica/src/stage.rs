@@ -113,6 +113,8 @@ pub enum Effect {
     SendToSource(GroupId, Box<qcx_protocol::message::ClientMessage>),
     /// Closes the connection after its queued frames.
     DisconnectClient(ConnectionId),
+    /// A registered account uses the connection, so its requests are read as fast as they arrive.
+    MarkAccountClient(ConnectionId),
     /// Stops the node with this error message, as after a failed fsync.
     Halt(String),
     /// Replaces the stage's previous report, for metrics and status pages.

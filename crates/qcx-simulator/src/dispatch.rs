@@ -213,6 +213,7 @@ impl Simulation {
             }
             Effect::SendToSource(_, message) => self.send_to_source(index, &message),
             Effect::DisconnectClient(connection) => self.close_after_queued_frames(connection),
+            Effect::MarkAccountClient(_) => {}
             Effect::Halt(cause) => self.halt_node(index, &cause),
             Effect::Report(_, report) => self.record_report(index, report),
         }

@@ -211,6 +211,7 @@ impl<'a> FrontendThread<'a> {
                 Effect::SendToClients(connections, message) => {
                     self.clients.queue_shared_message(&connections, &message);
                 }
+                Effect::MarkAccountClient(id) => self.clients.mark_account_client(id.serial),
                 Effect::DisconnectClient(id) if id.frontend_index == self.index => {
                     self.clients.close_client(id.serial);
                 }

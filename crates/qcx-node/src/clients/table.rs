@@ -42,6 +42,7 @@ struct Client {
     connection: Connection,
     address_permit: AddressPermit,
     last_read_at: Timestamp,
+    has_account: bool,
     /// Also true while it is in `call_queue`.
     is_in_read_queue: bool,
     is_in_flush_queue: bool,
@@ -113,6 +114,7 @@ impl<'a> ClientTable<'a> {
             connection,
             address_permit,
             last_read_at: self.shared.clock.now(),
+            has_account: false,
             // Frames may have arrived with the end of the handshake.
             is_in_read_queue: true,
             is_in_flush_queue: false,
@@ -138,6 +140,12 @@ impl<'a> ClientTable<'a> {
         }
         if client.close_deadline.is_none() {
             self.disconnected.push(self.to_connection_id(serial));
+        }
+    }
+
+    pub fn mark_account_client(&mut self, serial: u64) {
+        if let Some(client) = self.clients.get_mut(&serial) {
+            client.has_account = true;
         }
     }
 
@@ -415,14 +423,15 @@ impl Client {
         mut handle_message: impl FnMut(ClientFrame),
     ) -> Result<bool, String> {
         while let Some(frame) = self.connection.next_frame().map_err(|error| error.to_string())? {
-            if let Some(request) = UnhashedRequest::from_frame(frame) {
-                handle_message(ClientFrame::Request(request));
-                continue;
-            }
-            let message = codec::decode(frame)
-                .map_err(|error| format!("frame is not a valid message: {error}"))?;
-            *call_cost += estimate_call_cost(&message, frame.len());
-            handle_message(ClientFrame::Other(message));
+            let message = match UnhashedRequest::from_frame(frame) {
+                Some(request) => ClientFrame::Request(request),
+                None => ClientFrame::Other(
+                    codec::decode(frame)
+                        .map_err(|error| format!("frame is not a valid message: {error}"))?,
+                ),
+            };
+            *call_cost += estimate_call_cost(&message, frame.len(), self.has_account);
+            handle_message(message);
             if *call_cost >= MAX_CALL_COST_PER_TURN {
                 return Ok(false);
             }
@@ -440,11 +449,13 @@ impl Client {
     }
 }
 
-/// Roughly the microseconds that the frontend needs. Requests are limited by admission instead.
-fn estimate_call_cost(message: &ClientMessage, frame_size: usize) -> usize {
+/// Roughly the microseconds that the frontend needs. Admission limits an account's requests instead.
+fn estimate_call_cost(message: &ClientFrame, frame_size: usize, has_account: bool) -> usize {
     match message {
-        ClientMessage::Login { .. } => 16,
-        ClientMessage::SubscribeMarket { .. } => 4,
+        ClientFrame::Request(_) if has_account => 0,
+        ClientFrame::Request(_)
+        | ClientFrame::Other(ClientMessage::Submit(_) | ClientMessage::Login { .. }) => 16,
+        ClientFrame::Other(ClientMessage::SubscribeMarket { .. }) => 4,
         _ => 1 + frame_size / 256,
     }
 }

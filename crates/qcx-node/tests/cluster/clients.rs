@@ -3,11 +3,12 @@
 use crate::fixture::{TIMEOUT, TestCluster, Trader, wait_until};
 use crate::raw_connection::RawConnection;
 use qcx_client::Wait;
-use qcx_protocol::codec;
-use qcx_protocol::event::Side;
+use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::message::{ClientMessage, MAX_CLIENT_FRAME_BYTES, NodeMessage};
 use qcx_protocol::outcome::Leaf;
+use qcx_protocol::request::Request;
+use qcx_protocol::*;
 use qcx_transport::TransportError;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -177,4 +178,32 @@ fn burst_of_calls_is_answered_in_order_over_many_iterations() {
     }));
     let max_call_count = times.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap();
     assert!(max_call_count < 5000, "{max_call_count}");
+}
+
+#[test]
+fn requests_without_an_account_are_spread_over_iterations() {
+    let cluster = TestCluster::start(|_| {});
+    let (mut client, key) = (connect_client(&cluster), SecretKey::from_seed(&[1; 32]));
+    let request = Request {
+        shard: ShardId(0),
+        account: AccountId(1),
+        key: key.public_key(),
+        after: None,
+        expires_at: Timestamp::MAX,
+        events: vec![Event {
+            number: OrderNumber(1),
+            action: Action::CancelAll { pair: PairId(0) },
+        }],
+        approvals: Vec::new(),
+    };
+    let submit = ClientMessage::Submit(SignedRequest::sign(request, &Digest::ZERO, &key).unwrap());
+    for call in 0..20 {
+        (0..300).for_each(|_| client.connection.queue_message(&submit).unwrap());
+        client.connection.queue_message(&ClientMessage::Ping { call }).unwrap();
+    }
+    let times = (0..20 * 301).filter_map(|_| match client.receive_message() {
+        NodeMessage::Pong { time, .. } => Some(time),
+        _ => None,
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(times).len(), 20);
 }

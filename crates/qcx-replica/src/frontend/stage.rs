@@ -217,7 +217,10 @@ impl Frontend {
             let Some(session) = self.sessions.get_mut(connection) else { continue };
             match result {
                 Ok((group, sender)) => {
-                    session.has_account |= matches!(sender, Sender::Account(_));
+                    if !session.has_account && matches!(sender, Sender::Account(_)) {
+                        session.has_account = true;
+                        outbox.push(Effect::MarkAccountClient(connection));
+                    }
                     submissions.push(Submission {
                         connection,
                         request,

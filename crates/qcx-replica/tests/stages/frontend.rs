@@ -111,8 +111,10 @@ fn request_keeps_its_arrival_time_and_survives_a_disconnection() {
     harness.now = START_TIME + Duration::from_millis(3);
     harness.handle_input(FrontendInput::Disconnected(connection));
     let effects = harness.poll_effects();
-    let [Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::Admit(admitted)))] =
-        &effects[..]
+    let [
+        Effect::MarkAccountClient(_),
+        Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::Admit(admitted))),
+    ] = &effects[..]
     else {
         panic!("unexpected effects {effects:?}");
     };
