@@ -1,3 +1,5 @@
+The settings that disabled defences, and the relay quota's size estimates, are superseded by [ordering-mechanisms.md](ordering-mechanisms.md).
+
 # What the adversaries broke
 
 The adversaries wrap the real stages, so they follow the protocol wherever they do not deviate. None

@@ -1,3 +1,5 @@
+Its threads are superseded by [the execution pipeline](execution-pipeline.md). The heap reserve came back later, and was then [removed](unpinned-threads.md).
+
 # The cost of execution and the stalls around checkpoints
 
 ## Problem

@@ -1,3 +1,5 @@
+The spare files are superseded: commit `7e671c6` removed them, because gradual truncation does as well.
+
 # Removing files beside the write-ahead log
 
 Every checkpoint and index merge removes files, at the same height on all four replicas. On ext4 mounted

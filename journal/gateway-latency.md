@@ -1,3 +1,5 @@
+Partly superseded by [replicated order IDs](replicated-order-ids.md), which need no fsync before a send, and by [the FIX session layer](gateway-fix-session.md).
+
 # The gateway's latency
 
 ## Problem

@@ -1,3 +1,5 @@
+Partly superseded: [pinning, idle polling and the heap reserve](unpinned-threads.md) and [the early merge](ordering-mechanisms.md) were removed, and [execution became a pipeline](execution-pipeline.md).
+
 # The latency at peak
 
 The goal was a p99 of 10 ms. The first pass reached 56 to 99 ms, the [second](#second-pass) 34 to 38,
