@@ -14,6 +14,11 @@ pub fn hash_leaf(bytes: &[u8]) -> Digest {
     LEAF_DOMAIN.hash_bytes(bytes)
 }
 
+/// Returns `hash_leaf` of each leaf, using all SIMD lanes.
+pub fn hash_leaves<'a>(leaves: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+    LEAF_DOMAIN.hash_slices(&Vec::from_iter(leaves))
+}
+
 #[derive(Clone, Debug)]
 pub struct MerkleTree {
     /// Every level below the root, leaves first, each padded to an even length.

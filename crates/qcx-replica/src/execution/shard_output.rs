@@ -3,7 +3,7 @@
 use crate::frontend::KeyChange;
 use bytes::Bytes;
 use qcx_engine::{AccountWork, OutcomeLocation, Recipients, ShardSnapshot};
-use qcx_protocol::merkle::hash_leaf;
+use qcx_protocol::merkle::hash_leaves;
 use qcx_protocol::{AccountId, Digest, Height, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -40,11 +40,11 @@ pub struct HashedLeaves {
     bytes: Bytes,
     keys: Vec<PublicKey>,
     entries: Vec<LeafEntry>,
+    hashes: Vec<Digest>,
     outcomes: Vec<OutcomeLocation>,
 }
 
 struct LeafEntry {
-    hash: Digest,
     byte_range: Range<usize>,
     /// `None` for a market leaf.
     key_range: Option<Range<usize>>,
@@ -74,9 +74,10 @@ impl HashedLeaves {
                 Recipients::MarketSubscribers => None,
             };
             let byte_range = offset - size..offset;
-            LeafEntry { hash: hash_leaf(&bytes[byte_range.clone()]), byte_range, key_range }
+            LeafEntry { byte_range, key_range }
         }));
-        Self { bytes, keys, entries, outcomes }
+        let hashes = hash_leaves(entries.iter().map(|entry| &bytes[entry.byte_range.clone()]));
+        Self { bytes, keys, entries, hashes, outcomes }
     }
 }
 
@@ -93,10 +94,11 @@ impl ShardOutput {
     }
 
     pub fn iter_leaves(&self) -> impl ExactSizeIterator<Item = HashedLeaf<'_>> {
-        let HashedLeaves { bytes, keys, entries, .. } = &*self.leaves;
-        entries[self.leaf_range.clone()].iter().map(|entry| HashedLeaf {
+        let HashedLeaves { bytes, keys, entries, hashes, .. } = &*self.leaves;
+        let hashes = &hashes[self.leaf_range.clone()];
+        entries[self.leaf_range.clone()].iter().zip(hashes).map(|(entry, &hash)| HashedLeaf {
             bytes: bytes.slice(entry.byte_range.clone()),
-            hash: entry.hash,
+            hash,
             recipients: (entry.key_range.clone())
                 .map_or(Recipients::MarketSubscribers, |range| Recipients::Keys(&keys[range])),
         })

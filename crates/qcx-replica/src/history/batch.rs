@@ -6,7 +6,7 @@ use bytes::Bytes;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::committee::CertificateError;
 use qcx_protocol::header::compute_requests_digest;
-use qcx_protocol::merkle::{MerkleTree, hash_leaf};
+use qcx_protocol::merkle::{MerkleTree, hash_leaves};
 use qcx_protocol::{CommitteeChain, GroupId, Height};
 use std::io;
 
@@ -38,7 +38,7 @@ impl From<BatchError> for io::Error {
 }
 
 pub(super) fn build_outcome_tree(leaves: &[Bytes]) -> MerkleTree {
-    MerkleTree::new(leaves.iter().map(|leaf| hash_leaf(leaf)))
+    MerkleTree::new(hash_leaves(leaves.iter().map(Bytes::as_ref)))
 }
 
 pub(super) fn derive_from_leaves(leaves: &[Bytes]) -> DerivedFromLeaves {
