@@ -33,6 +33,24 @@ fn release_needs_two_logs_and_three_watermarks() {
     assert_eq!(sequencer.next_deadline(), Some(Timestamp(EXPIRY + 1)));
 }
 
+/// The example of docs/fair-order.md. Requests A, B and C have the IDs 1, 2 and 3.
+#[test]
+fn documented_example_has_the_documented_horizons_and_order() {
+    const US: u64 = 1_000;
+    let mut sequencer = Sequencer::default();
+    apply_entries(&mut sequencer, 0, &[(1, 100 * US)], 130 * US);
+    apply_entries(&mut sequencer, 1, &[(1, 120 * US), (2, 160 * US)], 160 * US);
+    apply_entries(&mut sequencer, 2, &[], 110 * US);
+    apply_entries(&mut sequencer, 3, &[(2, 10 * US)], 900 * US);
+    assert_eq!(release_ids(&mut sequencer), [1]);
+    assert_eq!(sequencer.horizon(), Timestamp(130 * US));
+    apply_entries(&mut sequencer, 0, &[(3, 150 * US), (2, 180 * US)], 240 * US);
+    apply_entries(&mut sequencer, 1, &[(3, 170 * US)], 230 * US);
+    apply_entries(&mut sequencer, 2, &[(1, 140 * US), (2, 200 * US), (3, 210 * US)], 220 * US);
+    assert_eq!(release_ids(&mut sequencer), [2, 3]);
+    assert_eq!(sequencer.horizon(), Timestamp(230 * US));
+}
+
 /// Log 0 is prompt and omitted, log 1 is prompt, log 2 stalled and log 3 favors request 2.
 #[test]
 fn horizon_waits_one_block_for_a_log_that_can_correct_an_overtake() {
