@@ -126,8 +126,8 @@ BUGS = {
     ),
     "execution-ignores-verdict": (
         "qcx-replica/src/execution/routing.rs",
-        "if is_valid {",
-        "if is_valid || true {",
+        ".filter(|_| is_valid)",
+        ".filter(|_| is_valid || true)",
     ),
     "order-vote-after-timeout": (SAFETY, "view <= self.last_timeout_view ||", ""),
     "order-vote-before-fsync": (
@@ -137,6 +137,14 @@ BUGS = {
         "let message = crate::ordering::OrderingMessage::OrderVote { epoch, block, nonce: 0 };"
         "self.write_record(dependencies, header, block);"
         "dependencies.env.broadcast_message(message);",
+    ),
+    "order-vote-of-an-earlier-start": (QUORUMS, "seat.nonce == Some(nonce)", "nonce == nonce"),
+    "expected-qc-counts-as-verified": (
+        "qcx-replica/src/ordering/consensus/optimistic.rs",
+        "let expected = &mut candidate.proposal.parent_qc;",
+        "let expected = &mut candidate.proposal.parent_qc;"
+        "expected.signatures = self.pacemaker.high_qc().signatures.clone();"
+        "self.tree.insert_certificate(expected.clone());",
     ),
     "quorum-of-2-order-votes": (QUORUMS, ">= QUORUM", ">= QUORUM - 1"),
     "quorum-of-2": (

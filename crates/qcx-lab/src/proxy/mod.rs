@@ -113,9 +113,7 @@ impl Relay {
                 is_listener_readable |= event.token() == LISTENER_TOKEN;
                 let Token(token) = event.token();
                 if let Some(connection) = self.connections.get_mut(&(token / 2)) {
-                    let pipe = &mut connection.pipes[token % 2];
-                    pipe.is_source_readable = true;
-                    pipe.is_source_closing |= event.is_read_closed();
+                    connection.pipes[token % 2].is_source_readable = true;
                 }
             }
             if is_listener_readable {

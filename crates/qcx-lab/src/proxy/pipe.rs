@@ -45,8 +45,6 @@ pub struct Pipe {
     last_read_at: Option<Timestamp>,
     is_source_closed: bool,
     pub is_source_readable: bool,
-    /// The end of the stream follows the unread bytes.
-    pub is_source_closing: bool,
 }
 
 impl Pipe {
@@ -68,8 +66,6 @@ impl Pipe {
                     let delay = conditions.sample_delay(byte_count, idle_time);
                     self.in_transit.push_back((now + delay, byte_count));
                     self.bytes.extend(&buffer[..byte_count]);
-                    // A short read has drained the socket, and further bytes raise a new event.
-                    self.is_source_readable = byte_count == buffer.len() || self.is_source_closing;
                 }
             }
         }
@@ -114,7 +110,7 @@ mod tests {
     fn loss_stalls_later_bytes_and_preserves_order() {
         let round_trip = Duration::from_millis(40);
         let start = Timestamp::ZERO;
-        let mut pipe = Pipe { is_source_closing: true, ..Pipe::default() };
+        let mut pipe = Pipe::default();
         for (bytes, loss_probability) in [(b"a", 0.0), (b"b", 1.0), (b"c", 0.0)] {
             pipe.is_source_readable = true;
             let conditions = LinkConditions { round_trip, loss_probability };
