@@ -70,11 +70,16 @@ impl Supplies {
         &self,
         engines: impl IntoIterator<Item = &'a ShardEngine>,
     ) -> Result<(), Violation> {
-        let remainders = self.clone().apply_holdings(engines, u128::checked_sub)?;
-        match remainders.list_supplies().first() {
-            Some(&Supply { shard, asset, .. }) => Err(Violation::NotConserved { shard, asset }),
-            None => Ok(()),
+        for engine in engines {
+            let remainders =
+                self.clone().apply_holdings([engine], u128::checked_sub)?.list_supplies();
+            if let Some(&Supply { shard, asset, .. }) =
+                remainders.iter().find(|supply| supply.shard == engine.shard())
+            {
+                return Err(Violation::NotConserved { shard, asset });
+            }
         }
+        Ok(())
     }
 
     /// Omits supplies of zero.

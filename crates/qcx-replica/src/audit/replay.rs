@@ -78,16 +78,24 @@ impl Replay {
         self.unchecked_event_count += executed.event_count;
         if self.unchecked_event_count >= EVENTS_PER_CONSERVATION_CHECK {
             self.unchecked_event_count = 0;
-            self.supplies.check_balances(self.state.iter_engines())?;
+            self.check_conservation()?;
         }
         Ok(())
+    }
+
+    /// Omits a lagging shard, whose balances are ahead of its certified leaves.
+    fn check_conservation(&self) -> Result<(), Violation> {
+        let engines = self.state.iter_engines();
+        self.supplies
+            .check_balances(engines.filter_map(|engine| self.state.find_engine(engine.shard())))
     }
 
     fn record_leaf(&mut self, leaf: &[u8]) -> Result<(), Violation> {
         let Leaf::Account(update) = codec::decode(leaf).map_err(BatchError::from)? else {
             return Ok(());
         };
-        let engine = self.state.find_engine(update.shard).expect("an engine produced the leaf");
+        let engine =
+            self.state.find_latest_engine(update.shard).expect("an engine produced the leaf");
         for record in &update.records {
             let Record::Executed { event, outcome, .. } = record else { continue };
             match outcome {
@@ -100,7 +108,7 @@ impl Replay {
     }
 
     pub fn finish_audit(self) -> Result<AuditReport, Violation> {
-        self.supplies.check_balances(self.state.iter_engines())?;
+        self.check_conservation()?;
         for engine in self.state.iter_engines() {
             // Decoding checks the engine's invariants, such as that escrow covers each open order.
             ShardSnapshot::decode(&self.venue, &engine.create_snapshot().encode())?;

@@ -56,6 +56,27 @@ fn login_authorizes_later_calls_of_its_own_connection_only() {
 }
 
 #[test]
+fn only_the_own_operator_may_fetch_a_final_state() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let [own_key, other_key] = [0, 1].map(|index| testing::derive_test_key("operator", index));
+    for (key, is_allowed) in [(own_key, true), (other_key, false), (derive_account_key(1), false)] {
+        let (connection, challenge) = harness.open_connection();
+        harness.send_message(connection, harness.venue.sign_login(&key, challenge));
+        let request = shard_move::SourceRequest::FinalState { offset: 0 };
+        harness.send_message(
+            connection,
+            ClientMessage::CallSource { call: 1, shard: ShardId(0), request },
+        );
+        let refusal = NodeMessage::CallRefused { call: 1, cause: RefusalCause::Unauthorized };
+        match &harness.poll_effects()[..] {
+            [Effect::Deliver(_, ReplicaInput::Execution(_))] if is_allowed => {}
+            [Effect::SendToClient(_, message)] if !is_allowed => assert_eq!(*message, refusal),
+            effects => panic!("unexpected effects {effects:?}"),
+        }
+    }
+}
+
+#[test]
 fn replayed_login_closes_only_the_replaying_connection() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let ((owner, challenge), (replayer, _)) =

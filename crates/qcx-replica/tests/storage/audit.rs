@@ -1,5 +1,6 @@
-use crate::chain::{CONTEXTS, Chain, DEPOSIT, GROUP, sign_by_quorum};
-use qcx_protocol::{Amount, Digest, SignedRequest};
+use crate::chain::{CONTEXTS, Chain, DEPOSIT, GROUP, create_order, sign_by_quorum};
+use qcx_protocol::event::{Action, Event, Side};
+use qcx_protocol::{Amount, AssetId, Digest, OrderNumber, PairId, SignedRequest};
 use qcx_replica::audit::{AuditError, AuditReport, Violation, audit_group};
 use qcx_replica::history::encode_batch;
 use qcx_storage::{HistoryStore, MemoryDisk};
@@ -35,6 +36,33 @@ fn a_complete_history_passes_and_one_with_a_gap_fails() {
     assert_eq!(amounts, [Amount(2 * DEPOSIT.0); 2]);
     chain.batches.remove(6);
     assert!(matches!(audit_chain(&chain), Err(AuditError::MissingBatch(7))));
+}
+
+#[test]
+fn history_with_a_lagging_shard_passes_wherever_it_ends() {
+    let mut chain = Chain::new(1);
+    let orders = Vec::from_iter((1..=15_000).map(|number| create_order(number, Side::Buy)));
+    for account in [1, 2] {
+        chain.append_block(
+            orders.chunks(250).map(|events| chain.sign_request(account, events.to_vec())).collect(),
+        );
+    }
+    let (cancel, deposit) = (
+        Action::CancelAll { pair: PairId(0) },
+        Action::Deposit { asset: AssetId(0), amount: DEPOSIT },
+    );
+    for (account, action) in [(1, cancel.clone()), (2, cancel), (1, deposit)] {
+        chain.append_block(vec![
+            chain.sign_request(account, vec![Event { number: OrderNumber(20_000), action }]),
+        ]);
+    }
+    for deposit_count in [2, 3] {
+        (0..10).for_each(|_| chain.append_block(Vec::new()));
+        assert_eq!(
+            audit_chain(&chain).unwrap().supplies[0].amount,
+            Amount(deposit_count * DEPOSIT.0)
+        );
+    }
 }
 
 #[test]
