@@ -1,0 +1,117 @@
+//! Authorizes, limits and routes reads and lookups.
+
+use super::*;
+
+/// Under `call_limit`, this many ranges of a lookup count as one more call.
+const FEED_RANGES_PER_CALL: usize = 4;
+
+impl Frontend {
+    pub(super) fn process_call(
+        &mut self,
+        connection: ConnectionId,
+        message: ClientMessage,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) {
+        let (call, route, input) = match message {
+            _ if self.sessions.get(connection).is_none() => return,
+            ClientMessage::Read { call, read } => {
+                let route = self.route_read(connection, &read, now);
+                (call, route, ExecutionInput::Read { connection, call, read })
+            }
+            ClientMessage::Lookup { call, lookup } => {
+                let route = self.route_lookup(connection, &lookup, now);
+                (call, route, ExecutionInput::Lookup { connection, call, lookup })
+            }
+            ClientMessage::CallSource { call, shard, request } => {
+                let input = SourceInput::Call { connection, call, shard, request };
+                (call, self.route_source_call(connection, shard), ExecutionInput::Source(input))
+            }
+            ClientMessage::Ping { call } => {
+                let pong = NodeMessage::Pong { call, time: self.admission.get_log_time(now) };
+                return outbox.push(Effect::SendToClient(connection, pong));
+            }
+            ClientMessage::Submit(_)
+            | ClientMessage::Login { .. }
+            | ClientMessage::SetDelivery(_)
+            | ClientMessage::SubscribeMarket { .. } => return,
+        };
+        outbox.push(match route {
+            Ok(group) => Effect::Deliver(group, ReplicaInput::Execution(input)),
+            Err(cause) => {
+                Effect::SendToClient(connection, NodeMessage::CallRefused { call, cause })
+            }
+        });
+    }
+
+    fn route_read(
+        &mut self,
+        connection: ConnectionId,
+        read: &Read,
+        now: Timestamp,
+    ) -> Result<GroupId, RefusalCause> {
+        let key = if let Query::Account { key, .. } = &read.query { Some(key) } else { None };
+        let group = self.route_call(connection, read.shard, key, now)?;
+        self.admission.check_upper_time_bound(group, read.min_time, now)?;
+        Ok(group)
+    }
+
+    fn route_lookup(
+        &mut self,
+        connection: ConnectionId,
+        lookup: &Lookup,
+        now: Timestamp,
+    ) -> Result<GroupId, RefusalCause> {
+        match lookup {
+            Lookup::Outcome { shard, key, .. } | Lookup::AccountFeed { shard, key, .. } => {
+                self.route_call(connection, *shard, Some(key), now)
+            }
+            Lookup::MarketFeed { shard, .. } => self.route_call(connection, *shard, None, now),
+            Lookup::Feeds(ranges) => {
+                let shard = ranges.first().ok_or(RefusalCause::UnknownShard)?.shard;
+                let group = self.route_call(connection, shard, None, now)?;
+                let is_logged_in = (ranges.iter().filter_map(|range| range.reader))
+                    .all(|reader| self.sessions.is_logged_in(connection, &reader.key));
+                let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
+                let bucket = &mut session.ok_or(RefusalCause::Unauthorized)?.call_bucket;
+                let token_count = (ranges.len() / FEED_RANGES_PER_CALL) as u64;
+                bucket.consume_tokens(token_count, self.config.call_limit, now);
+                Ok(group)
+            }
+        }
+    }
+
+    /// The caller is this operator's own node, which has applied its clients' call limits.
+    fn route_source_call(
+        &mut self,
+        connection: ConnectionId,
+        shard: ShardId,
+    ) -> Result<GroupId, RefusalCause> {
+        let group = self.admission.find_group(shard)?;
+        let chain = self.context.committees.get_chain();
+        let key = &chain.latest().operators[self.context.operator.index()].signing_key;
+        let is_logged_in = self.sessions.is_logged_in(connection, key);
+        let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
+        session.ok_or(RefusalCause::Unauthorized)?.read_groups.insert(group);
+        Ok(group)
+    }
+
+    /// Checks the login of `key` and the connection's call limit, and returns the shard's group.
+    fn route_call(
+        &mut self,
+        connection: ConnectionId,
+        shard: ShardId,
+        key: Option<&PublicKey>,
+        now: Timestamp,
+    ) -> Result<GroupId, RefusalCause> {
+        let group = self.admission.find_group(shard)?;
+        let is_logged_in = key.is_none_or(|key| self.sessions.is_logged_in(connection, key));
+        let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
+        let session = session.ok_or(RefusalCause::Unauthorized)?;
+        if !session.call_bucket.try_consume_tokens(1, self.config.call_limit, now) {
+            return Err(RefusalCause::RateLimited);
+        }
+        session.read_groups.insert(group);
+        Ok(group)
+    }
+}
