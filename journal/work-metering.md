@@ -1,3 +1,5 @@
+[Review of message costs](message-cost-review.md) supersedes the per-account bound on scans.
+
 # Work metering and isolation
 
 ## Problem
