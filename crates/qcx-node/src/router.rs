@@ -160,8 +160,10 @@ impl<'a> Router<'a> {
         for frontend in &self.shared.frontends {
             let command = FrontendCommand::Notice(group, notice.clone());
             match notice {
-                // Load only affects new requests, and a frontend drains its mailbox before it reads.
-                FrontendNotice::Load(_) => frontend.mailbox.push_deferred(command),
+                // These affect only new requests, and a frontend drains its mailbox before it reads.
+                FrontendNotice::Load(_) | FrontendNotice::Dropped(_) => {
+                    frontend.mailbox.push_deferred(command)
+                }
                 FrontendNotice::Verdicts(verdicts) if verdicts.invalid.is_empty() => {
                     frontend.mailbox.push_deferred(command);
                 }

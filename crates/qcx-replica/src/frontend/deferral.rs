@@ -10,6 +10,7 @@ use crate::verification::Verdicts;
 use foldhash::HashMap;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
 use qcx_protocol::{Digest, Timestamp};
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 const INITIAL_LIMIT: u32 = 16;
@@ -20,13 +21,11 @@ const IDLE_LIMIT: u32 = 128;
 const MAX_LIMIT: u32 = 2048;
 const VALID_REQUESTS_PER_INCREMENT: u32 = 16;
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
-const SCANS_PER_LIFETIME: u32 = (MAX_REQUEST_LIFETIME.as_secs() / SCAN_INTERVAL.as_secs()) as u32;
 
 struct UnverifiedRequest {
     connection: ConnectionId,
     account: AccountSlot,
-    /// `Deferral::scan_count` at its arrival.
-    scan_count: u32,
+    received_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -36,7 +35,6 @@ pub struct Deferral {
     unverified: HashMap<u64, UnverifiedRequest>,
     max_request_count: usize,
     scanned_at: Timestamp,
-    scan_count: u32,
 }
 
 impl Deferral {
@@ -56,6 +54,7 @@ impl Deferral {
         &mut self,
         connection: ConnectionId,
         digest: Digest,
+        received_at: Timestamp,
         account: AccountSlot,
         senders: &mut Senders,
     ) -> bool {
@@ -66,7 +65,7 @@ impl Deferral {
         if is_deferred {
             let request = self.unverified.entry(digest.get_prefix()).or_insert_with(|| {
                 history.unverified_count += 1;
-                UnverifiedRequest { connection, account, scan_count: self.scan_count }
+                UnverifiedRequest { connection, account, received_at }
             });
             request.connection = connection;
         }
@@ -95,14 +94,29 @@ impl Deferral {
         failures.collect()
     }
 
-    /// Ordering drops a copy of an executed request, which then never gets a verdict.
+    /// `received_at` must match, so that a sender cannot hide an invalid request by sending a copy.
+    pub fn remove_dropped_request(
+        &mut self,
+        digest: Digest,
+        received_at: Timestamp,
+        senders: &mut Senders,
+    ) {
+        if let Entry::Occupied(entry) = self.unverified.entry(digest.get_prefix())
+            && entry.get().received_at == received_at
+        {
+            senders.get_account_mut(entry.remove().account).signatures.unverified_count -= 1;
+        }
+    }
+
+    /// A request that expires before it is ordered never gets a verdict.
     pub fn remove_expired_requests(&mut self, senders: &mut Senders, now: Timestamp) {
         if now < self.scanned_at + SCAN_INTERVAL {
             return;
         }
-        (self.scanned_at, self.scan_count) = (now, self.scan_count + 1);
-        let expired = (self.unverified)
-            .extract_if(|_, request| self.scan_count - request.scan_count > SCANS_PER_LIFETIME);
+        self.scanned_at = now;
+        let expired = self
+            .unverified
+            .extract_if(|_, request| request.received_at + MAX_REQUEST_LIFETIME < now);
         for (_, request) in expired {
             senders.get_account_mut(request.account).signatures.unverified_count -= 1;
         }

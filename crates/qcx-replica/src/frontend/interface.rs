@@ -36,6 +36,9 @@ pub enum FrontendNotice {
     Load(OrderingLoad),
     /// From ordering, before the first block of a new epoch.
     CommitteeChanged,
+    /// From ordering: the digest and `received_at` of admitted requests that get no verdict, because
+    /// they were already ordered or the replica was not accepting any.
+    Dropped(Arc<[(Digest, Timestamp)]>),
     /// From history.
     DiskFull(bool),
     /// From execution: a batch to deliver, with this operator's signature on its header.

@@ -154,6 +154,15 @@ impl Frontend {
                     }
                 }
             }
+            FrontendNotice::Dropped(requests) => {
+                for &(digest, received_at) in requests.iter() {
+                    self.deferral.remove_dropped_request(
+                        digest,
+                        received_at,
+                        &mut self.admission.senders,
+                    );
+                }
+            }
             FrontendNotice::Verdicts(verdicts) => self.refuse_deferred_failures(&verdicts, outbox),
             FrontendNotice::Batch(batch, signature) => {
                 self.admission.record_batch(group, &batch, now);

@@ -12,7 +12,7 @@ use crate::Effect;
 use crate::frontend::{FrontendNotice, OrderingLoad};
 use crate::stage::StageReport;
 use qcx_consensus::{View, count_complaints};
-use qcx_protocol::{Height, OperatorId, Timestamp};
+use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use std::time::Duration;
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(5);
@@ -51,6 +51,15 @@ pub(super) fn is_accepting(
         && consensus.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
         && !store.is_full()
         && count_backlog_events(chain, store) < MAX_BACKLOG_EVENTS
+}
+
+pub(super) fn report_dropped_requests(env: &mut Environment, requests: Vec<(Digest, Timestamp)>) {
+    if !requests.is_empty() {
+        env.push_effect(Effect::NotifyFrontends(
+            env.group,
+            FrontendNotice::Dropped(requests.into()),
+        ));
+    }
 }
 
 #[derive(Default)]

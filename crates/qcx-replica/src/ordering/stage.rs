@@ -10,7 +10,7 @@ use super::hedging::should_hedge;
 use super::message::PeerError;
 use super::peer_health::PeerHealth;
 use super::recovery::Recovery;
-use super::reporter::{Reporter, is_accepting};
+use super::reporter::{Reporter, is_accepting, report_dropped_requests};
 use super::request_fetcher::{RequestFetcher, serve_requests};
 use super::request_store::RequestStore;
 use super::safety_rules::SafetyRules;
@@ -22,7 +22,7 @@ use crate::log_writer::{LogInput, LogRecord};
 use crate::verification::RelayedRequest;
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
-use qcx_sequencer::{Segment, SignedSegment};
+use qcx_sequencer::{RequestKey, Segment, SignedSegment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::time::Duration;
@@ -124,8 +124,11 @@ impl Ordering {
         self.reporter.record_admission();
         self.env.pacing.record_requests(requests.len(), self.env.now);
         if !self.is_accepting() {
-            return;
+            let dropped =
+                requests.iter().map(|admitted| (admitted.request.digest(), admitted.received_at));
+            return report_dropped_requests(&mut self.env, dropped.collect());
         }
+        let mut dropped = Vec::new();
         requests.iter().for_each(|admitted| admitted.request.prefetch());
         let event_counts = requests.iter().map(|admitted| admitted.request.event_count());
         self.fetcher.credit_admission(event_counts.sum());
@@ -133,10 +136,14 @@ impl Ordering {
         let Self { env, health, chain, store, logs, .. } = self;
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
+            let key = RequestKey::from(&request);
             if let Some(entry) = store.insert_admitted(env, health, chain, request, is_verified) {
                 logs.append_entry(entry, received_at + Duration::from_nanos(index));
+            } else if chain.sequencer().is_settled(&key) {
+                dropped.push((key.digest, received_at));
             }
         }
+        report_dropped_requests(env, dropped);
     }
 
     fn log_request(&mut self, request: SignedRequest, received_at: Timestamp, is_verified: bool) {

@@ -84,6 +84,17 @@ fn deferral_limit_of_a_busy_account_grows_to_its_bound_and_expired_requests_free
 }
 
 #[test]
+fn dropped_request_frees_its_accounts_limit_but_a_dropped_copy_does_not() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    let requests = harness.sign_orders(1, 32);
+    let deferred = list_deferred(&mut harness, connection, &requests[..16]);
+    let dropped = [(deferred[0], harness.now), (deferred[1], Timestamp(harness.now.0 + 1))];
+    harness.send_notice(0, FrontendNotice::Dropped(dropped.into()));
+    assert_eq!(list_deferred(&mut harness, connection, &requests[16..]).len(), 1);
+}
+
+#[test]
 fn forgery_from_another_connection_does_not_end_an_accounts_deferral() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let (owner, (forger, _)) = (harness.connect_registered_account(1), harness.open_connection());

@@ -86,11 +86,17 @@ impl Frontend {
         outbox: &mut Outbox,
     ) {
         let senders = &mut self.admission.senders;
-        for Submission { connection, request, sender, verdict, .. } in submissions.iter_mut() {
+        for Submission { connection, request, received_at, sender, verdict, .. } in
+            submissions.iter_mut()
+        {
             let is_deferred = match *sender {
-                Sender::Account(slot) => {
-                    self.deferral.defer_request(*connection, request.digest(), slot, senders)
-                }
+                Sender::Account(slot) => self.deferral.defer_request(
+                    *connection,
+                    request.digest(),
+                    *received_at,
+                    slot,
+                    senders,
+                ),
                 Sender::Approved(_) | Sender::Anonymous => false,
             };
             *verdict = (!is_deferred).then_some(false);
