@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// For the clients to read the topology file, connect and log in.
 const CLIENT_CONNECT_DELAY: Duration = Duration::from_secs(2);
+/// The least time for which the dedicated group carries the load.
+const TRADING_DURATION: Duration = Duration::from_secs(2);
 
 /// Returns the record of the move's event, which no client of the workload receives.
 pub fn move_busiest_shard(cluster: &mut Cluster, workload: &Workload) -> Result<ClientLog> {
@@ -59,6 +61,7 @@ pub fn move_busiest_shard(cluster: &mut Cluster, workload: &Workload) -> Result<
             "an old event has a receipt of {header:?}"
         );
     }
+    std::thread::sleep(TRADING_DURATION);
 
     let Receipt { update, certificate, .. } =
         serde_json::from_slice(&std::fs::read(cluster.nodes[0].directory.join("receipt.json"))?)?;
