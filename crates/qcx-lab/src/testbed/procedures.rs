@@ -129,10 +129,15 @@ fn wait_for_backfill(node: &Node) -> Result<()> {
 }
 
 pub fn audit_nodes(cluster: &Cluster) -> Result<()> {
-    cluster.nodes.iter().try_for_each(|node| {
-        wait_for_backfill(node)?;
-        run_command(node, "audit")
-    })
+    let started_at = Instant::now();
+    let audit_node = |node| wait_for_backfill(node).and_then(|()| run_command(node, "audit"));
+    std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(cluster.nodes.iter().map(|node| scope.spawn(move || audit_node(node))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("audit_node does not panic"))
+    })?;
+    eprintln!("The audits took {:.1?}", started_at.elapsed());
+    Ok(())
 }
 
 fn restart_nodes(cluster: &mut Cluster) -> Result<()> {
