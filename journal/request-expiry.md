@@ -36,4 +36,8 @@ because its second order was signed again and again, which kept the watermarks c
 | A time chosen by the leader | It changes the block format, and needs a new rule against a lying leader. |
 | **Raise the watermarks when a stall ends; leaders wait up to 250 ms for them** | It acts only if a pooled request expired during the stall. |
 
-It cannot cover a block that was proposed before the stall, a lying leader, or a backlog above one block of 16,384 requests.
+With that, none of 36 orders filled. But a block holds at most 16,384 entries of a log, a quarter of a second at peak. In a simulation
+with 17,000 expired requests, the first block was still dated in the stall, and executed 16,346 of them. So a stalled log with over 8,192
+uncommitted entries now publishes a watermark of 0, and the block that reaches its end sequences the whole backlog.
+
+Neither change covers a block that was proposed before the stall, or a lying leader.

@@ -19,6 +19,9 @@ pub struct OwnLog {
     base_tip: LogTip,
     segments: VecDeque<SealedSegment>,
     unsealed: Vec<(Entry, RequestSize)>,
+    complete_until: Timestamp,
+    /// While set, a log that may exceed one block publishes a watermark of 0, which is always true.
+    pub is_stalled: bool,
     watermark: Timestamp,
 }
 
@@ -26,9 +29,18 @@ impl OwnLog {
     /// Opens an incarnation on top of `base_tip`. `incarnation` must not have been used.
     pub fn new(incarnation: u64, base_tip: LogTip) -> Self {
         let (segments, unsealed) = (VecDeque::new(), Vec::new());
-        Self { incarnation, base_tip, segments, unsealed, watermark: Timestamp::ZERO }
+        Self {
+            incarnation,
+            base_tip,
+            segments,
+            unsealed,
+            complete_until: Timestamp::ZERO,
+            is_stalled: false,
+            watermark: Timestamp::ZERO,
+        }
     }
 
+    /// That of the latest segment.
     pub fn watermark(&self) -> Timestamp {
         self.watermark
     }
@@ -50,7 +62,7 @@ impl OwnLog {
     }
 
     pub fn append_entry(&mut self, key: RequestKey, size: RequestSize, timestamp: Timestamp) {
-        let timestamp = timestamp.max(Timestamp(self.watermark.0.saturating_add(1)));
+        let timestamp = timestamp.max(Timestamp(self.complete_until.0.saturating_add(1)));
         self.unsealed.push((Entry { key, timestamp }, size));
     }
 
@@ -65,7 +77,11 @@ impl OwnLog {
         let entry_count = self.unsealed.len().min(MAX_SEGMENT_ENTRIES);
         let (entries, request_sizes) = self.unsealed.drain(..entry_count).collect();
         let limits = self.unsealed.iter().map(|(entry, _)| Timestamp(entry.timestamp.0 - 1));
-        self.watermark = self.watermark.max(limits.fold(complete_until, Timestamp::min));
+        self.complete_until = self.complete_until.max(limits.fold(complete_until, Timestamp::min));
+        let entry_counts = self.segments.iter().map(|sealed| sealed.signed.segment.entries().len());
+        let is_withheld = self.is_stalled
+            && entry_counts.sum::<usize>() > MAX_EXTENSION_ENTRIES - 2 * MAX_SEGMENT_ENTRIES;
+        self.watermark = if is_withheld { Timestamp::ZERO } else { self.complete_until };
         let segment = Arc::new(Segment::new(self.incarnation, entries, self.watermark, complaint));
         let parent = self.tip();
         let tip = parent.append_segment(&segment);

@@ -2,7 +2,8 @@
 
 use crate::*;
 use qcx_client::{SubmissionFailure, SubmitOptions};
-use qcx_protocol::event::Action;
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::message::ClientMessage;
 use qcx_protocol::{PairId, ShardId};
 
 #[test]
@@ -119,5 +120,32 @@ fn only_request_of_a_stall_expires() -> TestResult {
         assert!(matches!(result, Some(Err(SubmissionFailure::Expired { .. }))), "seed {seed}");
         simulation.finish()?;
     }
+    Ok(())
+}
+
+#[test]
+fn backlog_of_several_blocks_expires() -> TestResult {
+    let mut config = SimulationConfig { checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    config.replica.history = Default::default();
+    let mut simulation = Simulation::start(config, None)?;
+    let commit_order = |simulation: &mut Simulation| {
+        let submission = simulation.submit_order(0, OperatorSet::ALL);
+        simulation.wait_for_receipt(submission, LIVENESS_LIMIT).map(|receipt| receipt.sequence())
+    };
+    let first_sequence = commit_order(&mut simulation)?;
+    let links = list_links_between(&[0, 1], &[2, 3]);
+    simulation.inject_fault(Fault::Partition(links, LinkFailure::Buffer), 12 * SECOND);
+    for _ in 0..17_000 {
+        let (number, action) =
+            (simulation.reserve_number(1), Action::CancelAll { pair: PairId(0) });
+        let message =
+            ClientMessage::Submit(simulation.sign_request(1, Event { number, action }, None));
+        (0..4).for_each(|node| simulation.send_client_message(1, node, &message));
+        simulation.run_for(SECOND / 100_000)?;
+    }
+    simulation.run_for(SECOND)?;
+    assert_eq!(get_status(&simulation, 0).ordering.pending_request_count, 17_000);
+    simulation.run_for(11 * SECOND)?;
+    assert_eq!(commit_order(&mut simulation)?, first_sequence + 1);
     Ok(())
 }

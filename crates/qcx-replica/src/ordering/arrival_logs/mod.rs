@@ -264,6 +264,10 @@ impl ArrivalLogs {
         env.pacing.get_seal_interval().unwrap_or(unpaced_interval) + backoff
     }
 
+    pub fn set_stalled(&mut self, is_stalled: bool) {
+        self.own_log.is_stalled = is_stalled;
+    }
+
     /// Makes the log publish a watermark of at least `time`, even without a new entry.
     pub fn request_watermark(&mut self, time: Timestamp) {
         self.requested_watermark = time;
@@ -271,6 +275,10 @@ impl ArrivalLogs {
 
     /// The local time from which the horizon waits for this log's watermark.
     fn find_watermark_deadline(&self, chain: &CommittedChain) -> Option<Timestamp> {
+        if self.own_log.is_stalled && self.own_log.watermark() == Timestamp::ZERO {
+            return None;
+        }
+
         let deadline = chain
             .list_deadlines()
             .chain([self.requested_watermark])

@@ -2,6 +2,7 @@
 //!
 //! A block's time is its third largest watermark, and a log's watermark stops at its last request.
 //! So after a stall, each replica raises its watermark, and the leaders wait for those watermarks.
+//! A backlog of several blocks is logged without watermarks, so that only its last block sequences it.
 
 use super::{Consensus, Dependencies};
 use qcx_consensus::{BlockId, View};
@@ -35,6 +36,10 @@ impl Consensus {
                 None => self.stall.stall_end = (now, peer_clock),
             }
         }
+        let timeout = self.get_fetch_timeout(dependencies.health);
+        let is_stalled =
+            self.view_state.first_timed_out_at.is_some_and(|time| now - time > timeout);
+        dependencies.logs.set_stalled(is_stalled);
         if self.has_late_request(dependencies, dependencies.logs.own_log().watermark()) {
             dependencies.logs.request_watermark(self.stall.stall_end.1);
         }
@@ -75,7 +80,9 @@ impl Consensus {
             last.map_or(sequencer.get_watermark(author), |segment| segment.watermark())
         });
         watermarks.sort_unstable_by_key(|&watermark| std::cmp::Reverse(watermark));
-        !self.has_late_request(dependencies, watermarks[QUORUM - 1])
+        let time = watermarks[QUORUM - 1];
+        time == Timestamp::ZERO
+            || !self.has_late_request(dependencies, time)
             || dependencies.env.poll_deadline(deadline)
     }
 }
