@@ -191,6 +191,17 @@ impl Connection {
         })
     }
 
+    /// Switches to the congestion control algorithm that a new socket would have.
+    pub fn use_default_congestion_control(&self) -> io::Result<()> {
+        let new_socket = rustix::net::socket_with(
+            AddressFamily::INET,
+            SocketType::STREAM,
+            SocketFlags::CLOEXEC,
+            None,
+        )?;
+        Ok(sockopt::set_tcp_congestion(&self.socket, &sockopt::tcp_congestion(new_socket)?)?)
+    }
+
     /// Makes the kernel timestamp incoming packets, for `receive_record`.
     pub fn enable_timestamps(&self) -> io::Result<()> {
         Ok(socket::setsockopt(&self.socket, socket::sockopt::ReceiveTimestampns, &true)?)

@@ -75,6 +75,9 @@ pub(crate) fn run_client_acceptor(
     listener: TcpListener,
     capacity: ClientCapacity,
 ) -> Result<(), NodeError> {
+    // Accepted sockets inherit it. Small messages are faster than with BBR; see
+    // journal/many-clients.md.
+    rustix::net::sockopt::set_tcp_congestion(&listener, "reno").map_err(std::io::Error::from)?;
     let network = &shared.config.network;
     let settings = AcceptorSettings {
         listener_name: "client",

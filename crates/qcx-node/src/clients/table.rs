@@ -50,6 +50,7 @@ struct Client {
     /// Set once the connection is closing. It is then neither read nor given new frames.
     close_deadline: Option<Timestamp>,
     is_write_closed: bool,
+    has_filled_socket: bool,
 }
 
 pub(super) struct ClientTable<'a> {
@@ -121,6 +122,7 @@ impl<'a> ClientTable<'a> {
             is_in_bulk_queue: false,
             close_deadline: None,
             is_write_closed: false,
+            has_filled_socket: false,
         };
         self.clients.insert(serial, client);
         self.read_queue.push_back(serial);
@@ -441,6 +443,11 @@ impl Client {
 
     fn flush(&mut self) -> Result<(), TransportError> {
         self.connection.flush_bytes(MAX_BYTES_PER_WRITE)?;
+        if !self.has_filled_socket && !self.connection.is_flushed() && !self.connection.can_flush()
+        {
+            // The listener's Reno limits throughput on a lossy link.
+            self.has_filled_socket = self.connection.use_default_congestion_control().is_ok();
+        }
         if self.close_deadline.is_some() && !self.is_write_closed && self.connection.is_flushed() {
             self.is_write_closed = true;
             self.connection.shutdown_write()?;
