@@ -1,3 +1,5 @@
+The default limits and shedding by shard are superseded by [the intake path](request-intake.md).
+
 # Shedding the same requests on four replicas
 
 ## Problem
