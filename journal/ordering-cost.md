@@ -22,3 +22,6 @@ availability check instead of repeating it, and a vote shares its fsync with the
 
 A round still costs two fsyncs, about seven signature operations and about 20 wake-ups per node. Fewer would need
 [a commit after one round of votes](wide-area-latency.md#not-built-a-commit-after-one-round-of-votes).
+
+With the chosen rounds and one operator killed, paused or cut off, single runs of 6 s had a p99 of 11.5, 15.9 and 9.6 ms, and no event above 29 ms.
+In the simulator at 50,000 requests/s, no adversary raised the p99 above 1.5 times the healthy 6.5 ms.

@@ -9,7 +9,7 @@ At a round trip of 30 ms with 0.1% loss, peak traffic had a p99 of about 200 ms.
 ## Designs
 
 `qcx-lab bench --profile peak --seconds 6`, p50 / p99 in ms. Each pair is one run on a shared 32-core machine.
-Other work landed between the runs, and steal time ranged from 1 to 7%, so differences below 10 ms mean little.
+The last two rows have 200,000 resting orders instead of 2,000,000. Other work landed between the runs, and steal time ranged from 1 to 7%, so differences below 10 ms mean little.
 
 | design, each added to the one above | 30 ms, 0.1% loss |
 | --- | --- |
