@@ -60,3 +60,17 @@ the one above. A cell has the p99 in ms, the CPU time of all nodes in µs per ev
 - Without the short time slices, the chosen row was 40, 67, 1%. They were not measured again with one group.
 - Signature batches across groups were not built. A round gives a batch of one group's requests, and batch verification
   was about a seventh of the workers' time with 64 groups.
+
+## The default
+
+One group stays the default. It has the lowest CPU time on every profile. Where the machine is nearly full, that decides
+the latency too. These are single 5 s runs at `f6e7c79` without LTO, each with its own seed, at 0 to 8% steal time.
+A cell has the p50 and the p99 in ms, or the refused share if it exceeds 1%, and the µs of node CPU time per event.
+
+| profile | 1 group | 2 groups | 8 groups | 64 groups |
+| --- | --- | --- | --- | --- |
+| `peak` | 7, 28, 49 | 7, 22, 53 | 9, 24.9, 62 | 22, 51, 70 |
+| `crash` | 17, 4%, 57 | 14, 4%, 62 | 225, 12%, 74 | 566, 12%, 83 |
+| `listing` | 30, 176, 63 | 28, 286, 68 | 58, 216, 77 | 239, 2%, 83 |
+| `retail` | 114, 490, 85 | 121, 520, 86 | 276, 1.5%, 92 | 1,306, 25%, 113 |
+| `timers`, at 22 to 29% steal time | 72, 190, 49 | 88, 254, 52 | 92, 222, 64 | 283, 663, 70 |
