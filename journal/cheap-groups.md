@@ -74,3 +74,11 @@ A cell has the p50 and the p99 in ms, or the refused share if it exceeds 1%, and
 | `listing` | 30, 176, 63 | 28, 286, 68 | 58, 216, 77 | 239, 2%, 83 |
 | `retail` | 114, 490, 85 | 121, 520, 86 | 276, 1.5%, 92 | 1,306, 25%, 113 |
 | `timers`, at 22 to 29% steal time | 72, 190, 49 | 88, 254, 52 | 92, 222, 64 | 283, 663, 70 |
+
+With one group, four alternating runs on a contended host showed no difference between the nodes before and after the
+sharing. Both follow the steal time. We had expected a gain, but a lone group wakes its threads as often as before.
+
+| one group, `peak` | p99, ms | µs per event | steal time, % |
+| --- | --- | --- | --- |
+| before | 82, 42 | 44, 51 | 24, 16 |
+| after | 48, 70 | 50, 48 | 17, 20 |
