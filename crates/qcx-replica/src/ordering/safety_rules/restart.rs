@@ -4,11 +4,12 @@
 //! them is newer than the log, or the log is absent, the replica may have forgotten a vote and
 //! rejoins: it takes the highest certified view C of all three peers and waits for a QC above
 //! C + 2. A vote in view v needs a certificate of v - 1, whose honest signer holds one of v - 2, so
-//! no forgotten statement is above C + 2. A seat's successor with an empty disk rejoins likewise.
+//! no forgotten vote is above C + 2, and no forgotten optimistic proposal is above C + 3. A seat's
+//! successor with an empty disk rejoins likewise.
 //!
 //! With two lost disks, no such QC can form. Every quorum includes one of the two survivors, so if
 //! the operator declares them honest, C is their highest view. The replica then times out, without
-//! voting or proposing, up to view C + 2.
+//! voting, up to view C + 2, and proposes only after view C + 3.
 
 use super::SafetyRules;
 use crate::log_writer::VotingState;
@@ -146,11 +147,12 @@ impl SafetyRules {
             return Some(Resumption::Restarted);
         }
         self.state = SafetyState::after_rejoin(high_qc.view());
+        self.last_proposed_view = high_qc.view();
         if trusts_survivors {
             tracing::warn!(group = %self.context.group, "rejoining from only two peers");
             self.last_skipped_view = pacemaker.view() + 1;
+            self.last_proposed_view = self.last_skipped_view + 1;
         }
-        self.last_proposed_view = high_qc.view().max(self.last_skipped_view);
         Some(Resumption::Rejoined)
     }
 }

@@ -101,3 +101,11 @@ fn order_vote_of_a_restarted_peer_does_not_count() {
         assert_eq!(rules.ordered_block(), expected);
     }
 }
+
+/// The survivors know only genesis, so the replica may have voted in view 2 and then sent an
+/// optimistic proposal for view 3.
+#[test]
+fn empty_disk_does_not_repeat_an_optimistic_proposal_after_the_skipped_views() {
+    let rules = start_rules(None, &PEERS[..2], Some(PEERS[2]));
+    assert_eq!([3, 4].map(|view| rules.may_have_proposed(view)), [true, false]);
+}
