@@ -112,3 +112,16 @@ fn rules_activation_amid_faults_and_power_loss_keeps_the_invariants() {
         Ok(statistics)
     });
 }
+
+/// See journal/simulator-findings.md.
+#[test]
+fn seeds_that_found_bugs_pass() {
+    check_seeds([639, 712, 26657, 35702, 36886, 97862], |seed| {
+        Scenario::generate_trading(seed).run(None)
+    });
+}
+
+#[test]
+fn seeds_whose_venue_operations_found_bugs_pass() {
+    check_seeds([303, 1099, 1961, 2391, 2669, 5010217, 5061277, 94024027], run_seed);
+}
