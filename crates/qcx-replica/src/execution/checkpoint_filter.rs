@@ -3,6 +3,7 @@
 //! Replicas may skip different ones. All take the first of each epoch and of each period of consensus
 //! time, so a download still finds two signers of one height.
 
+use crate::ordering::compute_replay_cost;
 use qcx_protocol::header::Header;
 use qcx_protocol::{Epoch, Timestamp};
 
@@ -14,15 +15,19 @@ const MIN_SKIPPED_RECORD_COUNT: u64 = 500_000;
 pub struct CheckpointFilter {
     /// The epoch and the period of the last checkpoint.
     last_period: (Epoch, u64),
-    /// Since the last checkpoint.
-    pub event_count: u64,
+    /// Of the blocks since the last checkpoint.
+    replay_cost: u64,
 }
 
 impl CheckpointFilter {
     pub fn new(checkpoint_header: Option<&Header>) -> Self {
         let period =
             checkpoint_header.map(|header| (header.epoch, header.time.0 / PERIOD_NANOSECONDS));
-        Self { last_period: period.unwrap_or_default(), event_count: 0 }
+        Self { last_period: period.unwrap_or_default(), replay_cost: 0 }
+    }
+
+    pub fn record_block(&mut self, request_count: u64, event_count: u64) {
+        self.replay_cost += compute_replay_cost(request_count, event_count);
     }
 
     /// Returns whether to take a scheduled checkpoint of a state with `record_count` orders and
@@ -30,9 +35,9 @@ impl CheckpointFilter {
     pub fn accept_checkpoint(&mut self, epoch: Epoch, time: Timestamp, record_count: u64) -> bool {
         let period = (epoch, time.0 / PERIOD_NANOSECONDS);
         let is_accepted = period != self.last_period
-            || record_count <= self.event_count.max(MIN_SKIPPED_RECORD_COUNT);
+            || record_count <= self.replay_cost.max(MIN_SKIPPED_RECORD_COUNT);
         if is_accepted {
-            *self = Self { last_period: period, event_count: 0 };
+            *self = Self { last_period: period, replay_cost: 0 };
         }
         is_accepted
     }
@@ -45,7 +50,7 @@ mod tests {
     fn list_accepted_seconds(first_second: u64, event_count: u64, record_count: u64) -> Vec<u64> {
         let mut filter = CheckpointFilter::default();
         let seconds = (first_second..20).step_by(3).filter(|second| {
-            filter.event_count += event_count;
+            filter.record_block(1, event_count);
             filter.accept_checkpoint(0, Timestamp(second * 1_000_000_000), record_count)
         });
         seconds.collect()

@@ -368,6 +368,8 @@ impl Execution {
     ) -> Result<(), ExecutionError> {
         let block = self.executing_blocks.pop_front().expect("each batch has a queued block");
         self.status.executed_event_count += batch.event_count;
+        let request_count = block.certified().requests.len() as u64;
+        self.checkpoint_filter.record_block(request_count, batch.event_count);
         if !batch.key_changes.is_empty() {
             let changes = batch.key_changes.as_slice().into();
             self.notify_frontends(FrontendNotice::Keys { changes, is_complete: false }, outbox);

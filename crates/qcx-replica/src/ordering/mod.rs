@@ -40,6 +40,7 @@ mod safety_rules;
 mod stage;
 mod validation;
 
+pub(crate) use committed_chain::compute_replay_cost;
 pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::{Defence, OrderingConfig};
 pub use hedging::HedgedMessage;

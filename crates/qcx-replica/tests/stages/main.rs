@@ -2,6 +2,7 @@
 
 mod admission;
 mod certification;
+mod checkpoint_spacing;
 mod compaction;
 mod execution;
 mod execution_harness;

@@ -15,6 +15,11 @@ const SPACING_MICROSECONDS_PER_EVENT: u64 = 30;
 /// A Byzantine replica's segments alone make blocks commit without advancing the consensus time.
 const MAX_SPACING_BLOCK_COUNT: u64 = 8000;
 
+/// Of one block, in events.
+pub(crate) fn compute_replay_cost(request_count: u64, event_count: u64) -> u64 {
+    BLOCK_REPLAY_COST + request_count + event_count
+}
+
 #[derive(Default)]
 pub(super) struct CheckpointSchedule {
     /// Of the blocks since the last checkpoint.
@@ -34,7 +39,7 @@ impl CheckpointSchedule {
     }
 
     pub fn record_block(&mut self, request_count: u64, event_count: u64) {
-        self.replay_cost += BLOCK_REPLAY_COST + request_count + event_count;
+        self.replay_cost += compute_replay_cost(request_count, event_count);
         self.block_count += 1;
     }
 

@@ -4,6 +4,8 @@ mod checkpoint_schedule;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use checkpoint_schedule::compute_replay_cost;
+
 use super::environment::Environment;
 use super::{CertifiedBlock, CommittedBlock, OrderingSnapshot};
 use crate::ReplicaInput;
