@@ -26,7 +26,9 @@ mod tags;
 mod venue;
 mod waiting;
 
-pub use engine::{EVENTS_PER_WINDOW, ShardEngine, execute_requests, prefetch_requests};
+pub use engine::{
+    EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
+};
 pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
 pub use output::{EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
 pub use parallel::run_pair;

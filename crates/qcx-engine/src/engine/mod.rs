@@ -12,6 +12,7 @@ mod shard_move;
 mod tagging;
 
 pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests};
+pub use shard_move::HistoryExtent;
 
 use crate::account::{AccountIndex, Accounts};
 use crate::book::Books;

@@ -8,7 +8,7 @@ use crate::execution::{Execution, ExecutionConfig, ExecutionInput, ExecutionSnap
 use crate::history::HistoryInput;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, ReplicaContext, ReplicaError, ReplicaInput, Stage};
-use qcx_engine::{ShardEngine, Venue};
+use qcx_engine::HistoryExtent;
 use qcx_protocol::message::{FeedRange, Lookup, RefusalCause};
 use qcx_protocol::{ShardId, Timestamp, codec};
 use qcx_storage::Disk;
@@ -30,7 +30,7 @@ pub struct DedicatedExecution {
     /// Set while `early_inputs` holds blocks. A peer's checkpoint replaces an unreachable source node.
     checkpoint_fetch_at: Option<Timestamp>,
     /// Shows which outcomes and updates are in the source group's history.
-    final_engine: Option<ShardEngine>,
+    source_extent: Option<HistoryExtent>,
     link: SourceLink,
     has_started: bool,
 }
@@ -49,7 +49,7 @@ impl DedicatedExecution {
             execution: execution.transpose()?,
             early_inputs: Vec::new(),
             checkpoint_fetch_at: None,
-            final_engine: None,
+            source_extent: None,
             link: SourceLink::new(context.clone(), shard),
             has_started: false,
             context,
@@ -80,9 +80,7 @@ impl DedicatedExecution {
             };
             let engine =
                 state.restore_engine(&context.genesis, &context.committees.get_chain(), shard)?;
-            let final_engine =
-                ShardEngine::restore(&Venue::new(&context.genesis), engine.create_snapshot());
-            Ok(Box::new(LoadedState { engine, final_engine, unstored_bytes }))
+            Ok(Box::new(LoadedState { engine, unstored_bytes }))
         };
         self.spawn_job(|| DedicatedInput::Loaded(load()), outbox);
     }
@@ -106,12 +104,12 @@ impl DedicatedExecution {
             }
             DedicatedInput::Disconnected => self.link.handle_disconnection(now, outbox),
             DedicatedInput::Loaded(Ok(loaded)) => {
-                let LoadedState { engine, final_engine, unstored_bytes } = *loaded;
+                let LoadedState { engine, unstored_bytes } = *loaded;
                 tracing::info!(%shard, sequence = engine.sequence(), "verified the final state");
                 // Under an earlier clock, the engine would find every request expired.
                 let input = ReplicaInput::Ordering(OrderingInput::MoveTime(engine.time()));
                 outbox.push(Effect::Deliver(self.context.group, input));
-                self.final_engine = Some(final_engine);
+                self.source_extent = Some(engine.get_history_extent());
                 if self.execution.is_none() {
                     let state = GroupState::from_final_state(&self.context.genesis, engine);
                     self.start_execution(state, now, outbox);
@@ -181,7 +179,7 @@ impl DedicatedExecution {
             else {
                 continue;
             };
-            match self.final_engine.as_ref().map(|engine| select_source_part(lookup, engine)) {
+            match self.source_extent.as_ref().map(|extent| select_source_part(lookup, extent)) {
                 Some(Some(lookup)) => self.link.queue_lookup(connection, call, lookup, outbox),
                 Some(None) => outbox.push(effect),
                 None => refuse_call((connection, call), RefusalCause::Unavailable, outbox),
@@ -191,12 +189,12 @@ impl DedicatedExecution {
 }
 
 /// Returns the part of `lookup` that begins before the move. A client asks again for the rest.
-fn select_source_part(lookup: &Lookup, final_engine: &ShardEngine) -> Option<Lookup> {
+fn select_source_part(lookup: &Lookup, source_extent: &HistoryExtent) -> Option<Lookup> {
     let is_before_move =
-        |account, first_index: u64| first_index.max(1) <= final_engine.get_feed_index(account);
+        |account, first_index: u64| first_index.max(1) <= source_extent.get_feed_index(account);
     let is_in_source = match *lookup {
         Lookup::Outcome { account, authorizer, number, .. } => {
-            final_engine.is_number_used(account, authorizer, number)
+            source_extent.is_number_used(account, authorizer, number)
         }
         Lookup::AccountFeed { account, first_index, .. } => {
             is_before_move(Some(account), first_index)

@@ -12,7 +12,7 @@ use qcx_protocol::{Height, ShardId, Timestamp, codec};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const CHUNK_SIZE: usize = 16 << 20;
+const CHUNK_SIZE: usize = 4 << 20;
 
 #[derive(Default)]
 enum Phase {

@@ -44,8 +44,6 @@ pub enum DedicatedInput {
 /// A verified `FinalState`.
 pub struct LoadedState {
     engine: ShardEngine,
-    /// A copy that stays frozen.
-    final_engine: ShardEngine,
     /// `None` if it was read from the disk.
     unstored_bytes: Option<Vec<u8>>,
 }
