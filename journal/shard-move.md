@@ -12,7 +12,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | question | options | choice |
 | --- | --- | --- |
 | Which group gets the shard? | An ID in the event, with a certified routing table in every replica, transfer check and client. Or an ID that follows from the shard. | 10000 + shard. No table exists, and a transfer proof is accepted from either group. A shard moves once, and two shards cannot share a new group. |
-| Who serves the old history? | Copy it. Or let clients ask both groups. Or let the new group forward. | Forward. Old batches hold all shards, so a copy is large. With clients asking, the frozen copy would authorize: a revoked key could still read, and a new key could not. A second, frozen engine tells exactly which side holds an outcome or update. |
+| Who serves the old history? | Copy it. Or let clients ask both groups. Or let the new group forward. | Forward. Old batches hold all shards, so a copy is large. With clients asking, the frozen copy would authorize: a revoked key could still read, and a new key could not. A copy of the accounts at the move tells exactly which side holds an outcome or update. |
 | How does the state travel? | New peer links between groups, or the client port of the same operator's node. | The client port, with a login of the operator's key. A replica can trust its own operator's "absent". A replica whose source node is down installs a peer's checkpoint instead. |
 | When do the new nodes start? | After the freeze, or before it without a state. | Before. Handshakes, logins and consensus are ready, so the pause is only the transfer. |
 | How does a client learn? | A new skip cause or message from the old group, which 0.1.0 clients cannot decode. Or a message from the new group. | Three announcements of the new group. They also show that it can give receipts, so nothing is refused. |
@@ -32,3 +32,23 @@ The first 110 simulator seeds had 21 failures.
 - A disaster recovery could restore the source group to before the move, and keep the dedicated group. It now refuses.
 - The checkers assumed one chain per shard. A dedicated block can commit before the move and execute after it, so the
   replay follows the order of first execution.
+
+After these fixes, 2,500 seeds passed. With reads of the frozen state enabled on purpose, 25 of 40 seeds fail.
+
+## Measurements
+
+These are `qcx-lab procedure move-shard --groups 1` runs without LTO, with all eight nodes on one 32-core machine
+whose load average was 30 or more. So they are upper bounds. None had a refused event or a violation, and every audit passed.
+
+| load | longest wait for a receipt, ms |
+| --- | --- |
+| `listing` at 15,000 events/s, 2,000 accounts | 211 |
+| 5,000 events/s, a final state of 14 MB, restored twice (a second engine classified the lookups) | 2,607 |
+| the same, restored once | 385, 969, 932 |
+
+Decoding and restoring took 1.9 s of the first large run, and 0.2 and 0.7 s of the next two. The machine's load varied, so
+the change explains at most half of that. Sending a checkpoint ahead of the move would make the pause independent of
+the state's size; it is not built.
+
+At the full `listing` rate, one run completed the move and the old resubmissions, and was stopped during its audits,
+before its report. A smaller run found that the audit panicked on a lagging shard, with or without a move.
