@@ -26,6 +26,13 @@ const MAX_SIGNATURES_PER_POLL: usize = 32;
 /// Estimated nanoseconds to sign an answer, and to compute and encode one of its rows.
 const ANSWER_COST: VirtualTime = 20_000;
 const ROW_COST: VirtualTime = 100;
+/// A read behind this much work of its own connection is a background read. Its finish time is
+/// raised by `BACKGROUND_OFFSET`, so it follows all others.
+const MAX_FOREGROUND_COST: VirtualTime = 100_000_000;
+const BACKGROUND_OFFSET: VirtualTime = 1 << 63;
+/// Background reads leave most of `MAX_UNSIGNED_BYTES` to others, and wait while execution is behind.
+const MAX_BACKGROUND_UNSIGNED_BYTES: usize = 16 * 1024;
+const MAX_BACKGROUND_HEIGHT_LAG: Height = 4;
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -183,6 +190,9 @@ impl ReadQueue {
             waiting.finish_time =
                 reads.last_finish_time.max(self.virtual_time) + estimate_cost(&waiting.read.query);
             reads.last_finish_time = waiting.finish_time;
+            if waiting.finish_time > self.virtual_time + MAX_FOREGROUND_COST {
+                waiting.finish_time += BACKGROUND_OFFSET;
+            }
             self.satisfied.insert((waiting.read.shard, waiting.finish_time, serial));
         }
     }
@@ -199,20 +209,32 @@ impl ReadQueue {
     }
 
     /// Computes the answers to the reads that `state` satisfies.
-    pub fn compute_answers(&mut self, state: &GroupState, epoch: Epoch, outbox: &mut Outbox) {
+    pub fn compute_answers(
+        &mut self,
+        state: &GroupState,
+        committed_height: Height,
+        epoch: Epoch,
+        outbox: &mut Outbox,
+    ) {
         let (height, time) = (state.height(), state.time());
         self.schedule_satisfied_reads(state);
         self.has_answerable_reads = false;
         while let Some(serial) = self.find_next_read(state) {
-            if self.unsigned_byte_count >= MAX_UNSIGNED_BYTES {
+            let is_background = self.waiting[&serial].finish_time >= BACKGROUND_OFFSET;
+            if is_background && committed_height > height + MAX_BACKGROUND_HEIGHT_LAG {
+                break;
+            }
+            let max_bytes =
+                if is_background { MAX_BACKGROUND_UNSIGNED_BYTES } else { MAX_UNSIGNED_BYTES };
+            if self.unsigned_byte_count >= max_bytes {
                 self.has_answerable_reads = true;
                 break;
             }
             let connection_count = self.connections.len() as u64;
             let WaitingRead { caller, read, finish_time, .. } = self.remove_read(serial);
             let cost = estimate_cost(&read.query);
-            self.virtual_time =
-                (self.virtual_time + cost.div_ceil(connection_count)).max(finish_time - cost);
+            self.virtual_time = (self.virtual_time + cost.div_ceil(connection_count))
+                .max(finish_time % BACKGROUND_OFFSET - cost);
             // A frozen state is stale, and would report as unused what the dedicated group executed.
             let Some(engine) = state.find_engine(read.shard).filter(|engine| !engine.is_frozen())
             else {

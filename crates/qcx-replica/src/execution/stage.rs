@@ -448,7 +448,12 @@ impl Execution {
 
     fn compute_read_answers(&mut self, outbox: &mut Outbox) {
         if self.is_serving() {
-            self.reads.compute_answers(&self.state, self.context.committees.get_epoch(), outbox);
+            self.reads.compute_answers(
+                &self.state,
+                self.committed_height,
+                self.context.committees.get_epoch(),
+                outbox,
+            );
         } else {
             self.reads.expire_reads(Timestamp::MAX, outbox);
         }
