@@ -50,6 +50,7 @@ A superseded entry says in its first line what replaced it.
 
 - [Write-ahead log: a ring of self-describing pages](write-ahead-log.md)
 - [History: LZ4 records and a separate merge index](history-index.md)
+- [History: records that a lookup reads in parts](history-lookups.md)
 - [Checkpoint transfer and the archive](checkpoints-and-archive.md)
 - [Removing files beside the write-ahead log](file-removal.md) (partly superseded)
 - [Restarting within the liveness bound](restart-time.md)

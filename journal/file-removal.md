@@ -18,8 +18,10 @@ trials on each of three 8-vCPU virtual machines:
 
 On a loop device without `discard`, the unlink had no visible effect.
 
-Checkpoints and index runs are now overwritten where a spare file of a similar size exists. Gradual truncation
-frees the rest, and archived segments.
+Release 0.1.0 also kept obsolete checkpoints and index runs as spare files, and overwrote them. The table shows no gain
+from that: overwriting (2.4 ms) is within the noise of writing a new file (2.8 ms), and gradual truncation costs less than both.
+Commit `7e671c6` removed the spare files, and `ef5de01` holds their code. The removal rests on this probe; it was not timed
+again in a cluster. Gradual truncation now frees every file.
 
 A peer's download or a backup may still read a removed file. Readers therefore hold a shared `flock`, and
 the last one frees such a file at once when it closes it.

@@ -1,3 +1,5 @@
+The record format is superseded by [history-lookups.md](history-lookups.md). The index still holds.
+
 # History: LZ4 records and a separate merge index
 
 ## Problem
