@@ -49,7 +49,20 @@ pub struct Lane {
 pub struct LaggingShard {
     published_root: Digest,
     published_end: Timestamp,
-    pub outputs: Vec<StoredOutput>,
+    outputs: Vec<StoredOutput>,
+}
+
+impl LaggingShard {
+    /// Omits an output without any effect. An earlier checkpoint causes one, but only on the
+    /// replicas that did not skip it.
+    pub fn push_output(&mut self, output: &ShardOutput) {
+        let OutputSummary { duration, state_root, .. } = output.summary;
+        let previous_root =
+            self.outputs.last().map_or(self.published_root, |last| last.summary.state_root);
+        if state_root != previous_root || !duration.is_zero() || !output.leaf_range.is_empty() {
+            self.outputs.push(output.into());
+        }
+    }
 }
 
 fn capture_final_state(engine: &ShardEngine) -> Option<Box<(Digest, ShardSnapshot)>> {

@@ -30,7 +30,7 @@ impl PartialSnapshot {
         }
         if output.summary.height <= self.header.height && header.height > self.header.height {
             let lagging = self.lagging_shards.get_mut(&shard).expect("a late output lagged");
-            lagging.outputs.push((&*output).into());
+            lagging.push_output(output);
         }
     }
 

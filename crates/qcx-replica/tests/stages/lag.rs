@@ -111,3 +111,16 @@ fn lag_is_equal_for_any_job_order_and_survives_a_checkpoint() {
         assert_eq!((actual.header, &actual.recipients), (expected.header, &expected.recipients));
     }
 }
+
+#[test]
+fn checkpoint_of_a_lagging_shard_does_not_depend_on_a_skipped_one() {
+    let venue = TestVenue::new(2, 1);
+    let [first, second] = [create_block, create_checkpoint_block].map(|create| {
+        let mut blocks = generate_blocks(&venue);
+        blocks[CANCEL_HEIGHT] = create(CANCEL_HEIGHT as Height + 1, Vec::new());
+        let mut state = GroupState::new(&venue.genesis, GROUP);
+        execute_in_random_order(&venue, &mut state, &blocks, 1);
+        encode_parts(&std::iter::from_fn(|| state.take_snapshot()).last().unwrap())
+    });
+    assert!(first == second);
+}
