@@ -43,3 +43,12 @@ for others. That is still better than a stall, which stops the same orders and a
 | A shard budget of 4 accounts' size | Chosen: 1.9 s on the same loaded machine. A replay of 100,000 events holds at most 30 million units of rejected scans. |
 
 Expiries and the dead-man switch are now charged to the orders' owner. They were bounded before, because a removal costs less than its placement.
+
+## Large reads and blocks
+
+`depth-reads` passed on a quiet machine, but on a busy one delayed orders by 1.1 s and reads by 2.6 s. A shard with waiting readers executes
+one block per poll, and each poll computed several large answers. Once that takes longer than the block interval, blocks queue up.
+
+A time quota for reads would need a measured cost per row. Instead, the tail of a connection's backlog waits while execution is over
+4 blocks behind. Run side by side on a loaded machine, the other shard's longest wait fell from 3,233 ms to 99 ms. Many connections with
+short backlogs are not limited this way. [The benchmark](../docs/benchmark.md#isolation-cases) has the figures of all cases.
