@@ -5,7 +5,7 @@
 //! that holds the anchor's QC refuses every certificate of the lost part of the chain.
 
 use crate::ReplicaError;
-use crate::execution::CertifiedBatch;
+use crate::execution::{CertifiedBatch, MAX_LAG};
 use crate::history::decode_batch;
 use crate::log_writer::{LogRecord, VotingState};
 use crate::replica::decode_log_records;
@@ -175,14 +175,24 @@ pub fn find_unbacked_credit(
     let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
     let records = read_log_records(&*disk)?;
     let mut store = HistoryStore::open_read_only(disk)?;
-    let mut first_credit = (records.iter().flat_map(|record| &record.requests))
-        .flat_map(SignedRequest::decode_parts)
-        .flat_map(|part| part.events.clone())
-        .find_map(|event| find_credit(&event.action, store.get_last_height() + 1));
+    let find_requested_credit = |requests: &[SignedRequest], height| {
+        (requests.iter().flat_map(SignedRequest::decode_parts)).find_map(|part| {
+            part.events.iter().find_map(|event| find_credit(&event.action, height))
+        })
+    };
+    let mut first_credit = records
+        .iter()
+        .find_map(|record| find_requested_credit(&record.requests, store.get_last_height() + 1));
+    let mut last_time = None;
     for height in (1..=store.get_last_height()).rev().take_while(|_| tips.len() > 1) {
         let batch = read_batch(&mut store, height)?;
-        if batch.certificate.header.time + MAX_CLOCK_SKEW < min_time {
+        let time = batch.certificate.header.time;
+        if time + MAX_CLOCK_SKEW < min_time {
             break;
+        }
+        // The outcome in a lagging shard may be in no stored batch.
+        if time + MAX_LAG > *last_time.get_or_insert(time) {
+            first_credit = find_requested_credit(&batch.block.requests, height).or(first_credit);
         }
         for leaf in &batch.leaves {
             let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };

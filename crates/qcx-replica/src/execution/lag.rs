@@ -11,7 +11,7 @@ use std::time::Duration;
 
 /// The other shards wait this long for a batch.
 const TOLERANCE: Duration = Duration::from_millis(8);
-const MAX_LAG: Duration = Duration::from_secs(1);
+pub const MAX_LAG: Duration = Duration::from_secs(1);
 /// Below the real cost, so that a shard at its capacity still catches up.
 const NANOSECONDS_PER_EVENT: u64 = 200;
 const WORK_PER_ORDINARY_EVENT: WorkUnits = 2 * EVENT_WORK;

@@ -2,18 +2,9 @@ use crate::chain::{CONTEXTS, Chain, DEPOSIT, GROUP, create_order, sign_by_quorum
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::{Amount, AssetId, Digest, OrderNumber, PairId, SignedRequest};
 use qcx_replica::audit::{AuditError, AuditReport, Violation, audit_group};
-use qcx_replica::history::encode_batch;
-use qcx_storage::{HistoryStore, MemoryDisk};
-use std::sync::Arc;
 
 fn audit_chain(chain: &Chain) -> Result<AuditReport, AuditError> {
-    let disk = Arc::new(MemoryDisk::new());
-    let mut store = HistoryStore::open(disk.clone(), 10_000).unwrap();
-    for batch in &chain.batches {
-        store.append_record(batch.certificate.header.height, &encode_batch(batch)).unwrap();
-    }
-    store.sync_data().unwrap();
-    audit_group(&CONTEXTS[0].genesis, GROUP, disk, |_, _| {})
+    audit_group(&CONTEXTS[0].genesis, GROUP, chain.write_history(), |_, _| {})
 }
 
 /// `append_fault` receives a chain of height 10 and a trade, and appends height 11.

@@ -11,9 +11,11 @@ use qcx_protocol::*;
 use qcx_replica::ReplicaContext;
 use qcx_replica::checkpoints::Snapshot;
 use qcx_replica::execution::{CertifiedBatch, GroupState};
+use qcx_replica::history::encode_batch;
 use qcx_replica::ordering::{CertifiedBlock, OrderingSnapshot};
 use qcx_replica::verification::VerifiedBlock;
 use qcx_sequencer::{Entry, Segment};
+use qcx_storage::{Disk, HistoryStore, MemoryDisk};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -164,6 +166,16 @@ impl Chain {
             leaves: executed.leaves,
             invalid_indexes: std::mem::take(&mut self.invalid_indexes),
         });
+    }
+
+    pub fn write_history(&self) -> Arc<dyn Disk> {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = HistoryStore::open(disk.clone(), 10_000).unwrap();
+        for batch in &self.batches {
+            store.append_record(batch.certificate.header.height, &encode_batch(batch)).unwrap();
+        }
+        store.sync_data().unwrap();
+        disk
     }
 
     pub fn create_snapshot(&self) -> Box<Snapshot> {

@@ -3,6 +3,7 @@
 mod audit;
 mod chain;
 mod checkpoints;
+mod disaster_recovery;
 mod driver;
 mod history;
 mod history_records;

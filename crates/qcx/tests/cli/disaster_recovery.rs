@@ -108,6 +108,12 @@ fn credit_does_not_survive_without_its_debit() {
     let config = cluster.nodes[0].config_path();
     let approve = format!("disaster-recovery approve first.json --config {}", config.display());
     workspace.assert_error(&approve, 1, "--below-height");
+    let mut plan: Value = serde_json::from_str(&workspace.read_file("first.json")).unwrap();
+    for participant in plan["participants"].as_object_mut().unwrap().values_mut() {
+        participant["tips"][source.to_string()]["height"] = json!(1_000_000);
+    }
+    workspace.write_file("first.json", plan.to_string());
+    workspace.assert_error(&approve, 1, "the plan continues from height 1000000");
 
     restore_groups(&mut cluster, "--below-height 1");
     recover_venue(&workspace, &cluster.nodes);

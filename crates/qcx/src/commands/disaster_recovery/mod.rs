@@ -156,13 +156,17 @@ impl Recovery {
         Ok(())
     }
 
-    /// Whoever passes the plan on could have removed this node's higher block from it.
+    /// Whoever passes the plan on could have removed this node's higher block from it, or changed
+    /// a height, which no QC covers. Each view adds at most one block.
     fn check_own_tips(&self, node: &StoppedNode) -> Result<()> {
         let tips = self.plan.select_surviving_tips(&self.genesis)?;
         for (group, own) in read_tips(node)? {
+            let ((own_epoch, own_view), (epoch, view)) = (own.get_rank(), tips[&group].get_rank());
+            let is_extension = own_epoch == epoch
+                && own_view <= view
+                && tips[&group].height <= own.height + (view - own_view);
             ensure!(
-                own.get_rank() <= tips[&group].get_rank()
-                    || own.certificate.statement.epoch >= self.plan.get_new_epoch(),
+                is_extension || own_epoch < epoch || own_epoch >= self.plan.get_new_epoch(),
                 "this node holds height {} of group {group}, but the plan continues from height {}",
                 own.height,
                 tips[&group].height
