@@ -97,6 +97,7 @@ A superseded entry says in its first line what replaced it.
 
 - [Simulator design](simulator-design.md)
 - [Bugs that the simulator found](simulator-findings.md)
+- [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)
 - [One suite for all interfaces](conformance-suite.md)
 - [Safety review](safety-review.md)
 - [Long runs, and the commits behind published figures](long-runs.md)
