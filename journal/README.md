@@ -11,6 +11,8 @@ A superseded entry says in its first line what replaced it.
 - [The intake watermark across frontend threads](intake-watermark.md)
 - [Fairness by the clients' send times](fairness-by-send-times.md)
 - [The commit path](commit-path.md)
+- [Latency between distant operators](wide-area-latency.md)
+- [The ordering stage's CPU time](ordering-cost.md)
 - [Leader reputation](leader-reputation.md)
 - [What the adversaries broke](byzantine-defences.md) (partly superseded)
 - [Verifying signatures during consensus](deferred-verification.md)
@@ -32,9 +34,11 @@ A superseded entry says in its first line what replaced it.
 
 ## Admission and isolation
 
-- [Shedding the same requests on four replicas](admission-control.md)
-- [Work metering and isolation](work-metering.md)
+- [Shedding the same requests on four replicas](admission-control.md) (partly superseded)
+- [Work metering and isolation](work-metering.md) (partly superseded)
 - [One request for several shards](request-parts.md)
+- [The cost of a request from the socket to ordering](request-intake.md)
+- [Review of message costs](message-cost-review.md)
 
 ## Nodes, groups and scaling
 
@@ -49,8 +53,7 @@ A superseded entry says in its first line what replaced it.
 ## Storage and recovery
 
 - [Write-ahead log: a ring of self-describing pages](write-ahead-log.md)
-- [History: LZ4 records and a separate merge index](history-index.md)
-- [History: records that a lookup reads in parts](history-lookups.md)
+- [History: LZ4 records and a separate merge index](history-index.md) (partly superseded)
 - [Checkpoint transfer and the archive](checkpoints-and-archive.md)
 - [Removing files beside the write-ahead log](file-removal.md) (partly superseded)
 - [Restarting within the liveness bound](restart-time.md)
@@ -58,6 +61,7 @@ A superseded entry says in its first line what replaced it.
 - [Feeds after an outage](feed-catch-up.md)
 - [Recovering from outages within the 2 s bound](recovery-after-outages.md)
 - [Restarting a venue from backups](disaster-recovery.md)
+- [History: records that a lookup reads in parts](history-lookups.md)
 
 ## Committee changes
 
@@ -73,6 +77,8 @@ A superseded entry says in its first line what replaced it.
 - [A Python client that shares no code with the SDK](python-client.md) (superseded)
 - [The Python package binds the Rust client](python-binding.md)
 - [Workload reader](workload-reader.md)
+- [Compact results](compact-results.md)
+- [Thousands of clients](many-clients.md)
 
 ## Gateway
 
@@ -97,7 +103,7 @@ A superseded entry says in its first line what replaced it.
 
 - [Simulator design](simulator-design.md)
 - [Bugs that the simulator found](simulator-findings.md)
-- [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)
 - [One suite for all interfaces](conformance-suite.md)
 - [Safety review](safety-review.md)
 - [Long runs, and the commits behind published figures](long-runs.md)
+- [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)
