@@ -45,6 +45,7 @@ bare signatures, if one chosen node lags and the other lies. Three rules cover t
 Their profile at 700,000 events/s was flat: kernel 18%, signing 16%, copying 8%. Four small changes removed work from it, and none was timed alone:
 queues instead of trees for requests in flight and for pending rows, no scan of a new pipeline, and a record of sends that is built after the run.
 With the first two, an event cost 8.4 µs at 700,000 events/s, so each event beyond the peak adds about 4 µs.
+The final version took 7.8 µs at 1,000,000 events/s, in one run that saturated a machine without AVX-512 IFMA. The target was 6.
 
 We also let a load thread sleep 300 µs between reads, to save the frontends its wake-ups (at most 9% of their time).
 The generator took 16.9 µs against 16.5, and the frontends 2.8 cores in both single runs. It was not committed.

@@ -6,7 +6,7 @@ With 4,096 clients instead of 64, the p99 at peak was 43 ms instead of 9. Nothin
 
 ## Costs that did not follow traffic
 
-- A client with anything pending pinged all four nodes every 250 ms, which for a quiet client doubled its packets. It now samples
+- A client with anything pending pinged all four nodes every 250 ms, which can double a quiet client's packets. It now samples
   clocks only once submissions have been pending for 100 ms. Our first rule, to skip nodes that had delivered a batch,
   delayed the retry after a step of shard time, and a simulator test caught it.
 - Clients that started together pinged together. The first interval now depends on the client's seed.
@@ -30,6 +30,20 @@ gap. It caused a small part. Three alternating runs of 8 s on a quiet machine wi
 By calculation, Reno limits a connection to about 2 MB/s at a round trip of 30 ms with 0.1% loss. So a connection returns to the host's
 algorithm once its socket has filled. We did not measure that on a lossy link.
 
+## What remains
+
+Single runs of 6 s of the final version, on the same kind of machine. The target of 20 ms for 4,096 clients is missed there.
+
+| clients | load generator | p50 ms | p99 ms | generator µs per event |
+| --- | --- | --- | --- | --- |
+| 4,096 | default | 8.8 | 25.4 | 24.1 |
+| 4,096 | 12 threads instead of 8 | 11.0 | 33.9 | 27.6 |
+| 64 | `--no-shared-cache` | 9.7 | 63.7 | 29.3 |
+| 4,096 | `--no-shared-cache` | 32.7 | 131 | 32.2 |
+
+Without the shared cache, each client verifies three signatures per header. That takes the eight load threads to 92 and 100%,
+so those two rows measure the generator. They need a run with more threads, or with load machines of their own.
+
 ## Reconnects
 
 `bench --case reconnects` times the span from the start of the node's process to the last of 14,000 logins. These are single runs.
@@ -38,6 +52,7 @@ algorithm once its socket has filled. We did not measure that on a lossy link.
 | --- | --- | --- |
 | Four acceptor threads instead of one | 2.40 | 64 ms |
 | Also accept between handshakes, and let handshakes use all free descriptors | 1.44 | 8 ms |
+| The final version, on another machine | 1.01, 0.92 | 13, 15 ms |
 
 One thread was not timed. With four, an acceptor still ran up to 4,096 handshakes before it accepted again. We infer that the kernel's
 backlog of 4,096 overflowed meanwhile, after which a client waits a second. Emptying the backlog needs room for all
