@@ -7,10 +7,11 @@
 use super::ShardEngine;
 use crate::account::AccountIndex;
 use crate::approvals::verify_approval_batch;
-use crate::book::{LevelKey, OrderDescent, OrderSlot};
+use crate::book::{LevelKey, OrderDescent, OrderSlot, RestingOrder};
 use crate::collections::prefetch;
 use crate::ledger::BalanceSlot;
 use crate::market::MarketIndex;
+use arrayvec::ArrayVec;
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::request::Request;
 use qcx_protocol::{AccountId, AssetId, OrderNumber, RequestPart, Timestamp};
@@ -18,6 +19,7 @@ use std::borrow::BorrowMut;
 
 /// A window's cache lines must stay in the level 2 cache until it executes.
 const REQUESTS_PER_WINDOW: usize = 32;
+pub(super) const FILLS_PER_WINDOW: usize = 32;
 pub const EVENTS_PER_WINDOW: usize = 64;
 
 /// Equivalent to `engines[index].execute_request(request, time)` for each `(index, request)` in
@@ -95,6 +97,32 @@ pub fn prefetch_requests<'a>(requests: impl Iterator<Item = (&'a ShardEngine, &'
         order.list_neighbours().into_iter().for_each(|slot| engine.books.slots.prefetch(slot));
         engine.ledger.entries.prefetch(order.funding_slot);
         prefetch_level(engine, order.level_key());
+    }
+}
+
+/// Loads what the fills of `orders` change. Their accounts receive `credited_asset`.
+pub(super) fn prefetch_fills(
+    engine: &ShardEngine,
+    orders: &[&RestingOrder],
+    credited_asset: AssetId,
+) {
+    let ShardEngine { accounts, books, ledger, .. } = engine;
+    for order in orders {
+        accounts.prefetch(order.account);
+        books.prefetch_account(order.account);
+        ledger.entries.prefetch(order.funding_slot);
+    }
+    let credited_balances =
+        orders.iter().map(|order| (Some(accounts[order.account].id), credited_asset));
+    credited_balances.clone().for_each(|balance| ledger.index.prefetch(balance));
+    let descents = orders
+        .iter()
+        .filter_map(|order| books.start_descent(order.account, order.market, order.number));
+    let mut descents = ArrayVec::<_, FILLS_PER_WINDOW>::from_iter(descents);
+    let slots = credited_balances.filter_map(|balance| ledger.index.find_candidate(balance));
+    slots.for_each(|slot| ledger.entries.prefetch(slot));
+    while !descents.is_empty() {
+        descents.retain(OrderDescent::prefetch_child);
     }
 }
 
