@@ -7,8 +7,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 const COEFFICIENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/request-coefficients");
-/// A larger batch is hardly cheaper per signature, and would delay its verdicts by over 1 ms.
-const MAX_REQUESTS_PER_JOB: usize = 192;
+/// About 3 ms of work. A signature costs a sixth less than in a batch of 200.
+const MAX_REQUESTS_PER_JOB: usize = 640;
 /// A failed batch is divided into this many.
 const SPLIT_FACTOR: usize = 16;
 
