@@ -53,3 +53,16 @@ We expected a home thread to keep a shard in its core's cache. For the second ti
 Checkpoints cost about 0.4 cores of page copies in the workers, and 0.3 of their own. We considered a shadow copy
 that a change log updates, but at peak that log is nearly as large as the copied pages. A large state now skips every
 second checkpoint instead, and is written twice as fast, which keeps the longest replay about as long.
+
+## Smaller changes
+
+Single 6 to 8 s runs on the same machine, at a steal of 2 to 8%. CPU is that of the four nodes.
+
+| change | before | after | decision |
+| --- | --- | --- | --- |
+| Two frontends per 8 cores instead of three: `peak` twice, 4,096 clients, `hot-shard`; µs per event | 53.9, 53.9, 56.4, 27.6 | 49.7, 52.0, 53.6, 26.4 | the default |
+| One frontend, on `peak` | 53.9 µs, p99 24 ms | 44.6 µs, p99 33 ms | rejected for its p99 |
+| Up to 640 signatures per verification job, on `retail` | 80 µs | 74 µs | kept |
+| Prefetch the next fills of a sweep; makers' p50 on `crash` | 215 ms | 128 ms | kept; other changes share the gain |
+| Prefetch each engine and its state tree paths before a job; worker cores | 5.0 | 4.9 | dropped |
+| `prefetchw` instead of a read prefetch | 53.9 µs | 53.9 µs | dropped |

@@ -71,9 +71,9 @@ impl ThreadConfig {
         self.core_count.map_or_else(available_count, |count| count.get().into())
     }
 
-    /// Client sockets are about a third of a node's work.
+    /// One per four cores: each further frontend adds wake-ups and makes socket reads smaller.
     pub(crate) fn get_frontend_count(&self) -> usize {
-        let derived_count = || self.get_core_count().div_ceil(3).min(16);
+        let derived_count = || self.get_core_count().div_ceil(4).min(16);
         self.frontend_count.map_or_else(derived_count, |count| count.get().into())
     }
 
