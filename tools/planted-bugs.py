@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Plants one bug at a time in a temporary copy of the repository and runs the simulator's tests.
+"""Plants one bug at a time in a copy of the repository and runs tests until one fails.
 
-Prints which checks catch each bug. Exits with status 1 if a bug is not caught.
+Prints which check catches each bug. Exits with status 1 if a bug is not caught.
 """
 
 import argparse
@@ -10,8 +10,9 @@ import re
 import shutil
 import subprocess
 import sys
-import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from queue import SimpleQueue
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SAFETY = "qcx-consensus/src/safety.rs"
@@ -154,13 +155,38 @@ BUGS = {
     ),
 }
 
-TEST_COMMAND = (
-    "cargo test --release --no-fail-fast -p qcx-simulator --test simulation --test model_check"
-    " -p qcx-adversary --test defences -p qcx-replica --lib"
-)
+# Arguments of `cargo test`.
+SIMULATION = "--workspace --test simulation"
+MODEL_CHECK = "--workspace --test model_check"
+DEFENCES = "--workspace --test defences"
+COMPONENTS = "-p qcx-replica --lib"
+SUITES = [SIMULATION, MODEL_CHECK, DEFENCES, COMPONENTS]
+RANDOM_SCENARIOS = f"{SIMULATION} seeds::random_scenarios_keep"
+
+# The test that runs before SUITES for each bug. The default is RANDOM_SCENARIOS.
+FIRST_TESTS = {
+    "next-record-counts-as-synced": f"{COMPONENTS} safety_rules",
+    "empty-disk-votes-at-once": f"{SIMULATION} empty_disk_does_not_vote",
+    "skipped-views-not-durable": f"{SIMULATION} no_vote_in_the_skipped_views",
+    "retired-qc-accepted": f"{SIMULATION} retired_keys",
+    "retired-clock-counts": f"{SIMULATION} clock_of_a_retired_key",
+    "history-tail-not-committed": f"{SIMULATION} restart_without_any_peer",
+    "no-clock-sampling": f"{SIMULATION} clocks::",
+    "commit-without-consecutive-views": f"{MODEL_CHECK} safety::",
+    "second-vote-in-a-view": f"{MODEL_CHECK} safety::",
+    "no-tc-comparison": f"{MODEL_CHECK} safety::",
+    "timeout-hides-qc": f"{MODEL_CHECK} safety::",
+    "order-vote-after-timeout": f"{MODEL_CHECK} safety::",
+    "horizon-from-one-log": f"{MODEL_CHECK} sequencer::",
+    "fair-time-from-one-log": f"{MODEL_CHECK} sequencer::",
+    "one-attestation-suffices": f"{DEFENCES} forge_attestations",
+    "order-vote-of-an-earlier-start": f"{SIMULATION} order_vote_stops_counting",
+    "expected-qc-counts-as-verified": f"{SIMULATION} optimistic_proposal_gets_no_vote",
+}
 
 
 def copy_repository(destination):
+    shutil.rmtree(destination / "crates", ignore_errors=True)
     listing = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
     for name in filter(None, listing.split("\0")):
         (destination / name).parent.mkdir(parents=True, exist_ok=True)
@@ -177,15 +203,16 @@ def plant_bug(name):
     return source
 
 
-def run_tests(directory):
-    """Returns a description of each failed test."""
+def run_tests(directory, arguments):
+    """Runs `cargo test` with `arguments`, and returns a description of each failed test."""
+    command = f"cargo test {arguments}"
     environment = os.environ | {
         "CARGO_INCREMENTAL": "1",
-        "CARGO_PROFILE_RELEASE_LTO": "false",
+        "CARGO_PROFILE_DEV_DEBUG": "false",
         "CARGO_TARGET_DIR": str(directory / "target"),
     }
     result = subprocess.run(
-        TEST_COMMAND.split(), cwd=directory, env=environment, capture_output=True, text=True
+        command.split(), cwd=directory, env=environment, capture_output=True, text=True
     )
     failures = []
     for test, output in re.findall(
@@ -194,29 +221,66 @@ def run_tests(directory):
         check = re.search(r"seed \d+: \w+|check: \w+", output)
         failures.append(f"{test} ({check[0] if check else 'assertion'})")
     if result.returncode != 0 and not failures:
-        sys.exit(f"`{TEST_COMMAND}` failed without a failed test:\n{result.stderr}")
+        sys.exit(f"`{command}` failed without a failed test:\n{result.stderr}")
     return sorted(failures)
+
+
+def find_first_failures(directory, test_arguments):
+    """Returns the failures of the first entry of `test_arguments` that has any."""
+    results = (run_tests(directory, arguments) for arguments in test_arguments)
+    return next(filter(None, results), [])
+
+
+def check_baseline(directory):
+    """Returns whether every suite passes without a planted bug."""
+    failures = find_first_failures(directory, SUITES)
+    print("\n    ".join(["without a bug", *(failures or ["all tests pass"])]), flush=True)
+    return not failures
+
+
+def check_bug(directory, name, source):
+    """Returns whether a test fails with `source` in the file of the bug `name`."""
+    path = directory / "crates" / BUGS[name][0]
+    original = path.read_text()
+    path.write_text(source)
+    try:
+        first_test = FIRST_TESTS.get(name, RANDOM_SCENARIOS)
+        failures = find_first_failures(directory, [first_test, *SUITES])
+    finally:
+        path.write_text(original)
+    print("\n    ".join([name, *(failures or ["NOT CAUGHT"])]), flush=True)
+    return bool(failures)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bug", action="append", choices=BUGS, help="default: every bug")
-    sources = {name: plant_bug(name) for name in parser.parse_args().bug or BUGS}
-    missed_count = 0
-    with tempfile.TemporaryDirectory() as directory_name:
-        directory = Path(directory_name)
+    parser.add_argument("--jobs", type=int, default=1, help="parallel copies; default: 1")
+    options = parser.parse_args()
+    if options.jobs < 1:
+        parser.error(f"--jobs is {options.jobs}; expected at least 1")
+    sources = {name: plant_bug(name) for name in options.bug or BUGS}
+    idle_directories = SimpleQueue()
+    for index in range(options.jobs):
+        directory = REPOSITORY / "target" / "planted-bugs" / str(index)
         copy_repository(directory)
-        if failures := run_tests(directory):
-            sys.exit(f"tests fail without a planted bug: {failures}")
-        for name, source in sources.items():
-            path = directory / "crates" / BUGS[name][0]
-            original = path.read_text()
-            path.write_text(source)
-            failures = run_tests(directory)
-            path.write_text(original)
-            missed_count += not failures
-            print(name, *(failures or ["NOT CAUGHT"]), sep="\n    ", flush=True)
-    sys.exit(1 if missed_count else 0)
+        idle_directories.put(directory)
+
+    def run_check(check, *arguments):
+        directory = idle_directories.get()
+        try:
+            return check(directory, *arguments)
+        finally:
+            idle_directories.put(directory)
+
+    with ThreadPoolExecutor(options.jobs) as executor:
+        futures = [executor.submit(run_check, check_baseline)]
+        futures += [executor.submit(run_check, check_bug, *bug) for bug in sources.items()]
+        try:
+            results = [future.result() for future in futures]
+        finally:
+            executor.shutdown(cancel_futures=True)
+    sys.exit(0 if all(results) else 1)
 
 
 if __name__ == "__main__":

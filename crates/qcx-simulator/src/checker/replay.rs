@@ -146,7 +146,12 @@ impl<'a> Replay<'a> {
                         && !reference.is_expired(request)
                         && reference.is_authorized(self.genesis, request, &event.action)
                 });
-            require!(is_authorized, Authorization, "account {account} executed {event:?}");
+            require!(
+                is_authorized,
+                Authorization,
+                "account {account} executed {event:?} at {time:?}; its requests: {:?}",
+                get_requests(account, &event)
+            );
             let execution = self.shards[usize::from(shard.0)].execute_event(account, &event);
             let result =
                 execution.as_ref().map(|execution| (execution.sequence, &execution.outcome));
