@@ -436,3 +436,14 @@ fn every_adversary_passes_a_random_fault_scenario() -> TestResult {
     let StrategySet(strategies) = "all".parse().unwrap();
     (0..).zip(strategies).try_for_each(|(seed, strategy)| run_seed(strategy, seed).map(drop))
 }
+
+/// After a stall, one block holds so many injected events that a later header covers its results.
+#[test]
+fn lagging_shard_executes_each_block_at_that_blocks_time() -> TestResult {
+    let cases = [
+        (Strategy::DrainRelayQuota, 7400017),
+        (Strategy::DrainRelayQuota, 7400025),
+        (Strategy::InflateBlocks, 7400028),
+    ];
+    cases.into_iter().try_for_each(|(strategy, seed)| run_seed(strategy, seed).map(drop))
+}

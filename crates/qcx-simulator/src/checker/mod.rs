@@ -1,6 +1,7 @@
 //! Checks the invariants against everything that the honest nodes' stages emit.
 
 mod fair_order;
+mod lag;
 mod replay;
 mod signing;
 

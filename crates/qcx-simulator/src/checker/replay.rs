@@ -1,9 +1,11 @@
 //! Replays the certified history in the reference matcher. Unlike the clients' record, history has
 //! every batch's time and requests, so timers and authorization are checked exactly.
 
+use super::lag::{LagModel, ShardBatch};
 use super::{Violation, require};
 use crate::Statistics;
 use qcx_protocol::event::{Action, Event};
+use qcx_protocol::market_data::MarketUpdate;
 use qcx_protocol::outcome::*;
 use qcx_protocol::signature::SignatureDomain;
 use qcx_protocol::*;
@@ -18,6 +20,7 @@ pub(crate) struct Replay<'a> {
     genesis: &'a Genesis,
     statistics: &'a mut Statistics,
     shards: Vec<ReferenceShard>,
+    lag_models: Vec<LagModel>,
     /// The only group that may change each shard.
     shard_groups: Vec<GroupId>,
     /// The released requests with valid signatures that carry each event number.
@@ -33,6 +36,7 @@ pub(crate) struct Replay<'a> {
 impl<'a> Replay<'a> {
     pub fn new(genesis: &'a Genesis, statistics: &'a mut Statistics) -> Self {
         let shards = genesis.list_shards(crate::GROUP).into_iter();
+        let lag_models = shards.clone().map(|shard| LagModel::new(genesis, shard)).collect();
         let shards = shards.map(|shard| ReferenceShard::new(genesis, shard)).collect();
         let (requests, unrecorded_counts, supplies, open_transfers) = Default::default();
         let shard_groups = genesis.shard_groups.clone();
@@ -40,6 +44,7 @@ impl<'a> Replay<'a> {
             genesis,
             statistics,
             shards,
+            lag_models,
             shard_groups,
             requests,
             unrecorded_counts,
@@ -56,9 +61,9 @@ impl<'a> Replay<'a> {
         let is_signed = |request: &&SignedRequest| {
             request.as_signed_bytes().verify(SignatureDomain::Request, &committees[0].cluster_id)
         };
-        for request in
-            batch.block.requests.iter().filter(is_signed).flat_map(SignedRequest::decode_parts)
-        {
+        let signed_requests = batch.block.requests.iter().filter(is_signed);
+        let parts = Vec::from_iter(signed_requests.flat_map(SignedRequest::decode_parts));
+        for request in &parts {
             for event in &request.events {
                 let id = (request.shard, get_event_id(request.account, event));
                 self.requests.entry(id).or_default().insert(request.digest(), request.clone());
@@ -67,29 +72,66 @@ impl<'a> Replay<'a> {
         }
         let requests = batch.block.requests.iter().filter(|request| request.part_count() > 1);
         self.statistics.add_count("multi-shard requests", requests.count() as u64);
-        let mut shard_records = vec![Vec::new(); self.shards.len()];
-        for leaf in &batch.leaves {
-            if let Ok(Leaf::Account(AccountUpdate { shard, account, records, .. })) =
-                codec::decode(leaf)
-            {
-                shard_records[usize::from(shard.0)]
-                    .extend(records.into_iter().map(|record| (account, record)));
-            }
+        let mut shard_leaves = vec![Vec::new(); self.shards.len()];
+        for leaf in batch.leaves.iter().filter_map(|leaf| codec::decode(leaf).ok()) {
+            let (Leaf::Account(AccountUpdate { shard, .. })
+            | Leaf::Market(MarketUpdate { shard, .. })) = leaf;
+            shard_leaves[usize::from(shard.0)].push(leaf);
         }
-        for (shard, records) in (0..).map(ShardId).zip(shard_records) {
-            let group = batch.certificate.header.group;
+        let (group, time) = (batch.certificate.header.group, batch.certificate.header.time);
+        for (shard, leaves) in (0..).map(ShardId).zip(shard_leaves) {
             if self.shard_groups[usize::from(shard.0)] != group {
                 require!(
-                    records.is_empty(),
+                    leaves.is_empty(),
                     Agreement,
-                    "group {group} changed shard {shard}: {records:?}"
+                    "group {group} changed shard {shard}: {leaves:?}"
                 );
                 continue;
             }
-            self.shards[usize::from(shard.0)].set_committees(committees);
-            self.check_records(shard, batch.certificate.header.time, records)?;
+            let due_batches = self.lag_models[usize::from(shard.0)].execute_block(
+                &parts,
+                committees.into(),
+                time,
+            );
+            let lagging = due_batches.iter().filter(|due| due.time < time && due.leaf_count > 0);
+            self.statistics.add_count("lagging batches", lagging.count() as u64);
+            self.check_leaves(shard, &due_batches, leaves)?;
         }
         self.check_conservation()
+    }
+
+    /// Checks one header's `leaves` of `shard`, each at the time of the block that produced it.
+    fn check_leaves(
+        &mut self,
+        shard: ShardId,
+        due_batches: &[ShardBatch],
+        leaves: Vec<Leaf>,
+    ) -> Result<(), Violation> {
+        let (shard_index, mut leaves) = (usize::from(shard.0), leaves.into_iter());
+        let group = self.shard_groups[shard_index];
+        for (index, batch) in due_batches.iter().enumerate() {
+            let leaf_count =
+                if index + 1 == due_batches.len() { leaves.len() } else { batch.leaf_count };
+            let mut batch_records = Vec::new();
+            for leaf in leaves.by_ref().take(leaf_count) {
+                if let Leaf::Account(AccountUpdate { account, records, .. }) = leaf {
+                    batch_records.extend(records.into_iter().map(|record| (account, record)));
+                }
+            }
+            self.shards[shard_index].set_committees(&batch.committees);
+            self.check_records(shard, batch.time, batch_records)?;
+            if self.shard_groups[shard_index] != group {
+                self.lag_models[shard_index].resume_after_move();
+                break;
+            }
+        }
+        let surplus = leaves.as_slice();
+        require!(
+            surplus.is_empty(),
+            Matching,
+            "shard {shard} has leaves that are not due: {surplus:?}"
+        );
+        Ok(())
     }
 
     fn check_records(

@@ -1,0 +1,66 @@
+//! Computes which blocks' results a header covers, by the rule in `docs/execution.md`.
+//!
+//! A lagging shard's leaves do not name their block. An engine supplies each block's metered work
+//! and leaf count; the reference matcher alone checks the leaves' content.
+
+use qcx_engine::{LeafBuffer, ShardEngine, Venue};
+use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::{Committee, Genesis, RequestPart, ShardId, Timestamp};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+const TOLERANCE: Duration = Duration::from_millis(8);
+const MAX_LAG: Duration = Duration::from_secs(1);
+
+/// One block's execution in one shard.
+pub(super) struct ShardBatch {
+    pub time: Timestamp,
+    pub committees: Arc<[Committee]>,
+    pub leaf_count: usize,
+    nominal_end: Timestamp,
+}
+
+pub(super) struct LagModel {
+    engine: ShardEngine,
+    unpublished: VecDeque<ShardBatch>,
+}
+
+impl LagModel {
+    pub fn new(genesis: &Genesis, shard: ShardId) -> Self {
+        Self { engine: ShardEngine::new(&Venue::new(genesis), shard), unpublished: VecDeque::new() }
+    }
+
+    /// Executes the next block, and returns the batches that its header must cover.
+    pub fn execute_block(
+        &mut self,
+        requests: &[RequestPart],
+        committees: Arc<[Committee]>,
+        time: Timestamp,
+    ) -> Vec<ShardBatch> {
+        let (shard, mut leaves, mut event_count) = (self.engine.shard(), LeafBuffer::default(), 0);
+        self.engine.set_committees(committees.clone());
+        for request in requests.iter().filter(|request| request.shard == shard) {
+            self.engine.execute_request(request, time);
+            event_count += request.events.len() as u64;
+        }
+        self.engine.finish_batch(time, &mut leaves);
+        let extra_work = self.engine.last_batch_work().saturating_sub(32 * event_count);
+        let duration = match self.engine.rules_version() {
+            RulesVersion::V1 => Duration::ZERO,
+            _ => Duration::from_nanos(200 * event_count + 100 * extra_work),
+        };
+        let start = self.unpublished.back().map_or(time, |last| last.nominal_end.max(time));
+        let (nominal_end, leaf_count) = ((start + duration).min(time + MAX_LAG), leaves.len());
+        self.unpublished.push_back(ShardBatch { time, committees, leaf_count, nominal_end });
+        let due_count =
+            self.unpublished.partition_point(|batch| batch.nominal_end <= time + TOLERANCE);
+        self.unpublished.drain(..due_count).collect()
+    }
+
+    /// Drops the source group's batches after the move, which are empty.
+    pub fn resume_after_move(&mut self) {
+        self.unpublished.clear();
+        self.engine.resume_after_move();
+    }
+}
