@@ -147,6 +147,21 @@ BUGS = {
         "expected.signatures = self.pacemaker.high_qc().signatures.clone();"
         "self.tree.insert_certificate(expected.clone());",
     ),
+    "expired-request-executes": (
+        "qcx-engine/src/engine/requests.rs",
+        "request.expires_at < self.time &&",
+        "false && request.expires_at < self.time &&",
+    ),
+    "read-of-lagging-shard": (
+        "qcx-replica/src/execution/lane.rs",
+        "self.outputs.is_empty() && self.executed_height >= height",
+        "self.executed_height >= height",
+    ),
+    "moved-shard-not-frozen": (
+        "qcx-engine/src/engine/requests.rs",
+        "if self.is_frozen {",
+        "if false {",
+    ),
     "quorum-of-2-order-votes": (QUORUMS, ">= QUORUM", ">= QUORUM - 1"),
     "quorum-of-2": (
         "qcx-protocol/src/ids.rs",
@@ -160,7 +175,8 @@ SIMULATION = "--workspace --test simulation"
 MODEL_CHECK = "--workspace --test model_check"
 DEFENCES = "--workspace --test defences"
 COMPONENTS = "-p qcx-replica --lib"
-SUITES = [SIMULATION, MODEL_CHECK, DEFENCES, COMPONENTS]
+STAGES = "--workspace --test stages"
+SUITES = [COMPONENTS, STAGES, SIMULATION, DEFENCES, MODEL_CHECK]
 RANDOM_SCENARIOS = f"{SIMULATION} seeds::random_scenarios_keep"
 
 # The test that runs before SUITES for each bug. The default is RANDOM_SCENARIOS.
@@ -180,7 +196,12 @@ FIRST_TESTS = {
     "horizon-from-one-log": f"{MODEL_CHECK} sequencer::",
     "fair-time-from-one-log": f"{MODEL_CHECK} sequencer::",
     "one-attestation-suffices": f"{DEFENCES} forge_attestations",
-    "order-vote-of-an-earlier-start": f"{SIMULATION} order_vote_stops_counting",
+    "order-vote-of-an-earlier-start": f"{COMPONENTS} safety_rules",
+    "answer-before-recommit": f"{SIMULATION} last_receipt_survives",
+    "no-fsync": f"{SIMULATION} last_receipt_survives",
+    "expired-request-executes": f"{SIMULATION} expires",
+    "read-of-lagging-shard": f"{STAGES} lag::",
+    "moved-shard-not-frozen": f"{SIMULATION} shard_move::",
     "expected-qc-counts-as-verified": f"{SIMULATION} optimistic_proposal_gets_no_vote",
 }
 
@@ -218,7 +239,7 @@ def run_tests(directory, arguments):
     for test, output in re.findall(
         r"---- (\S+) stdout ----(.*?)(?=\n----|\nfailures:)", result.stdout, re.S
     ):
-        check = re.search(r"seed \d+: \w+|check: \w+", output)
+        check = re.search(r"seed \d+: \w+(?=:)|check: \w+", output)
         failures.append(f"{test} ({check[0] if check else 'assertion'})")
     if result.returncode != 0 and not failures:
         sys.exit(f"`{command}` failed without a failed test:\n{result.stderr}")
