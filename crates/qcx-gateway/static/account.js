@@ -1,49 +1,48 @@
-/** Balances, open orders and the account's feed. */
+/** Balances and open orders. */
 
+import { createOrderRow } from "./activity.js";
 import { fetchJson, toApiError } from "./api.js";
-import { createButton, createRow, createSpan, getElement, setContent } from "./dom.js";
-import { formatDecimal, formatLabel, formatTime, subtractDecimals } from "./format.js";
-import { showReceipt } from "./receipt.js";
-import { cancelOrders, resolveFromReports } from "./requests.js";
+import { createButton, createRow, getElement, getTypedElement, setContent } from "./dom.js";
+import { describeOrder, formatDecimal } from "./format.js";
+import { cancelOrders } from "./requests.js";
 
-const INITIAL_UPDATE_COUNT = 30;
-const MAX_ACTIVITY_ROWS = 200;
+const PAGE_SIZE = 100;
+const MAX_API_PAGE_SIZE = 10_000;
 /** Exceeds the usual double-click interval of 500 ms. */
 const ROW_LOCK_DURATION_MS = 700;
-const REMOVAL_KINDS = ["reduced", "cancelled", "expired", "replaced"];
 
-/**
- * @typedef {Omit<Order, "quantity"> & {quantity?: string}} OrderPart
- * @param {OrderPart} part
- */
-function describeOrder({ side, quantity, pair, price }) {
-  return [
-    `${formatLabel(side)} ${quantity ? `${formatDecimal(quantity)} ` : ""}${pair}`,
-    `at ${price ? formatDecimal(price) : "market"}`,
-  ];
+/** @type {(pair: string, limit: number, after?: string) => Promise<{orders: Order[], next?: string}>} */
+function fetchOrderPage(pair, limit, after) {
+  const query = new URLSearchParams({
+    ...(pair && { pair }),
+    limit: `${limit}`,
+    ...(after && { after }),
+  });
+  return fetchJson(`orders?${query}`);
 }
 
-/** @type {(time: string, label: string, order: OrderPart, button: HTMLElement) => HTMLElement} */
-function createOrderRow(time, label, order, button) {
-  const [size, price] = describeOrder(order);
-  const row = createRow(
-    createSpan("muted", formatTime(time)),
-    formatLabel(label),
-    createSpan(order.side, size),
-    price,
-    button,
-  );
-  row.dataset.time = time;
-  return row;
+/** @param {string} pair */
+async function fetchAllOrders(pair) {
+  const orders = [];
+  let after;
+  do {
+    const page = await fetchOrderPage(pair, MAX_API_PAGE_SIZE, after);
+    orders.push(...page.orders);
+    after = page.next;
+  } while (after);
+  return orders;
 }
 
 export class AccountView {
-  /** @type {Record<string, number> | undefined} The last feed index received, by shard. */
-  #positions;
+  /** @type {Set<string>} The prices of the open orders in the selected pair. */
+  ownLevels = new Set();
+  /** @type {Map<string, string> | undefined} By asset, in the selected pair's shard. */
+  availableBalances;
   #isDirty = true;
-  /** @type {Map<string, string>} The open quantity in each order's last report, by order ID. */
-  #openQuantities = new Map();
   #pair = "";
+  #allPairsInput = getTypedElement("all-pairs", HTMLInputElement);
+  /** @type {string[]} The `after` of each page from the second to the selected one. */
+  #cursors = [];
   /** Rows do not move until this time, so that a second press hits the same order. */
   #rowsLockedUntil = 0;
 
@@ -51,67 +50,49 @@ export class AccountView {
     getElement("open-orders").onpointerdown = () => {
       this.#rowsLockedUntil = performance.now() + ROW_LOCK_DURATION_MS;
     };
+    this.#allPairsInput.onchange = () => this.#selectPage([]);
   }
 
-  /** @param {import("./api.js").Stream} stream */
-  async subscribeFeed(stream) {
+  invalidateData() {
     this.#isDirty = true;
-    if (!this.#positions) {
-      const { after } = await stream.callMethod("subscribe", { channel: "account" });
-      await stream.callMethod("unsubscribe", { channel: "account" });
-      for (const shard in after) after[shard] = Math.max(0, after[shard] - INITIAL_UPDATE_COUNT);
-      this.#positions = after;
-    }
-    const params = { channel: "account", after: this.#positions, skip_pruned: true };
-    this.#positions = (await stream.callMethod("subscribe", params)).after;
-  }
-
-  /** @param {AccountUpdate} update */
-  applyUpdate({ shard, feed_index, receipt_id, time, reports }) {
-    if (this.#positions?.[shard] !== feed_index - 1) return;
-    this.#positions[shard] = feed_index;
-    this.#isDirty = true;
-    resolveFromReports(reports);
-    const list = getElement("activity");
-    for (const [index, { kind, order, fill }] of reports.entries()) {
-      if (!order) continue;
-      const quantity = this.#trackQuantity(kind, order);
-      if (index < reports.length - MAX_ACTIVITY_ROWS) continue;
-      const button = createButton("Receipt", () => showReceipt(receipt_id));
-      const older = [...list.querySelectorAll("div")].find(
-        (row) => (row.dataset.time ?? "") <= time,
-      );
-      list.insertBefore(
-        createOrderRow(time, kind, { ...order, quantity, ...fill }, button),
-        older ?? null,
-      );
-      list.children[MAX_ACTIVITY_ROWS]?.remove();
-    }
-  }
-
-  /**
-   * Returns the quantity that a report concerns, unless it is a removal from an order whose
-   * earlier reports precede the subscription.
-   * @param {string} kind
-   * @param {Order} order
-   */
-  #trackQuantity(kind, { order_id, quantity, open_quantity }) {
-    const previous = this.#openQuantities.get(order_id);
-    if (open_quantity === "0") this.#openQuantities.delete(order_id);
-    else this.#openQuantities.set(order_id, open_quantity);
-    if (!REMOVAL_KINDS.includes(kind)) return quantity;
-    return previous && subtractDecimals(previous, open_quantity);
   }
 
   /** @param {Market} market */
   selectMarket({ pair, shard }) {
     this.#pair = pair;
-    this.#isDirty = true;
+    this.#clearPairData();
+    this.#selectPage([]);
     setContent("escrow-label", `Shard ${shard} escrow`);
+    const label = `Cancel all ${pair}`;
+    const onclick = () => cancelOrders(label, "orders", { pair });
+    Object.assign(getElement("cancel-all"), { onclick, disabled: false, textContent: label });
+  }
+
+  #clearPairData() {
+    this.ownLevels = new Set();
+    this.availableBalances = undefined;
     setContent("balances");
+  }
+
+  /** @param {string[]} cursors A new array, whose identity invalidates the pending reads. */
+  #selectPage(cursors) {
+    this.#cursors = cursors;
+    this.#isDirty = true;
     this.#showOrders("Loading open orders…");
-    const onclick = () => cancelOrders(`Cancel all ${pair}`, "orders", { pair });
-    Object.assign(getElement("cancel-all"), { onclick, disabled: false });
+    if (cursors.length === 0) setContent("order-pages");
+  }
+
+  /** @param {string | undefined} next */
+  #showPageButtons(next) {
+    const cursors = this.#cursors;
+    const buttons = [];
+    if (cursors.length > 0)
+      buttons.push(createButton("Previous", () => this.#selectPage(cursors.slice(0, -1))));
+    if (next) buttons.push(createButton("Next", () => this.#selectPage([...cursors, next])));
+    setContent(
+      "order-pages",
+      ...(buttons.length > 0 ? [`Page ${cursors.length + 1}`, ...buttons] : []),
+    );
   }
 
   /** @type {(emptyText: string, ...rows: HTMLElement[]) => void} */
@@ -126,37 +107,51 @@ export class AccountView {
 
   async refreshChanges() {
     if (!this.#isDirty || this.#areRowsLocked()) return;
-    const pair = this.#pair;
+    const [pair, cursors] = [this.#pair, this.#cursors];
+    const pairFilter = this.#allPairsInput.checked ? "" : pair;
     this.#isDirty = false;
-    const query = new URLSearchParams({ pair });
     try {
-      /** @type {[{orders: Order[]}, {account: string, balances: Record<string, string>[]}]} */
-      const [{ orders }, { account, balances }] = await Promise.all([
-        fetchJson(`orders?${query}`),
-        fetchJson(`balances?${query}`),
+      /** @type {[{orders: Order[], next?: string}, {account: string, balances: Record<string, string>[]}]} */
+      const [{ orders, next }, { account, balances }] = await Promise.all([
+        fetchOrderPage(pairFilter, PAGE_SIZE, cursors.at(-1)),
+        fetchJson(`balances?${new URLSearchParams({ pair })}`),
       ]);
-      if (pair !== this.#pair || this.#areRowsLocked()) {
+      const pairOrders =
+        next || cursors.length > 0
+          ? await fetchAllOrders(pair)
+          : orders.filter((order) => order.pair === pair);
+      if (cursors !== this.#cursors || this.#areRowsLocked()) {
         this.#isDirty = true;
         return;
       }
-      const orderRows = orders.reverse().map((order) => {
+      if (orders.length === 0 && cursors.length > 0) return this.#selectPage(cursors.slice(0, -1));
+      this.ownLevels = new Set(pairOrders.map(({ price }) => price ?? ""));
+      this.availableBalances = new Map(balances.map(({ asset, available }) => [asset, available]));
+      const orderRows = orders.map((order) => {
         const openPart = { ...order, quantity: order.open_quantity };
-        const button = createButton("Cancel", () =>
-          cancelOrders(`Cancel: ${describeOrder(openPart).join(" ")}`, `orders/${order.order_id}`),
+        const button = createButton(
+          "Cancel",
+          () =>
+            cancelOrders(
+              `Cancel: ${describeOrder(openPart).join(" ")}`,
+              `orders/${order.order_id}`,
+            ),
+          order.order_id,
         );
         return createOrderRow(order.created_at, order.status, openPart, button);
       });
       const balanceRows = balances.map(({ asset, available, reserved }) =>
         createRow(asset, formatDecimal(available), formatDecimal(reserved)),
       );
-      this.#showOrders("No open orders in this pair.", ...orderRows);
+      this.#showOrders(`No open orders in ${pairFilter || "any pair"}.`, ...orderRows);
+      this.#showPageButtons(next);
       setContent("balances", ...balanceRows);
       setContent("identity", `Account ${account}`);
     } catch (error) {
       this.#isDirty = true;
-      if (pair !== this.#pair) return;
+      if (cursors !== this.#cursors) return;
       this.#showOrders(`Open orders are unavailable: ${toApiError(error).message}.`);
-      setContent("balances");
+      this.#clearPairData();
     }
   }
 }

@@ -30,10 +30,15 @@ export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
 }
 
-/** @type {(path: string, method?: string, body?: object) => Promise<string>} */
-export async function fetchText(path, method, body) {
+/** @type {(path: string, method?: string, body?: object, signal?: AbortSignal) => Promise<string>} */
+export async function fetchText(path, method, body, signal) {
   const headers = { Authorization: `Bearer ${getToken()}` };
-  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body) });
+  const response = await fetch(`v1/${path}`, {
+    method,
+    headers,
+    signal,
+    body: JSON.stringify(body),
+  });
   if (!response.ok) throw new ApiError((await response.json()).error);
   return response.text();
 }
@@ -51,6 +56,33 @@ export function repeatTask(task, delayMs) {
   task().finally(() => setTimeout(repeatTask, delayMs, task, delayMs));
 }
 
+function openSocket() {
+  return new WebSocket(new URL("v1/ws", location.href).href.replace(/^http/, "ws"));
+}
+
+/**
+ * Reads the reports of one account update. It uses its own connection, because a connection has
+ * only one account subscription.
+ * @type {(shard: number, feedIndex: number) => Promise<OrderReport[]>}
+ */
+export function fetchReports(shard, feedIndex) {
+  const socket = openSocket();
+  /** @type {(id: number, method: string, params: object) => void} */
+  const sendCall = (id, method, params) => socket.send(JSON.stringify({ id, method, params }));
+  return new Promise((resolve, reject) => {
+    socket.onopen = () => sendCall(1, "authenticate", { token: getToken() });
+    socket.onclose = () => reject(new Error("the connection closed"));
+    socket.onmessage = ({ data }) => {
+      const message = JSON.parse(data);
+      if (message.type === "error") reject(new ApiError(message.error));
+      else if (message.id === 1)
+        sendCall(2, "subscribe", { channel: "account", after: { [shard]: feedIndex - 1 } });
+      else if (message.shard === shard && message.feed_index === feedIndex)
+        resolve(message.reports);
+    };
+  }).finally(() => socket.close());
+}
+
 /** A WebSocket that authenticates and reconnects. Any failed call also reconnects it. */
 export class Stream {
   /** @type {WebSocket | undefined} */
@@ -61,7 +93,7 @@ export class Stream {
 
   /** @param {{onOpen(): void, onClose(): void, onMessage(message: StreamMessage): void}} listener */
   openConnection(listener) {
-    const socket = new WebSocket(new URL("v1/ws", location.href).href.replace(/^http/, "ws"));
+    const socket = openSocket();
     this.#socket = socket;
     socket.onopen = () =>
       this.callMethod("authenticate", { token: getToken() }).then(listener.onOpen);

@@ -4,7 +4,7 @@ import { getTypedElement } from "./dom.js";
 import { formatDecimal, formatRounded, formatTime } from "./format.js";
 
 export const MAX_CANDLE_COUNT = 60;
-const PRICE_AXIS_WIDTH = 76;
+const MIN_AXIS_WIDTH = 76;
 const TIME_AXIS_HEIGHT = 26;
 const VOLUME_HEIGHT = 48;
 const PADDING = 18;
@@ -48,7 +48,13 @@ export function drawChart(candles, tickSize, emptyText) {
     textAlign: "center",
     textBaseline: "middle",
   });
-  const width = canvas.clientWidth - PRICE_AXIS_WIDTH;
+  const axisWidth = Math.max(
+    MIN_AXIS_WIDTH,
+    ...candles.map(
+      ({ high }) => context.measureText(formatDecimal(high, tickSize)).width + PADDING,
+    ),
+  );
+  const width = canvas.clientWidth - axisWidth;
   const height = canvas.clientHeight - TIME_AXIS_HEIGHT;
   const useColor = (/** @type {string} */ fillStyle) => Object.assign(context, { fillStyle });
   const last = candles.at(-1);
@@ -62,7 +68,7 @@ export function drawChart(candles, tickSize, emptyText) {
   const scale = (height - VOLUME_HEIGHT - 2 * PADDING) / (high - low);
   const toY = (/** @type {string | number} */ price) =>
     Math.round(PADDING + (high - Number(price)) * scale);
-  const axisCenter = width + PRICE_AXIS_WIDTH / 2;
+  const axisCenter = width + axisWidth / 2;
   for (const price of gridPrices) {
     useColor(getColor("raised")).fillRect(0, toY(price), width, 1);
     useColor(getColor("muted")).fillText(formatRounded(price, tickSize), axisCenter, toY(price));
@@ -98,7 +104,7 @@ export function drawChart(candles, tickSize, emptyText) {
     }
   });
 
-  useColor(getCandleColor(last)).fillRect(width + 3, toY(last.close) - 9, PRICE_AXIS_WIDTH - 6, 18);
+  useColor(getCandleColor(last)).fillRect(width + 3, toY(last.close) - 9, axisWidth - 6, 18);
   useColor(getColor("background")).fillText(
     formatDecimal(last.close, tickSize),
     axisCenter,

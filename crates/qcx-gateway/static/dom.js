@@ -41,9 +41,14 @@ export function createRow(...cells) {
   return createElement("div", "row", ...children);
 }
 
-/** @type {(label: string, onClick: () => void) => HTMLElement} */
-export function createButton(label, onClick) {
-  return Object.assign(createElement("button", "", label), { type: "button", onclick: onClick });
+/**
+ * `focusKey` identifies the button across calls of `replaceContent`.
+ * @type {(label: string, onClick: () => void, focusKey?: string) => HTMLElement}
+ */
+export function createButton(label, onClick, focusKey = label) {
+  const button = createElement("button", "", label);
+  button.dataset.focusKey = focusKey;
+  return Object.assign(button, { type: "button", onclick: onClick });
 }
 
 /** @param {Record<string, Node | string>} entries */
@@ -56,7 +61,38 @@ export function createDefinitions(entries) {
 
 /** @type {(id: string, ...children: (Node | string)[]) => void} */
 export function setContent(id, ...children) {
-  getElement(id).replaceChildren(...children);
+  replaceContent(getElement(id), ...children);
+}
+
+/**
+ * Moves the focus from a replaced button to the new button with the same `focusKey`.
+ * @type {(parent: HTMLElement, ...children: (Node | string)[]) => void}
+ */
+export function replaceContent(parent, ...children) {
+  const focused = document.activeElement;
+  parent.replaceChildren(...children);
+  if (!(focused instanceof HTMLButtonElement) || focused.isConnected) return;
+  [...parent.querySelectorAll("button")]
+    .find((button) => button.dataset.focusKey === focused.dataset.focusKey)
+    ?.focus({ preventScroll: true });
+}
+
+/**
+ * Shows a modal dialog whose focused button declines.
+ * @type {(title: string, paragraphs: string[]) => Promise<boolean>}
+ */
+export function confirmAction(title, paragraphs) {
+  const dialog = getTypedElement("confirmation", HTMLDialogElement);
+  dialog.replaceChildren(
+    createElement("h2", "", title),
+    ...paragraphs.map((text) => createElement("p", "", text)),
+    createButton("Back", () => dialog.close()),
+    createButton("Confirm", () => dialog.close("confirmed")),
+  );
+  Object.assign(dialog, { returnValue: "", ariaLabel: title }).showModal();
+  return new Promise((resolve) => {
+    dialog.onclose = () => resolve(dialog.returnValue === "confirmed");
+  });
 }
 
 /** Makes a double click or a held Enter key activate a button only once. */

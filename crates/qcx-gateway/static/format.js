@@ -31,7 +31,10 @@ export function subtractDecimals(minuend, subtrahend) {
  */
 export function formatRounded(value, step) {
   const digits = countDecimalPlaces(step);
-  return formatDecimal(value.toFixed(digits));
+  return value.toLocaleString("en-US", {
+    minimumFractionDigits: digits,
+    maximumFractionDigits: digits,
+  });
 }
 
 /** @param {string} time RFC 3339 */
@@ -42,4 +45,12 @@ export function formatTime(time) {
 /** @param {string} identifier Such as `partially_filled`. */
 export function formatLabel(identifier) {
   return identifier[0].toUpperCase() + identifier.slice(1).replaceAll("_", " ");
+}
+
+/** @param {OrderPart} part */
+export function describeOrder({ side, quantity, pair, price }) {
+  return [
+    `${formatLabel(side)} ${quantity ? `${formatDecimal(quantity)} ` : ""}${pair}`,
+    `at ${price ? formatDecimal(price) : "market"}`,
+  ];
 }

@@ -1,20 +1,34 @@
 /** Signs in, and connects the views to the gateway. */
 
 import { AccountView } from "./account.js";
+import { ActivityView } from "./activity.js";
 import { Stream, fetchJson, getToken, repeatTask, saveToken, toApiError } from "./api.js";
 import { MAX_CANDLE_COUNT, drawChart } from "./chart.js";
-import { getElement, getTypedElement, setContent, suppressRepeatedActivation } from "./dom.js";
-import { createStatus, refreshHealth } from "./health.js";
+import {
+  confirmAction,
+  getElement,
+  getTypedElement,
+  setContent,
+  suppressRepeatedActivation,
+} from "./dom.js";
+import { refreshHealth, updateConnection } from "./health.js";
 import { MarketView } from "./market.js";
-import { showReceipt } from "./receipt.js";
-import { refreshUnknownOrders, restoreRequests } from "./requests.js";
-import { prepareTicket } from "./ticket.js";
+import { clearReceipt, saveClusterDirectory, showReceipt } from "./receipt.js";
+import {
+  clearResult,
+  listUnresolvedLabels,
+  refreshUnknownOrders,
+  restoreRequests,
+} from "./requests.js";
+import { prepareTicket, renderEstimate } from "./ticket.js";
 
+const PAIR_KEY = "qcx-pair";
 const RENDER_INTERVAL_MS = 100;
 const REFRESH_INTERVAL_MS = 500;
 
 const stream = new Stream();
 const accountView = new AccountView();
+const activityView = new ActivityView(stream);
 /** @type {MarketView} */
 let marketView;
 /** @type {Market[]} In the order of the options of `#pair`. */
@@ -33,8 +47,17 @@ function selectMarket(market) {
   marketView = new MarketView(market);
   changeMarketSubscriptions("subscribe");
   accountView.selectMarket(market);
-  prepareTicket(market);
+  prepareTicket(marketView, accountView);
+  clearResult();
+  clearReceipt();
+  updateConnection({ shard: market.shard });
+  renderMarket();
   drawChart([], market.tick_size, "Loading trades…");
+}
+
+function renderMarket() {
+  marketView.renderChanges(accountView.ownLevels);
+  renderEstimate(marketView, accountView);
 }
 
 async function refreshChart() {
@@ -53,23 +76,15 @@ async function refreshChart() {
   );
 }
 
-/** @param {boolean} isConnected */
-function showConnection(isConnected) {
-  getElement("console").classList.toggle("stale", !isConnected);
-  setContent(
-    "connection",
-    isConnected
-      ? createStatus("healthy", "Connected")
-      : createStatus("unavailable", "Reconnecting"),
-  );
-}
-
 /** Repeats until every shard has listed its pairs. */
 async function loadMarkets() {
   /** @type {{markets: Market[], unavailable_shards: number[]} | undefined} */
   const response = await fetchJson("markets").catch(() => undefined);
   const pairSelect = getTypedElement("pair", HTMLSelectElement);
-  pairSelect.onchange = () => selectMarket(markets[pairSelect.selectedIndex]);
+  pairSelect.onchange = () => {
+    sessionStorage.setItem(PAIR_KEY, pairSelect.value);
+    selectMarket(markets[pairSelect.selectedIndex]);
+  };
   for (const market of response?.markets ?? []) {
     if (markets.some(({ pair }) => pair === market.pair)) continue;
     markets.push(market);
@@ -80,20 +95,29 @@ async function loadMarkets() {
 }
 
 function startTrading() {
-  selectMarket(markets[0]);
+  const savedPair = sessionStorage.getItem(PAIR_KEY);
+  const index = Math.max(
+    0,
+    markets.findIndex(({ pair }) => pair === savedPair),
+  );
+  getTypedElement("pair", HTMLSelectElement).selectedIndex = index;
+  selectMarket(markets[index]);
   stream.openConnection({
     onOpen() {
-      showConnection(true);
+      updateConnection({ isConnected: true });
       changeMarketSubscriptions("subscribe");
-      accountView.subscribeFeed(stream);
+      accountView.invalidateData();
+      activityView.subscribeFeed();
     },
-    onClose: () => showConnection(false),
+    onClose: () => updateConnection({ isConnected: false }),
     onMessage(message) {
-      if (message.channel === "account") accountView.applyUpdate(message);
-      else marketView.applyMessage(message);
+      if (message.channel === "account") {
+        activityView.applyUpdate(message);
+        accountView.invalidateData();
+      } else marketView.applyMessage(message);
     },
   });
-  setInterval(() => marketView.renderChanges(), RENDER_INTERVAL_MS);
+  setInterval(renderMarket, RENDER_INTERVAL_MS);
   repeatTask(() => accountView.refreshChanges(), RENDER_INTERVAL_MS);
   repeatTask(refreshChart, REFRESH_INTERVAL_MS);
 }
@@ -114,9 +138,20 @@ async function signIn() {
   }
 }
 
-const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
+async function signOut() {
+  const labels = listUnresolvedLabels();
+  const warning = "These requests may have executed, and the console will stop tracking them:";
+  if (labels.length > 0 && !(await confirmAction("Sign out", [warning, ...labels]))) return;
+  // A request that completes before the unload would store the token again.
+  addEventListener("pagehide", () => sessionStorage.clear());
+  location.reload();
+}
+
+const linkParameters = new URLSearchParams(location.hash.slice(1));
+const linkToken = linkParameters.get("token");
 if (linkToken) {
   saveToken(linkToken);
+  saveClusterDirectory(linkParameters.get("cluster") ?? "");
   history.replaceState(null, "", location.pathname);
 }
 await signIn();
@@ -125,6 +160,7 @@ getElement("receipt-lookup").onsubmit = (event) => {
   event.preventDefault();
   showReceipt(getTypedElement("receipt-id", HTMLInputElement).value.trim());
 };
+getElement("sign-out").onclick = signOut;
 suppressRepeatedActivation();
 restoreRequests();
 repeatTask(refreshUnknownOrders, REFRESH_INTERVAL_MS);

@@ -12,10 +12,25 @@ export class MarketView {
   /** @type {Trade[]} Newest first. */
   #trades = [];
   #isDirty = true;
+  /** @type {Set<string>} */
+  #ownLevels = new Set();
 
   /** @param {Market} market */
   constructor(market) {
     this.market = market;
+    for (const id of ["book-sequence", "bids", "asks"]) setContent(id);
+    for (const id of ["bids", "asks"]) getElement(id).onscroll = () => (this.#isDirty = true);
+  }
+
+  /**
+   * @param {"bids" | "asks"} side
+   * @returns {Level[]} Best first.
+   */
+  listLevels(side) {
+    const direction = side === "bids" ? -1 : 1;
+    return [...this.#levels[side]].sort(
+      ([left], [right]) => direction * (Number(left) - Number(right)),
+    );
   }
 
   /** @param {MarketMessage} message */
@@ -38,8 +53,10 @@ export class MarketView {
     setContent("book-sequence", `#${message.sequence}`);
   }
 
-  renderChanges() {
-    if (!this.#isDirty) return;
+  /** @param {Set<string>} ownLevels The prices of the account's open orders. */
+  renderChanges(ownLevels) {
+    if (!this.#isDirty && ownLevels === this.#ownLevels) return;
+    this.#ownLevels = ownLevels;
     this.#isDirty = false;
     const { tick_size, lot_size } = this.market;
     const [bid, ask] = [this.#renderSide("bids"), this.#renderSide("asks")];
@@ -75,10 +92,10 @@ export class MarketView {
    */
   #renderSide(side) {
     const { tick_size, lot_size } = this.market;
-    const direction = side === "bids" ? -1 : 1;
-    const levels = [...this.#levels[side]]
-      .sort(([left], [right]) => direction * (Number(left) - Number(right)))
-      .slice(0, Math.max(1, getElement(side).clientHeight / ROW_HEIGHT_PX));
+    // Rendering extends one viewport beyond the scroll position.
+    const { scrollTop, clientHeight } = getElement(side);
+    const rowCount = 1 + (Math.abs(scrollTop) + 2 * clientHeight) / ROW_HEIGHT_PX;
+    const levels = this.listLevels(side).slice(0, rowCount);
     const maxTotal = levels.reduce((sum, [, quantity]) => sum + Number(quantity), 0);
     let total = 0;
     const rows = levels.map(([price, quantity]) => {
@@ -93,6 +110,10 @@ export class MarketView {
         formatRounded(total, lot_size),
       );
       row.classList.add("level");
+      if (this.#ownLevels.has(price)) {
+        row.classList.add("own");
+        row.title = "You have an order at this price";
+      }
       row.dataset.price = price;
       row.style.setProperty("--depth", `${(100 * total) / maxTotal}%`);
       return row;

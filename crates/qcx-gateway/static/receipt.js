@@ -1,6 +1,6 @@
 /** The receipt inspector. The gateway has verified each receipt; this page only displays it. */
 
-import { fetchJson, fetchText, toApiError } from "./api.js";
+import { fetchJson, fetchReports, fetchText, toApiError } from "./api.js";
 import {
   createDefinitions,
   createElement,
@@ -8,10 +8,23 @@ import {
   getTypedElement,
   setContent,
 } from "./dom.js";
-import { formatDecimal, formatLabel } from "./format.js";
+import { describeOrder, formatDecimal, formatLabel } from "./format.js";
+
+const CLUSTER_DIRECTORY_KEY = "qcx-cluster-directory";
+const MAX_REPORT_COUNT = 200;
 
 let downloadUrl = "";
 let selectedId = "";
+
+/** @param {string} directory The `--cluster` of the displayed command; empty for the default. */
+export function saveClusterDirectory(directory) {
+  sessionStorage.setItem(CLUSTER_DIRECTORY_KEY, directory);
+}
+
+export function clearReceipt() {
+  selectedId = getTypedElement("receipt-id", HTMLInputElement).value = "";
+  setContent("receipt");
+}
 
 /** @param {string} id */
 export async function showReceipt(id) {
@@ -34,6 +47,34 @@ function describeRecord(record) {
   if (typeof outcome === "string") return formatLabel(outcome);
   const [[kind, details]] = Object.entries(outcome);
   return formatLabel(kind === "rejected" ? `rejected (${details})` : kind);
+}
+
+/** @param {OrderReport} report */
+function describeReport({ kind, order, fill }) {
+  if (!order) return [];
+  const terms = describeOrder({ ...order, ...fill }).join(" ");
+  const state = ["accepted", "fill", "rejected"].includes(kind)
+    ? ""
+    : ` (${order.filled_quantity} traded, ${order.open_quantity} open)`;
+  return [`${formatLabel(kind)}: ${terms}${state}`];
+}
+
+/**
+ * A receipt has pair IDs, ticks and lots; the gateway's reports of it have names and decimals.
+ * @param {Receipt["update"]} update
+ */
+function createReportList({ shard, feed_index }) {
+  const list = createElement("div", "reports", "Loading the order details…");
+  fetchReports(shard, feed_index).then(
+    (reports) => {
+      const lines = reports.flatMap(describeReport);
+      const omittedCount = lines.splice(MAX_REPORT_COUNT).length;
+      if (omittedCount > 0) lines.push(`The download has ${omittedCount} more.`);
+      list.replaceChildren(...lines.map((line) => createElement("p", "", line)));
+    },
+    (error) => list.replaceChildren(`Order details are unavailable: ${toApiError(error).message}.`),
+  );
+  return list;
 }
 
 /** @type {(receipt: Receipt, health: Health) => HTMLElement[]} */
@@ -65,6 +106,7 @@ function describeReceipt({ update, certificate: { header, signatures } }, { epoc
       createElement("strong", "healthy", summary),
       " · verified by the gateway",
     ),
+    createReportList(update),
     createElement("div", "signers", ...signers),
     createElement("dl", "", ...definitions),
   ];
@@ -79,11 +121,14 @@ function createDownload(id, text) {
   downloadUrl = URL.createObjectURL(new Blob([text], { type: "application/json" }));
   const download = `receipt-${id}.json`;
   const link = Object.assign(createElement("a", "", "Download"), { href: downloadUrl, download });
+  const directory = sessionStorage.getItem(CLUSTER_DIRECTORY_KEY) || "qcx-local";
+  const quotedDirectory = `'${directory.replace(/\p{Cc}/gu, "").replaceAll("'", "'\\''")}'`;
   return createElement(
     "p",
     "muted",
     link,
     " and check it offline: ",
-    createElement("code", "", `qcx verify ${download}`),
+    createElement("code", "command", `qcx verify ${download} --cluster ${quotedDirectory}`),
+    " (the directory of your genesis.toml)",
   );
 }

@@ -1,7 +1,14 @@
 /** Sends trading requests, shows their results, and tracks those with an unknown outcome. */
 
 import { fetchJson, getToken, toApiError } from "./api.js";
-import { createButton, createElement, createSpan, getElement, setContent } from "./dom.js";
+import {
+  createButton,
+  createElement,
+  createSpan,
+  getElement,
+  replaceContent,
+  setContent,
+} from "./dom.js";
 import { formatLabel } from "./format.js";
 import { showReceipt } from "./receipt.js";
 
@@ -19,6 +26,15 @@ function getStorageKey() {
 
 function saveRequests() {
   sessionStorage.setItem(getStorageKey(), JSON.stringify([...unresolvedRequests.values()]));
+}
+
+export function listUnresolvedLabels() {
+  return [...unresolvedRequests.values()].map(({ label }) => label);
+}
+
+export function clearResult() {
+  displayedId = "";
+  setContent("ticket-result");
 }
 
 /** Shows the requests that were unresolved when the page was unloaded. */
@@ -43,7 +59,8 @@ function showNotice(request, status) {
   // The retry has the same client_order_id, so the request cannot execute twice.
   const retryButton = createButton("Retry", () => executeRequest(request));
   retryButton.hidden = !unresolvedRequests.has(request.id);
-  notice.replaceChildren(
+  replaceContent(
+    notice,
     createElement("p", "", createElement("strong", "", request.label), status.cloneNode(true)),
     createButton("Dismiss", dismissNotice),
     retryButton,
@@ -64,12 +81,27 @@ function resolveRequest(request, status) {
   showStatus(request, status);
 }
 
+/**
+ * The venue records no cause for the cancelled remainder of an order that cannot rest.
+ * @param {Order} order
+ */
+function explainCancellation({ status, side, price, time_in_force }) {
+  if (status !== "cancelled" || time_in_force !== "ioc") return "";
+  const balance = side === "buy" && !price ? "the available balance was spent or " : "";
+  const bound = price ? "the limit price" : "the price band";
+  return ` The remainder was cancelled because ${balance}the book had no more orders within ${bound}.`;
+}
+
 /** @param {Outcome} outcome */
 function describeOutcome({ order, cancelled_count, reject_reason }) {
   if (reject_reason) return createSpan("error", `Rejected: ${reject_reason.replaceAll("_", " ")}.`);
   if (!order) return createSpan("", `Orders cancelled: ${cancelled_count}.`);
   const { status, filled_quantity, quantity } = order;
-  const text = `${formatLabel(status)}: ${filled_quantity} of ${quantity} traded.`;
+  const label =
+    status === "cancelled" && filled_quantity !== "0"
+      ? "Partially filled, then cancelled"
+      : formatLabel(status);
+  const text = `${label}: ${filled_quantity} of ${quantity} traded.${explainCancellation(order)}`;
   return createSpan(status === "rejected" ? "error" : "", text);
 }
 

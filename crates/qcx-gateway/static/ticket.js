@@ -1,8 +1,14 @@
 /** The order ticket. */
 
-import { getElement, getTypedElement, setContent } from "./dom.js";
+import { confirmAction, createSpan, getElement, getTypedElement, setContent } from "./dom.js";
+import { estimateOrder } from "./estimate.js";
 import { formatLabel } from "./format.js";
-import { placeOrder } from "./requests.js";
+import { clearResult, placeOrder } from "./requests.js";
+
+/** @typedef {import("./market.js").MarketView} MarketView */
+/** @typedef {import("./account.js").AccountView} AccountView */
+
+const DECIMAL_PATTERN = /^\d{1,20}(\.\d{1,18})?$/;
 
 const form = getTypedElement("ticket", HTMLFormElement);
 const orderType = getTypedElement("order-type", HTMLSelectElement);
@@ -10,8 +16,9 @@ const price = getTypedElement("price", HTMLInputElement);
 const quantity = getTypedElement("quantity", HTMLInputElement);
 const submitButton = getTypedElement("submit-order", HTMLButtonElement);
 
-/** @param {Market} market */
-export function prepareTicket(market) {
+/** @type {(marketView: MarketView, accountView: AccountView) => void} */
+export function prepareTicket(marketView, accountView) {
+  const { market } = marketView;
   Object.assign(price, { value: "", placeholder: `multiple of ${market.tick_size}` });
   Object.assign(quantity, { value: "", placeholder: `multiple of ${market.lot_size}` });
   setContent("price-unit", market.quote);
@@ -20,29 +27,76 @@ export function prepareTicket(market) {
     "market-rules",
     `${formatLabel(market.status)} · taker fee ${market.taker_fee_ppm / 10_000}%`,
   );
-  orderType.onchange = () => {
+  const updatePriceInput = () => {
     price.disabled = orderType.value === "market";
   };
+  orderType.onchange = updatePriceInput;
+  updatePriceInput();
   form.onsubmit = (event) => {
     event.preventDefault();
-    submitOrder(market);
+    submitOrder(marketView, accountView);
   };
   submitButton.disabled = false;
 }
 
-/** @param {Market} market */
-async function submitOrder({ pair }) {
-  const [side, size] = [String(new FormData(form).get("side")), quantity.value.trim()];
+/** @param {HTMLInputElement} input */
+function readDecimal(input) {
+  const text = input.value.trim().replace(/^\./, "0.");
+  return DECIMAL_PATTERN.test(text) ? text : undefined;
+}
+
+function findInvalidInput() {
+  return [price, quantity].find((input) => !input.disabled && !readDecimal(input));
+}
+
+function readSide() {
+  return /** @type {Side} */ (new FormData(form).get("side"));
+}
+
+/** @type {(marketView: MarketView, accountView: AccountView) => ReturnType<typeof estimateOrder>} */
+function estimateTicket(marketView, { availableBalances }) {
+  const order = {
+    side: readSide(),
+    quantity: Number(quantity.value),
+    price: price.disabled ? undefined : Number(price.value),
+  };
+  const levels = marketView.listLevels(order.side === "buy" ? "asks" : "bids");
+  return estimateOrder(order, marketView.market, levels, availableBalances);
+}
+
+/** @type {(marketView: MarketView, accountView: AccountView) => void} */
+export function renderEstimate(marketView, accountView) {
+  setContent("estimate", findInvalidInput() ? "" : estimateTicket(marketView, accountView).summary);
+}
+
+/** @param {HTMLInputElement} input */
+function showInputError(input) {
+  const message = `${input === price ? "Price" : "Size"} "${input.value}" is invalid. Use digits and a decimal point, such as 1234.5, with no commas and at most 18 decimal places.`;
+  clearResult();
+  setContent("ticket-result", createSpan("error", message));
+  input.focus();
+}
+
+/** @type {(marketView: MarketView, accountView: AccountView) => Promise<void>} */
+async function submitOrder(marketView, accountView) {
+  const invalidInput = findInvalidInput();
+  if (invalidInput) return showInputError(invalidInput);
+  const [{ pair }, side, size] = [marketView.market, readSide(), readDecimal(quantity)];
   const terms =
     orderType.value === "market"
       ? { type: "market" }
-      : { price: price.value.trim(), time_in_force: orderType.value };
+      : { price: readDecimal(price), time_in_force: orderType.value };
+  const label = `${formatLabel(side)} ${size} ${pair} at ${terms.price ?? "market"}`;
+  const { summary, warnings } = estimateTicket(marketView, accountView);
+  if (warnings.length > 0 && !(await confirmAction(label, [summary, ...warnings]))) return;
   // The size is required, so a repeated click, tap or key press cannot submit a second order.
   quantity.value = "";
+  const hadFocus = document.activeElement === submitButton;
   submitButton.disabled = true;
-  const label = `${formatLabel(side)} ${size} ${pair} at ${terms.price ?? "market"}`;
   await placeOrder(label, { pair, side, quantity: size, ...terms });
   submitButton.disabled = false;
+  if (hadFocus && document.activeElement === document.body)
+    submitButton.focus({ preventScroll: true });
 }
 
 // Rows are replaced between a press and its release, so they receive no click. A touch that

@@ -32,8 +32,11 @@ interface Order {
   open_quantity: string;
   filled_quantity: string;
   status: string;
+  time_in_force: string;
   created_at: string;
 }
+
+type OrderPart = Omit<Order, "quantity"> & { quantity?: string };
 
 interface Outcome {
   order: Order | null;
@@ -84,7 +87,7 @@ interface ReceiptRecord {
 }
 
 interface Receipt {
-  update: { shard: number; records: ReceiptRecord[] };
+  update: { shard: number; feed_index: number; records: ReceiptRecord[] };
   certificate: {
     header: {
       epoch: number;

@@ -7,6 +7,7 @@ import path from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
 import {
+  BUYER,
   ChildProcess,
   EXECUTABLE,
   FREE_PORTS,
@@ -42,7 +43,7 @@ async function openPage(context, options = { viewport: { width: 1500, height: 90
       screenshotDirectory &&
       page.screenshot({ path: path.join(screenshotDirectory, name), fullPage: true }),
     async placeOrder(side, price, quantity) {
-      await page.getByLabel(side).check();
+      await page.getByLabel(side, { exact: true }).check();
       await page.selectOption("#order-type", price ? "gtc" : "market");
       if (price) await page.fill("#price", price);
       await page.fill("#quantity", quantity);
@@ -79,7 +80,11 @@ test("the demo's console trades, shows signers, and survives a killed node", asy
     page.waitForEvent("download"),
     page.click("text=Download"),
   ]);
-  execFileSync(EXECUTABLE, ["verify", await download.path(), "-C", cluster_directory]);
+  const cwd = path.join(cluster_directory, "downloads");
+  await download.saveAs(path.join(cwd, download.suggestedFilename()));
+  const env = { PATH: `${path.dirname(EXECUTABLE)}:${process.env.PATH}` };
+  const command = await page.textContent("#receipt .command");
+  assert.match(`${execFileSync("sh", ["-c", command], { cwd, env })}`, /^Valid receipt/);
 
   process.kill(node_pid, "SIGKILL");
   await waitForText("#operators", /operator-3Unavailable/);
@@ -90,7 +95,7 @@ test("the demo's console trades, shows signers, and survives a killed node", asy
   await waitForText("#last-price", /^1\d\d\.\d\d$/);
   await placeOrder("Buy", "1", "999999");
   await waitForText("#ticket-result", /Rejected.*escrow/);
-  for (const width of [1100, 390]) {
+  for (const width of [1280, 1100, 390]) {
     await page.setViewportSize({ width, height: 800 });
     assert.equal(await page.evaluate("document.documentElement.scrollWidth"), width);
     await saveScreenshot(`console-${width}.png`);
@@ -151,13 +156,13 @@ test("the console follows an account whose updates were pruned", async (context)
   });
 });
 
-/** Opens the console of `SELLER`, and records its trading requests. */
-async function openConsole(context, venue, options) {
+/** Opens the console of `account`, and records its trading requests. */
+async function openConsole(context, venue, options, account = SELLER) {
   const view = await openPage(context, options);
   const requests = [];
   view.page.on("request", (request) => request.method() !== "GET" && requests.push(request));
   context.after(() => assert.deepEqual(view.errors, []));
-  await view.page.goto(`http://${venue.addresses.http_address}/#token=${venue.getToken(SELLER)}`);
+  await view.page.goto(`http://${venue.addresses.http_address}/#token=${venue.getToken(account)}`);
   await view.waitForText("#connection", "Connected");
   return { ...view, requests };
 }
@@ -284,10 +289,171 @@ test("the console's input handling and reports", async (context) => {
   });
 });
 
+test("the console's estimates, history and navigation", async (context) => {
+  const venue = await Venue.start(context);
+  context.afterEach(() => venue.sendRequest(SELLER, "DELETE", "orders?pair=BTC-USD"));
+  const placeAsks = (prefix, length) =>
+    Promise.all(
+      Array.from({ length }, (_, index) =>
+        venue.placeOrder(`${prefix}-${index}`, "sell", `${70000 + index}`, "0.01"),
+      ),
+    );
+
+  await context.test("a market buy above the balance needs a confirmation", async (context) => {
+    await venue.placeOrder("near", "sell", "60000", "0.25");
+    await venue.placeOrder("far", "sell", "60100", "60");
+    const view = await openConsole(context, venue, PHONE, BUYER);
+    const { page, requests, placeOrder, waitForText, saveScreenshot } = view;
+    await waitForText("#balances", "1,000,000");
+    await waitForText("#asks", "60,100");
+    await page.selectOption("#order-type", "market");
+    await page.fill("#quantity", "0.5");
+    await waitForText("#estimate", "Estimated cost");
+    const estimate = (await page.textContent("#estimate")).match(/[\d,.]+/)[0].replace(",", "");
+    await page.click("#submit-order");
+    await waitForText("#receipt", /Buy 0.25 BTC-USD at 60,000.*Buy 0.25 BTC-USD at 60,100/);
+    const { order } = await (await requests[0].response()).json();
+    assert(Math.abs(estimate - order.filled_value - order.fees) <= 0.01, estimate);
+
+    await placeOrder("Buy", null, "5");
+    await waitForText("#confirmation", /uses 31% of your available 969,9/);
+    await page.keyboard.press("Enter");
+    await placeOrder("Buy", null, "50");
+    await waitForText("#confirmation", /cost: 3,00.*can spend all of it/);
+    await saveScreenshot("confirmation.png");
+    assert.equal(requests.length, 1);
+    await page.getByRole("button", { name: "Confirm" }).click();
+    await waitForText("#ticket-result", /Partially filled.* of 50 traded.*balance was spent/);
+    assert.equal(requests.length, 2);
+  });
+
+  await context.test("an order in a thin book needs a confirmation", async (context) => {
+    venue.runCommand(`deposit 1000 USD --pair BTC-USD -a ${BUYER}`);
+    for (const price of ["20", "30"]) await venue.placeOrder(price, "sell", price, "1");
+    const { placeOrder, waitForText } = await openConsole(context, venue, undefined, BUYER);
+    await waitForText("#asks", "30.00");
+    await placeOrder("Buy", null, "3");
+    await waitForText("#confirmation", /only 2[.0]* BTC.*50.0% worse/);
+  });
+
+  await context.test("a decimal comma gets an error and keeps the input", async (context) => {
+    const { page, requests, placeOrder, waitForText } = await openConsole(context, venue);
+    await placeOrder("Sell", "60000,5", "1");
+    await waitForText("#ticket-result", /Price "60000,5" is invalid.*decimal point/);
+    assert.deepEqual([await page.inputValue("#quantity"), requests.length], ["1", 0]);
+  });
+
+  await context.test("prices fit, and the focus survives an update", async (context) => {
+    await venue.placeOrder("wide", "sell", "1234567.89", "1.2345");
+    const { page, waitForText } = await openConsole(context, venue);
+    for (const selector of ["#open-orders", "#activity", "#asks"])
+      await waitForText(selector, "1,234,567.89");
+    for (const width of [390, 1280]) {
+      await page.setViewportSize({ width, height: 800 });
+      const truncated = await page
+        .locator("#console")
+        .evaluate((root) =>
+          [...root.querySelectorAll(".row > *, #quote dd")]
+            .filter((cell) => cell.scrollWidth > cell.clientWidth)
+            .map((cell) => cell.textContent),
+        );
+      assert.deepEqual(truncated, []);
+    }
+    await page.focus("#open-orders button");
+    await venue.placeOrder("focus", "sell", "555", "1");
+    await waitForText("#open-orders", "at 555");
+    await page.keyboard.press("Enter");
+    await waitForText("#ticket-result", /at 1,234,567.89Cancelled/);
+  });
+
+  await context.test("the book scrolls and marks own orders on every page", async (context) => {
+    await placeAsks("page", 120);
+    await venue.placeOrder("foreign", "buy", "20", "1");
+    const { page, waitForText, saveScreenshot } = await openConsole(context, venue);
+    const waitForRows = (count) =>
+      waitUntil(async () => (await page.locator("#open-orders .row").count()) === count);
+    await waitForRows(100);
+    await waitUntil(async () => {
+      await page.locator("#asks").evaluate((list) => list.scrollBy(0, -1000));
+      return page.locator('#asks .own[data-price="70119"]').count();
+    });
+    await waitForText("#bids .level:not(.own)", "20.00");
+    await saveScreenshot("scrolled.png");
+    await page.getByRole("button", { name: "Next" }).click();
+    await waitForRows(20);
+    await page.getByRole("button", { name: "Previous" }).click();
+    await waitForRows(100);
+  });
+
+  await context.test("the activity list reaches the account's first fill", async (context) => {
+    for (let index = 0; index < 210; index++)
+      await venue.placeOrder(`history-${index}`, "sell", "900", "1", { time_in_force: "ioc" });
+    const { page, waitForText } = await openConsole(context, venue);
+    const countRows = (hasText) => page.locator("#activity .row", { hasText }).count();
+    const firstFill = /FillSell 0.25 BTC-USDat 60,000/;
+    await waitForText("#activity", "at 900");
+    await waitUntil(async () => {
+      await page.locator("#load-older").evaluate((button) => button.click());
+      return (await countRows(firstFill)) === 1 && (await countRows(/Accepted.*at 900/)) === 210;
+    });
+    await page.waitForSelector("#load-older:disabled");
+    await page.locator("#activity .row", { hasText: firstFill }).getByText("Receipt").click();
+    await waitForText("#receipt", "Fill: Sell 0.25 BTC-USD at 60,000");
+  });
+
+  await context.test("a pair switch clears the views and survives a reload", async (context) => {
+    const { page, placeOrder, waitForText } = await openConsole(context, venue);
+    await placeOrder("Sell", "777", "1");
+    for (const selector of ["#asks", "#open-orders", "#receipt .reports"])
+      await waitForText(selector, "777");
+    const remainingText = await page.locator("#pair").evaluate((select) => {
+      select.value = "SOL-USD";
+      select.dispatchEvent(new Event("change"));
+      const ids =
+        "asks bids book-sequence trades last-price open-orders balances receipt ticket-result";
+      return ids
+        .split(" ")
+        .map((id) => select.ownerDocument.getElementById(id).textContent)
+        .join("");
+    });
+    assert.equal(remainingText, "");
+    await page.reload();
+    await waitForText("#quantity-unit", "SOL");
+    assert.equal(await page.inputValue("#pair"), "SOL-USD");
+    await page.getByLabel("All pairs").check();
+    await waitForText("#open-orders", /BTC-USDat 777/);
+  });
+
+  await context.test("signing out removes the token", async (context) => {
+    const { page, placeOrder, waitForText } = await openConsole(context, venue);
+    await page.route("**/v1/orders", (route) => route.abort());
+    await placeOrder("Sell", "888", "1");
+    await waitForText("#notices", "at 888");
+    await page.click("#sign-out");
+    await waitForText("#confirmation", /may have executed.*at 888/);
+    await page.getByRole("button", { name: "Confirm" }).click();
+    await page.waitForSelector("#login");
+    assert.equal(await page.evaluate("sessionStorage.length"), 0);
+  });
+});
+
 test("the console during and after a stall", async (context) => {
   const venue = await Venue.start(context, (config) => config.replace(`= ${TIMEOUT_MS}`, "= 2000"));
   const signalNodes = (signal) => [0, 1, 2].forEach((index) => venue.signalNode(index, signal));
   context.afterEach(() => signalNodes("SIGCONT"));
+
+  await context.test("the header reports a stalled venue or gateway", async (context) => {
+    const { waitForText } = await openConsole(context, venue);
+    for (const [sendSignal, expected] of [
+      [signalNodes, "Venue not responding"],
+      [(signal) => venue.gateway.child.kill(signal), "Gateway not responding"],
+    ]) {
+      sendSignal("SIGSTOP");
+      await waitForText(".stale #connection", expected);
+      sendSignal("SIGCONT");
+      await waitForText("#console:not(.stale) #connection", "Connected");
+    }
+  });
 
   await context.test("a page does not report unread orders as absent", async (context) => {
     venue.runCommand(`order sell 1 BTC-USD --price 500 -a ${SELLER}`);

@@ -20,9 +20,9 @@ pub fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "image/svg+xml" => "icon.svg";
         "text/css; charset=utf-8" => "console.css";
         "text/html; charset=utf-8" => "index.html";
-        "text/javascript; charset=utf-8" => "account.js", "api.js", "chart.js", "dom.js",
-            "format.js", "health.js", "main.js", "market.js", "receipt.js", "requests.js",
-            "ticket.js";
+        "text/javascript; charset=utf-8" => "account.js", "activity.js", "api.js", "chart.js",
+            "dom.js", "estimate.js", "format.js", "health.js", "main.js", "market.js", "receipt.js",
+            "requests.js", "ticket.js";
     };
     files.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
         let headers = [

@@ -51,9 +51,13 @@ pub fn run(context: &Context, Arguments { addresses, no_browser }: Arguments) ->
     let gateway = start_gateway(context, &config_path)?;
     traffic::start_traffic(context)?;
     let token = read_token_file(&GatewayConfig::load(&config_path)?.clients[0].token_file)?;
-    let url = format!("http://{}/#token={token}", gateway.http_address);
-    let node_pid = cluster.nodes[3].find_pid()?.context("the node of operator-3 has exited")?;
     let path = directory.path().to_string_lossy();
+    let fragment = form_urlencoded::Serializer::new(String::new())
+        .append_pair("cluster", &path)
+        .append_pair("token", &token)
+        .finish();
+    let url = format!("http://{}/#{fragment}", gateway.http_address);
+    let node_pid = cluster.nodes[3].find_pid()?.context("the node of operator-3 has exited")?;
     let text = format!(
         "Cluster    {path}\n\n\
          Open {url}\n\
