@@ -315,6 +315,7 @@ test("the console's estimates, history and navigation", async (context) => {
     const { order } = await (await requests[0].response()).json();
     assert(Math.abs(estimate - order.filled_value - order.fees) <= 0.01, estimate);
 
+    await waitForText("#balances", "969,9");
     await placeOrder("Buy", null, "5");
     await waitForText("#confirmation", /uses 31% of your available 969,9/);
     await page.keyboard.press("Enter");
