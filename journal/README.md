@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code
-of its time and keeps the names of its time. [The manual](../README.md) describes today's product.
+of its time and keeps [the names of its time](names-and-types.md). [The manual](../README.md) describes today's product.
 
 A superseded entry says in its first line what replaced it.
 
@@ -90,6 +90,7 @@ A superseded entry says in its first line what replaced it.
 - [The gateway's latency](gateway-latency.md) (partly superseded)
 - [Sharing the gateway among clients and accounts](gateway-quotas.md)
 - [Trades and candles after a gateway restart](market-history.md)
+- [Order confirmation and receipt details in the console](console-order-confirmation.md)
 
 ## Measurements
 
@@ -106,4 +107,5 @@ A superseded entry says in its first line what replaced it.
 - [One suite for all interfaces](conformance-suite.md)
 - [Safety review](safety-review.md)
 - [Long runs, and the commits behind published figures](long-runs.md)
+- [Names, and the types of views and heights](names-and-types.md)
 - [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)

@@ -51,7 +51,7 @@ async def test_lost_request_is_resent_on_reconnection_before_it_expires(cluster,
 
 
 @pytest.mark.usefixtures("maker")
-async def test_cancelled_call_is_not_resent_and_releases_its_successor(cluster, proxy):
+async def test_cancelled_call_is_not_resent_and_unblocks_its_successor(cluster, proxy):
     async with await create_proxied_client(cluster, proxy) as client:
         account = cluster.open_account(client, 1)
         await account.cancel_all_orders(PAIR)

@@ -119,11 +119,11 @@ impl ColludingClient {
         action
     }
 
-    /// Releases the previous waiting request, and sends the next.
+    /// Unblocks the previous waiting request, and sends the next.
     fn send_waiting_request(&mut self, simulation: &mut Simulation) {
         let number = simulation.reserve_number(COLLUDING_CLIENT);
-        if let Some(released) = self.withheld_number.replace(number) {
-            let request = sign_cancel(simulation, released, OrderNumber(0), None);
+        if let Some(predecessor) = self.withheld_number.replace(number) {
+            let request = sign_cancel(simulation, predecessor, OrderNumber(0), None);
             send_request(simulation, &OperatorId::ALL, request);
         }
         let request = sign_next_request(simulation, Some(number));

@@ -17,7 +17,7 @@ pub enum Strategy {
     SlowIntermittent,
     /// Proposes promptly, without any peer's new segments
     StaleCut,
-    /// Omits one honest log and its own watermark, so its blocks release nothing
+    /// Omits one honest log and its own watermark, so its blocks sequence nothing
     OmitLog,
     /// Logs even accounts at time 0 and odd ones never, with the largest watermark, and omits a log
     Reorder,
@@ -57,7 +57,7 @@ pub enum Strategy {
     Forge,
     /// Logs altered copies of clients' requests
     ForgeOrders,
-    /// Like forge-orders, with timestamps an hour ahead, so that a second log cannot release them
+    /// Like forge-orders, with timestamps an hour ahead, so that a second log cannot sequence them
     ForgePostdated,
     /// Like forge-orders, and attests every logged request without verifying it
     ForgeAttestations,

@@ -181,7 +181,7 @@ fn end_of_a_deficit_causes_no_burst() -> TestResult {
         let initial_count = count_relayed_requests(&experiment, 0);
         experiment.send_pairs(create_load(100))?;
         let event_count = 128 * (count_relayed_requests(&experiment, 0) - initial_count);
-        // Two status intervals of three quotas, and their overdrafts.
+        // Two status intervals of three quotas, and their burst allowances.
         assert!(event_count <= 15_000, "{event_count} events were relayed at once");
     }
     Ok(())
@@ -418,8 +418,8 @@ fn waiting_request_reserves_no_position() -> TestResult {
     let order = simulation.submit_order(TRADER_CLIENT, OperatorSet::ALL);
     simulation.run_for(Duration::from_micros(300))?;
     let options = SubmitOptions { is_chained: false, ..SubmitOptions::default() };
-    let release = simulation.submit_event(RACING_CLIENT, ShardId(0), predecessor, options);
-    simulation.wait_for_receipt(release, LIVENESS_LIMIT)?;
+    let predecessor_call = simulation.submit_event(RACING_CLIENT, ShardId(0), predecessor, options);
+    simulation.wait_for_receipt(predecessor_call, LIVENESS_LIMIT)?;
 
     let resubmission = simulation.submit_event(RACING_CLIENT, ShardId(0), waiting, options);
     let original = simulation.wait_for_receipt(resubmission, LIVENESS_LIMIT)?;

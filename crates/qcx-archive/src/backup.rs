@@ -8,7 +8,7 @@ use crate::object_directory::PART_SIZE;
 use qcx_storage::checkpoint::RETAINED_CHECKPOINT_COUNT;
 use qcx_storage::disk::{Disk, PageBuffer};
 use qcx_storage::names::FileName;
-use qcx_storage::wal::{LOG_FILE_NAME, SAVED_LOG_FILE_NAME};
+use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io;
@@ -66,12 +66,12 @@ pub fn create_backup(disk: &dyn Disk, backup: &ObjectDirectory) -> io::Result<Co
 /// does not have yet. The node must be stopped.
 pub fn create_offline_backup(disk: &dyn Disk, backup: &ObjectDirectory) -> io::Result<CopySummary> {
     let mut summary = create_backup(disk, backup)?;
-    let reader = match disk.open_reader(LOG_FILE_NAME) {
+    let reader = match disk.open_reader(WAL_FILE_NAME) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(summary),
         result => result?,
     };
     if let size @ 1.. = reader.get_size()? {
-        backup.upload_file(SAVED_LOG_FILE_NAME, &*reader, size, |_| Ok(()))?;
+        backup.upload_file(SAVED_WAL_FILE_NAME, &*reader, size, |_| Ok(()))?;
         summary.count_file(size);
     }
     Ok(summary)
@@ -108,8 +108,8 @@ pub fn restore_backup(
     end_height: Option<u64>,
 ) -> io::Result<CopySummary> {
     let local_names = disk.list_files()?;
-    if local_names.iter().any(|name| name == LOG_FILE_NAME) {
-        let message = format!("the directory has a {LOG_FILE_NAME}; restore into an empty one");
+    if local_names.iter().any(|name| name == WAL_FILE_NAME) {
+        let message = format!("the directory has a {WAL_FILE_NAME}; restore into an empty one");
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
     }
     let mut sizes = backup.list_files()?;
@@ -121,7 +121,7 @@ pub fn restore_backup(
         segment_ends.max().unwrap_or(0)
     });
     sizes.retain(|name, _| match (FileName::parse(name), end_height) {
-        (None, _) => name == SAVED_LOG_FILE_NAME && end_height.is_none(),
+        (None, _) => name == SAVED_WAL_FILE_NAME && end_height.is_none(),
         (Some(FileName::CommitteeChain { .. } | FileName::FinalState), _) | (_, None) => true,
         (Some(FileName::Checkpoint { height, .. }), Some(end)) => height < end,
         (Some(file), Some(end)) => file.get_heights().is_some_and(|heights| heights.end <= end),

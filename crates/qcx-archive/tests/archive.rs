@@ -142,7 +142,7 @@ fn a_backup_is_incremental_and_restores_without_a_log() {
     restored.lose_power(1);
     restore_backup(&backup, &*restored, None).unwrap();
     let mut expected_names = source.list_files().unwrap();
-    assert_eq!(expected_names.pop().unwrap(), qcx_storage::wal::LOG_FILE_NAME);
+    assert_eq!(expected_names.pop().unwrap(), qcx_storage::wal::WAL_FILE_NAME);
     assert_eq!(restored.list_files().unwrap(), expected_names);
     for name in expected_names {
         assert!(restored.read_file(&name).unwrap() == source.read_file(&name).unwrap());

@@ -138,7 +138,7 @@ impl WaitingRequests {
     }
 
     /// Moves the requests that wait for `predecessor` to `ready`, in arrival order.
-    pub fn release_successors(
+    pub fn dequeue_successors(
         &mut self,
         predecessor: Predecessor,
         ready: &mut VecDeque<Arc<RequestPart>>,

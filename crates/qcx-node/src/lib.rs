@@ -23,7 +23,6 @@ mod heap;
 mod identity;
 mod intake;
 mod lifecycle;
-mod log_thread;
 mod mailbox;
 pub mod maintenance;
 mod monitoring;
@@ -38,6 +37,7 @@ mod scheduling;
 mod shared;
 mod shared_log;
 mod source_thread;
+mod wal_thread;
 
 pub use config::{LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
 pub use data_directory::{initialize, initialize_dedicated_groups};

@@ -5,7 +5,6 @@ use crate::clients::{ClientCapacity, run_client_acceptor, run_frontend_thread};
 use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replicas};
 use crate::identity::NodeIdentity;
-use crate::log_thread::run_log_thread;
 use crate::mailbox::{Inbox, WakeList};
 use crate::monitoring::server::run_status_server;
 use crate::monitoring::status::{NodeStatus, collect_status};
@@ -16,12 +15,13 @@ use crate::scheduling::Priority::{self, Background, Batch, CommitPath, Device};
 use crate::shared::{ChannelInboxes, GroupIndex, Shared};
 use crate::shared_log::split_shared_log;
 use crate::source_thread::{SourceCommand, run_source_thread};
+use crate::wal_thread::run_wal_thread;
 use crate::{NodeConfig, NodeError};
 use qcx_protocol::topology::Topology;
 use qcx_replica::channel::divide_into_channels;
 use qcx_replica::frontend::{Frontend, FrontendContext, FrontendInput};
-use qcx_replica::log_writer::LogInput;
 use qcx_replica::ordering::ProposalCompactor;
+use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{Replica, ReplicaContext, Stage};
 use qcx_storage::DirectoryDisk;
 use std::io;
@@ -78,7 +78,7 @@ impl Node {
         let (groups, frontend_count) =
             (identity.groups.clone(), config.threads.get_frontend_count());
         let channels = divide_into_channels(&groups);
-        let (mut shared, log_inbox) =
+        let (mut shared, wal_inbox) =
             Shared::new(config, identity, frontend_count, channels.len())?;
         let channel_inboxes: Vec<_> = channels
             .into_iter()
@@ -104,7 +104,7 @@ impl Node {
 
         let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };
         node.apply_topology(topology);
-        node.spawn_replicas(replicas, channel_inboxes, log_inbox)?;
+        node.spawn_replicas(replicas, channel_inboxes, wal_inbox)?;
         let threads = ("lookup", qcx_replica::history::MAX_LOOKUP_JOB_COUNT, CommitPath);
         node.shared.readers.start_threads(&node.shared, threads, Vec::new())?;
         let context = node.shared.identity.create_frontend_context();
@@ -143,17 +143,17 @@ impl Node {
         &self,
         replicas: Vec<Replica>,
         channel_inboxes: Vec<ChannelInboxes>,
-        log_inbox: Inbox<(GroupIndex, LogInput)>,
+        wal_inbox: Inbox<(GroupIndex, WalInput)>,
     ) -> Result<(), NodeError> {
         let shared = &self.shared;
         let mut ordering_stages = Vec::from_iter(shared.channels.iter().map(|_| Vec::new()));
-        let mut log_writers = Vec::new();
+        let mut wal_writers = Vec::new();
         let [mut worker_stages, mut history_stages, mut checkpoint_stages] =
             [const { Vec::new() }; 3];
         for (replica, handle) in replicas.into_iter().zip(&shared.groups) {
             let Replica { ordering, log, verification, execution, history, checkpoints } = replica;
             ordering_stages[handle.channel_index].push(ordering);
-            log_writers.push(log);
+            wal_writers.push(log);
             worker_stages.extend([
                 StageRunner::create_boxed(verification, &handle.verification, Lane::Consensus),
                 StageRunner::create_boxed(execution, &handle.execution, Lane::Consensus),
@@ -173,8 +173,8 @@ impl Node {
         let threads =
             ("checkpoint", shared.groups.len().min(MAX_CHECKPOINT_THREAD_COUNT), Background);
         shared.checkpoint_pool.start_threads(shared, threads, checkpoint_stages)?;
-        self.spawn_thread(log_inbox.get_thread_name(), Device, |shared| {
-            run_log_thread(shared, log_writers, log_inbox)
+        self.spawn_thread(wal_inbox.get_thread_name(), Device, |shared| {
+            run_wal_thread(shared, wal_writers, wal_inbox)
         })?;
         for (index, (stages, inboxes)) in
             ordering_stages.into_iter().zip(channel_inboxes).enumerate()

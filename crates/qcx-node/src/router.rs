@@ -11,8 +11,8 @@ use qcx_protocol::{GroupId, Timestamp, codec};
 use qcx_replica::execution::{ExecutionInput, ExecutionMessage};
 use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::history::HistoryInput;
-use qcx_replica::log_writer::LogInput;
 use qcx_replica::ordering::OrderingInput;
+use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput};
 use std::time::Duration;
 
@@ -86,10 +86,10 @@ impl<'a> Router<'a> {
                     .push_with_deadline(command, deadline, wake_list);
             }
             // It takes effect with the next record.
-            ReplicaInput::Log(input @ LogInput::DiscardBefore { .. }) => {
+            ReplicaInput::Wal(input @ WalInput::DiscardBefore { .. }) => {
                 self.shared.log.push_deferred((handle.index, input))
             }
-            ReplicaInput::Log(input) => self.shared.log.push((handle.index, input), wake_list),
+            ReplicaInput::Wal(input) => self.shared.log.push((handle.index, input), wake_list),
             ReplicaInput::Verification(input) => {
                 handle.verification.push(Delivery { input, permit }, wake_list)
             }
@@ -121,14 +121,14 @@ impl<'a> Router<'a> {
 
     /// Until when `input` may wait for a timer of its stage, which saves a wake-up.
     fn find_deadline(&self, input: &ReplicaInput) -> Timestamp {
-        use OrderingInput::{Admit, Archived, Executed};
+        use OrderingInput::{Admit, Executed, Stored};
         let is_paced = || self.shared.count_active_groups() > 1;
         let max_delay_us = match input {
             ReplicaInput::Ordering(Admit(_)) if is_paced() => {
                 self.shared.config.replica.ordering.pacing_interval_us
             }
             ReplicaInput::Ordering(Admit(_)) => 1_000,
-            ReplicaInput::Ordering(Executed { deadline: None, .. } | Archived { .. }) => 5_000,
+            ReplicaInput::Ordering(Executed { deadline: None, .. } | Stored { .. }) => 5_000,
             ReplicaInput::Ordering(Executed { .. }) => 1_000,
             ReplicaInput::Execution(ExecutionInput::Peer(_, ExecutionMessage::Headers(_))) => 8_000,
             ReplicaInput::History(HistoryInput::Append(_)) if is_paced() => 20_000,

@@ -19,8 +19,8 @@ use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendStatus;
 use qcx_replica::history::HistoryInput;
-use qcx_replica::log_writer::LogInput;
 use qcx_replica::verification::VerificationInput;
+use qcx_replica::wal_writer::WalInput;
 use qcx_transport::Clock;
 use std::collections::BTreeMap;
 use std::io;
@@ -41,7 +41,7 @@ pub(crate) struct Shared {
     pub readers: Arc<Pool>,
     pub history_pool: Arc<Pool>,
     pub checkpoint_pool: Arc<Pool>,
-    pub log: Arc<Mailbox<(GroupIndex, LogInput)>>,
+    pub log: Arc<Mailbox<(GroupIndex, WalInput)>>,
     pub intake: Intake,
     pub metrics: Metrics,
     pub client_metrics: ClientMetrics,
@@ -103,11 +103,11 @@ impl Shared {
         identity: NodeIdentity,
         frontend_count: usize,
         channel_count: usize,
-    ) -> io::Result<(Self, Inbox<(GroupIndex, LogInput)>)> {
+    ) -> io::Result<(Self, Inbox<(GroupIndex, WalInput)>)> {
         let (clock, metrics) = (Clock::start(), Metrics::default());
-        let log_inbox = Inbox::new(clock, metrics.register_thread("log", 0))?;
+        let wal_inbox = Inbox::new(clock, metrics.register_thread("log", 0))?;
         let shared = Self {
-            log: log_inbox.mailbox.clone(),
+            log: wal_inbox.mailbox.clone(),
             history_pool: Pool::new(clock)?,
             checkpoint_pool: Pool::new(clock)?,
             workers: Pool::new(clock)?,
@@ -124,7 +124,7 @@ impl Shared {
             frontends: Vec::new(),
             sources: BTreeMap::new(),
         };
-        Ok((shared, log_inbox))
+        Ok((shared, wal_inbox))
     }
 
     pub fn add_channel(&mut self, groups: Vec<GroupId>) -> io::Result<ChannelInboxes> {

@@ -22,7 +22,7 @@ fn list_shared_log_names(disk: &dyn Disk) -> std::io::Result<Vec<String>> {
 }
 
 /// Gives each group's directory its own log again, and deletes the shared log. The caller holds the
-/// lock of `data_directory`, and no log writer runs.
+/// lock of `data_directory`, and no WAL writer runs.
 pub(crate) fn split_shared_log(data_directory: &Path) -> Result<(), NodeError> {
     let mut logs = BTreeMap::new();
     let root = DirectoryDisk::open_unlocked(data_directory)?;

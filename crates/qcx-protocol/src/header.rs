@@ -33,7 +33,7 @@ pub struct Header {
     pub parent: Digest,
     /// Digest of the committed block, which covers the arrival logs.
     pub block: Digest,
-    /// Hash of the concatenated digests of the requests that the block released, in order. The
+    /// Hash of the concatenated digests of the requests that the block sequenced, in order. The
     /// digest of a request with an invalid signature has all bits inverted.
     pub requests_digest: Digest,
     /// Consensus time. No request with an earlier `expires_at` executes in a later block.

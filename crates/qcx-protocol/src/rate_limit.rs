@@ -29,7 +29,7 @@ impl TokenBucket {
         self.count_consumed_tokens(limit, now) + token_count as f64 <= limit.burst as f64
     }
 
-    /// May overdraw the bucket, for a cost that is known only after the operation.
+    /// May leave the bucket in deficit, for a cost that is known only after the operation.
     pub fn consume_tokens(&mut self, token_count: u64, limit: RateLimit, now: Timestamp) {
         self.consumed_tokens = self.count_consumed_tokens(limit, now) + token_count as f64;
         self.updated_at = self.updated_at.max(now);
@@ -53,7 +53,7 @@ impl TokenBucket {
         self.consumed_tokens -= token_count as f64;
     }
 
-    /// Returns the time from which the bucket is not overdrawn.
+    /// Returns the time from which the bucket has no deficit.
     pub fn compute_ready_time(&self, limit: RateLimit) -> Timestamp {
         let deficit = (self.consumed_tokens - limit.burst as f64).max(0.0);
         self.updated_at + Duration::from_nanos((deficit * 1e9 / limit.per_second as f64) as u64)
@@ -65,7 +65,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn overdrawn_bucket_is_ready_once_the_deficit_is_refilled() {
+    fn bucket_is_ready_once_the_deficit_is_refilled() {
         let (limit, start) = (RateLimit { per_second: 100, burst: 50 }, Timestamp(7));
         let mut bucket = TokenBucket::default();
         assert!(!bucket.try_consume_tokens(51, limit, start));

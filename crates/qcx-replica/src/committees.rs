@@ -76,7 +76,7 @@ impl SharedCommittees {
     }
 }
 
-/// Returns the unverified changes that the log writer stored on `disk`.
+/// Returns the unverified changes that the WAL writer stored on `disk`.
 pub(crate) fn read_stored_changes(disk: &dyn Disk) -> io::Result<Vec<CertifiedCommitteeChange>> {
     let Some(bytes) = read_committee_file(disk)? else { return Ok(Vec::new()) };
     codec::decode(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))

@@ -7,9 +7,9 @@
 use crate::ReplicaError;
 use crate::execution::{CertifiedBatch, MAX_LAG};
 use crate::history::decode_batch;
-use crate::log_writer::{LogRecord, VotingState};
-use crate::replica::decode_log_records;
+use crate::replica::decode_wal_records;
 use crate::shard_move::FinalState;
+use crate::wal_writer::{VotingState, WalRecord};
 use qcx_consensus::{
     Block, Certificates, QuorumCertificate, SafetyState, View, VoteStatement, select_leader,
 };
@@ -18,7 +18,7 @@ use qcx_protocol::header::SignedHeader;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
 use qcx_protocol::{CommitteeChain, Epoch, GroupId, Height, SignedRequest, Timestamp, codec};
 use qcx_storage::names::FileName;
-use qcx_storage::wal::{LOG_FILE_NAME, SAVED_LOG_FILE_NAME};
+use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
 use qcx_storage::{Disk, HistoryStore, WriteAheadLog};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -60,7 +60,7 @@ impl ChainTip {
         let batch = (height > 0).then(|| read_batch(&mut store, height)).transpose()?;
         let certificate = (batch.as_ref())
             .map_or(QuorumCertificate::genesis(group), |batch| batch.block.certificate.clone());
-        let records = read_log_records(&**disk)?;
+        let records = read_wal_records(&**disk)?;
         let has_log = records.last().is_some_and(|record| {
             record.voting.is_some()
                 && rank_certificate(&record.certificates.high_qc) >= rank_certificate(&certificate)
@@ -74,7 +74,7 @@ impl ChainTip {
     }
 
     /// Only a block that the replica voted for can be the tip, because a vote follows its requests.
-    fn extend_from_log(&mut self, records: &[LogRecord]) {
+    fn extend_from_log(&mut self, records: &[WalRecord]) {
         let certificates: BTreeMap<_, _> =
             records.iter().flat_map(list_certificates).map(|qc| (qc.block(), qc)).collect();
         let mut heights = BTreeMap::from([(self.certificate.block(), self.height)]);
@@ -125,7 +125,7 @@ impl ChainTip {
         disk: Arc<dyn Disk>,
         anchor_qc: QuorumCertificate,
     ) -> Result<(), ReplicaError> {
-        let (records, epoch) = (read_log_records(&*disk)?, anchor_qc.statement.epoch);
+        let (records, epoch) = (read_wal_records(&*disk)?, anchor_qc.statement.epoch);
         if records.iter().flat_map(list_certificates).any(|qc| qc.statement.epoch >= epoch) {
             return Ok(());
         }
@@ -138,7 +138,7 @@ impl ChainTip {
         };
         let certificates = Certificates { high_qc: anchor_qc, commit_qc, high_tc: None };
         let tip_view = self.certificate.view();
-        let mut merged = LogRecord::new(Some(voting), certificates);
+        let mut merged = WalRecord::new(Some(voting), certificates);
         let surviving =
             records.iter().flat_map(list_certificates).filter(|qc| qc.view() <= tip_view);
         merged.parent_certificates = surviving.chain([&self.certificate]).cloned().collect();
@@ -149,11 +149,11 @@ impl ChainTip {
         }
         merged.blocks.push(Arc::new(self.create_anchor()));
         // An interrupted call leaves the former records under the second name.
-        if !read_voting_log(&*disk, LOG_FILE_NAME)?.is_empty() {
-            disk.rename_file(LOG_FILE_NAME, SAVED_LOG_FILE_NAME)?;
+        if !read_voting_log(&*disk, WAL_FILE_NAME)?.is_empty() {
+            disk.rename_file(WAL_FILE_NAME, SAVED_WAL_FILE_NAME)?;
         }
         WriteAheadLog::reset(disk.clone())?.write_group(&[(0, &codec::encode(&merged))])?;
-        Ok(disk.remove_file(SAVED_LOG_FILE_NAME)?)
+        Ok(disk.remove_file(SAVED_WAL_FILE_NAME)?)
     }
 }
 
@@ -173,7 +173,7 @@ pub fn find_unbacked_credit(
             .then_some(UnbackedCredit { height, source, source_height })
     };
     let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
-    let records = read_log_records(&*disk)?;
+    let records = read_wal_records(&*disk)?;
     let mut store = HistoryStore::open_read_only(disk)?;
     let find_requested_credit = |requests: &[SignedRequest], height| {
         (requests.iter().flat_map(SignedRequest::decode_parts)).find_map(|part| {
@@ -210,7 +210,7 @@ fn rank_certificate(certificate: &QuorumCertificate) -> (Epoch, View) {
     (certificate.statement.epoch, certificate.view())
 }
 
-fn list_certificates(record: &LogRecord) -> impl Iterator<Item = &QuorumCertificate> {
+fn list_certificates(record: &WalRecord) -> impl Iterator<Item = &QuorumCertificate> {
     let Certificates { high_qc, commit_qc, .. } = &record.certificates;
     record.parent_certificates.iter().chain([high_qc, commit_qc])
 }
@@ -221,14 +221,14 @@ fn read_batch(store: &mut HistoryStore, height: Height) -> io::Result<CertifiedB
 }
 
 /// Reads the write-ahead log, or the copy from a backup if the replica has not voted since.
-fn read_log_records(disk: &dyn Disk) -> Result<Vec<LogRecord>, ReplicaError> {
-    let records = read_voting_log(disk, LOG_FILE_NAME)?;
-    if records.is_empty() { read_voting_log(disk, SAVED_LOG_FILE_NAME) } else { Ok(records) }
+fn read_wal_records(disk: &dyn Disk) -> Result<Vec<WalRecord>, ReplicaError> {
+    let records = read_voting_log(disk, WAL_FILE_NAME)?;
+    if records.is_empty() { read_voting_log(disk, SAVED_WAL_FILE_NAME) } else { Ok(records) }
 }
 
 /// Returns no record of a replica that only tried to rejoin.
-fn read_voting_log(disk: &dyn Disk, name: &str) -> Result<Vec<LogRecord>, ReplicaError> {
-    let records = decode_log_records(WriteAheadLog::read_records(disk, name)?)?;
+fn read_voting_log(disk: &dyn Disk, name: &str) -> Result<Vec<WalRecord>, ReplicaError> {
+    let records = decode_wal_records(WriteAheadLog::read_records(disk, name)?)?;
     let has_voted = records.iter().any(|(_, record)| record.voting.is_some());
     Ok(records.into_iter().filter(|_| has_voted).map(|(_, record)| record).collect())
 }

@@ -5,7 +5,7 @@
 //!                        ↑
 //! client → frontend → ordering → execution → frontend → client
 //!                        ↕           ↓    ↘
-//!                   log_writer    history  checkpoints
+//!                   wal_writer    history  checkpoints
 //! ```
 //!
 //! A stage has no socket, clock or thread of its own. The node runs the stages on its threads, and
@@ -20,7 +20,6 @@ pub mod disaster_recovery;
 pub mod execution;
 pub mod frontend;
 pub mod history;
-pub mod log_writer;
 pub mod ordering;
 pub mod replica;
 pub mod shard_move;
@@ -28,6 +27,7 @@ pub mod stage;
 mod status_reporter;
 mod transfer;
 pub mod verification;
+pub mod wal_writer;
 
 pub use committees::SharedCommittees;
 pub use context::ReplicaContext;

@@ -4,10 +4,10 @@ use crate::checkpoints::{CheckpointConfig, CheckpointInput, CheckpointStage};
 use crate::committees::read_stored_changes;
 use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInput};
 use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
-use crate::log_writer::{LogInput, LogRecord, LogWriter, VotingState};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
 use crate::shard_move::DedicatedExecution;
 use crate::verification::{Verification, VerificationInput};
+use crate::wal_writer::{VotingState, WalInput, WalRecord, WalWriter};
 use crate::{ReplicaContext, Stage};
 use qcx_consensus::Certificates;
 use qcx_protocol::codec::{self, DecodeError};
@@ -43,7 +43,7 @@ pub enum ReplicaError {
 
 pub struct Replica {
     pub ordering: Box<dyn Stage<Input = OrderingInput>>,
-    pub log: Box<dyn Stage<Input = LogInput>>,
+    pub log: Box<dyn Stage<Input = WalInput>>,
     pub verification: Box<dyn Stage<Input = VerificationInput>>,
     pub execution: Box<dyn Stage<Input = ExecutionInput>>,
     pub history: Box<dyn Stage<Input = HistoryInput>>,
@@ -58,7 +58,7 @@ impl Replica {
             return Err(ReplicaError::AlreadyInitialized(file_name));
         }
         let record =
-            LogRecord::new(Some(VotingState::default()), Certificates::genesis(context.group));
+            WalRecord::new(Some(VotingState::default()), Certificates::genesis(context.group));
         Ok(WriteAheadLog::reset(disk)?.write_group(&[(0, &codec::encode(&record))])?)
     }
 
@@ -88,7 +88,7 @@ impl Replica {
             }
             result => result?,
         };
-        let records = decode_log_records(encoded_records.clone())?;
+        let records = decode_wal_records(encoded_records.clone())?;
 
         let changes = read_stored_changes(&*disk)?;
         context.committees.apply_changes(&changes)?;
@@ -96,9 +96,9 @@ impl Replica {
         let log = match shared_log {
             Some(shared_log) => {
                 let partition = shared_log.import_log(group.0, &*disk, &encoded_records)?;
-                LogWriter::new(&context, partition, disk.clone(), stored_epoch)
+                WalWriter::new(&context, partition, disk.clone(), stored_epoch)
             }
-            None => LogWriter::new(&context, log, disk.clone(), stored_epoch),
+            None => WalWriter::new(&context, log, disk.clone(), stored_epoch),
         };
 
         let restore_state = || -> Result<_, ReplicaError> {
@@ -145,9 +145,9 @@ impl Replica {
     }
 }
 
-pub(crate) fn decode_log_records(
+pub(crate) fn decode_wal_records(
     records: Vec<(u64, bytes::Bytes)>,
-) -> Result<Vec<(u64, LogRecord)>, ReplicaError> {
+) -> Result<Vec<(u64, WalRecord)>, ReplicaError> {
     let records = records.into_iter().map(|(sequence, bytes)| match codec::decode(&bytes) {
         Ok(record) => Ok((sequence, record)),
         Err(source) => Err(ReplicaError::UnreadableRecord { sequence, source }),

@@ -10,9 +10,9 @@ use crate::checkpoints::{CheckpointInput, CheckpointMessage};
 use crate::execution::{ExecutionInput, ExecutionMessage};
 use crate::frontend::FrontendNotice;
 use crate::history::{HistoryInput, HistoryMessage};
-use crate::log_writer::LogInput;
 use crate::ordering::{OrderingInput, OrderingMessage};
 use crate::verification::VerificationInput;
+use crate::wal_writer::WalInput;
 use qcx_protocol::message::NodeMessage;
 use qcx_protocol::{GroupId, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,7 @@ pub enum StageReport {
 #[derive(Debug)]
 pub enum ReplicaInput {
     Ordering(OrderingInput),
-    Log(LogInput),
+    Wal(WalInput),
     Verification(VerificationInput),
     Execution(ExecutionInput),
     History(HistoryInput),

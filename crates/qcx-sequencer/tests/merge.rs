@@ -16,20 +16,20 @@ fn apply_entries(sequencer: &mut Sequencer, author: usize, entries: &[(u8, u64)]
     sequencer.apply_segment(OperatorId::ALL[author], &segment);
 }
 
-fn release_ids(sequencer: &mut Sequencer) -> Vec<u8> {
+fn sequence_ids(sequencer: &mut Sequencer) -> Vec<u8> {
     sequencer.sequence_requests().iter().map(|key| key.digest.0[0]).collect()
 }
 
 #[test]
-fn release_needs_two_logs_and_three_watermarks() {
+fn sequencing_needs_two_logs_and_three_watermarks() {
     let mut sequencer = Sequencer::default();
     apply_entries(&mut sequencer, 0, &[(1, 10), (2, 11)], 100);
     apply_entries(&mut sequencer, 1, &[(1, 20)], 100);
     apply_entries(&mut sequencer, 2, &[], 19);
-    assert_eq!(release_ids(&mut sequencer), [0; 0]);
+    assert_eq!(sequence_ids(&mut sequencer), [0; 0]);
     assert_eq!(sequencer.next_deadline(), Some(Timestamp(20)));
     apply_entries(&mut sequencer, 2, &[], 20);
-    assert_eq!(release_ids(&mut sequencer), [1]);
+    assert_eq!(sequence_ids(&mut sequencer), [1]);
     assert_eq!(sequencer.next_deadline(), Some(Timestamp(EXPIRY + 1)));
 }
 
@@ -42,12 +42,12 @@ fn documented_example_has_the_documented_horizons_and_order() {
     apply_entries(&mut sequencer, 1, &[(1, 120 * US), (2, 160 * US)], 160 * US);
     apply_entries(&mut sequencer, 2, &[], 110 * US);
     apply_entries(&mut sequencer, 3, &[(2, 10 * US)], 900 * US);
-    assert_eq!(release_ids(&mut sequencer), [1]);
+    assert_eq!(sequence_ids(&mut sequencer), [1]);
     assert_eq!(sequencer.horizon(), Timestamp(130 * US));
     apply_entries(&mut sequencer, 0, &[(3, 150 * US), (2, 180 * US)], 240 * US);
     apply_entries(&mut sequencer, 1, &[(3, 170 * US)], 230 * US);
     apply_entries(&mut sequencer, 2, &[(1, 140 * US), (2, 200 * US), (3, 210 * US)], 220 * US);
-    assert_eq!(release_ids(&mut sequencer), [2, 3]);
+    assert_eq!(sequence_ids(&mut sequencer), [2, 3]);
     assert_eq!(sequencer.horizon(), Timestamp(230 * US));
 }
 
@@ -60,13 +60,13 @@ fn horizon_waits_one_block_for_a_log_that_can_correct_an_overtake() {
         apply_entries(&mut sequencer, 1, &prompt_entries, 9 * MS);
         apply_entries(&mut sequencer, 2, &[(0, MS), (1, 8 * MS), (2, 8 * MS)], 9 * MS);
         apply_entries(&mut sequencer, 3, &[(2, 0)], u64::MAX);
-        assert_eq!(release_ids(&mut sequencer), [0]);
+        assert_eq!(sequence_ids(&mut sequencer), [0]);
         let mut sequencer: Sequencer = codec::decode(&codec::encode(&sequencer)).unwrap();
         assert!(sequencer.is_awaiting_block());
         if is_log_included {
             apply_entries(&mut sequencer, 0, &prompt_entries, 9 * MS);
         }
-        assert_eq!(release_ids(&mut sequencer), expected_order);
+        assert_eq!(sequence_ids(&mut sequencer), expected_order);
         assert!(!sequencer.is_awaiting_block());
     }
 }
@@ -79,7 +79,7 @@ fn horizon_does_not_wait_for_a_dead_operators_log() {
     for (author, time) in [(0, 301), (1, 305), (2, 305)] {
         apply_entries(&mut sequencer, author, &[(1, time * MS)], 305 * MS);
     }
-    assert_eq!(release_ids(&mut sequencer), [1]);
+    assert_eq!(sequence_ids(&mut sequencer), [1]);
 }
 
 #[test]
@@ -88,27 +88,27 @@ fn one_log_never_counts_twice() {
     apply_entries(&mut sequencer, 0, &[(1, 10), (1, 11)], 100);
     apply_entries(&mut sequencer, 1, &[], 100);
     apply_entries(&mut sequencer, 2, &[], 100);
-    assert_eq!(release_ids(&mut sequencer), [0; 0]);
+    assert_eq!(sequence_ids(&mut sequencer), [0; 0]);
 }
 
 #[test]
-fn late_entries_do_not_release_a_request_again_after_a_snapshot_or_expiry() {
+fn late_entries_do_not_sequence_a_request_again_after_a_snapshot_or_expiry() {
     let mut sequencer = Sequencer::default();
     (0..3).for_each(|author| apply_entries(&mut sequencer, author, &[(1, 10)], 10));
-    assert_eq!(release_ids(&mut sequencer), [1]);
+    assert_eq!(sequence_ids(&mut sequencer), [1]);
     let mut sequencer: Sequencer = codec::decode(&codec::encode(&sequencer)).unwrap();
     for time in [20, EXPIRY, 2 * EXPIRY, 100 * EXPIRY] {
         (0..4).for_each(|author| apply_entries(&mut sequencer, author, &[(1, time)], time));
-        assert_eq!(release_ids(&mut sequencer), [0; 0]);
+        assert_eq!(sequence_ids(&mut sequencer), [0; 0]);
         assert_eq!(sequencer.next_deadline(), None);
     }
 }
 
 #[test]
-fn release_precedes_expiry_within_a_block() {
+fn sequencing_precedes_expiry_within_a_block() {
     let mut sequencer = Sequencer::default();
     (0..3).for_each(|author| apply_entries(&mut sequencer, author, &[(1, 10)], 5 * EXPIRY));
-    assert_eq!(release_ids(&mut sequencer), [1]);
+    assert_eq!(sequence_ids(&mut sequencer), [1]);
 }
 
 proptest! {
@@ -155,13 +155,13 @@ proptest! {
                 apply_entries(&mut sequencer, author, &entries, watermarks[author]);
             }
             apply_entries(&mut sequencer, 3, &false_entries, false_watermark);
-            order.extend(release_ids(&mut sequencer));
+            order.extend(sequence_ids(&mut sequencer));
             let snapshot = codec::encode(&sequencer);
             sequencer = codec::decode(&snapshot).unwrap();
             prop_assert_eq!(codec::encode(&sequencer), snapshot);
         }
         if time_unit > 1 && sequencer.is_awaiting_block() {
-            order.extend(release_ids(&mut sequencer));
+            order.extend(sequence_ids(&mut sequencer));
         }
         prop_assert_eq!(order.len(), times.len());
         for (index, &earlier) in order.iter().enumerate() {

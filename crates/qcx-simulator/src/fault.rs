@@ -3,7 +3,7 @@
 use crate::scheduler::Task;
 use crate::{LinkFailure, NetworkConditions, NodeIndex, Simulation, StageKind};
 use qcx_storage::MemoryDisk;
-use qcx_storage::wal::LOG_FILE_NAME;
+use qcx_storage::wal::WAL_FILE_NAME;
 use rand::RngExt;
 use std::time::Duration;
 
@@ -152,7 +152,7 @@ impl Simulation {
             DiskDamage::CorruptByte => {
                 let position = node.disk.corrupt_random_byte(self.rng.random());
                 tracing::info!("corrupted {position:?}");
-                position.is_some_and(|(file_name, _)| file_name == LOG_FILE_NAME)
+                position.is_some_and(|(file_name, _)| file_name == WAL_FILE_NAME)
             }
             DiskDamage::Rollback => {
                 node.disk = node.backup.copy_contents();

@@ -78,7 +78,7 @@ impl Input {
             Self::Frontend(..) => StageKind::Frontend,
             Self::Job(_) => StageKind::Jobs,
             Self::Replica(ReplicaInput::Ordering(_)) => StageKind::Ordering,
-            Self::Replica(ReplicaInput::Log(_)) => StageKind::Log,
+            Self::Replica(ReplicaInput::Wal(_)) => StageKind::Log,
             Self::Replica(ReplicaInput::Verification(_)) => StageKind::Verification,
             Self::Replica(ReplicaInput::Execution(_)) => StageKind::Execution,
             Self::Replica(ReplicaInput::History(_)) => StageKind::History,
@@ -165,7 +165,7 @@ impl Process {
                 ReplicaInput::Verification(input) => {
                     replica.verification.handle(input, now, outbox)
                 }
-                ReplicaInput::Log(input) => replica.log.handle(input, now, outbox),
+                ReplicaInput::Wal(input) => replica.log.handle(input, now, outbox),
                 ReplicaInput::Execution(input) => replica.execution.handle(input, now, outbox),
                 ReplicaInput::History(input) => replica.history.handle(input, now, outbox),
                 ReplicaInput::Checkpoint(input) => replica.checkpoints.handle(input, now, outbox),

@@ -37,7 +37,7 @@ impl Simulation {
                 ordering.view,
                 ordering.committed_height,
                 execution.certified_height,
-                history.archived_height,
+                history.stored_height,
                 history.missing_batch_count,
             ),
         };
@@ -66,7 +66,7 @@ impl Simulation {
     }
 
     /// Sends an order to two honest replicas. Within `LIVENESS_LIMIT`, the client must hold its
-    /// receipt, and every request that two honest logs hold now must be released or expired.
+    /// receipt, and every request that two honest logs hold now must be sequenced or expired.
     pub fn check_liveness(&mut self) -> Result<(), Violation> {
         let deadline = self.now() + LIVENESS_LIMIT;
         let mut backlog = self.checker.list_pending_requests();
@@ -83,7 +83,7 @@ impl Simulation {
             backlog.retain(|key| pending.contains(key));
             backlog.is_empty()
         })?;
-        require!(is_drained, Liveness, "{backlog:?} is not released{}", self.describe_nodes());
+        require!(is_drained, Liveness, "{backlog:?} is not sequenced{}", self.describe_nodes());
         Ok(())
     }
 
@@ -147,7 +147,7 @@ impl Simulation {
         );
         let is_current = |NodeStatus { ordering, execution, history, .. }: &NodeStatus| {
             ordering.is_voting
-                && execution.certified_height.min(history.archived_height) >= height
+                && execution.certified_height.min(history.stored_height) >= height
                 && history.missing_batch_count == 0
         };
         let has_converged = self.run_until(COMPLETION_TIMEOUT, |simulation| {

@@ -16,7 +16,7 @@ use std::time::Duration;
 #[global_allocator]
 static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, usize::MAX);
 
-const LIAR: NodeIndex = 3;
+const BYZANTINE: NodeIndex = 3;
 const MESSAGES_PER_PHASE: u64 = 12_000;
 /// Exceeds the 2 s for which a replica remembers an unanswered fetch.
 const PHASE_DURATION: Duration = Duration::from_secs(3);
@@ -55,7 +55,7 @@ fn create_messages(context: &ReplicaContext, header: Header, index: u64) -> [Pee
 
 #[test]
 fn flood_keeps_memory_flat_while_orders_commit() -> Result<(), Violation> {
-    let operator = OperatorId::ALL[LIAR];
+    let operator = OperatorId::ALL[BYZANTINE];
     let adversary = Adversary::Wrapped(operator, Box::new(|_, stages| stages));
     let mut simulation = Simulation::start(SimulationConfig::new(0), Some(adversary))?;
     let mut heap_sizes = Vec::new();
@@ -67,8 +67,8 @@ fn flood_keeps_memory_flat_while_orders_commit() -> Result<(), Violation> {
             .certificate
             .header;
         for index in phase * MESSAGES_PER_PHASE..(phase + 1) * MESSAGES_PER_PHASE {
-            for message in create_messages(simulation.get_context(LIAR), header, index) {
-                simulation.send_peer_message(LIAR, &operator.peers(), &message);
+            for message in create_messages(simulation.get_context(BYZANTINE), header, index) {
+                simulation.send_peer_message(BYZANTINE, &operator.peers(), &message);
             }
             simulation.run_for(PHASE_DURATION / MESSAGES_PER_PHASE as u32)?;
         }

@@ -1,7 +1,7 @@
 //! Crash and corruption tests of the write-ahead log.
 
 use qcx_storage::disk::PAGE_SIZE;
-use qcx_storage::wal::{LOG_FILE_NAME, RecordLog, SharedLog};
+use qcx_storage::wal::{RecordLog, SharedLog, WAL_FILE_NAME};
 use qcx_storage::{DirectoryDisk, Disk, LogError, MemoryDisk, WriteAheadLog};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,7 +32,7 @@ fn damage_before_the_last_group_is_never_taken_for_the_end() {
     let mut corrupt_count = 0;
     for offset in 0..log.get_file_size() {
         let copy = disk.copy_contents();
-        copy.corrupt_byte(LOG_FILE_NAME, offset);
+        copy.corrupt_byte(WAL_FILE_NAME, offset);
         match open_log(&copy) {
             Ok((_, records)) if records == expected => {}
             Ok((_, records)) => assert!(last_group.contains(&offset) && records == expected[..2]),
@@ -49,19 +49,19 @@ fn a_tail_cut_at_any_byte_is_truncated_and_a_shorter_file_is_corrupt() {
     let (mut log, _) = open_log(&disk).unwrap();
     let expected = [create_record(1, 100), create_record(2, 5000)];
     write_records(&mut log, &expected[..1]).unwrap();
-    let old_contents = disk.read_file(LOG_FILE_NAME).unwrap();
+    let old_contents = disk.read_file(WAL_FILE_NAME).unwrap();
     write_records(&mut log, &expected[1..]).unwrap();
-    let new_contents = disk.read_file(LOG_FILE_NAME).unwrap();
+    let new_contents = disk.read_file(WAL_FILE_NAME).unwrap();
     for cut in PAGE_SIZE..=new_contents.len() {
         let old_suffix = old_contents.get(cut..).unwrap_or_default();
-        disk.replace_file(LOG_FILE_NAME, [&new_contents[..cut], old_suffix].concat());
+        disk.replace_file(WAL_FILE_NAME, [&new_contents[..cut], old_suffix].concat());
         let (mut log, mut records) = open_log(&disk).unwrap();
         assert!(records == expected || (cut < 3 * PAGE_SIZE && records == expected[..1]));
         records.push(create_record(3, 10));
         write_records(&mut log, &records[records.len() - 1..]).unwrap();
         assert_eq!(open_log(&disk).unwrap().1, records);
     }
-    disk.replace_file(LOG_FILE_NAME, new_contents[..PAGE_SIZE + 100].to_vec());
+    disk.replace_file(WAL_FILE_NAME, new_contents[..PAGE_SIZE + 100].to_vec());
     assert!(matches!(open_log(&disk), Err(LogError::Corrupt(_))));
     WriteAheadLog::reset(Arc::new(disk.clone())).unwrap();
     assert_eq!(open_log(&disk).unwrap().1, []);

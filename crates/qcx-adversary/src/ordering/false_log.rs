@@ -20,7 +20,7 @@ pub struct SegmentDraft {
 }
 
 /// A colluding client's fair time becomes its earliest honest timestamp. The largest watermark lets two
-/// honest logs release it, so another request's fair time can become its latest honest timestamp.
+/// honest logs sequence it, so another request's fair time can become its latest honest timestamp.
 pub fn favor_colluding_accounts(draft: &mut SegmentDraft, context: &AttackContext) {
     for (entry, admitted) in draft.entries.iter_mut().zip(&draft.requests) {
         let is_favored = is_colluding_account(admitted.request.account);

@@ -102,7 +102,7 @@ struct CertifiedHeader {
 
 #[derive(Clone, Default)]
 struct Quota {
-    /// Arrival time, batch ID and header, oldest first. Includes batches that have been released.
+    /// Arrival time, batch ID and header, oldest first. Includes batches that have been certified.
     arrivals: VecDeque<(Timestamp, u64, HeaderId)>,
     byte_count: usize,
 }
@@ -201,7 +201,7 @@ impl Assembler {
             let signed_header = SignedHeader { header, signatures };
             match context.verifier.certify_header(signed_header, &mut context.statistics) {
                 Ok(certificate) => {
-                    return self.release_candidate(context, id, &candidate, certificate, output);
+                    return self.deliver_candidate(context, id, &candidate, certificate, output);
                 }
                 Err(CertificateError::InvalidSignature(operator)) => {
                     for batch in candidate.batches[operator.index()].drain(..) {
@@ -224,11 +224,11 @@ impl Assembler {
     ) {
         let id = (certificate.header().group, certificate.header().compute_digest());
         if let Some(candidate) = self.candidates.remove(&id) {
-            self.release_candidate(context, id, &candidate, certificate, output);
+            self.deliver_candidate(context, id, &candidate, certificate, output);
         }
     }
 
-    fn release_candidate(
+    fn deliver_candidate(
         &mut self,
         context: &mut Context,
         id: HeaderId,

@@ -1,7 +1,7 @@
 //! Chooses the nodes that send their leaves. The others send only their signatures.
 //!
 //! Any three signers include one of two chosen operators, so a result waits for no particular node.
-//! If that one lies, the result waits for the other, as it would for a withheld signature.
+//! If that one is Byzantine, the result waits for the other, as it would for a withheld signature.
 
 use super::sessions::Sessions;
 use super::types::{ClientOutput, NodeIndex};

@@ -1,7 +1,7 @@
 //! Verified reads: an answer counts when two operators sign it alike.
 //!
-//! The height is part of the comparison. If equal results at different heights sufficed, a liar
-//! could understate the height, and a later read could return older state.
+//! The height is part of the comparison. If equal results at different heights sufficed, a
+//! Byzantine replica could understate the height, and a later read could return older state.
 
 use super::calls::CallTable;
 use super::context::Context;

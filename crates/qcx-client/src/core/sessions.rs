@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Limits the pings that one lying node can cause.
+/// Limits the pings that one Byzantine node can cause.
 const MIN_RESAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SILENT_PING_COUNT: u32 = 3;
 /// A clock sample is too low by up to its round-trip time, so a slower one never lowers the offset.
@@ -511,7 +511,8 @@ impl Sessions {
     }
 
     /// The median of at least three replicas' clocks, which lies between two honest clocks. Of
-    /// four it is the lower one, so that two honest replicas accept the expiry whatever a liar says.
+    /// four it is the lower one, so that two honest replicas accept the expiry whatever a Byzantine
+    /// replica says.
     pub fn estimate_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
         if self.is_route_uncertain(now, shard) {
             return None;
@@ -540,7 +541,8 @@ impl Sessions {
                 .all(|time| now < time + ROUTE_TIMEOUT)
     }
 
-    /// The larger of the only two samples. One is honest, so a liar adds at most the tolerance.
+    /// The larger of the only two samples. One is honest, so a Byzantine replica adds at most the
+    /// tolerance.
     fn find_agreed_offset(&self, now: Timestamp, shard: ShardId) -> Option<i128> {
         let mut offsets = self.iter_nodes(shard).filter_map(|node| {
             (now >= node.first_welcome_at? + THIRD_SAMPLE_TIMEOUT).then_some(node.clock_offset?)

@@ -144,7 +144,9 @@ impl Submissions {
         digest: Digest,
     ) -> Option<SentSubmission> {
         let sent = self.take_submission(context, event, Some(digest))?;
-        self.update_pipeline(event.space, |pipeline, _| pipeline.release_successors(event.number));
+        self.update_pipeline(event.space, |pipeline, _| {
+            pipeline.schedule_successor_retries(event.number)
+        });
         Some(sent)
     }
 

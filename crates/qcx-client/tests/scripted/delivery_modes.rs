@@ -45,7 +45,7 @@ fn remove_leaves(message: &mut NodeMessage, leaf_count: u32) {
 }
 
 #[test]
-fn one_liar_causes_no_delay_and_no_further_copies() {
+fn one_byzantine_replica_causes_no_delay_and_no_further_copies() {
     let corruptions: [fn(&mut NodeMessage); 4] = [
         |message| remove_leaves(message, 0),
         |message| remove_leaves(message, u32::MAX),
@@ -97,9 +97,9 @@ fn all_nodes_send_leaves_until_a_restarted_one_has_caught_up() {
 #[test]
 fn leaves_that_both_senders_withhold_come_from_history() {
     for has_quorum in [false, true] {
-        let (mut venue, [lagging, liar]) = create_settled_venue();
+        let (mut venue, [lagging, byzantine]) = create_settled_venue();
         venue.replicas[lagging].withhold_batches();
-        venue.replicas[liar].set_filter(move |mut message| {
+        venue.replicas[byzantine].set_filter(move |mut message| {
             remove_leaves(&mut message, 0);
             (has_quorum || !is_batch(&message)).then_some(message)
         });

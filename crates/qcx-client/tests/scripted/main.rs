@@ -1,9 +1,9 @@
-//! Tests `ClientCore` against scripted replicas, honest and lying, in simulated time.
+//! Tests `ClientCore` against scripted replicas, honest and Byzantine, in simulated time.
 
+mod byzantine;
 mod connections;
 mod delivery_modes;
 mod feeds;
-mod liars;
 mod markets;
 mod overload;
 mod parts;

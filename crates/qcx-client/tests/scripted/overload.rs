@@ -161,7 +161,7 @@ fn queue_behind_refusal(venue: &mut Venue, last_number: u64) {
 }
 
 #[test]
-fn successful_retry_releases_the_queue_gradually_and_cancellations_pass_it() {
+fn successful_retry_sends_the_queue_gradually_and_cancellations_pass_it() {
     let mut venue =
         Venue::with_config(ClientConfig { max_events_per_request: 1, ..Default::default() });
     queue_behind_refusal(&mut venue, 1000);

@@ -46,14 +46,14 @@ fn read_is_no_older_than_a_receipt_or_the_current_time() {
 
 #[test]
 fn false_answer_changes_neither_this_read_nor_the_next() {
-    let lies: [fn(&mut ReadAnswer); 3] = [
+    let falsifications: [fn(&mut ReadAnswer); 3] = [
         |answer| answer.result = Err(QueryError::Unauthorized),
         |answer| answer.height = Height::MAX,
         |answer| answer.sequence = 0,
     ];
-    for lie in lies {
+    for falsification in falsifications {
         let mut venue = Venue::new();
-        rewrite_answers(&mut venue, 0, lie);
+        rewrite_answers(&mut venue, 0, falsification);
         for _ in 0..2 {
             let read = start_summary_read(&mut venue, 100);
             venue.run_milliseconds(10);

@@ -228,7 +228,7 @@ fn successor_of_a_lost_request_keeps_its_order() {
 }
 
 #[test]
-fn expired_predecessor_is_certified_and_releases_its_successor() {
+fn expired_predecessor_is_certified_and_unblocks_its_successor() {
     let mut venue = Venue::new();
     venue.update_replicas(|replica| replica.is_censoring = true);
     let first = venue.submit_with_timeout(create_buy(1), 200);
@@ -244,7 +244,7 @@ fn expired_predecessor_is_certified_and_releases_its_successor() {
 }
 
 #[test]
-fn expired_submissions_are_not_retried_and_release_their_successor() {
+fn expired_submissions_are_not_retried_and_unblock_their_successor() {
     let mut venue =
         Venue::with_config(ClientConfig { max_requests_in_flight: 1, ..Default::default() });
     venue.update_replicas(|replica| replica.is_censoring = true);

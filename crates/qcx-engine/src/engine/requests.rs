@@ -203,7 +203,7 @@ impl ShardEngine {
             } else {
                 self.execute_event(request, account, event);
             }
-            self.waiting.release_successors(((request.account, authorizer), event.number), ready);
+            self.waiting.dequeue_successors(((request.account, authorizer), event.number), ready);
         }
     }
 

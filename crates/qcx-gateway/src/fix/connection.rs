@@ -179,11 +179,11 @@ impl Driver<'_> {
 
     /// Waits while the queue is full, which also stops the input.
     async fn flush_output(&mut self) {
-        let (bytes, log_sequence) =
+        let (bytes, wal_sequence) =
             (self.session.take_output(), self.session.store.flush_changes());
         if !bytes.is_empty() {
             // `run_session` notices a closed queue.
-            let _ = self.output.send((bytes, log_sequence)).await;
+            let _ = self.output.send((bytes, wal_sequence)).await;
         }
     }
 }
@@ -195,8 +195,8 @@ async fn write_output(
 ) -> io::Result<()> {
     let (mut socket, mut outputs) = (BufWriter::new(socket), Vec::new());
     while queue.recv_many(&mut outputs, OUTPUT_QUEUE_CAPACITY).await > 0 {
-        for (bytes, log_sequence) in outputs.drain(..) {
-            orders.wait_until_logged(log_sequence).await;
+        for (bytes, wal_sequence) in outputs.drain(..) {
+            orders.wait_until_logged(wal_sequence).await;
             timeout(WRITE_TIMEOUT, socket.write_all(&bytes)).await??;
         }
         timeout(WRITE_TIMEOUT, socket.flush()).await??;

@@ -31,7 +31,7 @@ pub struct MessageStore {
     has_unlogged_numbers: bool,
     next_outbound: u64,
     /// The log record that must be durable before the messages numbered so far are sent.
-    required_log_sequence: u64,
+    required_wal_sequence: u64,
 }
 
 impl MessageStore {
@@ -45,7 +45,7 @@ impl MessageStore {
             principal,
             numbers,
             has_unlogged_numbers: false,
-            required_log_sequence: 0,
+            required_wal_sequence: 0,
         })
     }
 
@@ -54,13 +54,13 @@ impl MessageStore {
         if self.has_unlogged_numbers {
             self.log_numbers();
         }
-        self.required_log_sequence
+        self.required_wal_sequence
     }
 
     /// Returns once a restart cannot request the received messages again.
     pub async fn sync_numbers(&mut self) {
-        let log_sequence = self.log_numbers();
-        self.orders.wait_until_logged(log_sequence).await;
+        let wal_sequence = self.log_numbers();
+        self.orders.wait_until_logged(wal_sequence).await;
     }
 
     fn log_numbers(&mut self) -> u64 {
@@ -99,13 +99,13 @@ impl SessionStore for MessageStore {
         self.next_outbound += 1;
         if !matches!(origin, Origin::Feed { .. }) || sequence >= self.numbers.outbound_limit {
             self.numbers.outbound_limit = sequence + RESERVED_COUNT;
-            self.required_log_sequence = self.log_numbers();
+            self.required_wal_sequence = self.log_numbers();
         }
         let key = self.to_message_key(sequence);
         match origin {
             Origin::Session => {}
             Origin::Reply => {
-                self.required_log_sequence = self.orders.log_record(account, key, message);
+                self.required_wal_sequence = self.orders.log_record(account, key, message);
             }
             Origin::Feed { .. } => self.orders.write_record(account, key, message),
         }

@@ -39,7 +39,7 @@ enum BindingV1 {
 /// The first fields of an order's state.
 type OrderPrefixV1 = (OrderId, Option<Arc<str>>, Option<Source>);
 /// An account, and keys with their values.
-type LogRecordV1<'a> = (AccountId, Vec<[&'a [u8]; 2]>);
+type WalRecordV1<'a> = (AccountId, Vec<[&'a [u8]; 2]>);
 
 /// Does nothing if `directory` has no such store.
 pub fn import_version_1(
@@ -82,7 +82,7 @@ fn import_store(
         if *sequence != expected {
             return Err(StoreError::Damaged(format!("log record {expected} is lost")));
         }
-        for [key, value] in codec::decode::<LogRecordV1>(record)?.1 {
+        for [key, value] in codec::decode::<WalRecordV1>(record)?.1 {
             import_entry(&mut store, key, value)?;
         }
     }

@@ -16,7 +16,7 @@ pub struct Arguments {
     /// What operator 3 runs: `all`, or names from `node --help`
     #[arg(long, value_name = "NAME,...", default_value = "all")]
     adversary: StrategySet,
-    /// Times from the trader's request to the accomplice's. Each is a run of its own
+    /// Times from the trader's request to the colluding client's. Each is a run of its own
     #[arg(long = "gap-us", value_name = "US,...", default_value = "3000")]
     #[arg(value_delimiter = ',', value_parser = parse_microseconds)]
     gaps: Vec<Duration>,
@@ -41,9 +41,9 @@ pub struct Arguments {
     /// The trader's one-way delay to each operator [default: --delay-us]
     #[arg(long = "trader-delays-us", value_name = "A,B,C,D", value_parser = parse_delays)]
     trader_delays: Option<OperatorDelays>,
-    /// The accomplice's one-way delay to each operator [default: --delay-us]
-    #[arg(long = "accomplice-delays-us", value_name = "A,B,C,D", value_parser = parse_delays)]
-    accomplice_delays: Option<OperatorDelays>,
+    /// The colluding client's one-way delay to each operator [default: --delay-us]
+    #[arg(long = "colluding-client-delays-us", alias = "accomplice-delays-us", value_name = "A,B,C,D", value_parser = parse_delays)]
+    colluding_client_delays: Option<OperatorDelays>,
     /// A setting of [replica.ordering], such as min_view_timeout_ms=100. May be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
@@ -101,7 +101,7 @@ fn print_measurement(
 ) -> Result<(), Violation> {
     let mut experiment = Experiment::start(strategy, config)?;
     experiment.simulation.set_client_delays(TRADER_CLIENT, arguments.trader_delays);
-    experiment.simulation.set_client_delays(RACING_CLIENT, arguments.accomplice_delays);
+    experiment.simulation.set_client_delays(RACING_CLIENT, arguments.colluding_client_delays);
     experiment.adversary.set_active(true);
     let (pair_count, pairs_per_second) = (arguments.pair_count.get(), arguments.rate.get().into());
     let Measurement { overtake_count, p50, p99, max, adversary_exclusion, honest_exclusion } =

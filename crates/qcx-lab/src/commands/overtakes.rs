@@ -1,7 +1,7 @@
 //! `qcx-lab overtakes`: the pairs of `qcx-lab fairness`, sent to real processes.
 //!
-//! The trader sends A. The accomplice, on connections of its own, starts to sign B once the gap has
-//! passed since A's last socket write. So a late load generator only widens a gap.
+//! The trader sends A. The colluding client, on connections of its own, starts to sign B once the
+//! gap has passed since A's last socket write. So a late load generator only widens a gap.
 
 use crate::testbed::{ClusterOptions, Testbed};
 use anyhow::{Result, ensure};
@@ -32,7 +32,7 @@ pub struct Arguments {
     /// What operator 3 runs; see `node --help`
     #[arg(long, value_name = "NAME", default_value = "honest", hide_possible_values = true)]
     adversary: Strategy,
-    /// Times from the trader's request to the accomplice's. The pairs alternate between them
+    /// Times from the trader's request to the colluding client's. The pairs alternate between them
     /// [default: 2000 plus the measured round trip]
     #[arg(long = "gap-us", value_name = "US,...", value_delimiter = ',')]
     gaps_us: Vec<u32>,
@@ -175,7 +175,7 @@ impl PairSender {
         Ok(pairs)
     }
 
-    /// The trader's orders cross the accomplice's.
+    /// The trader's orders cross the colluding client's.
     fn submit_request(&mut self, client: CoreIndex) -> Result<SubmissionId> {
         self.last_number.0 += 1;
         let origin = self.origins[client];

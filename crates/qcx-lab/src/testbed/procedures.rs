@@ -123,7 +123,7 @@ fn wait_for_backfill(node: &Node) -> Result<()> {
     wait_until(node, "backfilled", || {
         Ok(fetch_groups(node)?.iter().zip(&initial_groups).all(|(group, initial)| {
             group.history.missing_batch_count == 0
-                && group.history.archived_height >= initial.ordering.committed_height
+                && group.history.stored_height >= initial.ordering.committed_height
         }))
     })
 }
@@ -233,10 +233,10 @@ fn resubmit_from_archive(cluster: &mut Cluster, workload: &Workload) -> Result<(
     // The restart discards cached batches and open files.
     restart_nodes(cluster)?;
     for header in resubmit_rows(cluster, workload)? {
-        let archived_height = groups[usize::from(header.group.0)].ordering.committed_height;
+        let stored_height = groups[usize::from(header.group.0)].ordering.committed_height;
         ensure!(
-            header.height <= archived_height,
-            "a resubmission has a receipt of height {}; expected at most {archived_height}",
+            header.height <= stored_height,
+            "a resubmission has a receipt of height {}; expected at most {stored_height}",
             header.height
         );
     }

@@ -87,7 +87,7 @@ fn list_commit_samples(
 fn list_storage_samples(GroupStatus { history, checkpoints, .. }: &GroupStatus) -> Vec<Sample> {
     let invalid_count = history.invalid_response_count + checkpoints.invalid_response_count;
     vec![
-        ("archived_height", "The last batch that is durable in history.", history.archived_height),
+        ("archived_height", "The last batch that is durable in history.", history.stored_height),
         ("history_missing_batches", "Batches to backfill.", history.missing_batch_count),
         ("history_backfilled_total", "Batches from peers.", history.backfilled_batch_count),
         ("history_written_bytes_total", "Bytes appended to history.", history.appended_bytes),

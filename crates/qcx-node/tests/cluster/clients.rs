@@ -47,7 +47,7 @@ fn bad_frame_gets_its_cause_and_affects_no_other_client() {
         }
     });
     assert_eq!(cluster.sum_metric(0, "qcx_client_invalid_frames_total"), 5.0);
-    wait_until("every connection is released", || {
+    wait_until("every connection is freed", || {
         let status = cluster.get_node(0).get_status();
         status.client_count == 0 && status.frontends.iter().all(|stage| stage.connection_count == 0)
     });

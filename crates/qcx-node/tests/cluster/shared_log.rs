@@ -3,13 +3,13 @@
 use crate::fixture::{TestCluster, Trader};
 use qcx_node::maintenance::StoppedNode;
 use qcx_protocol::GroupId;
-use qcx_storage::wal::LOG_FILE_NAME;
+use qcx_storage::wal::WAL_FILE_NAME;
 use qcx_storage::{DirectoryDisk, WriteAheadLog};
 use std::path::Path;
 
 fn read_last_sequence(directory: &Path) -> Option<u64> {
     let disk = DirectoryDisk::open_unlocked(directory).unwrap();
-    WriteAheadLog::read_records(&disk, LOG_FILE_NAME).unwrap().last().map(|record| record.0)
+    WriteAheadLog::read_records(&disk, WAL_FILE_NAME).unwrap().last().map(|record| record.0)
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::fixture::{TestCluster, fetch_endpoint, wait_until};
 use qcx_node::{Node, NodeConfig, StageWrapper, initialize};
 use qcx_protocol::{GroupId, Timestamp};
-use qcx_replica::log_writer::LogInput;
+use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{Effect, Outbox, Replica, ReplicaContext, Stage};
 use signal_hook::consts::{SIGHUP, SIGTERM};
 use signal_hook::low_level::raise;
@@ -81,9 +81,9 @@ fn data_directory_has_one_initialization_one_process_and_one_owner() {
 struct FailingLog(fn(&mut Outbox));
 
 impl Stage for FailingLog {
-    type Input = LogInput;
+    type Input = WalInput;
 
-    fn handle(&mut self, _: LogInput, _: Timestamp, _: &mut Outbox) {}
+    fn handle(&mut self, _: WalInput, _: Timestamp, _: &mut Outbox) {}
 
     fn poll(&mut self, _: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.0(outbox);

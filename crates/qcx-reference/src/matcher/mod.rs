@@ -206,7 +206,7 @@ impl ReferenceShard {
         let order = self.find_target(account, pair, target)?;
         require_that(quantity.0 > 0, RejectReason::InvalidQuantity)?;
         let cancelled_quantity = quantity.min(order.open_quantity);
-        let order = self.release_quantity((account, target), cancelled_quantity).order;
+        let order = self.remove_quantity((account, target), cancelled_quantity).order;
         Ok(Outcome::Reduced { cancelled_quantity, open_quantity: order.open_quantity })
     }
 
@@ -214,7 +214,7 @@ impl ReferenceShard {
         self.find_listing(pair)?;
         let orders = self.book.list_orders_in_pair(account, pair);
         for order in &orders {
-            self.release_quantity((account, order.number), order.open_quantity);
+            self.remove_quantity((account, order.number), order.open_quantity);
         }
         Ok(Outcome::CancelledAll { order_count: orders.len() as u64 })
     }
@@ -227,7 +227,7 @@ impl ReferenceShard {
     }
 
     /// Removes `quantity` from an open order, releases its escrow, and returns the order's new value.
-    fn release_quantity(&mut self, id: OrderId, quantity: Quantity) -> RestingOrder {
+    fn remove_quantity(&mut self, id: OrderId, quantity: Quantity) -> RestingOrder {
         let resting = self.book.reduce_order(id, quantity);
         let OpenOrder { pair, side, open_quantity, .. } = resting.order;
         let amount = self.compute_reserve(&resting, Quantity(open_quantity.0 + quantity.0))
@@ -239,7 +239,7 @@ impl ReferenceShard {
     /// Cancels an open order on the shard's initiative and notifies `account`.
     fn remove_order(&mut self, account: AccountId, order: OpenOrder, cause: RemovalCause) {
         let OpenOrder { number, pair, open_quantity: quantity, .. } = order;
-        self.release_quantity((account, number), quantity);
+        self.remove_quantity((account, number), quantity);
         let sequence = self.sequence;
         let record = Record::OrderRemoved { sequence, pair, order: number, quantity, cause };
         self.notifications.push((account, record));

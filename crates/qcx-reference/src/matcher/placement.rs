@@ -68,7 +68,7 @@ impl ReferenceShard {
         self.check_plan(&taker, &plan)?;
 
         if let Some(target) = replaced {
-            self.release_quantity((account, target.number), target.open_quantity);
+            self.remove_quantity((account, target.number), target.open_quantity);
         }
         let mut fills = Vec::new();
         for step in plan.steps {
@@ -263,7 +263,7 @@ impl ReferenceShard {
     ) -> Fill {
         let OpenOrder { number, pair, side, price, .. } = resting;
         let Taker { account, listing, .. } = *taker;
-        let released = self.release_quantity((maker, number), quantity);
+        let released = self.remove_quantity((maker, number), quantity);
         let compute_amount = |side| {
             listing.compute_cost(side, price, quantity, 0).expect("the maker's order is valid")
         };

@@ -53,7 +53,8 @@ impl Download {
         self.missing_indexes.is_empty()
     }
 
-    /// After two peers have failed, the third could be a liar that prolongs the download.
+    /// After two peers have failed, the third could be a Byzantine replica that prolongs the
+    /// download.
     pub fn has_failed(&self, now: Timestamp) -> bool {
         now >= self.expires_at
             || self.windows.iter().filter(|window| window.has_failed).count() >= WEAK_QUORUM

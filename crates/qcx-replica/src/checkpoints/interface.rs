@@ -18,8 +18,8 @@ pub enum CheckpointInput {
     Fetch {
         committed_height: Height,
     },
-    /// From history, like `OrderingInput::Archived`.
-    Archived {
+    /// From history, like `OrderingInput::Stored`.
+    Stored {
         height: Height,
     },
     Peer(OperatorId, CheckpointMessage),

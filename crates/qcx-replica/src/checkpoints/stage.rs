@@ -36,7 +36,7 @@ pub struct CheckpointStage {
     snapshot_queue: SnapshotQueue,
     writer: Option<SnapshotWriter>,
     write_limiter: RateLimiter,
-    archived_height: Height,
+    stored_height: Height,
     /// The highest height that this replica is known to have reached without a download.
     committed_height: Height,
     discovery: Discovery,
@@ -65,7 +65,7 @@ impl CheckpointStage {
             snapshot_queue: SnapshotQueue::default(),
             writer: None,
             write_limiter: RateLimiter::new(config.write_bytes_per_second),
-            archived_height: 0,
+            stored_height: 0,
             committed_height: published.get_newest_height(),
             published,
             discovery: Discovery::default(),
@@ -135,7 +135,7 @@ impl CheckpointStage {
         }
         // A restart does not replay the batches below its checkpoint. If all replicas lost power
         // before their history held those batches, no replica could supply them again.
-        if writer.is_complete() && writer.manifest.height <= self.archived_height {
+        if writer.is_complete() && writer.manifest.height <= self.stored_height {
             self.published.publish_checkpoint(&self.context, writer.manifest, writer.file)?;
             self.status.written_count += 1;
             return Ok((!self.snapshot_queue.is_empty()).then_some(now));
@@ -258,7 +258,7 @@ impl Stage for CheckpointStage {
                 self.advance_committed_height(snapshot.ordering.height);
                 self.status.skipped_count += u64::from(self.snapshot_queue.push(snapshot));
             }
-            CheckpointInput::Archived { height } => self.archived_height = height,
+            CheckpointInput::Stored { height } => self.stored_height = height,
             CheckpointInput::Fetch { committed_height } => {
                 self.advance_committed_height(committed_height);
                 if self.download.is_none() && self.discovery.start_request(now) {

@@ -1,8 +1,9 @@
 //! Collects a quorum of signatures on each executed header, in height order.
 //!
 //! Clients get signatures directly from the replicas and do not wait for this, so signatures are
-//! verified lazily and in batches. Each peer has its own slots, so a liar displaces no honest share.
-//! Shares are always those of the latest committee, also for a header of an earlier epoch.
+//! verified lazily and in batches. Each peer has its own slots, so a Byzantine replica displaces no
+//! honest share. Shares are always those of the latest committee, also for a header of an earlier
+//! epoch.
 
 use super::MAX_HEADERS_PER_MESSAGE;
 use crate::ReplicaContext;

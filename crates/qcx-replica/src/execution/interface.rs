@@ -44,7 +44,7 @@ pub enum ExecutionInput {
     Install(Box<ExecutionSnapshot>),
     /// From history, at start: the newest header that it stores. Blocks up to that height are
     /// replayed without being certified or appended again.
-    Archived(Header),
+    Stored(Header),
     /// From history, before it hands blocks to ordering for replay: their heights, each with the
     /// indexes of the block's invalid requests.
     StoredVerdicts(Vec<(Height, Vec<u32>)>),

@@ -48,7 +48,7 @@ impl ExecutionSnapshot {
         }
     }
 
-    /// Returns the results of `encode_part`. Each shard is released once it is encoded, so that
+    /// Returns the results of `encode_part`. Each shard is freed once it is encoded, so that
     /// execution stops copying its pages.
     pub fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
         std::iter::once(self.encode_part(0))

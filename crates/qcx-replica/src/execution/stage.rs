@@ -248,7 +248,7 @@ impl Execution {
             ExecutionInput::Source(input) => self.serve_dedicated_group(input, outbox),
             ExecutionInput::Dedicated(_) => unreachable!("DedicatedExecution handles these"),
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
-            ExecutionInput::Archived(last_header) => {
+            ExecutionInput::Stored(last_header) => {
                 if last_header.height > self.state.height() {
                     self.replay = Some(Replay::new(last_header));
                 }

@@ -1,7 +1,7 @@
 //! Chooses which gap to request from which peer, one request at a time.
 //!
 //! Each peer is charged the time that its responses take, and a whole timeout for a useless one.
-//! The next request goes to the peer with the lowest charge, so a lying or stalling peer gets at
+//! The next request goes to the peer with the lowest charge, so a Byzantine or stalling peer gets at
 //! most a third of the time.
 
 use super::HistoryMessage;
@@ -168,12 +168,12 @@ mod tests {
 
     #[test]
     fn a_large_batch_needs_two_peers() {
-        let [operator, liar, honest, _] = OperatorId::ALL;
+        let [operator, byzantine, honest, _] = OperatorId::ALL;
         let mut backfill = Backfill::new(operator, NonZeroU64::MAX);
-        assert!((0..2).all(|_| !backfill.confirm_size(liar, 1, 1 << 30)));
+        assert!((0..2).all(|_| !backfill.confirm_size(byzantine, 1, 1 << 30)));
         assert!(backfill.confirm_size(honest, 1, 20 << 20));
-        assert!(!backfill.confirm_size(liar, 1, 1 << 30));
-        assert!(!backfill.confirm_size(liar, 2, 20 << 20));
+        assert!(!backfill.confirm_size(byzantine, 1, 1 << 30));
+        assert!(!backfill.confirm_size(byzantine, 2, 20 << 20));
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub enum HistoryInput {
     /// its header. The missing ones are backfilled.
     Installed(Box<Header>),
     /// From ordering: archived blocks to deallocate, which takes milliseconds under load.
-    Release(Vec<std::sync::Arc<crate::ordering::CertifiedBlock>>),
+    Free(Vec<std::sync::Arc<crate::ordering::CertifiedBlock>>),
     Peer(OperatorId, HistoryMessage),
 }
 
@@ -95,7 +95,8 @@ impl Default for HistoryConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryStatus {
     /// The batches from the latest local checkpoint up to this height are durable.
-    pub archived_height: Height,
+    #[serde(rename = "archived_height")]
+    pub stored_height: Height,
     pub missing_batch_count: u64,
     pub backfilled_batch_count: u64,
     /// Backfill responses that failed verification.

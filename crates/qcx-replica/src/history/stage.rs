@@ -115,7 +115,7 @@ impl HistoryStage {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         match input {
-            HistoryInput::Release(blocks) => drop(blocks),
+            HistoryInput::Free(blocks) => drop(blocks),
             HistoryInput::Append(batch) => {
                 let initial_bytes = self.store.appended_bytes;
                 self.store.append_batch(&batch)?;
@@ -266,15 +266,15 @@ impl HistoryStage {
 
     fn sync_batches(&mut self, outbox: &mut Outbox) -> io::Result<()> {
         self.store.lock_records().sync_data()?;
-        let base_height = self.status.archived_height.max(self.checkpoint_height);
+        let base_height = self.status.stored_height.max(self.checkpoint_height);
         let successors =
             self.store.lock_records().stored_heights().get(&(base_height + 1)).cloned();
         let height = successors.map_or(base_height, |heights| heights.end - 1);
-        if height > self.status.archived_height {
-            self.status.archived_height = height;
+        if height > self.status.stored_height {
+            self.status.stored_height = height;
             let inputs = [
-                ReplicaInput::Ordering(OrderingInput::Archived { height }),
-                ReplicaInput::Checkpoint(CheckpointInput::Archived { height }),
+                ReplicaInput::Ordering(OrderingInput::Stored { height }),
+                ReplicaInput::Checkpoint(CheckpointInput::Stored { height }),
             ];
             outbox.extend(inputs.map(|input| Effect::Deliver(self.context.group, input)));
         }
@@ -284,9 +284,9 @@ impl HistoryStage {
     /// Execution certifies and appends only the batches above the reported header.
     fn report_replay_end(&mut self, outbox: &mut Outbox) {
         if let Some((certificate, _)) =
-            ignore_read_error(self.store.history.read_certificate(self.status.archived_height))
+            ignore_read_error(self.store.history.read_certificate(self.status.stored_height))
         {
-            let input = ExecutionInput::Archived(certificate.header);
+            let input = ExecutionInput::Stored(certificate.header);
             outbox.push(Effect::Deliver(self.context.group, ReplicaInput::Execution(input)));
         }
     }
@@ -334,9 +334,9 @@ impl HistoryStage {
         if gaps.is_empty() || self.status.is_disk_full {
             return None;
         }
-        // The newest gap comes first, because it may be what holds back `archived_height`.
+        // The newest gap comes first, because it may be what holds back `stored_height`.
         gaps.reverse();
-        gaps[0].start = match self.status.archived_height.max(self.checkpoint_height) + 1 {
+        gaps[0].start = match self.status.stored_height.max(self.checkpoint_height) + 1 {
             next_height if gaps[0].contains(&next_height) => next_height,
             _ => gaps[0].start,
         };

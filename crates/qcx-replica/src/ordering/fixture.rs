@@ -8,7 +8,7 @@ use super::peer_health::PeerHealth;
 use super::request_store::RequestStore;
 use super::safety_rules::SafetyRules;
 use super::*;
-use crate::log_writer::{LogInput, LogRecord, LogWriter, SyncedSequence, VotingState};
+use crate::wal_writer::{SyncedSequence, VotingState, WalInput, WalRecord, WalWriter};
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use qcx_consensus::*;
 use qcx_protocol::event::{Action, Event};
@@ -100,19 +100,19 @@ pub fn create_heartbeat() -> Heartbeat {
     }
 }
 
-pub struct TestWal(LogWriter);
+pub struct TestWal(WalWriter);
 
 impl TestWal {
     /// Holds record 0, like the log of a new venue.
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::default());
         let log = WriteAheadLog::reset(disk.clone()).unwrap();
-        let mut wal = Self(LogWriter::new(&create_context(OperatorId::ALL[0]), log, disk, 0));
-        wal.sync_record(LogInput::Append { sequence: 0, record: create_first_record().into() });
+        let mut wal = Self(WalWriter::new(&create_context(OperatorId::ALL[0]), log, disk, 0));
+        wal.sync_record(WalInput::Append { sequence: 0, record: create_first_record().into() });
         wal
     }
 
-    pub fn sync_record(&mut self, input: LogInput) -> SyncedSequence {
+    pub fn sync_record(&mut self, input: WalInput) -> SyncedSequence {
         let mut outbox = Outbox::new();
         self.0.handle(input, START_TIME, &mut outbox);
         self.0.poll(START_TIME, &mut outbox);
@@ -126,8 +126,8 @@ impl TestWal {
     }
 }
 
-pub fn create_first_record() -> LogRecord {
-    LogRecord::new(Some(VotingState::default()), Certificates::genesis(GROUP))
+pub fn create_first_record() -> WalRecord {
+    WalRecord::new(Some(VotingState::default()), Certificates::genesis(GROUP))
 }
 
 /// A replica of a new venue that votes, and whose peers are responsive.

@@ -1,8 +1,8 @@
 //! What the ordering stage exchanges with the other stages.
 
 use super::OrderingMessage;
-use crate::log_writer::SyncedSequence;
 use crate::verification::RelayedRequest;
+use crate::wal_writer::SyncedSequence;
 use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{Cut, LogTip, Sequencer};
@@ -28,7 +28,7 @@ pub enum OrderingInput {
         peer: OperatorId,
         is_connected: bool,
     },
-    /// From the log writer: the records up to `sequence` are durable.
+    /// From the WAL writer: the records up to `sequence` are durable.
     Durable {
         sequence: SyncedSequence,
     },
@@ -40,7 +40,7 @@ pub enum OrderingInput {
         deadline: Option<Timestamp>,
     },
     /// From history: the blocks from the latest local checkpoint up to `height` are durable there.
-    Archived {
+    Stored {
         height: Height,
     },
     /// From history, in answer to `HistoryInput::ReadChain` by this replica. Empty if absent.

@@ -18,8 +18,8 @@ use super::{
     AdmittedRequest, Heartbeat, OrderingConfig, OrderingInput, OrderingMessage, OrderingSnapshot,
 };
 use crate::frontend::FrontendNotice;
-use crate::log_writer::{LogInput, LogRecord};
 use crate::verification::RelayedRequest;
+use crate::wal_writer::{WalInput, WalRecord};
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
 use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{RequestKey, Segment, SignedSegment};
@@ -61,7 +61,7 @@ impl Ordering {
         context: ReplicaContext,
         config: OrderingConfig,
         snapshot: OrderingSnapshot,
-        wal_records: Vec<(u64, LogRecord)>,
+        wal_records: Vec<(u64, WalRecord)>,
         seed: [u8; 32],
     ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
@@ -394,7 +394,7 @@ impl Ordering {
         let needed = [self.consensus.tree().min_wal_sequence(), self.chain.find_min_wal_sequence()];
         let sequence =
             needed.into_iter().flatten().fold(self.store.find_min_wal_sequence(), u64::min);
-        self.env.deliver_input(ReplicaInput::Log(LogInput::DiscardBefore { sequence }));
+        self.env.deliver_input(ReplicaInput::Wal(WalInput::DiscardBefore { sequence }));
     }
 
     /// Returns whether this replica proposed or voted.
@@ -505,7 +505,7 @@ impl Stage for Ordering {
             OrderingInput::Executed { height, certified_height, deadline } => {
                 chain.record_execution(env, height, certified_height, deadline)
             }
-            OrderingInput::Archived { height } => {
+            OrderingInput::Stored { height } => {
                 chain.record_storage(env, height);
                 self.discard_wal_records();
             }

@@ -1,8 +1,8 @@
 //! Verifies requests' signatures while consensus orders them, each at two of the four replicas.
 //!
-//! A released request executes only if its signature is valid. A replica learns that from its own
+//! A sequenced request executes only if its signature is valid. A replica learns that from its own
 //! verification, or from the attestations of two peers, of which one is honest. Execution verifies
-//! whatever is still unknown, so a late, dead or lying verifier costs only time.
+//! whatever is still unknown, so a late, dead or Byzantine verifier costs only time.
 
 mod batch;
 mod relayed;

@@ -1,4 +1,4 @@
-//! Header certification under message loss, restarts and a lying peer.
+//! Header certification under message loss, restarts and a Byzantine peer.
 
 use crate::execution_harness::*;
 use crate::fixture::*;
@@ -68,7 +68,7 @@ fn lost_signatures_are_requested() {
 }
 
 #[test]
-fn liar_that_arrives_first_neither_certifies_nor_blocks() {
+fn byzantine_replica_that_arrives_first_neither_certifies_nor_blocks() {
     let mut harness = ExecutionHarness::new();
     let header = compute_first_header(&harness);
     let forged = corrupt_signatures(harness.sign_header(header, &[1, 2, 3]));
@@ -110,7 +110,7 @@ fn flood_of_future_headers_and_requests_is_bounded() {
 }
 
 #[test]
-fn one_liar_cannot_fake_a_divergence() {
+fn one_byzantine_replica_cannot_fake_a_divergence() {
     let template = ExecutionHarness::new();
     let header = compute_first_header(&template);
     let wrong = Header { state_root: Digest::ZERO, ..header };
@@ -219,7 +219,7 @@ fn forged_shares_do_not_suppress_the_request_for_a_lost_signature() {
 }
 
 #[test]
-fn former_liar_can_complete_a_quorum() {
+fn former_byzantine_replica_can_complete_a_quorum() {
     let mut harness = ExecutionHarness::new();
     harness.execute_empty_blocks(&[0, 1], 1..=1);
     let forged = corrupt_signatures(harness.sign_header(compute_first_header(&harness), &[3]));

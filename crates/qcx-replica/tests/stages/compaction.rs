@@ -48,7 +48,7 @@ fn deliver_message(
 }
 
 #[test]
-fn liar_cannot_evict_the_segments_that_a_fetch_reported_as_held() {
+fn byzantine_replica_cannot_evict_the_segments_that_a_fetch_reported_as_held() {
     let venue = TestVenue::new(4, 2);
     let [mut leader, mut voter] = [(0, 0), (1, usize::MAX)].map(|(index, min_entry_count)| {
         ProposalCompactor::new(

@@ -73,7 +73,7 @@ impl ExecutionHarness {
         (replica.stage, replica.sent_message_count) = (create_stage(&self.venue, index), 0);
         replica.effects.clear();
         if let Some(header) = replica.history.last().map(|signed| signed.header) {
-            self.handle_input(index, ExecutionInput::Archived(header));
+            self.handle_input(index, ExecutionInput::Stored(header));
         }
     }
 

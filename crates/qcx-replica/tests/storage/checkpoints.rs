@@ -50,7 +50,7 @@ fn load_height(disk: &MemoryDisk) -> Option<Height> {
 
 fn store_checkpoint(stage: &mut Checkpoints, height: Height) -> Vec<Effect> {
     stage.send_input(CheckpointInput::Store(SNAPSHOTS[height as usize - 1].clone()));
-    stage.send_input(CheckpointInput::Archived { height });
+    stage.send_input(CheckpointInput::Stored { height });
     stage.advance_time(SECOND)
 }
 
@@ -123,7 +123,7 @@ fn a_checkpoint_is_published_only_once_history_is_durable() {
     stage.send_input(CheckpointInput::Store(SNAPSHOTS[1].clone()));
     stage.advance_time(SECOND);
     assert_eq!(load_height(&disk), Some(1));
-    stage.send_input(CheckpointInput::Archived { height: 2 });
+    stage.send_input(CheckpointInput::Stored { height: 2 });
     stage.advance_time(SECOND);
     assert_eq!(load_height(&disk), Some(2));
     assert!(stage.is_idle());
@@ -162,7 +162,7 @@ fn a_failed_sync_halts_and_a_full_disk_skips_the_checkpoint() {
 }
 
 #[test]
-fn a_lying_or_stalling_peer_does_not_delay_a_download() {
+fn a_byzantine_or_stalling_peer_does_not_delay_a_download() {
     let faults: [fn(&mut CheckpointMessage) -> bool; 3] = [
         |_| false,
         |message| matches!(message, CheckpointMessage::Offers(_)),
@@ -233,7 +233,7 @@ fn run_slow_fetch(
 fn a_download_is_replaced_once_two_peers_lack_its_checkpoint() {
     let inputs = run_slow_fetch(|server, bytes| {
         server.send_input(CheckpointInput::Store(SNAPSHOTS[3].clone()));
-        server.send_input(CheckpointInput::Archived { height: 4 });
+        server.send_input(CheckpointInput::Stored { height: 4 });
         bytes.clear();
         true
     });
@@ -265,7 +265,7 @@ fn replicas_that_skip_snapshots_regularly_offer_the_same_checkpoint() {
             let stage = &mut stages[index];
             stage.send_input(CheckpointInput::Store(snapshot.clone()));
             if height % 4 == 2 * index as Height {
-                stage.send_input(CheckpointInput::Archived { height });
+                stage.send_input(CheckpointInput::Stored { height });
             }
             let request = CheckpointMessage::OfferRequest;
             stage.send_input(CheckpointInput::Peer(OperatorId::ALL[0], request));

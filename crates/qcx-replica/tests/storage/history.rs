@@ -51,9 +51,9 @@ fn append_batches(history: &mut History, batches: &[CertifiedBatch]) -> Vec<Effe
     effects
 }
 
-fn find_archived_height(effects: &[Effect]) -> Option<Height> {
+fn find_stored_height(effects: &[Effect]) -> Option<Height> {
     effects.iter().rev().find_map(|effect| match effect {
-        Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Archived { height })) => {
+        Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Stored { height })) => {
             Some(*height)
         }
         _ => None,
@@ -180,7 +180,7 @@ fn a_lookup_waits_for_the_executed_batches() {
 }
 
 #[test]
-fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_lying_peer() {
+fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_byzantine_peer() {
     let alterations: [fn(&mut Vec<CertifiedBatch>); 9] = [
         |batches| batches[0].invalid_indexes.push(0),
         |batches| batches.clear(),
@@ -195,9 +195,9 @@ fn a_gap_is_unavailable_until_it_is_backfilled_despite_a_lying_peer() {
     for alteration in alterations.map(Some).into_iter().chain([None]) {
         let mut history = open_history(&MemoryDisk::new());
         let effects = append_batches(&mut history, &[&BATCHES[..20], &BATCHES[280..]].concat());
-        assert_eq!(find_archived_height(&effects), Some(20));
+        assert_eq!(find_stored_height(&effects), Some(20));
         history.send_input(create_installation(280));
-        assert_eq!(find_archived_height(&history.advance_time(SECOND)), Some(HEIGHT));
+        assert_eq!(find_stored_height(&history.advance_time(SECOND)), Some(HEIGHT));
         assert_eq!(find_outcome_height(&mut history, 10), Ok(Some(10)));
         assert_eq!(find_outcome_height(&mut history, 100), Err(RefusalCause::Unavailable));
         assert_eq!(find_outcome_height(&mut history, 999), Err(RefusalCause::Unavailable));
@@ -244,14 +244,14 @@ fn corruption_never_gives_a_wrong_answer_and_is_repaired() {
 }
 
 #[test]
-fn archived_blocks_survive_a_power_loss_at_every_sync() {
+fn stored_blocks_survive_a_power_loss_at_every_sync() {
     for sync_count in 0.. {
         let disk = MemoryDisk::new();
         let mut history = open_history(&disk);
         disk.fail_syncs_after(sync_count);
         let effects = append_batches(&mut history, &BATCHES[..100]);
         if !matches!(effects.last(), Some(Effect::Halt(_))) {
-            return assert!(sync_count > 50 && find_archived_height(&effects) == Some(100));
+            return assert!(sync_count > 50 && find_stored_height(&effects) == Some(100));
         }
         disk.lose_power(sync_count);
         let mut history = open_history(&disk);
@@ -264,7 +264,7 @@ fn archived_blocks_survive_a_power_loss_at_every_sync() {
             _ => None,
         });
         let blocks = blocks.unwrap();
-        assert!(blocks.len() as Height >= find_archived_height(&effects).unwrap_or(0));
+        assert!(blocks.len() as Height >= find_stored_height(&effects).unwrap_or(0));
         let expected = BATCHES[..blocks.len()].iter().map(|batch| codec::encode(&batch.block));
         assert!(blocks.iter().map(codec::encode).eq(expected));
         append_batches(&mut history, &BATCHES[blocks.len()..]);

@@ -1,4 +1,4 @@
-//! Checks the release order against the timestamps that honest replicas published.
+//! Checks the order of sequenced requests against the timestamps that honest replicas published.
 //!
 //! The invariant must hold whichever operator is the faulty one. So A must precede B if three honest
 //! logs hold A with timestamps below all of theirs for B. A log that restarts while A is in flight
@@ -14,9 +14,9 @@ use std::collections::BTreeMap;
 struct RequestRecord {
     /// Each operator's smallest timestamp over all incarnations of its log.
     earliest: [Option<Timestamp>; OPERATOR_COUNT],
-    /// The timestamps in logs that were not abandoned before the release.
+    /// The timestamps in logs that were not abandoned before sequencing.
     retained: [Option<Timestamp>; OPERATOR_COUNT],
-    release_index: Option<usize>,
+    sequence_index: Option<usize>,
 }
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ struct LogState {
 #[derive(Default)]
 pub(crate) struct FairOrder {
     requests: BTreeMap<RequestKey, RequestRecord>,
-    released: Vec<RequestKey>,
+    sequenced: Vec<RequestKey>,
     logs: [LogState; OPERATOR_COUNT],
     /// After the clocks step back, a replica that lags can log a request that this has expired.
     committed_horizon: Timestamp,
@@ -38,7 +38,7 @@ pub(crate) struct FairOrder {
 
 impl FairOrder {
     pub fn abandon_log(&mut self, operator: OperatorId) {
-        for record in self.requests.values_mut().filter(|record| record.release_index.is_none()) {
+        for record in self.requests.values_mut().filter(|record| record.sequence_index.is_none()) {
             record.retained[operator.index()] = None;
         }
     }
@@ -66,7 +66,7 @@ impl FairOrder {
             record.earliest[index] =
                 Some(record.earliest[index].unwrap_or(Timestamp::MAX).min(entry.timestamp));
             let is_live = entry.key.expires_at >= self.committed_horizon;
-            if is_live && !log.is_restarting && record.release_index.is_none() {
+            if is_live && !log.is_restarting && record.sequence_index.is_none() {
                 record.retained[index].get_or_insert(entry.timestamp);
             }
         }
@@ -82,15 +82,19 @@ impl FairOrder {
             }
         }
         for key in certified.requests.iter().map(RequestKey::from) {
-            self.requests.entry(key).or_default().release_index.get_or_insert(self.released.len());
-            self.released.push(key);
+            self.requests
+                .entry(key)
+                .or_default()
+                .sequence_index
+                .get_or_insert(self.sequenced.len());
+            self.sequenced.push(key);
         }
     }
 
-    /// The unreleased requests that two honest logs hold and that do not expire before `horizon`.
+    /// The unsequenced requests that two honest logs hold and that do not expire before `horizon`.
     pub fn list_pending(&self, horizon: Timestamp) -> Vec<RequestKey> {
         let pending = self.requests.iter().filter(|(key, record)| {
-            record.release_index.is_none()
+            record.sequence_index.is_none()
                 && key.expires_at >= horizon
                 && record.retained.iter().flatten().count() >= 2
         });
@@ -103,7 +107,7 @@ impl FairOrder {
         let honest = faulty.peers().map(OperatorId::index);
         // Element `i` is the request with the largest lower bound among the first `i` releases.
         let mut prefix_maxima = vec![None];
-        for (index, key) in self.released.iter().enumerate() {
+        for (index, key) in self.sequenced.iter().enumerate() {
             let lower_bound =
                 honest.iter().filter_map(|&index| self.requests[key].earliest[index]).min();
             prefix_maxima.push(lower_bound.map(|time| (time, key)).max(prefix_maxima[index]));
@@ -114,7 +118,7 @@ impl FairOrder {
             let upper_bound = timestamps.into_iter().fold(Timestamp::ZERO, Timestamp::max);
             if upper_bound <= key.expires_at
                 && let Some((lower_bound, other)) =
-                    prefix_maxima[record.release_index.unwrap_or(self.released.len())]
+                    prefix_maxima[record.sequence_index.unwrap_or(self.sequenced.len())]
             {
                 checked_count += 1;
                 let other_record = &self.requests[other];

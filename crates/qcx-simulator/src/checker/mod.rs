@@ -82,7 +82,7 @@ pub(crate) struct Checker {
     /// The honest voters of each block whose view directly follows its parent's, by parent.
     /// Order votes are under a pair of equal blocks.
     commit_voters: BTreeMap<(BlockId, BlockId), BTreeSet<OperatorId>>,
-    /// The encoded events of the released requests whose signatures are valid.
+    /// The encoded events of the sequenced requests whose signatures are valid.
     signed_events: BTreeSet<(ShardId, AccountId, Vec<u8>)>,
     invalid_requests: BTreeSet<Digest>,
     /// The ID, time and requests digest of each committed block.

@@ -23,7 +23,7 @@ pub(crate) struct Replay<'a> {
     lag_models: Vec<LagModel>,
     /// The only group that may change each shard.
     shard_groups: Vec<GroupId>,
-    /// The released requests with valid signatures that carry each event number.
+    /// The sequenced requests with valid signatures that carry each event number.
     requests: BTreeMap<(ShardId, EventId), BTreeMap<Digest, RequestPart>>,
     /// The occurrences of each event number in those requests that have no record yet.
     unrecorded_counts: BTreeMap<(ShardId, EventId), usize>,

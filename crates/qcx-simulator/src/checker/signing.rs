@@ -4,8 +4,8 @@
 use super::{Violation, require};
 use qcx_consensus::{BlockId, View, VoteStatement};
 use qcx_protocol::codec;
-use qcx_replica::log_writer::{LogInput, LogRecord, VotingState};
 use qcx_replica::ordering::{OrderingInput, OrderingMessage};
+use qcx_replica::wal_writer::{VotingState, WalInput, WalRecord};
 use qcx_replica::{Effect, PeerMessage, ReplicaInput};
 use qcx_storage::{MemoryDisk, WriteAheadLog};
 use std::collections::BTreeMap;
@@ -28,10 +28,10 @@ pub(super) struct Signer {
 }
 
 fn recover_voting_state(disk: &MemoryDisk, seed: u64) -> Option<VotingState> {
-    let copy = disk.copy_files(|name| name == qcx_storage::wal::LOG_FILE_NAME);
+    let copy = disk.copy_files(|name| name == qcx_storage::wal::WAL_FILE_NAME);
     copy.lose_power(seed);
     let (_, records) = WriteAheadLog::open(Arc::new(copy)).ok()?;
-    codec::decode::<LogRecord>(&records.last()?.1).ok()?.voting
+    codec::decode::<WalRecord>(&records.last()?.1).ok()?.voting
 }
 
 impl Signer {
@@ -54,7 +54,7 @@ impl Signer {
 
     pub fn check_effect(&mut self, disk: &MemoryDisk, effect: &Effect) -> Result<(), Violation> {
         match effect {
-            Effect::Deliver(_, ReplicaInput::Log(LogInput::Append { sequence, record })) => {
+            Effect::Deliver(_, ReplicaInput::Wal(WalInput::Append { sequence, record })) => {
                 self.unsynced.insert(*sequence, record.voting);
             }
             Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::Durable { sequence })) => {

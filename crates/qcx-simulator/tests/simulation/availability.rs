@@ -1,4 +1,5 @@
-//! A liar that tries to leave honest replicas without the requests or blocks that they need.
+//! A Byzantine replica that tries to leave honest replicas without the requests or blocks that they
+//! need.
 
 use crate::*;
 use qcx_protocol::event::{Action, Event};
@@ -11,30 +12,31 @@ use qcx_replica::PeerMessage;
 use qcx_replica::ordering::OrderingMessage;
 use qcx_sequencer::*;
 use qcx_storage::Disk;
-use qcx_storage::wal::LOG_FILE_NAME;
+use qcx_storage::wal::WAL_FILE_NAME;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-const LIAR: NodeIndex = 3;
+const BYZANTINE: NodeIndex = 3;
 
-/// Replaces the liar's ordering messages with scripted ones.
+/// Replaces the Byzantine replica's ordering messages with scripted ones.
 struct Script {
     simulation: Simulation,
     /// Sender, recipient and message. Borrowed while a scripted message is being sent.
     messages: Rc<RefCell<Vec<(NodeIndex, NodeIndex, OrderingMessage)>>>,
-    liar_tip: LogTip,
+    byzantine_tip: LogTip,
 }
 
 impl Script {
     fn start() -> Result<Self, Violation> {
-        let adversary = Adversary::Wrapped(OperatorId::ALL[LIAR], Box::new(|_, stages| stages));
+        let adversary =
+            Adversary::Wrapped(OperatorId::ALL[BYZANTINE], Box::new(|_, stages| stages));
         let config = SimulationConfig { checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
         let simulation = Simulation::start(config, Some(adversary))?;
-        let mut script = Self { simulation, messages: Rc::default(), liar_tip: LogTip::EMPTY };
+        let mut script = Self { simulation, messages: Rc::default(), byzantine_tip: LogTip::EMPTY };
         script.set_filter(|_, _, _| true);
         commit_orders(&mut script.simulation, 1)?;
         script.simulation.run_for(SECOND / 10)?;
-        script.liar_tip = script.list_segments(LIAR).last().unwrap().compute_tip();
+        script.byzantine_tip = script.list_segments(BYZANTINE).last().unwrap().compute_tip();
         Ok(script)
     }
 
@@ -72,28 +74,29 @@ impl Script {
         let entries = keys.iter().map(|&key| Entry { key, timestamp: Timestamp::ZERO }).collect();
         let segment = Segment::new(incarnation, entries, Timestamp::ZERO, None);
         let statement = TipStatement { group: GROUP, tip: parent.append_segment(&segment) };
-        let signature = self.simulation.get_context(LIAR).sign(&statement);
+        let signature = self.simulation.get_context(BYZANTINE).sign(&statement);
         SignedSegment { parent, segment: segment.into(), signature, request_sizes: Vec::new() }
     }
 
     fn send_message(&mut self, recipient: NodeIndex, message: OrderingMessage) {
         let _guard = self.messages.borrow_mut();
         let message = PeerMessage::Ordering(message);
-        self.simulation.send_peer_message(LIAR, &[OperatorId::ALL[recipient]], &message);
+        self.simulation.send_peer_message(BYZANTINE, &[OperatorId::ALL[recipient]], &message);
     }
 }
 
-/// Each honest leader gets its own segment, with the digest of a released request under a false
+/// Each honest leader gets its own segment, with the digest of a sequenced request under a false
 /// expiry. If that key counted as settled for a while, no peer could vote for the leader afterwards.
 #[test]
-fn false_expiry_of_a_released_request_does_not_block_honest_leaders() -> TestResult {
+fn false_expiry_of_a_sequenced_request_does_not_block_honest_leaders() -> TestResult {
     let mut script = Script::start()?;
     let segments = script.list_segments(0);
-    let released = segments.iter().find_map(|signed| signed.segment.entries().first()).unwrap().key;
-    script.set_filter(|sender, _, _| sender != LIAR);
-    let key = RequestKey { expires_at: Timestamp(released.expires_at.0 + (1 << 40)), ..released };
+    let sequenced =
+        segments.iter().find_map(|signed| signed.segment.entries().first()).unwrap().key;
+    script.set_filter(|sender, _, _| sender != BYZANTINE);
+    let key = RequestKey { expires_at: Timestamp(sequenced.expires_at.0 + (1 << 40)), ..sequenced };
     let links = [0, 1, 2].map(|node| {
-        let link = script.create_segment(script.liar_tip, node as u64, &[]);
+        let link = script.create_segment(script.byzantine_tip, node as u64, &[]);
         let successor = script.create_segment(link.compute_tip(), node as u64, &[key]);
         script.send_message(node, OrderingMessage::Segment(successor.into()));
         link
@@ -111,7 +114,7 @@ fn false_expiry_of_a_released_request_does_not_block_honest_leaders() -> TestRes
 fn request_with_a_distant_expiry_is_not_relayed() -> TestResult {
     for (extra_lifetime, is_relay_expected) in [(SECOND, true), (3600 * SECOND, false)] {
         let mut script = Script::start()?;
-        script.set_filter(|sender, _, _| sender != LIAR);
+        script.set_filter(|sender, _, _| sender != BYZANTINE);
         let number = script.simulation.reserve_number(0);
         let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
         let original = script.simulation.sign_request(0, event, None);
@@ -123,7 +126,7 @@ fn request_with_a_distant_expiry_is_not_relayed() -> TestResult {
         let request =
             SignedRequest::sign(request, &cluster_id, &derive_test_key("account", 0)).unwrap();
         let key = RequestKey::from(&request);
-        let segment = script.create_segment(script.liar_tip, 0, &[key]);
+        let segment = script.create_segment(script.byzantine_tip, 0, &[key]);
         script.send_message(0, OrderingMessage::Segment(segment.into()));
         for _ in 0..10 {
             script.simulation.run_for(SECOND / 50)?;
@@ -136,7 +139,8 @@ fn request_with_a_distant_expiry_is_not_relayed() -> TestResult {
     Ok(())
 }
 
-/// The liar adds every old block to each new one, which would make it look like the fastest source.
+/// The Byzantine replica adds every old block to each new one, which would make it look like the
+/// fastest source.
 #[test]
 fn padded_chain_replies_are_ignored() -> TestResult {
     let mut script = Script::start()?;
@@ -151,16 +155,16 @@ fn padded_chain_replies_are_ignored() -> TestResult {
         _ => None,
     });
     let chain = chain.unwrap();
-    // Node 0 hears only the liar, whose own replies are replaced.
+    // Node 0 hears only the Byzantine replica, whose own replies are replaced.
     script.set_filter(|sender, recipient, message| {
-        recipient != 0 || (sender == LIAR && matches!(message, OrderingMessage::Heartbeat(_)))
+        recipient != 0 || (sender == BYZANTINE && matches!(message, OrderingMessage::Heartbeat(_)))
     });
     let get_height = |script: &Script| get_status(&script.simulation, 0).ordering.committed_height;
     let (old_height, mut reply_count) = (get_height(&script), 0);
     for _ in 0..700 {
         script.simulation.run_for(SECOND / 1000)?;
         for message in script.messages.take() {
-            if let (0, LIAR, OrderingMessage::FetchChain { first_height }) = message {
+            if let (0, BYZANTINE, OrderingMessage::FetchChain { first_height }) = message {
                 let blocks = chain.iter().take(first_height as usize).cloned().collect();
                 script.send_message(0, OrderingMessage::Chain { first_height, blocks });
                 reply_count += 1;
@@ -170,7 +174,7 @@ fn padded_chain_replies_are_ignored() -> TestResult {
     assert!(reply_count > 0);
     assert_eq!(get_height(&script), old_height);
     script.simulation.heal_faults();
-    script.simulation.inject_fault(Fault::Kill(LIAR), 100 * SECOND);
+    script.simulation.inject_fault(Fault::Kill(BYZANTINE), 100 * SECOND);
     script.simulation.check_liveness()
 }
 
@@ -189,7 +193,7 @@ fn relay_quota_counts_the_bytes_of_large_events() -> TestResult {
         let mut requests: Vec<_> = requests.collect();
         let last_key = RequestKey::from(&requests.pop().unwrap());
         let keys: Vec<_> = requests.iter().map(RequestKey::from).collect();
-        let first = script.create_segment(script.liar_tip, 0, &keys);
+        let first = script.create_segment(script.byzantine_tip, 0, &keys);
         let second = script.create_segment(first.compute_tip(), 0, &[last_key]);
         for message in [
             OrderingMessage::Segment(first.into()),
@@ -207,20 +211,21 @@ fn relay_quota_counts_the_bytes_of_large_events() -> TestResult {
     Ok(())
 }
 
-/// The forgery's segment never commits, because the liar withholds its other request.
+/// The forgery's segment never commits, because the Byzantine replica withholds its other request.
 #[test]
 fn uncommitted_forgery_does_not_retain_the_write_ahead_log() -> TestResult {
     let mut script = Script::start()?;
-    script.set_filter(|sender, _, _| sender != LIAR);
+    script.set_filter(|sender, _, _| sender != BYZANTINE);
     let number = script.simulation.reserve_number(0);
     let event = Event { number, action: Action::CancelAll { pair: PairId(0) } };
     let mut request =
         Request::clone(&script.simulation.sign_request(0, event, None).decode_part(0));
     request.expires_at = request.expires_at + 100 * SECOND;
-    let forgery = SignedRequest::sign(request, &Digest::ZERO, &derive_test_key("liar", 0)).unwrap();
+    let forgery =
+        SignedRequest::sign(request, &Digest::ZERO, &derive_test_key("byzantine", 0)).unwrap();
     let key = RequestKey::from(&forgery);
     let keys = [key, RequestKey { digest: Digest::ZERO, ..key }];
-    let segment = script.create_segment(script.liar_tip, 0, &keys);
+    let segment = script.create_segment(script.byzantine_tip, 0, &keys);
     script.send_message(0, OrderingMessage::Segment(segment.into()));
     script.simulation.run_for(SECOND / 50)?;
     script.send_message(0, OrderingMessage::Requests(vec![forgery]));
@@ -230,7 +235,7 @@ fn uncommitted_forgery_does_not_retain_the_write_ahead_log() -> TestResult {
     for _ in 0..150 {
         commit_orders(&mut script.simulation, 1)?;
         script.simulation.run_for(SECOND / 10)?;
-        log_sizes.push(script.simulation.get_disk(0).read_file(LOG_FILE_NAME).unwrap().len());
+        log_sizes.push(script.simulation.get_disk(0).read_file(WAL_FILE_NAME).unwrap().len());
     }
     assert_eq!(log_sizes[149], log_sizes[49]);
     // The dropped body must not count as available for a later vote.
@@ -244,7 +249,7 @@ fn uncommitted_forgery_does_not_retain_the_write_ahead_log() -> TestResult {
 #[test]
 fn requests_of_an_uncommitted_log_are_no_backlog_and_are_dropped() -> TestResult {
     let mut script = Script::start()?;
-    script.set_filter(|sender, _, _| sender != LIAR);
+    script.set_filter(|sender, _, _| sender != BYZANTINE);
     let requests = Vec::from_iter((0..450).map(|_| {
         let (asset, amount, address) = (AssetId(0), Amount::ONE, "a".repeat(32_000));
         let number = script.simulation.reserve_number(0);
@@ -254,7 +259,7 @@ fn requests_of_an_uncommitted_log_are_no_backlog_and_are_dropped() -> TestResult
     let mut keys = Vec::from_iter(requests.iter().map(RequestKey::from));
     let last_key = keys[keys.len() - 1];
     keys.push(RequestKey { digest: Digest::ZERO, ..last_key });
-    let mut segment = script.create_segment(script.liar_tip, 0, &keys);
+    let mut segment = script.create_segment(script.byzantine_tip, 0, &keys);
     segment.request_sizes = requests.iter().map(Into::into).collect();
     script.send_message(0, OrderingMessage::Segment(segment.into()));
     script.simulation.run_for(SECOND / 50)?;
@@ -281,7 +286,7 @@ fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
     let mut script = Script::start()?;
     script.simulation.run_for(SECOND)?;
     let heartbeat = script.messages.take().into_iter().rev().find_map(|message| match message {
-        (LIAR, 0, OrderingMessage::Heartbeat(heartbeat)) => Some(heartbeat),
+        (BYZANTINE, 0, OrderingMessage::Heartbeat(heartbeat)) => Some(heartbeat),
         _ => None,
     });
     let report_clock = |script: &mut Script, log_clock| {
@@ -289,7 +294,7 @@ fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
         heartbeat.log_clock = log_clock;
         script.send_message(0, OrderingMessage::Heartbeat(heartbeat));
     };
-    script.set_filter(|sender, _, _| sender != LIAR);
+    script.set_filter(|sender, _, _| sender != BYZANTINE);
     // The jitter separates node 0's samples of the two honest clocks by a few milliseconds.
     let conditions = NetworkConditions::with_delay(Duration::from_millis(15));
     script.simulation.inject_fault(Fault::DegradeNetwork(conditions), 1000 * SECOND);
@@ -307,7 +312,7 @@ fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
         }));
         let mut keys = Vec::from_iter(requests.iter().map(RequestKey::from));
         keys.push(RequestKey { digest: Digest::ZERO, ..keys[0] });
-        let segment = script.create_segment(script.liar_tip, incarnation, &keys);
+        let segment = script.create_segment(script.byzantine_tip, incarnation, &keys);
         script.send_message(0, OrderingMessage::Segment(segment.into()));
         report_clock(&mut script, Timestamp::MAX);
         script.simulation.run_for(SECOND / 10)?;
@@ -328,10 +333,11 @@ fn requests_above_a_lowered_expiry_limit_leave_the_backlog() -> TestResult {
 #[test]
 fn committed_watermark_of_a_retired_key_does_not_count() -> TestResult {
     let mut script = Script::start()?;
-    script.set_filter(|sender, _, _| sender != LIAR);
-    let (parent, segment) = (script.liar_tip, Segment::new(1, Vec::new(), Timestamp::MAX, None));
+    script.set_filter(|sender, _, _| sender != BYZANTINE);
+    let (parent, segment) =
+        (script.byzantine_tip, Segment::new(1, Vec::new(), Timestamp::MAX, None));
     let statement = TipStatement { group: GROUP, tip: parent.append_segment(&segment) };
-    let signature = script.simulation.get_context(LIAR).sign(&statement);
+    let signature = script.simulation.get_context(BYZANTINE).sign(&statement);
     let signed =
         SignedSegment { parent, segment: segment.into(), signature, request_sizes: Vec::new() };
     (0..3).for_each(|node| {
@@ -339,8 +345,8 @@ fn committed_watermark_of_a_retired_key_does_not_count() -> TestResult {
     });
     commit_orders(&mut script.simulation, 2)?;
     let mut chain = CommitteeChain::from_genesis(script.simulation.genesis());
-    append_test_change(&mut chain, OperatorId::ALL[LIAR]);
-    script.simulation.inject_fault(Fault::Kill(LIAR), 100 * SECOND);
+    append_test_change(&mut chain, OperatorId::ALL[BYZANTINE]);
+    script.simulation.inject_fault(Fault::Kill(BYZANTINE), 100 * SECOND);
     script.simulation.submit_committee_changes(0, &chain);
     commit_orders(&mut script.simulation, 2)?;
 

@@ -14,7 +14,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-const LIAR: NodeIndex = 3;
+const BYZANTINE: NodeIndex = 3;
 
 /// Replaces one integer of the encoding. Most other positions fail to decode, and are skipped.
 fn mutate_message(message: &PeerMessage, rng: &mut ChaCha8Rng) -> PeerMessage {
@@ -64,7 +64,7 @@ fn sign_message(message: &mut PeerMessage, context: &ReplicaContext) {
 }
 
 fn run_fuzzer(seed: u64) -> TestResult {
-    let (mut rng, operator) = (ChaCha8Rng::seed_from_u64(seed), OperatorId::ALL[LIAR]);
+    let (mut rng, operator) = (ChaCha8Rng::seed_from_u64(seed), OperatorId::ALL[BYZANTINE]);
     let adversary = Adversary::Wrapped(operator, Box::new(|_, stages| stages));
     let mut simulation = Simulation::start(SimulationConfig::new(seed), Some(adversary))?;
     // Keyed by the two enum tags, so that rare kinds of message are fuzzed as often as common ones.
@@ -74,7 +74,7 @@ fn run_fuzzer(seed: u64) -> TestResult {
         let mut targets = BTreeMap::new();
         simulation.set_message_filter(move |sender, recipient, message| {
             let kind = codec::encode(message)[..2].to_vec();
-            let is_target = sender == LIAR
+            let is_target = sender == BYZANTINE
                 && *targets.entry(kind.clone()).or_insert_with(|| filter_rng.random_bool(0.3));
             // The map is borrowed while its mutated messages are being sent.
             let sink = sink.try_borrow_mut().ok().filter(|_| is_target);
@@ -92,8 +92,8 @@ fn run_fuzzer(seed: u64) -> TestResult {
             let mut messages = intercepted.borrow_mut();
             while let Some(((recipient, _), original)) = messages.pop_first() {
                 let mut message = mutate_message(&original, &mut rng);
-                sign_message(&mut message, simulation.get_context(LIAR));
-                simulation.send_peer_message(LIAR, &[OperatorId::ALL[recipient]], &message);
+                sign_message(&mut message, simulation.get_context(BYZANTINE));
+                simulation.send_peer_message(BYZANTINE, &[OperatorId::ALL[recipient]], &message);
             }
         }
     }

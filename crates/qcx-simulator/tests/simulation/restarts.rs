@@ -63,7 +63,7 @@ fn last_receipt_survives_power_loss_on_all_replicas() -> TestResult {
 fn history_is_committed_after_a_restart_without_any_peer() -> TestResult {
     let mut simulation = start_simulation(0)?;
     simulation.run_for(SECOND)?;
-    let expected_height = get_status(&simulation, 0).history.archived_height;
+    let expected_height = get_status(&simulation, 0).history.stored_height;
     simulation.set_message_filter(|_, _, _| false);
     simulation.inject_fault(Fault::LosePower(vec![0]), Duration::ZERO);
     simulation.run_for(SECOND)?;

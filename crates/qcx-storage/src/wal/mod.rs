@@ -18,10 +18,10 @@ use std::io;
 use std::sync::Arc;
 use zerocopy::IntoBytes;
 
-pub const LOG_FILE_NAME: &str = "write-ahead.log";
+pub const WAL_FILE_NAME: &str = "write-ahead.log";
 /// A stopped node's log in a backup. Only a disaster recovery reads it: as the live log, it would
 /// let a replica contradict its later votes.
-pub const SAVED_LOG_FILE_NAME: &str = "write-ahead.saved";
+pub const SAVED_WAL_FILE_NAME: &str = "write-ahead.saved";
 /// The file doubles, but by at most this many slots, which bounds the delay of one group.
 const MAX_GROWTH_SLOT_COUNT: Slot = 512;
 const MAX_PAGES_PER_WRITE: usize = 1024;
@@ -99,8 +99,8 @@ impl WriteAheadLog {
     /// Damage to the last group cannot be distinguished from a torn write and removes that group.
     /// Damage to any other retained group is `LogError::Corrupt`.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Vec<(u64, Bytes)>), LogError> {
-        let file = disk.open_writer(LOG_FILE_NAME)?;
-        let contents = disk.read_file(LOG_FILE_NAME)?;
+        let file = disk.open_writer(WAL_FILE_NAME)?;
+        let contents = disk.read_file(WAL_FILE_NAME)?;
         let recovery = recovery::recover_log(&contents)?;
         let slot_count = (contents.len() / PAGE_SIZE) as Slot;
         let mut is_free = vec![true; slot_count as usize];
@@ -134,7 +134,7 @@ impl WriteAheadLog {
 
     /// Deletes all records and returns an empty log.
     pub fn reset(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
-        disk.remove_file(LOG_FILE_NAME)?;
+        disk.remove_file(WAL_FILE_NAME)?;
         Ok(Self::open(disk)?.0)
     }
 

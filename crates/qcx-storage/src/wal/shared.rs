@@ -4,7 +4,7 @@
 //! A copy of the directory thus has no log, and never an outdated one. The marker's name is unique
 //! to one shared log, so no other can supply outdated records either.
 
-use super::{LOG_FILE_NAME, LogError, RecordLog, WriteAheadLog};
+use super::{LogError, RecordLog, WAL_FILE_NAME, WriteAheadLog};
 use crate::disk::{Disk, PAGE_SIZE};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -78,7 +78,7 @@ impl SharedLog {
         }
         partition.sync_records()?;
         disk.open_writer(&self.marker_name)?;
-        disk.remove_file(LOG_FILE_NAME)?;
+        disk.remove_file(WAL_FILE_NAME)?;
         Ok(partition)
     }
 
@@ -87,7 +87,7 @@ impl SharedLog {
         disk: &dyn Disk,
     ) -> Result<BTreeMap<PartitionId, PartitionRecords>, LogError> {
         let mut partitions = BTreeMap::<_, PartitionRecords>::new();
-        for (position, bytes) in WriteAheadLog::read_records(disk, LOG_FILE_NAME)? {
+        for (position, bytes) in WriteAheadLog::read_records(disk, WAL_FILE_NAME)? {
             let (record, trailer) = Trailer::read_from_suffix(&bytes)
                 .map_err(|_| LogError::Corrupt(format!("record {position} has no trailer")))?;
             let records = partitions.entry(trailer.partition.get()).or_default();

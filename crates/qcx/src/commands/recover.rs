@@ -8,8 +8,9 @@ use std::path::PathBuf;
 
 /// Let a stopped node rejoin after it and one other operator have both lost their disks
 ///
-/// At its next start only, the node trusts the two surviving operators. If either of them lies or
-/// runs from an old copy of its disk, final fills can be lost. Follow docs/operations.md.
+/// At its next start only, the node trusts the two surviving operators. If either of them is
+/// Byzantine or runs from an old copy of its disk, final fills can be lost. Follow
+/// docs/operations.md.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's configuration file

@@ -30,7 +30,7 @@ impl InFlightRequest {
 
 impl Pipeline {
     /// Schedules a retry of the requests that wait for `number`, which will not execute.
-    pub fn release_successors(&mut self, number: OrderNumber) {
+    pub fn schedule_successor_retries(&mut self, number: OrderNumber) {
         self.failed_numbers.push(number);
         self.next_scan_at = Timestamp::ZERO;
     }

@@ -1,4 +1,4 @@
-//! Congestion control of a pipeline. Without it, each successful retry would release the whole
+//! Congestion control of a pipeline. Without it, each successful retry would send the whole
 //! queue, and the client would sign most requests only to have them refused.
 
 const MIN_SIZE: usize = 4;

@@ -31,7 +31,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A request's length, its entries in the four arrival logs, and its share of the unreleased keys.
+/// A request's length, its entries in the four arrival logs, and its share of the unsequenced keys.
 const TYPICAL_REQUEST_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]

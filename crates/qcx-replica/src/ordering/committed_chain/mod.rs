@@ -203,7 +203,7 @@ impl CommittedChain {
         let stale = self.recent.drain(..self.recent.len().saturating_sub(retained_count));
         let blocks: Vec<_> = stale.map(|block| block.certified).collect();
         if !blocks.is_empty() {
-            env.deliver_input(ReplicaInput::History(HistoryInput::Release(blocks)));
+            env.deliver_input(ReplicaInput::History(HistoryInput::Free(blocks)));
         }
     }
 

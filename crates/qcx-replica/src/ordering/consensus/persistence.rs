@@ -2,14 +2,14 @@
 
 use super::{Consensus, Dependencies, Environment};
 use crate::ReplicaInput;
-use crate::log_writer::{LogRecord, SyncedSequence};
 use crate::ordering::safety_rules::{RecordHeader, Resumption};
 use crate::ordering::{Heartbeat, OrderingMessage};
+use crate::wal_writer::{SyncedSequence, WalRecord};
 use qcx_consensus::{BlockId, Pacemaker};
 use qcx_protocol::OperatorId;
 
 impl Consensus {
-    pub fn restore_record(&mut self, env: &Environment, sequence: u64, record: &LogRecord) {
+    pub fn restore_record(&mut self, env: &Environment, sequence: u64, record: &WalRecord) {
         for block in &record.blocks {
             self.tree.insert_block(block.compute_id(), block.clone()).wal_sequence = Some(sequence);
         }
@@ -34,7 +34,7 @@ impl Consensus {
         header: RecordHeader,
         last_block: BlockId,
     ) {
-        let mut record = LogRecord::new(None, self.pacemaker.certificates().clone());
+        let mut record = WalRecord::new(None, self.pacemaker.certificates().clone());
         record.evidence = health.evidence().to_vec();
         record.requests = store.take_unwritten_requests(header.sequence());
         for id in self.tree.find_path(last_block).unwrap_or_default() {
@@ -43,7 +43,7 @@ impl Consensus {
                 record.blocks.push(block);
             }
         }
-        env.deliver_input(ReplicaInput::Log(header.into_input(record)));
+        env.deliver_input(ReplicaInput::Wal(header.into_input(record)));
     }
 
     pub fn send_durable_statements(

@@ -1,7 +1,7 @@
 use super::*;
-use crate::log_writer::LogInput;
 use crate::ordering::OrderingMessage;
 use crate::ordering::fixture::*;
+use crate::wal_writer::WalInput;
 use crate::{Effect, ReplicaInput};
 use qcx_protocol::testing::append_test_change;
 use qcx_sequencer::RequestKey;
@@ -20,8 +20,8 @@ fn vote_waits_for_the_requests_and_then_for_the_record_that_holds_them() {
     let dependencies = &mut components.borrow_dependencies();
     assert!(consensus.try_vote(dependencies));
     let [effect] = take_effects(dependencies.env).try_into().unwrap();
-    let Effect::Deliver(_, ReplicaInput::Log(input)) = effect else { panic!("{effect:?}") };
-    let LogInput::Append { record, .. } = &input else { panic!("{input:?}") };
+    let Effect::Deliver(_, ReplicaInput::Wal(input)) = effect else { panic!("{effect:?}") };
+    let WalInput::Append { record, .. } = &input else { panic!("{input:?}") };
     assert_eq!((record.blocks.len(), record.requests.len()), (1, 1));
     consensus.send_durable_statements(dependencies, TestWal::new().sync_record(input));
     assert!(matches!(take_messages(dependencies.env)[..], [(None, OrderingMessage::Vote(_))]));

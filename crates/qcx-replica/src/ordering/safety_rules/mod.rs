@@ -7,7 +7,7 @@
 //!
 //! A permitted statement stays here, unsigned, and the caller gets only a `RecordHeader` to write.
 //! `sign_durable_statement` alone returns statements, and it needs a `SyncedSequence`, which only
-//! the log writer can create. So no statement can be sent before the state that records it is synced.
+//! the WAL writer can create. So no statement can be sent before the state that records it is synced.
 
 mod quorums;
 mod restart;
@@ -18,7 +18,7 @@ pub(super) use restart::Resumption;
 
 use super::OrderingMessage;
 use crate::ReplicaContext;
-use crate::log_writer::{LogInput, LogRecord, SyncedSequence, VotingState};
+use crate::wal_writer::{SyncedSequence, VotingState, WalInput, WalRecord};
 use qcx_consensus::*;
 use qcx_protocol::signature::Statement;
 use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, Signature};
@@ -50,9 +50,9 @@ impl RecordHeader {
         self.sequence
     }
 
-    pub fn into_input(self, content: LogRecord) -> LogInput {
-        let record = Box::new(LogRecord { voting: self.voting, ..content });
-        LogInput::Append { sequence: self.sequence, record }
+    pub fn into_input(self, content: WalRecord) -> WalInput {
+        let record = Box::new(WalRecord { voting: self.voting, ..content });
+        WalInput::Append { sequence: self.sequence, record }
     }
 }
 

@@ -12,8 +12,8 @@
 //! voting, up to view C + 2, and proposes only after view C + 3.
 
 use super::SafetyRules;
-use crate::log_writer::VotingState;
 use crate::ordering::Heartbeat;
+use crate::wal_writer::VotingState;
 use qcx_consensus::{Pacemaker, SafetyState, View};
 use qcx_protocol::{Committee, Epoch, OPERATOR_COUNT, OperatorId, WEAK_QUORUM};
 

@@ -5,15 +5,15 @@ use crate::mailbox::Inbox;
 use crate::peers::Lane;
 use crate::router::Router;
 use crate::shared::{GroupIndex, Shared};
-use qcx_replica::log_writer::LogInput;
+use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{Outbox, Stage};
 use std::time::Duration;
 
 /// `writers` is in the order of `shared.groups`.
-pub(crate) fn run_log_thread(
+pub(crate) fn run_wal_thread(
     shared: &Shared,
-    mut writers: Vec<Box<dyn Stage<Input = LogInput>>>,
-    mut inbox: Inbox<(GroupIndex, LogInput)>,
+    mut writers: Vec<Box<dyn Stage<Input = WalInput>>>,
+    mut inbox: Inbox<(GroupIndex, WalInput)>,
 ) -> Result<(), NodeError> {
     let (mut outbox, thread) = (Outbox::new(), std::thread::current());
     shared.lifecycle.call_on_stop(move || thread.unpark());

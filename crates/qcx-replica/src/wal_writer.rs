@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 /// The latest record's `voting`, `certificates` and `evidence` replace those of earlier records.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LogRecord {
+pub struct WalRecord {
     /// `None` while the replica may have forgotten a vote.
     pub voting: Option<VotingState>,
     pub certificates: Certificates,
@@ -33,7 +33,7 @@ pub struct VotingState {
     pub last_skipped_view: View,
 }
 
-impl LogRecord {
+impl WalRecord {
     pub fn new(voting: Option<VotingState>, certificates: Certificates) -> Self {
         let (evidence, blocks, parent_certificates, requests) = Default::default();
         Self { voting, certificates, evidence, blocks, parent_certificates, requests }
@@ -41,12 +41,12 @@ impl LogRecord {
 }
 
 #[derive(Debug)]
-pub enum LogInput {
-    Append { sequence: u64, record: Box<LogRecord> },
+pub enum WalInput {
+    Append { sequence: u64, record: Box<WalRecord> },
     DiscardBefore { sequence: u64 },
 }
 
-/// Proves that the records up to a sequence number are synced. Only `LogWriter` creates one.
+/// Proves that the records up to a sequence number are synced. Only `WalWriter` creates one.
 #[derive(Clone, Copy, Debug)]
 pub struct SyncedSequence(u64);
 
@@ -56,7 +56,7 @@ impl SyncedSequence {
     }
 }
 
-pub struct LogWriter {
+pub struct WalWriter {
     group: GroupId,
     log: Box<dyn RecordLog>,
     disk: Arc<dyn Disk>,
@@ -67,7 +67,7 @@ pub struct LogWriter {
     has_halted: bool,
 }
 
-impl LogWriter {
+impl WalWriter {
     pub fn new(
         context: &ReplicaContext,
         log: impl RecordLog + 'static,
@@ -106,20 +106,20 @@ impl LogWriter {
     }
 }
 
-impl Stage for LogWriter {
-    type Input = LogInput;
+impl Stage for WalWriter {
+    type Input = WalInput;
 
-    fn handle(&mut self, input: LogInput, _: Timestamp, outbox: &mut Outbox) {
+    fn handle(&mut self, input: WalInput, _: Timestamp, outbox: &mut Outbox) {
         match input {
             _ if self.has_halted => {}
-            LogInput::Append { sequence, record } => {
+            WalInput::Append { sequence, record } => {
                 if let Err(error) = self.store_committee_changes() {
                     return self.halt_node(error, outbox);
                 }
                 self.log.queue_record(sequence, codec::encode(&record));
                 self.queued_sequence = Some(sequence);
             }
-            LogInput::DiscardBefore { sequence } => self.log.discard_records(sequence),
+            WalInput::DiscardBefore { sequence } => self.log.discard_records(sequence),
         }
     }
 

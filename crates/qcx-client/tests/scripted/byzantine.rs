@@ -107,16 +107,19 @@ fn withheld_third_signature_is_fetched_from_history() {
 }
 
 #[test]
-fn lookup_passes_a_liar_and_a_replica_without_history() {
-    for (liar, lie_index) in
-        (0..OPERATOR_COUNT).flat_map(|liar| (0..3).map(move |index| (liar, index)))
+fn lookup_passes_a_byzantine_replica_and_a_replica_without_history() {
+    for (byzantine, falsification_index) in
+        (0..OPERATOR_COUNT).flat_map(|byzantine| (0..3).map(move |index| (byzantine, index)))
     {
         let mut venue = Venue::new();
         venue.inject_event(TRADER, create_buy(1));
         venue.run_milliseconds(5);
-        let forged = create_forged_batch(&venue, liar, encode_forged_rejection());
-        let lie = [None, Some(Vec::new()), Some(vec![forged])][lie_index].clone();
-        for (node, batches) in [(liar, lie), ((liar + 1) % OPERATOR_COUNT, Some(Vec::new()))] {
+        let forged = create_forged_batch(&venue, byzantine, encode_forged_rejection());
+        let falsification =
+            [None, Some(Vec::new()), Some(vec![forged])][falsification_index].clone();
+        for (node, batches) in
+            [(byzantine, falsification), ((byzantine + 1) % OPERATOR_COUNT, Some(Vec::new()))]
+        {
             venue.replicas[node].set_filter(move |message| match message {
                 NodeMessage::LookupReply { call, .. } => {
                     Some(NodeMessage::LookupReply { call, batches: batches.clone()? })
@@ -134,7 +137,8 @@ fn lookup_passes_a_liar_and_a_replica_without_history() {
 fn skip_of_a_foreign_request_is_ignored() {
     let mut venue = Venue::new();
     let foreign_key = derive_test_key("unknown", 0);
-    // The login makes the replicas deliver the foreign request's result, as a liar could.
+    // The login makes the replicas deliver the foreign request's result, as a Byzantine replica
+    // could.
     let key = venue.core.add_key(foreign_key.clone());
     venue.core.log_in(key, SHARD).unwrap();
     let id = venue.submit_event(create_buy(1));
