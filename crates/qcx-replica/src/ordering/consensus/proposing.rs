@@ -78,9 +78,12 @@ impl Consensus {
         let mut block =
             Block { view, author, parent: parent_qc.block(), extensions: Default::default() };
         // Over a long link, a client's retransmission arrives while the proposal is in transit.
+        // After a failed view, the leader proposes only what it holds: peers that have committed
+        // one more block may have discarded the request, and the quorum may need the leader's vote.
         let Dependencies { env, store, logs, sequencer, .. } = dependencies;
         let expected_keys = env
             .hedging_nonce
+            .filter(|_| self.pacemaker.high_tc().is_none())
             .map(|_| logs.find_expected_keys(|key| store.is_available(sequencer, key)))
             .unwrap_or_default();
         let tip_signatures = OperatorId::ALL.map(|author| {
