@@ -104,6 +104,7 @@ A superseded entry says in its first line what replaced it.
 
 - [Simulator design](simulator-design.md)
 - [Bugs that the simulator found](simulator-findings.md)
+- [Fresh seeds and planted bugs before 0.2.0](checks-before-0.2.0.md)
 - [One suite for all interfaces](conformance-suite.md)
 - [Safety review](safety-review.md)
 - [Long runs, and the commits behind published figures](long-runs.md)

@@ -1,0 +1,42 @@
+# Fresh seeds and planted bugs before 0.2.0
+
+## Failures
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| `b93f411` | 10,000 plain from 7100000, 1,000 Twins, 200 shard moves, 30 for each adversary | three, all from the replay's treatment of lag |
+| `dac5c6f`, with the corrected replay | 10,000 plain from 7110000, the same others, 300 of `inflate-blocks` | `Liveness` at 7117776 |
+
+### A leader could not vote for its own block
+
+In seed 7117776, three replicas committed a block by order votes while the fourth was down, and then one of the three died.
+The returning replica had the QC but not the order votes. It lacked the bodies of expired requests that its peers had settled and
+discarded with that block, so it could not vote for their proposals. Its own turn should end that, but it proposed the same
+requests, because two peers had logged them. Three views timed out after 400 ms each, and the order missed the 2 s bound.
+
+After a failed view, a leader now proposes only requests that it holds. The seed reaches the same state, and the leader votes.
+The group can still lose the views of the other two leaders first. Retransmitting order votes to a restarted peer would spare
+those, but only if that peer can still cast the third, so it cannot replace this fix. It was not tried.
+
+### The replay ignored lagging shards
+
+Seeds 7400017 and 7400025 of `drain-relay-quota` and 7400028 of `inflate-blocks` failed `Authorization` or `Matching`. In the first,
+an order seemed to execute 248 ms after its expiry. The replicas were right: injected events had made the shard lag, and the
+replay used the time of the covering header instead of the block's. An expiry check is a read, and reads wait for the lag.
+
+Accepting any time within the maximum lag of 1 s would have weakened the timer checks. Instead, the replay computes which blocks each
+header must cover. It takes only each block's work and leaf count from an engine. 300 seeds of `inflate-blocks` have 247 lagging
+batches, and 10,000 plain seeds have none.
+
+The checker of the clients' record in `qcx-reference` has the same gap, which is not fixed. It takes the previous header's time as a
+lower bound of an event's time, so it can report a false violation if a timer is due during a lag. The record lacks the blocks and
+their work, so the exact rule does not carry over.
+
+## Planted bugs
+
+All 31 were still caught, and so were three new ones, for request expiry, reads of a lagging shard and the shard move.
+The tool now uses incremental debug builds and runs the expected test first. With four copies and built dependencies on a loaded
+machine, the 34 bugs and the run without a bug took 5 minutes, or 27 CPU-minutes.
+
+A wrong guess: the scripted scenario of a forgotten order vote does not catch `order-vote-of-an-earlier-start`. Only the tests of
+`SafetyRules` do.
