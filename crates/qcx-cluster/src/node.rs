@@ -182,8 +182,11 @@ impl Node {
         self.signal_running_node(Signal::HUP)
     }
 
+    /// Sends SIGSTOP. If this process started the node, waits until all its threads have stopped.
     pub fn pause(&mut self) -> Result<(), ClusterError> {
-        self.signal_running_node(Signal::STOP)
+        self.signal_running_node(Signal::STOP)?;
+        (self.process.wait_until_stopped())
+            .map_err(ClusterError::from_io("wait for the process of", &self.process.pid_path))
     }
 
     pub fn resume(&mut self) -> Result<(), ClusterError> {

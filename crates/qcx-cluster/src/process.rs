@@ -2,7 +2,7 @@
 
 use crate::node::wait_until;
 use rustix::fs::{Mode, OFlags};
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use std::ffi::CString;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
@@ -72,6 +72,16 @@ impl NodeProcess {
             Err(rustix::io::Errno::SRCH) => Ok(false),
             result => Ok(result.map(|()| true)?),
         }
+    }
+
+    /// After SIGSTOP, a child's threads run on until the one that received it is scheduled.
+    pub fn wait_until_stopped(&self) -> io::Result<()> {
+        if let Some((child, _)) = &self.child {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let wait = || rustix::process::waitid(WaitId::Pid(Pid::from_child(child)), options);
+            rustix::io::retry_on_intr(wait)?;
+        }
+        Ok(())
     }
 }
 
