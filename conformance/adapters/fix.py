@@ -110,6 +110,7 @@ class FixAdapter(Adapter):
     async def open_resources(self, stack: AsyncExitStack) -> None:
         self._calls, self._is_logged_on = PendingCalls(), False
         self._exec_ids: set[str] = set()
+        self._final_order_ids: set[str] = set()
         task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
         stack.push_async_callback(stop_task, task)
 
@@ -163,8 +164,13 @@ class FixAdapter(Adapter):
                 self._record_fill(fields)
             case "8" | "9" | "j":
                 order_id = fields.get(Tag.CL_ORD_ID) or fields[Tag.BUSINESS_REJECT_REF_ID]
+                # A report that the gateway repeats after a restart answers no later request.
+                if fields.get(Tag.POSS_RESEND) == "Y" and order_id in self._final_order_ids:
+                    return
                 is_read = Tag.ORD_STATUS_REQ_ID in fields or fields.get(Tag.REF_MSG_TYPE) == "H"
                 answer = Answer(*classify_message(fields), message=str(fields))
+                if answer.status == Status.FINAL and not is_read:
+                    self._final_order_ids.add(order_id)
                 self._calls.set_answer((order_id, is_read), answer)
 
     def _record_fill(self, fields: Fields) -> None:
