@@ -17,6 +17,7 @@ const MAX_LAG: Duration = Duration::from_secs(1);
 pub(super) struct ShardBatch {
     pub time: Timestamp,
     pub committees: Arc<[Committee]>,
+    pub requests: Vec<RequestPart>,
     pub leaf_count: usize,
     nominal_end: Timestamp,
 }
@@ -40,7 +41,8 @@ impl LagModel {
     ) -> Vec<ShardBatch> {
         let (shard, mut leaves, mut event_count) = (self.engine.shard(), LeafBuffer::default(), 0);
         self.engine.set_committees(committees.clone());
-        for request in requests.iter().filter(|request| request.shard == shard) {
+        let requests = Vec::from_iter(requests.iter().filter(|part| part.shard == shard).cloned());
+        for request in &requests {
             self.engine.execute_request(request, time);
             event_count += request.events.len() as u64;
         }
@@ -52,7 +54,13 @@ impl LagModel {
         };
         let start = self.unpublished.back().map_or(time, |last| last.nominal_end.max(time));
         let (nominal_end, leaf_count) = ((start + duration).min(time + MAX_LAG), leaves.len());
-        self.unpublished.push_back(ShardBatch { time, committees, leaf_count, nominal_end });
+        self.unpublished.push_back(ShardBatch {
+            time,
+            committees,
+            requests,
+            leaf_count,
+            nominal_end,
+        });
         let due_count =
             self.unpublished.partition_point(|batch| batch.nominal_end <= time + TOLERANCE);
         self.unpublished.drain(..due_count).collect()

@@ -63,13 +63,6 @@ impl<'a> Replay<'a> {
         };
         let signed_requests = batch.block.requests.iter().filter(is_signed);
         let parts = Vec::from_iter(signed_requests.flat_map(SignedRequest::decode_parts));
-        for request in &parts {
-            for event in &request.events {
-                let id = (request.shard, get_event_id(request.account, event));
-                self.requests.entry(id).or_default().insert(request.digest(), request.clone());
-                *self.unrecorded_counts.entry(id).or_default() += 1;
-            }
-        }
         let requests = batch.block.requests.iter().filter(|request| request.part_count() > 1);
         self.statistics.add_count("multi-shard requests", requests.count() as u64);
         let mut shard_leaves = vec![Vec::new(); self.shards.len()];
@@ -109,9 +102,16 @@ impl<'a> Replay<'a> {
     ) -> Result<(), Violation> {
         let (shard_index, mut leaves) = (usize::from(shard.0), leaves.into_iter());
         let group = self.shard_groups[shard_index];
-        for (index, batch) in due_batches.iter().enumerate() {
-            let leaf_count =
-                if index + 1 == due_batches.len() { leaves.len() } else { batch.leaf_count };
+        for batch in due_batches {
+            let leaf_count = batch.leaf_count;
+            require!(
+                leaves.len() >= leaf_count,
+                Matching,
+                "shard {shard} has {} leaves of the block at {:?}; expected {leaf_count}",
+                leaves.len(),
+                batch.time
+            );
+            self.register_requests(&batch.requests);
             let mut batch_records = Vec::new();
             for leaf in leaves.by_ref().take(leaf_count) {
                 if let Leaf::Account(AccountUpdate { account, records, .. }) = leaf {
@@ -132,6 +132,17 @@ impl<'a> Replay<'a> {
             "shard {shard} has leaves that are not due: {surplus:?}"
         );
         Ok(())
+    }
+
+    /// Runs when their batch is due, so that `requests` cannot authorize an earlier batch's events.
+    fn register_requests(&mut self, requests: &[RequestPart]) {
+        for request in requests {
+            for event in &request.events {
+                let id = (request.shard, get_event_id(request.account, event));
+                self.requests.entry(id).or_default().insert(request.digest(), request.clone());
+                *self.unrecorded_counts.entry(id).or_default() += 1;
+            }
+        }
     }
 
     fn check_records(
