@@ -125,3 +125,8 @@ fn seeds_that_found_bugs_pass() {
 fn seeds_whose_venue_operations_found_bugs_pass() {
     check_seeds([303, 1099, 1961, 2391, 2669, 5010217, 5061277, 7117776, 94024027], run_seed);
 }
+
+#[test]
+fn voter_that_is_one_commit_behind_fetches_an_expired_request() {
+    check_seeds([8109899], run_seed);
+}

@@ -4,6 +4,7 @@
 //! its signature is valid, so a forger cannot make an honest log repeat a forgery; see
 //! journal/relayed-forgeries.md.
 
+mod expired_requests;
 mod expiry_limit;
 mod pool;
 mod quarantine;
@@ -15,6 +16,7 @@ use super::committed_chain::CommittedChain;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
 use crate::verification::RelayedRequest;
+use expired_requests::ExpiredRequests;
 use expiry_limit::ExpiryLimit;
 use foldhash::HashSet;
 use pool::{PoolState, RequestPool};
@@ -31,6 +33,7 @@ const MAX_UNWRITTEN_REQUESTS: usize = 8192;
 pub(super) struct RequestStore {
     pool: RequestPool,
     quarantine: Quarantine,
+    expired_requests: ExpiredRequests,
     expiry_limit: ExpiryLimit,
     verification_queue: VerificationQueue,
     /// Pooled requests that the write-ahead log (WAL) record `next_wal_sequence` will hold.
@@ -59,6 +62,11 @@ impl RequestStore {
 
     pub fn get_request(&self, key: &RequestKey) -> Option<&SignedRequest> {
         self.pool.get(key)
+    }
+
+    /// The latest requests that `remove_expired_requests` removed.
+    pub fn iter_expired_requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.expired_requests.iter_requests()
     }
 
     /// The second highest of the peers' log clocks.
@@ -216,7 +224,8 @@ impl RequestStore {
     }
 
     pub fn remove_expired_requests(&mut self, horizon: Timestamp) {
-        self.pool.remove_matching(|key| key.expires_at < horizon);
+        let requests = self.pool.remove_matching(|key| key.expires_at < horizon);
+        self.expired_requests.insert_requests(requests);
         self.quarantine.forget_removed_requests(&self.pool);
     }
 

@@ -151,11 +151,17 @@ impl RequestPool {
         self.requests.remove(key).inspect(|pooled| self.load.subtract_request(pooled))
     }
 
-    pub fn remove_matching(&mut self, is_match: impl Fn(&RequestKey) -> bool) {
-        for (_, pooled) in self.requests.extract_if(|key, _| is_match(key)) {
+    pub fn remove_matching(
+        &mut self,
+        is_match: impl Fn(&RequestKey) -> bool,
+    ) -> Vec<(RequestKey, SignedRequest)> {
+        let mut removed = Vec::new();
+        for (key, pooled) in self.requests.extract_if(|key, _| is_match(key)) {
             self.load.subtract_request(&pooled);
+            removed.push((key, pooled.request));
         }
         self.requests.shrink_to(4 * self.requests.len().max(2048));
+        removed
     }
 
     /// In order of arrival.
