@@ -8,7 +8,7 @@ use crate::acceptor::{
 };
 use crate::mailbox::WakeList;
 use crate::peers::get_max_peer_handshake_count;
-use crate::shared::{FrontendHandle, Shared};
+use crate::shared::Shared;
 use mio::net::TcpListener;
 use qcx_protocol::message::{MAX_CLIENT_FRAME_BYTES, NodeMessage};
 use qcx_transport::{Connection, ConnectionLimits, TlsAcceptor};
@@ -100,8 +100,8 @@ struct ClientPolicy<'a> {
     capacity: ClientCapacity,
 }
 
-impl<'a> HandshakePolicy for ClientPolicy<'a> {
-    type Destination = (&'a FrontendHandle, AddressPermit);
+impl HandshakePolicy for ClientPolicy<'_> {
+    type Destination = AddressPermit;
 
     fn select_destination(
         &mut self,
@@ -113,10 +113,7 @@ impl<'a> HandshakePolicy for ClientPolicy<'a> {
         let description = if addresses.count_permits() >= self.capacity.max_client_count {
             format!("the node is at its limit of {} clients", self.capacity.max_client_count)
         } else if let Some(permit) = addresses.acquire_permit(address.ip(), address_limit) {
-            let frontends = self.shared.frontends.iter();
-            return Ok(frontends
-                .min_by_key(|frontend| frontend.client_count.load(Relaxed))
-                .zip(Some(permit)));
+            return Ok(Some(permit));
         } else {
             format!("{} is at its limit of {address_limit} connections", address.ip())
         };
@@ -131,8 +128,14 @@ impl<'a> HandshakePolicy for ClientPolicy<'a> {
         Some(free_count.min(MAX_HANDSHAKE_COUNT))
     }
 
-    fn transfer_connection(&self, connection: Connection, (frontend, permit): Self::Destination) {
+    fn transfer_connection(&self, connection: Connection, permit: Self::Destination) {
+        // Without the lock, two acceptors could select a frontend from the same counts.
+        let guard = self.capacity.addresses.lock().unwrap_or_else(PoisonError::into_inner);
+        let frontend = (self.shared.frontends.iter())
+            .min_by_key(|frontend| frontend.client_count.load(Relaxed))
+            .expect("frontend_count is not 0");
         frontend.client_count.fetch_add(1, Relaxed);
+        drop(guard);
         frontend.mailbox.push(FrontendCommand::Adopt(connection, permit), &mut WakeList::default());
     }
 }
