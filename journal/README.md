@@ -95,6 +95,7 @@ A superseded entry says in its first line what replaced it.
 ## Measurements
 
 - [Baseline](baseline.md)
+- [Performance of 0.1.0](performance-of-0.1.0.md) (partly superseded)
 - [The benchmark harness and its checker](benchmark-harness.md) (partly superseded)
 - [Market traffic and isolation cases](market-traffic.md)
 - [The latency at peak](peak-latency.md) (partly superseded)

@@ -4,7 +4,7 @@ The tag `baseline` is commit `f8a9b0a`, the first with the whole main job and it
 the 256-process run and the installation check ran on its ancestors, not on this commit itself.
 
 `qcx-lab bench --profile peak`, alternating with the later version of
-[docs/performance.md](../docs/performance.md), which also describes the machines. No wrong answer in any run.
+[the 0.1.0 measurements](performance-of-0.1.0.md), which also describes the machines. No wrong answer in any run.
 
 | machine | version | p50, ms | p99, ms | refused |
 | --- | --- | --- | --- | --- |

@@ -40,3 +40,13 @@ machine, the 34 bugs and the run without a bug took 5 minutes, or 27 CPU-minutes
 
 A wrong guess: the scripted scenario of a forgotten order vote does not catch `order-vote-of-an-earlier-start`. Only the tests of
 `SafetyRules` do.
+
+## The last sweep
+
+A second model's review found that the new replay let a later block's request authorize a lagging batch, and tolerated missing
+leaves. Each batch now has its own requests and an exact leaf count. With that checker, seeds 8100000 to 8109999 had no safety
+violation, and two failed `Liveness`.
+
+In seed 8106527, the clocks of several nodes jump an hour ahead, and return when they restart. Meanwhile a client signs a request
+whose expiry is an hour ahead, and a copy of it is skipped. The client reports "not executed" only after that expiry, and the
+simulated caller has no deadline, so it waits. This is not fixed: an earlier denial could be false, and we did not relax the check.

@@ -66,3 +66,9 @@ Single 6 to 8 s runs on the same machine, at a steal of 2 to 8%. CPU is that of 
 | Prefetch the next fills of a sweep; makers' p50 on `crash` | 215 ms | 128 ms | kept; other changes share the gain |
 | Prefetch each engine and its state tree paths before a job; worker cores | 5.0 | 4.9 | dropped |
 | `prefetchw` instead of a read prefetch | 53.9 µs | 53.9 µs | dropped |
+
+## An unexplained rise in p99
+
+On a quiet host, `peak --fault equivocate` with two seeds had a p99 of 9.4 to 12.0 ms with 0.1.0, at 50 to 51 µs per event. The new
+version had 13.3 to 15.9 ms, at 38 to 40 µs. Three frontends (15.8), jobs of 64 events (15.1, 15.9) and a pacing interval of 1 ms
+(14.3, 16.3) did not remove the difference. One quiet run without checkpoints had 12.1 ms, so the faster checkpoint is the next suspect.

@@ -1,6 +1,6 @@
 # Operations other than bulk trading
 
-[performance.md](../docs/performance.md#other-operations) has the method and the current figures.
+[The performance of 0.1.0](performance-of-0.1.0.md#other-operations) has the method and the later figures.
 
 ## Every command took 50 ms
 
