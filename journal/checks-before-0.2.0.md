@@ -50,3 +50,7 @@ violation, and two failed `Liveness`.
 In seed 8106527, the clocks of several nodes jump an hour ahead, and return when they restart. Meanwhile a client signs a request
 whose expiry is an hour ahead, and a copy of it is skipped. The client reports "not executed" only after that expiry, and the
 simulated caller has no deadline, so it waits. This is not fixed: an earlier denial could be false, and we did not relax the check.
+
+In seed 8109899, a restarted replica needed a request for its vote, but its peers had committed one more block and discarded the
+request as expired. Two views timed out. Replicas now keep their latest expired requests for fetches. If no peer has the request,
+the delay can recur until the lagging replica leads. Checking expiry at the parent's horizon would remove it, but changes the voting rule.
