@@ -50,6 +50,7 @@ impl TestCluster {
             NodeConfig::new(client, peer, status).save(&path).unwrap();
             let mut config = NodeConfig::load(&path).unwrap();
             config.threads.core_count = NonZeroU16::new(4);
+            config.threads.frontend_count = NonZeroU16::new(2);
             config.replica.history.min_free_bytes = 0;
             config.replica.checkpoints.min_free_bytes = 0;
             for (role, path) in
