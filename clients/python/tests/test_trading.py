@@ -37,6 +37,17 @@ async def test_trade_is_reported_to_both_sides_and_in_reads(client, maker, taker
     }
 
 
+async def test_quote_buy_and_guarded_replace(maker, taker):
+    ask = await maker.place_order(PAIR, "sell", 2, price=100)
+    bid = await taker.buy_with_quote(PAIR, 50)
+    assert (bid.filled_quantity, bid.cancelled_quantity) == (Decimal("0.5"), 0)
+    for open_quantity, expected_reason in [(2, "target_changed"), ("1.5", None)]:
+        result = await maker.replace_order(
+            PAIR, ask.number, "sell", 1, price=101, expected_open_quantity=open_quantity
+        )
+        assert result.reject_reason == expected_reason
+
+
 async def test_replace_reduce_cancel_and_expiry(maker):
     first = await maker.place_order(PAIR, "sell", 1, price=100)
     second = await maker.replace_order(PAIR, first.number, "sell", 3, price=101)

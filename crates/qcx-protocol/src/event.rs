@@ -112,6 +112,12 @@ pub enum Action {
     Tagged(Box<TaggedAction>),
     /// Freezes the shard at the end of this batch. It continues in its dedicated group.
     MoveShard,
+    /// A market buy of the whole lots that `amount` of the quote asset pays for, fees included.
+    BuyWithQuote {
+        pair: PairId,
+        amount: Amount,
+        self_trade: SelfTradePrevention,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +160,7 @@ impl Action {
     pub fn authorizer(&self) -> Authorizer {
         match self {
             Self::Place(_)
+            | Self::BuyWithQuote { .. }
             | Self::Cancel { .. }
             | Self::Reduce { .. }
             | Self::Replace { .. }
@@ -200,6 +207,18 @@ pub struct Order {
     pub quantity: Quantity,
     pub time_in_force: TimeInForce,
     pub self_trade: SelfTradePrevention,
+}
+
+impl Order {
+    /// The terms of an `Action::BuyWithQuote`, apart from its amount.
+    pub fn new_market_buy(
+        pair: PairId,
+        quantity: Quantity,
+        self_trade: SelfTradePrevention,
+    ) -> Self {
+        let time_in_force = TimeInForce::Ioc;
+        Self { pair, side: Side::Buy, price: None, quantity, time_in_force, self_trade }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -60,6 +60,7 @@ pub enum Record {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// A place or replace. The fills and both quantities sum to the order's quantity.
+    /// A `BuyWithQuote` cancels the lots that its unspent amount pays for at the last price reached.
     Placed {
         fills: Vec<Fill>,
         open_quantity: Quantity,
@@ -143,7 +144,7 @@ pub enum RejectReason {
     CancelOnly,
     #[error("the target is not an open order of this account and pair")]
     UnknownTarget,
-    #[error("the quantity or amount is zero")]
+    #[error("the quantity or amount is zero, or the amount pays for no lot")]
     InvalidQuantity,
     #[error("the price is zero, or missing from a post-only order")]
     InvalidPrice,
@@ -161,7 +162,9 @@ pub enum RejectReason {
     InsufficientEscrow,
     #[error("the post-only order would cross a resting order")]
     WouldCross,
-    #[error("the fill-or-kill order cannot fill completely")]
+    #[error(
+        "the fill-or-kill order cannot fill completely, or a buy with a quote amount finds no ask"
+    )]
     InsufficientLiquidity,
     #[error("the asset is not listed")]
     UnknownAsset,
@@ -205,4 +208,6 @@ pub enum RejectReason {
     ScanLimitExceeded,
     #[error("the shard has already moved, or still applies rules version 1")]
     ShardNotMovable,
+    #[error("the action needs rules version 2, which is not active in this shard")]
+    UnsupportedAction,
 }

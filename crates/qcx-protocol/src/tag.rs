@@ -59,6 +59,7 @@ impl Action {
         matches!(
             self,
             Self::Place(_)
+                | Self::BuyWithQuote { .. }
                 | Self::Cancel { .. }
                 | Self::Reduce { .. }
                 | Self::Replace { .. }

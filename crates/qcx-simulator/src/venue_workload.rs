@@ -69,7 +69,8 @@ fn draw_account_action(
     let order = Order { pair: draw_pair(rng, shard), ..draw_order(rng, shard) };
     let (asset, amount) = draw_funds(rng, shard);
     match rng.random_range(0..16) {
-        0..=3 => Action::Place(order),
+        0..=2 => Action::Place(order),
+        3 => Action::BuyWithQuote { pair: order.pair, amount, self_trade: order.self_trade },
         4..=7 => {
             let expiry = time + Duration::from_millis(draw_timeout_ms(rng).into());
             Action::Place(Order { time_in_force: TimeInForce::GoodTillTime(expiry), ..order })

@@ -74,6 +74,9 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
     let pair = get_pair(action).map(|pair| formatter.format_pair(pair)).unwrap_or_default();
     match *action {
         Action::Place(order) => describe_order(formatter, order),
+        Action::BuyWithQuote { amount, self_trade, .. } => {
+            describe!("buy {pair} at market for {amount}", pair, amount, self_trade)
+        }
         Action::Replace { target, order } | Action::ConditionalReplace { target, order, .. } => {
             describe!("replace order {target} with", target)
                 .merge(" ", describe_order(formatter, order))
@@ -150,6 +153,7 @@ fn get_pair(action: &Action) -> Option<PairId> {
         Action::Place(Order { pair, .. })
         | Action::Replace { order: Order { pair, .. }, .. }
         | Action::ConditionalReplace { order: Order { pair, .. }, .. }
+        | Action::BuyWithQuote { pair, .. }
         | Action::Cancel { pair, .. }
         | Action::Reduce { pair, .. }
         | Action::CancelAll { pair }

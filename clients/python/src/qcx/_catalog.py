@@ -63,15 +63,11 @@ class Catalog:
         fills: tuple[Fill, ...] = ()
         filled_quantity = open_quantity = cancelled_quantity = Decimal(0)
         match action, outcome:
-            case (
-                wire.ActionPlace(value=order)
-                | wire.ActionReplace(order=order)
-                | wire.ActionConditionalReplace(order=order),
-                wire.OutcomePlaced() as placed,
-            ):
-                market = await self._get_market(receipt.update.shard, order.pair)
+            case _, wire.OutcomePlaced() as placed:
+                pair, side = _get_pair_and_side(action)
+                market = await self._get_market(receipt.update.shard, pair)
                 fills = tuple(
-                    _convert_fill(market, number, order.side, fill, is_maker=False)
+                    _convert_fill(market, number, side, fill, is_maker=False)
                     for fill in placed.fills
                 )
                 filled_quantity = market.to_quantity(sum(fill.quantity for fill in placed.fills))
@@ -126,6 +122,19 @@ class Catalog:
             self._markets.setdefault((shard, listing.market.pair), Market(listing.market))
         for asset in listed.assets:
             self._asset_names[shard, asset.asset] = asset.name
+
+
+def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:
+    match action:
+        case (
+            wire.ActionPlace(value=order)
+            | wire.ActionReplace(order=order)
+            | wire.ActionConditionalReplace(order=order)
+        ):
+            return order.pair, order.side
+        case wire.ActionBuyWithQuote(pair=pair):
+            return pair, wire.Side.BUY
+    raise ValueError(f"action {action} places no order")
 
 
 def _convert_fill(

@@ -64,6 +64,21 @@ class Account:
         order = _build_order(market, side, quantity, price, time_in_force, self_trade)
         return await self._submit_action(market, wire.ActionPlace(order), number)
 
+    async def buy_with_quote(
+        self,
+        pair: str,
+        amount: DecimalLike,
+        *,
+        self_trade: SelfTrade = "cancel_maker",
+        number: int | None = None,
+    ) -> Execution:
+        """Buys at market the lots that `amount` of the quote asset pays for, fees included."""
+        market = await self._session.catalog.find_market(pair)
+        action = wire.ActionBuyWithQuote(
+            market.pair_id, from_units(to_units(amount)), wire.SelfTradePrevention(self_trade)
+        )
+        return await self._submit_action(market, action, number)
+
     async def replace_order(
         self,
         pair: str,
@@ -74,12 +89,21 @@ class Account:
         price: DecimalLike | None,
         time_in_force: TimeInForce = "gtc",
         self_trade: SelfTrade = "cancel_maker",
+        expected_open_quantity: DecimalLike | None = None,
         number: int | None = None,
     ) -> Execution:
-        """Atomically replaces order `target`. The new order has the result's `number`."""
+        """Atomically replaces order `target`. The new order has the result's `number`.
+
+        It is rejected with `target_changed` if the target's open quantity differs from
+        `expected_open_quantity`.
+        """
         market = await self._session.catalog.find_market(pair)
         order = _build_order(market, side, quantity, price, time_in_force, self_trade)
-        return await self._submit_action(market, wire.ActionReplace(target, order), number)
+        action: wire.Action = wire.ActionReplace(target, order)
+        if expected_open_quantity is not None:
+            lot_count = market.to_lots(expected_open_quantity)
+            action = wire.ActionConditionalReplace(target, order, lot_count)
+        return await self._submit_action(market, action, number)
 
     async def cancel_order(self, pair: str, target: int, *, number: int | None = None) -> Execution:
         """Cancels the order whose number is `target`."""

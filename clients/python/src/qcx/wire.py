@@ -503,6 +503,14 @@ class ActionMoveShard:
     tag: ClassVar[str] = "move_shard"
 
 
+@dataclass(frozen=True, slots=True)
+class ActionBuyWithQuote:
+    tag: ClassVar[str] = "buy_with_quote"
+    pair: PairId
+    amount: Amount
+    self_trade: SelfTradePrevention
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -526,6 +534,7 @@ Action: TypeAlias = (
     | ActionActivateRules
     | ActionTagged
     | ActionMoveShard
+    | ActionBuyWithQuote
 )
 
 
@@ -912,6 +921,7 @@ class RejectReason(StrEnum):
     RULES_ALREADY_ACTIVE = "rules_already_active"
     SCAN_LIMIT_EXCEEDED = "scan_limit_exceeded"
     SHARD_NOT_MOVABLE = "shard_not_movable"
+    UNSUPPORTED_ACTION = "unsupported_action"
 
 
 @dataclass(frozen=True, slots=True)

@@ -169,6 +169,12 @@ impl Account {
         self.submit_action(pair.shard, Action::Place(order))
     }
 
+    /// Buys at market the whole lots that `amount` of the quote asset pays for, fees included.
+    pub fn buy_with_quote(&self, pair: &Pair, amount: Amount) -> PendingEvent {
+        let self_trade = Default::default();
+        self.submit_action(pair.shard, Action::BuyWithQuote { pair: pair.pair, amount, self_trade })
+    }
+
     pub fn cancel_order(&self, pair: &Pair, target: OrderNumber) -> PendingEvent {
         self.submit_action(pair.shard, Action::Cancel { pair: pair.pair, target })
     }
@@ -185,6 +191,17 @@ impl Account {
 
     pub fn replace_order(&self, pair: &Pair, target: OrderNumber, order: Order) -> PendingEvent {
         self.submit_action(pair.shard, Action::Replace { target, order })
+    }
+
+    /// A replace that is rejected with `TargetChanged` unless `target` has `open_quantity` open.
+    pub fn replace_unchanged_order(
+        &self,
+        pair: &Pair,
+        target: OrderNumber,
+        open_quantity: Quantity,
+        order: Order,
+    ) -> PendingEvent {
+        self.submit_action(pair.shard, Action::ConditionalReplace { target, order, open_quantity })
     }
 
     pub fn cancel_all_orders(&self, pair: &Pair) -> PendingEvent {

@@ -25,6 +25,8 @@ pub(super) struct Taker<'a> {
     pub account_id: AccountId,
     pub market: MarketIndex,
     pub order: &'a Order,
+    /// The most that a `BuyWithQuote` spends.
+    pub quote_amount: Option<Amount>,
     /// The order's price, or for a market order the edge of the price band.
     worst_price: Option<Price>,
     fee_ppm: u32,
@@ -43,7 +45,12 @@ impl<'a> Taker<'a> {
             Side::Sell => band.min,
         });
         let worst_price = order.price.or(band_edge);
-        Self { account, account_id, market, order, worst_price, fee_ppm: rules.taker_fee_ppm }
+        let fee_ppm = rules.taker_fee_ppm;
+        Self { account, account_id, market, order, quote_amount: None, worst_price, fee_ppm }
+    }
+
+    pub fn with_quote_amount(self, quote_amount: Option<Amount>) -> Self {
+        Self { quote_amount, ..self }
     }
 
     pub fn can_rest(&self) -> bool {
@@ -141,6 +148,9 @@ impl ShardEngine {
                 scan.check_completeness()?;
                 reject_if(!can_fill, RejectReason::InsufficientLiquidity)?;
             }
+            _ if taker.quote_amount.is_some() => {
+                reject_if(!may_cross(), RejectReason::InsufficientLiquidity)?;
+            }
             _ => {}
         }
         let max_fill_count = quantity.min(self.books.slots.len() as u64);
@@ -149,6 +159,18 @@ impl ShardEngine {
             && plan_fills().nth(MAX_FILLS_PER_ORDER).is_some();
         scan.check_completeness()?;
         reject_if(has_too_many_fills, RejectReason::TooManyFills)
+    }
+
+    /// Checks that a `BuyWithQuote` pays for a lot at the best ask, and returns its required escrow.
+    pub(super) fn validate_quote_amount(
+        &self,
+        taker: &Taker,
+        Amount(amount): Amount,
+    ) -> Result<u128, RejectReason> {
+        let best = self.books.levels.get_best_price(taker.market, Side::Sell);
+        let units = self.markets.get_units(taker.market);
+        let lot_count = taker.limit_quantity(units, best.unwrap_or(1), 1, amount);
+        reject_if(lot_count == 0, RejectReason::InvalidQuantity).map(|()| amount)
     }
 
     fn get_scan_limit(&self, taker: &Taker) -> u64 {
@@ -228,11 +250,19 @@ impl ShardEngine {
         let mut fills = Vec::new();
         let mut remaining = taker.order.quantity.0;
         let mut prefetched_count = 0;
+        let retained_escrow = (taker.quote_amount)
+            .map_or(0, |amount| self.ledger.entries[funding_slot].available - amount.0);
+        let limit_quantity = |engine: &Self, price, quantity| {
+            let available = engine.ledger.entries[funding_slot].available - retained_escrow;
+            taker.limit_quantity(engine.markets.get_units(taker.market), price, quantity, available)
+        };
+        let mut last_price = 0;
         let is_remainder_open = loop {
             let best = self.books.levels.get_best_price(taker.market, side.opposite());
             let Some(price) = best.filter(|&price| taker.accepts_price(price)) else {
                 break taker.can_rest();
             };
+            last_price = price;
             if prefetched_count == 0 {
                 prefetched_count = self.prefetch_makers(taker, remaining);
             }
@@ -249,10 +279,7 @@ impl ShardEngine {
                 }
                 break false;
             }
-            let units = self.markets.get_units(taker.market);
-            let available = self.ledger.entries[funding_slot].available;
-            let quantity =
-                taker.limit_quantity(units, price, remaining.min(maker.quantity), available);
+            let quantity = limit_quantity(self, price, remaining.min(maker.quantity));
             if quantity == 0 {
                 break false;
             }
@@ -267,6 +294,9 @@ impl ShardEngine {
             time_in_force != TimeInForce::Fok || remaining == 0,
             "a fok order filled partially"
         );
+        if taker.quote_amount.is_some() {
+            remaining = limit_quantity(self, last_price, remaining);
+        }
         let open_quantity = if is_remainder_open { remaining } else { 0 };
         if open_quantity > 0 {
             self.rest_order(taker, number, funding_slot, open_quantity);

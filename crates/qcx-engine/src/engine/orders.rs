@@ -11,7 +11,7 @@ use qcx_protocol::event::{Order, TimeInForce};
 use qcx_protocol::market_data::{BookChange, BookChangeKind};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus, RulesVersion};
-use qcx_protocol::{OrderNumber, PairId, Price, Quantity};
+use qcx_protocol::{Amount, OrderNumber, PairId, Price, Quantity};
 
 impl ShardEngine {
     fn find_active_market(&self, pair: PairId) -> Result<MarketIndex, RejectReason> {
@@ -21,13 +21,15 @@ impl ShardEngine {
         Ok(market)
     }
 
-    /// Places `order`. With a `target`, it is a replace.
+    /// Places `order`. With a `target`, it is a replace. With a `quote_amount`, it is a market buy
+    /// that spends at most that amount.
     pub(super) fn place_order(
         &mut self,
         account: AccountIndex,
         number: OrderNumber,
         order: &Order,
         target: Option<OrderNumber>,
+        quote_amount: Option<Amount>,
     ) -> ActionResult {
         let market = self.find_active_market(order.pair)?;
         let rules = self.markets.get_rules(market);
@@ -39,7 +41,11 @@ impl ShardEngine {
         let target = target_slot.map(|slot| self.books.get_order(slot));
 
         let taker = Taker::new(account, self.accounts[account].id, market, order, rules);
-        let required_escrow = self.validate_order(&taker, target.is_some())?;
+        let taker = taker.with_quote_amount(quote_amount);
+        let required_escrow = match quote_amount {
+            Some(amount) => self.validate_quote_amount(&taker, amount)?,
+            None => self.validate_order(&taker, target.is_some())?,
+        };
         let units = self.markets.get_units(market);
         let (owner, asset) = (Some(taker.account_id), units.get_funding_asset(order.side));
         let (funding_slot, released_escrow) = match target {
@@ -51,6 +57,7 @@ impl ShardEngine {
         let available =
             released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
         reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
+        let available = quote_amount.map_or(available, |amount| amount.0);
         let scan = Scan::default();
         let result = self.check_against_book(&taker, target, available, &scan);
         self.meter.add_work(scan.visit_count());

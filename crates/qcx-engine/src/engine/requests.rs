@@ -1,16 +1,16 @@
 //! From a request to its events' outcomes: authorization, waiting, deduplication and dispatch.
 
-use super::{ActionResult, ShardEngine};
+use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::{Account, AccountIndex};
 use crate::approvals::is_approved;
 use crate::metering::{EVENT_WORK, SIGNATURE_WORK};
 use crate::output::Routing;
 use crate::waiting::{NumberSpace, get_predecessor};
-use qcx_protocol::event::{Action, Authorizer, Event};
-use qcx_protocol::outcome::{Outcome, SkipCause};
+use qcx_protocol::event::{Action, Authorizer, Event, Order};
+use qcx_protocol::outcome::{Outcome, RejectReason, SkipCause};
 use qcx_protocol::request::Request;
 use qcx_protocol::rules::RulesVersion;
-use qcx_protocol::{AccountId, OrderNumber, RequestPart, Timestamp};
+use qcx_protocol::{AccountId, OrderNumber, Quantity, RequestPart, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -235,13 +235,21 @@ impl ShardEngine {
 
     fn apply_action(&mut self, account: AccountIndex, event: &Event) -> ActionResult {
         match event.action {
-            Action::Place(ref order) => self.place_order(account, event.number, order, None),
+            Action::Place(ref order) => self.place_order(account, event.number, order, None, None),
+            Action::BuyWithQuote { pair, amount, self_trade } => {
+                reject_if(
+                    self.rules_version() < RulesVersion::V2,
+                    RejectReason::UnsupportedAction,
+                )?;
+                let order = Order::new_market_buy(pair, Quantity(u64::MAX), self_trade);
+                self.place_order(account, event.number, &order, None, Some(amount))
+            }
             Action::Replace { target, ref order } => {
-                self.place_order(account, event.number, order, Some(target))
+                self.place_order(account, event.number, order, Some(target), None)
             }
             Action::ConditionalReplace { target, ref order, open_quantity } => {
                 self.check_open_quantity(account, order.pair, target, open_quantity)?;
-                self.place_order(account, event.number, order, Some(target))
+                self.place_order(account, event.number, order, Some(target), None)
             }
             Action::Cancel { pair, target } => self.reduce_order(account, pair, target, u64::MAX),
             Action::Reduce { pair, target, quantity } => {

@@ -19,6 +19,24 @@ fn partial_fill_keeps_priority() {
 }
 
 #[test]
+fn buy_with_quote_spends_at_most_its_amount() {
+    let mut shard = TestShard::with_escrow(10_000);
+    let create_action = |amount| Action::BuyWithQuote {
+        pair: PAIR,
+        amount: Amount(amount),
+        self_trade: CancelTaker,
+    };
+    shard.assert_rejected(C, create_action(500), InsufficientLiquidity);
+    shard.rest_order(A, create_sell(2, 100));
+    shard.rest_order(B, create_sell(3, 200));
+    shard.assert_rejected(C, create_action(99), InvalidQuantity);
+    shard.assert_rejected(C, create_action(10_001), InsufficientEscrow);
+    let outcome = shard.execute_action(C, create_action(599));
+    assert_eq!(outcome, create_placed(&[(2, 100), (1, 200)], 0, 0));
+    assert_eq!(shard.execute_action(C, create_action(1_100)), create_placed(&[(2, 200)], 0, 3));
+}
+
+#[test]
 fn fok_does_not_count_own_orders() {
     let mut shard = TestShard::with_escrow(10_000);
     shard.rest_order(A, create_sell(5, 100));

@@ -103,6 +103,10 @@ fn generate_action() -> impl Strategy<Value = Action> {
     };
     prop_oneof![
         60 => generate_order().prop_map(Action::Place),
+        8 => (generate_order(), generate_count(1..1_500)).prop_map(|(order, amount)| {
+            let Order { pair, self_trade, .. } = order;
+            Action::BuyWithQuote { pair, amount: Amount(amount.into()), self_trade }
+        }),
         20 => (generate_target(), generate_order())
             .prop_map(|(target, order)| Action::Replace { target, order }),
         6 => (generate_target(), generate_order(), generate_count(1..8).prop_map(Quantity))

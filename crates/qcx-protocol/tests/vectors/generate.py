@@ -90,7 +90,8 @@ def generate_value(kind):
     if isinstance(kind, dict):
         return {name: generate_value(field) for name, field in kind.items()}
     if isinstance(kind, list):
-        return generate_variant(*rng.choice(kind))
+        # A tag inside a tag does not decode.
+        return generate_variant(*rng.choice([entry for entry in kind if entry[0] != "tagged"]))
     if kind == "OperatorId":
         return rng.randrange(4)
     if kind in SCHEMA:

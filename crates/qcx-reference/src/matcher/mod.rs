@@ -17,7 +17,7 @@ use book::{Book, OrderId, RestingOrder};
 use foldhash::HashMap;
 use ledger::Ledger;
 use listing::Listing;
-use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::OpenOrder;
@@ -123,14 +123,24 @@ impl ReferenceShard {
     fn apply_action(&mut self, account: AccountId, event: &Event) -> Result<Outcome, RejectReason> {
         let id = (account, event.number);
         match event.action {
-            Action::Place(order) => return self.place_order(id, order, None),
-            Action::Replace { target, order } => return self.place_order(id, order, Some(target)),
+            Action::Place(order) => return self.place_order(id, order, None, None),
+            Action::BuyWithQuote { pair, amount, self_trade } => {
+                require_that(
+                    self.rules_version >= RulesVersion::V2,
+                    RejectReason::UnsupportedAction,
+                )?;
+                let order = Order::new_market_buy(pair, Quantity(u64::MAX), self_trade);
+                return self.place_order(id, order, None, Some(amount.0));
+            }
+            Action::Replace { target, order } => {
+                return self.place_order(id, order, Some(target), None);
+            }
             Action::ConditionalReplace { target, order, open_quantity } => {
                 self.find_listing(order.pair)?;
                 if self.find_target(account, order.pair, target)?.open_quantity != open_quantity {
                     return Err(RejectReason::TargetChanged);
                 }
-                return self.place_order(id, order, Some(target));
+                return self.place_order(id, order, Some(target), None);
             }
             Action::Cancel { pair, target } => {
                 return self.reduce_target(account, pair, target, Quantity(u64::MAX));

@@ -1,5 +1,5 @@
-//! `place` and `replace`. An order is validated and planned against the unchanged state, and the
-//! plan is applied only if nothing rejects it.
+//! `place`, `replace` and `buy_with_quote`. An order is validated and planned against the unchanged
+//! state, and the plan is applied only if nothing rejects it.
 
 use super::ReferenceShard;
 use super::book::{OrderId, RestingOrder};
@@ -24,6 +24,8 @@ struct Taker {
     listing: Listing,
     /// The target of a `replace`, which counts as already cancelled.
     replaced: Option<OpenOrder>,
+    /// The amount of a `buy_with_quote`, whose order has the largest quantity.
+    quote_amount: Option<u128>,
 }
 
 impl Taker {
@@ -57,13 +59,17 @@ impl ReferenceShard {
         (account, number): OrderId,
         order: Order,
         target: Option<OrderNumber>,
+        quote_amount: Option<u128>,
     ) -> Result<Outcome, RejectReason> {
         let listing = self.find_listing(order.pair)?;
         require_that(listing.rules.status == MarketStatus::Open, RejectReason::CancelOnly)?;
         let replaced =
             target.map(|target| self.find_target(account, order.pair, target)).transpose()?;
-        let taker = Taker { account, order, listing, replaced };
-        self.validate_order(&taker)?;
+        let taker = Taker { account, order, listing, replaced, quote_amount };
+        match quote_amount {
+            Some(amount) => self.validate_quote_amount(&taker, amount)?,
+            None => self.validate_order(&taker)?,
+        }
         let plan = self.plan_matching(&taker);
         self.check_plan(&taker, &plan)?;
 
@@ -160,7 +166,7 @@ impl ReferenceShard {
 
     fn validate_order(&self, taker: &Taker) -> Result<(), RejectReason> {
         use RejectReason::*;
-        let Taker { account, order, listing, replaced } = *taker;
+        let Taker { account, order, listing, replaced, .. } = *taker;
         let (Order { price, quantity, time_in_force, .. }, rules) = (order, listing.rules);
         let is_post_only = time_in_force == TimeInForce::PostOnly;
         require_that(quantity.0 > 0, InvalidQuantity)?;
@@ -194,8 +200,19 @@ impl ReferenceShard {
         require_that(!is_post_only || self.iter_crossing_orders(taker).next().is_none(), WouldCross)
     }
 
+    fn validate_quote_amount(&self, taker: &Taker, amount: u128) -> Result<(), RejectReason> {
+        use RejectReason::*;
+        let best_ask = self.book.iter_side(taker.order.pair, Side::Sell, None).next();
+        let price = best_ask.map_or(Price(1), |(_, resting)| resting.price);
+        let fee_ppm = taker.listing.rules.taker_fee_ppm;
+        let lot_cost = taker.listing.compute_cost(Side::Buy, price, Quantity(1), fee_ppm);
+        require_that(lot_cost.is_some_and(|cost| cost <= amount), InvalidQuantity)?;
+        require_that(amount <= self.compute_available_escrow(taker), InsufficientEscrow)?;
+        require_that(self.iter_crossing_orders(taker).next().is_some(), InsufficientLiquidity)
+    }
+
     fn compute_available_escrow(&self, taker: &Taker) -> u128 {
-        let Taker { account, order, listing, replaced } = *taker;
+        let Taker { account, order, listing, replaced, .. } = *taker;
         let released = (replaced.filter(|target| target.side == order.side))
             .and_then(|target| self.book.get_resting_order((account, target.number)))
             .map_or(0, |target| self.compute_reserve(&target, target.order.open_quantity));
@@ -214,7 +231,9 @@ impl ReferenceShard {
     fn plan_matching(&self, taker: &Taker) -> Plan {
         let order = taker.order;
         let is_market_buy = order.price.is_none() && order.side == Side::Buy;
-        let mut quote_budget = is_market_buy.then(|| self.compute_available_escrow(taker));
+        let mut quote_budget =
+            taker.quote_amount.or(is_market_buy.then(|| self.compute_available_escrow(taker)));
+        let mut last_price = Price(0);
         let mut plan = Plan {
             steps: Vec::new(),
             remainder: order.quantity,
@@ -227,6 +246,7 @@ impl ReferenceShard {
             if plan.remainder.0 == 0 || plan.is_taker_cancelled {
                 break;
             }
+            last_price = resting.price;
             plan.read_count += 1;
             plan.read_count_until_fill_limit += u64::from(plan.trade_count <= MAX_FILLS_PER_ORDER);
             if maker == taker.account {
@@ -248,6 +268,10 @@ impl ReferenceShard {
             if quantity < resting.open_quantity {
                 break;
             }
+        }
+        if let Some(mut unspent) = taker.quote_amount.and(quote_budget) {
+            plan.remainder =
+                buy_affordable_lots(&taker.listing, last_price, plan.remainder, &mut unspent);
         }
         plan
     }
