@@ -43,6 +43,7 @@ pub fn forge_outcomes(context: &ReplicaContext, effect: &mut Effect) -> Option<&
 fn falsify_record(record: &mut Record) {
     match record {
         Record::Tagged { tag_count, .. } => *tag_count += 1,
+        Record::Bot { bot, .. } => *bot ^= 1,
         Record::Executed { outcome, .. } => {
             *outcome = Outcome::Rejected(RejectReason::MarketHalted)
         }

@@ -5,7 +5,7 @@ use qcx_protocol::event::{Order, Side, TimeInForce};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::query::ShardMarkets;
 use qcx_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A market with the names of its assets. Dereferences to the `Market`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,14 +92,21 @@ pub struct MarketDirectory {
     listed_assets: BTreeMap<(ShardId, AssetId), String>,
     pairs: BTreeMap<(PairId, ShardId), Pair>,
     /// Keyed by upper-case name. If two shards list one name, the first one added keeps it.
+    /// Within a shard, a later listing of a name replaces the earlier one, which is delisted.
     pair_names: BTreeMap<String, (PairId, ShardId)>,
+    replaced_pairs: BTreeSet<(PairId, ShardId)>,
 }
 
 impl MarketDirectory {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let (listed_assets, pairs, pair_names) = Default::default();
-        let mut directory =
-            Self { genesis_assets: genesis.assets.clone(), listed_assets, pairs, pair_names };
+        let (listed_assets, pairs, pair_names, replaced_pairs) = Default::default();
+        let mut directory = Self {
+            genesis_assets: genesis.assets.clone(),
+            listed_assets,
+            pairs,
+            pair_names,
+            replaced_pairs,
+        };
         genesis.markets.iter().for_each(|market| directory.add_market(market));
         directory
     }
@@ -118,8 +125,12 @@ impl MarketDirectory {
         let [base_name, quote_name] =
             [market.base, market.quote].map(|asset| self.format_asset(market.shard, asset));
         let key = (market.pair, market.shard);
-        self.pairs.insert(key, Pair { market: market.clone(), base_name, quote_name });
-        self.pair_names.entry(market.name.to_ascii_uppercase()).or_insert(key);
+        let pair = Pair { market: market.clone(), base_name, quote_name };
+        let is_new = self.pairs.insert(key, pair).is_none();
+        let named = self.pair_names.entry(market.name.to_ascii_uppercase()).or_insert(key);
+        if is_new && named.1 == market.shard && *named != key {
+            self.replaced_pairs.insert(std::mem::replace(named, key));
+        }
     }
 
     pub fn find_pair(&self, name: &str) -> Result<&Pair, ClientError> {
@@ -131,8 +142,9 @@ impl MarketDirectory {
         self.pairs.get(&(pair, shard))
     }
 
+    /// Omits a listing whose name has a later one. `get_pair` still finds it.
     pub fn iter_pairs(&self) -> impl Iterator<Item = &Pair> {
-        self.pairs.values()
+        self.pairs.values().filter(|pair| !self.replaced_pairs.contains(&(pair.pair, pair.shard)))
     }
 
     pub fn find_asset(&self, shard: ShardId, name: &str) -> Result<AssetId, ClientError> {

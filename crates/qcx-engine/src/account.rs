@@ -1,5 +1,6 @@
 //! An account's keys, used event numbers and feed position in one shard.
 
+use crate::book::NO_BOT;
 use crate::collections::{NumberSet, PagedVec};
 use crate::extension::AccountExtension;
 use crate::number_zones::{Zone, ZoneState, is_future_number};
@@ -32,6 +33,9 @@ pub(crate) struct Account {
     retention_period_end: Timestamp,
     /// Order numbers used in the current retention period.
     period_event_count: u32,
+    /// A copy of `AccountControlState::is_frozen`, in memory that every order reads anyway.
+    #[serde(skip)]
+    pub is_frozen: bool,
     pub settings: Arc<Settings>,
 }
 
@@ -53,6 +57,22 @@ impl Account {
 
     pub fn settings_mut(&mut self) -> &mut Settings {
         Arc::make_mut(&mut self.settings)
+    }
+
+    /// Lists the deadline of each armed dead-man switch with its bot.
+    pub fn list_deadlines(&self) -> impl Iterator<Item = (u8, Timestamp)> {
+        let bots = self.settings.extension.bot_deadlines.iter().map(|(&bot, &time)| (bot, time));
+        self.settings.dead_man_deadline.map(|time| (NO_BOT, time)).into_iter().chain(bots)
+    }
+
+    /// Returns the switch's previous deadline.
+    pub fn replace_deadline(&mut self, bot: u8, deadline: Option<Timestamp>) -> Option<Timestamp> {
+        let settings = self.settings_mut();
+        match (bot, deadline) {
+            (NO_BOT, _) => std::mem::replace(&mut settings.dead_man_deadline, deadline),
+            (_, Some(deadline)) => settings.extension.bot_deadlines.insert(bot, deadline),
+            (_, None) => settings.extension.bot_deadlines.remove(&bot),
+        }
     }
 
     pub fn api_keys(&self) -> &[ApiKey] {

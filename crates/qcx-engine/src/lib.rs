@@ -12,6 +12,7 @@ mod account;
 mod approvals;
 mod book;
 mod collections;
+mod controls;
 mod engine;
 mod extension;
 mod ledger;

@@ -220,11 +220,13 @@ impl Markets {
         shard: ShardId,
         market: &Market,
         rules: &MarketRules,
+        is_name_reusable: impl Fn(PairId) -> bool,
     ) -> Result<(), RejectReason> {
         let listed = self.catalog.listings.iter().map(|listing| &listing.market);
-        if (listed.chain(&venue.genesis.markets))
-            .any(|other| other.pair == market.pair || other.name.eq_ignore_ascii_case(&market.name))
-        {
+        if (listed.chain(&venue.genesis.markets)).any(|other| {
+            other.pair == market.pair
+                || (other.name.eq_ignore_ascii_case(&market.name) && !is_name_reusable(other.pair))
+        }) {
             return Err(RejectReason::AlreadyListed);
         }
         let has_assets =
@@ -244,11 +246,10 @@ impl Markets {
 
     pub fn set_rules(
         &mut self,
-        pair: PairId,
+        market: MarketIndex,
         rules: &MarketRules,
         expected_rules: Option<&MarketRules>,
     ) -> Result<(), RejectReason> {
-        let market = self.find_pair(pair).ok_or(RejectReason::UnknownPair)?;
         if !rules.is_valid() {
             return Err(RejectReason::InvalidRules);
         }

@@ -2,12 +2,14 @@
 
 use crate::account::{AccountIndex, Accounts};
 use crate::metering::AccountWork;
+use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, RequestPart, Sequence, ShardId, codec};
 use serde::Serialize;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// The records of a leaf have at most this size, unless there is only one.
 const MAX_LEAF_RECORD_BYTES: usize = 64 * 1024;
@@ -33,13 +35,11 @@ pub struct EncodedLeaf<'a> {
     pub recipients: Recipients<'a>,
 }
 
-/// A key that gained or lost the right to sign events for an account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyChange {
-    pub shard: ShardId,
-    pub account: AccountId,
-    pub key: PublicKey,
-    pub is_added: bool,
+/// A change of the keys that may sign or approve events in one shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeyChange {
+    Account { account: AccountId, key: PublicKey, is_added: bool },
+    Authorities { shard: ShardId, authorities: Arc<Authorities> },
 }
 
 /// The leaf that holds an event's `Record::Executed`. History indexes it without decoding the leaf.
@@ -57,7 +57,7 @@ pub struct LeafBuffer {
     keys: Vec<PublicKey>,
     leaves: Vec<LeafRanges>,
     outcomes: Vec<OutcomeLocation>,
-    key_changes: Vec<KeyChange>,
+    key_changes: Vec<(ShardId, KeyChange)>,
     pub(crate) account_work: Vec<(ShardId, AccountId, AccountWork)>,
 }
 
@@ -97,9 +97,9 @@ impl LeafBuffer {
         &self.outcomes
     }
 
-    /// In execution order within each shard.
-    pub fn key_changes(&self) -> &[KeyChange] {
-        &self.key_changes
+    /// In execution order.
+    pub fn list_key_changes(&self, shard: ShardId) -> impl Iterator<Item = KeyChange> {
+        self.key_changes.iter().filter(move |entry| entry.0 == shard).map(|entry| entry.1.clone())
     }
 
     /// Lists the accounts that sent expensive events to `shard`.
@@ -193,6 +193,15 @@ impl BatchOutput {
         self.feed_records.push(PendingRecord { routing, event_id, bytes });
     }
 
+    /// Keeps the results of the events that `owner_key` has signed in this batch going to that key.
+    pub fn retire_owner_key(&mut self, account: AccountIndex, owner_key: PublicKey) {
+        for record in &mut self.feed_records {
+            if record.routing.account == account && record.event_id.is_some() {
+                record.routing.signer.get_or_insert(owner_key);
+            }
+        }
+    }
+
     pub fn push_skipped(&mut self, request: &RequestPart, event: &Event, cause: SkipCause) {
         let bytes = self.encode_record(&Record::Skipped {
             request: request.digest(),
@@ -231,7 +240,7 @@ impl BatchOutput {
             leaves.finish_leaf(shard, None);
         }
 
-        leaves.key_changes.append(&mut self.key_changes);
+        leaves.key_changes.extend(self.key_changes.drain(..).map(|change| (shard, change)));
         reset_buffer(&mut self.record_bytes);
         reset_buffer(&mut self.feed_records);
         reset_buffer(&mut self.skipped_records);

@@ -2,7 +2,7 @@
 
 use crate::Venue;
 use crate::account::{Account, Accounts};
-use crate::book::{NO_SLOT, OrderSlot, RestingOrder, Slot};
+use crate::book::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
 use crate::collections::{NumberSet, PagedVec};
 use crate::extension::{AccountExtension, ShardExtension};
 use crate::ledger::BalanceEntry;
@@ -55,6 +55,9 @@ pub(crate) struct ShardState {
     pub waiting: WaitingSlots,
     #[serde(skip)]
     pub extension: ShardExtension,
+    /// Lets the encoder skip the search for such orders.
+    #[serde(skip)]
+    pub bot_order_count: usize,
 }
 
 /// A consistent, immutable view of a shard. It shares its pages with the engine, which copies each
@@ -92,7 +95,11 @@ impl ShardSnapshot {
         } else {
             let accounts: Vec<_> =
                 state.accounts.iter().map(|account| &account.settings.extension).collect();
-            let fields = (SNAPSHOT_FORMAT_VERSION, state, &state.extension, accounts);
+            let bots = (0..).zip(state.order_slots.iter()).filter_map(|(slot, contents)| {
+                Some((slot, contents.as_order()?.bot)).filter(|&(_, bot)| bot != NO_BOT)
+            });
+            let bots: Vec<(OrderSlot, u8)> = bots.take(state.bot_order_count).collect();
+            let fields = (SNAPSHOT_FORMAT_VERSION, state, &state.extension, accounts, bots);
             codec::encode_into(&fields, &mut bytes);
         }
         bytes
@@ -142,6 +149,7 @@ impl ShardState {
             first_vacant: NO_SLOT,
             transfers: Arc::default(),
             waiting: WaitingSlots::default(),
+            bot_order_count: 0,
             extension: ShardExtension {
                 rules_version: venue.genesis.get_initial_rules(),
                 ..Default::default()
@@ -150,13 +158,26 @@ impl ShardState {
     }
 
     fn decode_with_extensions(bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let (state, extension, accounts): (Self, _, Vec<AccountExtension>) = codec::decode(bytes)?;
-        let mut state = Self { extension, ..state };
+        let (state, extension, accounts, bots): (
+            Self,
+            _,
+            Vec<AccountExtension>,
+            Vec<(OrderSlot, u8)>,
+        ) = codec::decode(bytes)?;
+        let mut state = Self { extension, bot_order_count: bots.len(), ..state };
         if accounts.len() != state.accounts.len() as usize {
             return Err(SnapshotError::Inconsistent("every account has one extension"));
         }
         for (index, extension) in (0..).zip(accounts) {
-            state.accounts[index].settings_mut().extension = extension;
+            let account = &mut state.accounts[index];
+            account.is_frozen = extension.controls.as_ref().is_some_and(|state| state.is_frozen);
+            account.settings_mut().extension = extension;
+        }
+        for (slot, bot) in bots {
+            if slot >= state.order_slots.len() || state.order_slots[slot].as_order().is_none() {
+                return Err(SnapshotError::Inconsistent("a bot's order exists"));
+            }
+            state.order_slots[slot].as_order_mut().bot = bot;
         }
         Ok(state)
     }

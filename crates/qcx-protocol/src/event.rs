@@ -1,7 +1,7 @@
 //! What a request can ask a shard to do. Variants are encoded by position: only append.
 
-use crate::genesis::Market;
-use crate::rules::{MarketRules, RulesVersion};
+use crate::genesis::{Authority, Market};
+use crate::rules::{MarketRules, MarketStatus, RulesVersion};
 use crate::tag::TaggedAction;
 use crate::transfer::TransferProof;
 use crate::*;
@@ -118,6 +118,54 @@ pub enum Action {
         amount: Amount,
         self_trade: SelfTradePrevention,
     },
+    /// Sets a status for all pairs of the shard. The stricter of it and a pair's own applies.
+    /// `crate::controls` explains `proposed_at`.
+    SetVenueStatus {
+        status: MarketStatus,
+        proposed_at: Timestamp,
+    },
+    /// Removes the pair's orders and closes its ID permanently. Its name can be listed again.
+    DelistPair {
+        pair: PairId,
+    },
+    /// Delists `pair`, and lists its name and rules under the ID `successor`. A price is a number
+    /// of ticks, so an ID that changed its tick size would misprice orders in flight and old fills.
+    ChangeTickSize {
+        pair: PairId,
+        successor: PairId,
+        tick_size: Amount,
+    },
+    /// Replaces the administrators, with their own approval.
+    SetAdministrators {
+        authority: Box<Authority>,
+        proposed_at: Timestamp,
+    },
+    /// Replaces the custodians, with their own approval.
+    SetCustodians {
+        authority: Box<Authority>,
+        proposed_at: Timestamp,
+    },
+    /// A frozen account has no orders, and can neither trade, withdraw nor start a transfer.
+    SetFrozen {
+        is_frozen: bool,
+        proposed_at: Timestamp,
+    },
+    /// Replaces the owner key, and removes the account's API keys, orders and dead-man switches.
+    SetOwnerKey {
+        owner_key: PublicKey,
+        proposed_at: Timestamp,
+    },
+    /// Debits available escrow that was deposited in error. Nobody is paid.
+    ReverseDeposit {
+        asset: AssetId,
+        amount: Amount,
+    },
+    /// Executes `action` for one of the account's bots. See `crate::bot`.
+    Bot {
+        bot: u8,
+        #[serde(deserialize_with = "crate::bot::deserialize_bot_action")]
+        action: Box<Action>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,9 +195,9 @@ impl Scopes {
 pub enum Authorizer {
     /// The key that signed the request, which must belong to the account.
     Account,
-    /// Approvals by a threshold of `Genesis::custodians`. Any key may sign the request.
+    /// Approvals by a threshold of the shard's custodians. Any key may sign the request.
     Custodians,
-    /// Approvals by a threshold of `Genesis::administrators`. Any key may sign the request.
+    /// Approvals by a threshold of the shard's administrators. Any key may sign the request.
     Administrators,
     /// Like `Account`, for withdrawals, transfers and key changes. Their numbers are separate so
     /// that a key with only the trade scope cannot block them by raising the deduplication floor.
@@ -166,6 +214,7 @@ impl Action {
             | Self::Replace { .. }
             | Self::ConditionalReplace { .. }
             | Self::CancelAll { .. }
+            | Self::Bot { .. }
             | Self::SetDeadManSwitch { .. } => Authorizer::Account,
             Self::Withdraw { .. }
             | Self::TransferOut { .. }
@@ -177,10 +226,18 @@ impl Action {
             | Self::SetRules { .. }
             | Self::ActivateRules { .. }
             | Self::MoveShard
+            | Self::SetVenueStatus { .. }
+            | Self::DelistPair { .. }
+            | Self::ChangeTickSize { .. }
+            | Self::SetAdministrators { .. }
             | Self::CollectFees { .. } => Authorizer::Administrators,
-            Self::Register { .. } | Self::Deposit { .. } | Self::ApprovedTransferIn(_) => {
-                Authorizer::Custodians
-            }
+            Self::Register { .. }
+            | Self::Deposit { .. }
+            | Self::ReverseDeposit { .. }
+            | Self::SetFrozen { .. }
+            | Self::SetOwnerKey { .. }
+            | Self::SetCustodians { .. }
+            | Self::ApprovedTransferIn(_) => Authorizer::Custodians,
             Self::Tagged(tagged) => tagged.action.authorizer(),
         }
     }

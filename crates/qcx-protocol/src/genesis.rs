@@ -25,9 +25,9 @@ pub struct Genesis {
     /// Asset names, indexed by `AssetId`.
     pub assets: Vec<String>,
     pub operators: [Operator; OPERATOR_COUNT],
-    /// Approves account registrations and deposits.
+    /// Approves account registrations and deposits, until an `Action::SetCustodians`.
     pub custodians: Authority,
-    /// Approves listings and trading rules.
+    /// Approves listings and trading rules, until an `Action::SetAdministrators`.
     pub administrators: Authority,
     pub markets: Vec<Market>,
 }

@@ -2,8 +2,10 @@
 //! signatures, Merkle proofs and receipt verification. No I/O, clock or thread.
 
 pub mod amount;
+pub mod bot;
 pub mod codec;
 pub mod committee;
+pub mod controls;
 pub mod decode_limit;
 pub mod event;
 pub mod genesis;

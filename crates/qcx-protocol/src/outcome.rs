@@ -54,6 +54,8 @@ pub enum Record {
     /// The tag of the feed's next `Executed` record, which can be in the next update. `tag_count`
     /// is the number of tags that the account has used in the shard, including this one.
     Tagged { number: OrderNumber, event_tag: Tag, tag_count: u64 },
+    /// The bot that sent the event `number`, whose `Executed` record follows.
+    Bot { number: OrderNumber, bot: u8 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +104,9 @@ pub enum RemovalCause {
     SelfTrade,
     Expired,
     DeadManSwitch,
+    AccountFrozen,
+    OwnerKeyReplaced,
+    PairDelisted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -129,10 +134,13 @@ pub enum SkipCause {
         "tags and client order IDs need rules version 2, which the venue's administrators have not activated in this shard"
     )]
     UnsupportedTag,
+    #[error("bot must be 1 to 255, on an order or a dead-man switch, under rules version 2")]
+    InvalidBot,
 }
 
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`
-/// precedes `Overflow`.
+/// precedes `Overflow`, and `UnsupportedAction`, `PairDelisted` and `AccountFrozen` precede
+/// `UnknownPair`, `MarketHalted` and `CancelOnly` respectively.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum RejectReason {
@@ -210,4 +218,14 @@ pub enum RejectReason {
     ShardNotMovable,
     #[error("the action needs rules version 2, which is not active in this shard")]
     UnsupportedAction,
+    #[error("the custodians have frozen the account")]
+    AccountFrozen,
+    #[error("the pair is delisted or has a new tick size; read the markets again")]
+    PairDelisted,
+    #[error("a change of this setting that was proposed later has executed; propose it again")]
+    Superseded,
+    #[error(
+        "an authority needs 1 to 64 distinct keys, none of small order, and a threshold from 1 to their count"
+    )]
+    InvalidAuthority,
 }

@@ -1,5 +1,6 @@
 //! Reads of committed state. An answer is verified when two replicas sign it alike.
 
+use crate::controls::{AccountControls, ShardControls};
 use crate::event::{ApiKey, Authorizer, Side};
 use crate::market_data::{BookOrders, Depth};
 use crate::rules::Listing;
@@ -45,6 +46,8 @@ pub enum Query {
         after: Option<(Price, Sequence)>,
         max_count: u32,
     },
+    /// The venue's status, the current authorities and the delisted pairs.
+    Controls,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,8 @@ pub enum AccountQuery {
     },
     /// The account's keys and its dead-man switch.
     Settings,
+    /// Custodians may also read this.
+    Controls,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,13 +79,15 @@ pub enum QueryResult {
     Markets(ShardMarkets),
     BookOrders(BookOrders),
     Settings(AccountSettings),
+    ShardControls(ShardControls),
+    AccountControls(AccountControls),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMarkets {
     /// In asset order.
     pub assets: Vec<ListedAsset>,
-    /// In listing order.
+    /// In listing order. A delisted pair is included as halted, and a name means its last listing.
     pub listings: Vec<Listing>,
 }
 

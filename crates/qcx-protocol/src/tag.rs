@@ -26,17 +26,32 @@ pub struct TaggedAction {
     pub action: Action,
 }
 
-/// Refuses nested tags, so that the decoding depth is bounded.
 fn deserialize_untagged<'de, D: Deserializer<'de>>(source: D) -> Result<Action, D::Error> {
+    deserialize_wrapped(source, Wrapper::Tag)
+}
+
+/// The actions that contain another, outermost first.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Wrapper {
+    Tag,
+    Bot,
+}
+
+/// Refuses wrappers that repeat or are out of order, so that the decoding depth is bounded.
+pub(crate) fn deserialize_wrapped<'de, D: Deserializer<'de>>(
+    source: D,
+    wrapper: Wrapper,
+) -> Result<Action, D::Error> {
     thread_local! {
         /// Serde passes no context to a nested decoder.
-        static IS_INSIDE_TAG: Cell<bool> = const { Cell::new(false) };
+        static ENCLOSING_WRAPPER: Cell<Option<Wrapper>> = const { Cell::new(None) };
     }
-    if IS_INSIDE_TAG.replace(true) {
-        return Err(serde::de::Error::custom("a tagged action contains another tag"));
+    if ENCLOSING_WRAPPER.get() >= Some(wrapper) {
+        return Err(serde::de::Error::custom("an action has at most one tag and then one bot"));
     }
+    let enclosing_wrapper = ENCLOSING_WRAPPER.replace(Some(wrapper));
     let action = Action::deserialize(source);
-    IS_INSIDE_TAG.set(false);
+    ENCLOSING_WRAPPER.set(enclosing_wrapper);
     action
 }
 
@@ -49,10 +64,11 @@ impl TaggedAction {
 }
 
 impl Action {
-    /// Returns the action that executes.
+    /// Returns the action that executes, without its tag and its bot.
     #[inline]
     pub fn get_untagged(&self) -> &Self {
-        if let Self::Tagged(tagged) = self { &tagged.action } else { self }
+        let action = if let Self::Tagged(tagged) = self { &tagged.action } else { self };
+        if let Self::Bot { action, .. } = action { action } else { action }
     }
 
     pub fn can_be_tagged(&self) -> bool {
@@ -66,6 +82,7 @@ impl Action {
                 | Self::ConditionalReplace { .. }
                 | Self::CancelAll { .. }
                 | Self::SetDeadManSwitch { .. }
+                | Self::Bot { .. }
                 | Self::Withdraw { .. }
                 | Self::TransferOut { .. }
         )
@@ -73,7 +90,7 @@ impl Action {
 }
 
 impl Event {
-    /// Whether `executed`, from a `Record::Executed`, is this event without its tag.
+    /// Whether `executed`, from a `Record::Executed`, is this event without its tag and its bot.
     pub fn executes_as(&self, executed: &Self) -> bool {
         self.number == executed.number && *self.action.get_untagged() == executed.action
     }
@@ -90,14 +107,17 @@ mod tests {
     }
 
     #[test]
-    fn nested_tags_do_not_decode() {
-        let action = add_tag(Action::CancelAll { pair: PairId(0) });
-        let bytes = codec::encode(&action);
-        let (tag_bytes, action_bytes) = bytes.split_at(bytes.len() - 2);
-        for depth in [2, 100_000] {
-            let nested = [&tag_bytes.repeat(depth), action_bytes].concat();
-            assert!(codec::decode::<Action>(&nested).is_err());
+    fn nested_wrappers_do_not_decode() {
+        let add_bot = |action| Action::Bot { bot: 1, action: Box::new(action) };
+        let plain = Action::CancelAll { pair: PairId(0) };
+        for action in [add_tag(plain.clone()), add_bot(plain.clone()), add_tag(add_bot(plain))] {
+            let bytes = codec::encode(&action);
+            let (wrapper_bytes, action_bytes) = bytes.split_at(bytes.len() - 2);
+            for depth in [2, 100_000] {
+                let nested = [&wrapper_bytes.repeat(depth), action_bytes].concat();
+                assert!(codec::decode::<Action>(&nested).is_err());
+            }
+            assert_eq!(codec::decode(&bytes), Ok(action));
         }
-        assert_eq!(codec::decode(&bytes), Ok(action));
     }
 }

@@ -3,7 +3,7 @@
 use crate::decimals::ShardFormatter;
 use crate::report::{Report, join_values};
 use qcx_protocol::event::*;
-use qcx_protocol::genesis::Market;
+use qcx_protocol::genesis::{Authority, Market};
 use qcx_protocol::outcome::*;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::rules::MarketRules;
@@ -140,6 +140,44 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             describe!("activate rules version {rules_version}", rules_version)
         }
         Action::MoveShard => describe!("move the shard to its dedicated group"),
+        Action::SetVenueStatus { status, proposed_at } => {
+            let venue_status = get_variant_name(&status);
+            add_proposal_time(
+                describe!("set the venue's status to {venue_status}", venue_status),
+                proposed_at,
+            )
+        }
+        Action::DelistPair { .. } => describe!("delist {pair} and cancel its orders", pair),
+        Action::ChangeTickSize { successor, tick_size, .. } => describe!(
+            "cancel the orders in {pair} and list it as #{successor} with tick size {tick_size}",
+            pair,
+            successor,
+            tick_size
+        ),
+        Action::SetAdministrators { ref authority, proposed_at } => {
+            add_proposal_time(describe_replacement("administrators", authority), proposed_at)
+        }
+        Action::SetCustodians { ref authority, proposed_at } => {
+            add_proposal_time(describe_replacement("custodians", authority), proposed_at)
+        }
+        Action::SetFrozen { is_frozen, proposed_at } => {
+            let text = if is_frozen {
+                "freeze the account and cancel its orders"
+            } else {
+                "unfreeze the account"
+            };
+            add_proposal_time(describe!("{text}", is_frozen), proposed_at)
+        }
+        Action::SetOwnerKey { owner_key, proposed_at } => add_proposal_time(
+            describe!("remove all keys and orders, and make {owner_key} the owner key", owner_key),
+            proposed_at,
+        ),
+        Action::ReverseDeposit { asset, amount } => {
+            describe_funds("reverse a deposit of", asset, amount)
+        }
+        Action::Bot { bot, ref action } => {
+            describe_action(formatter, action).merge(", ", describe!("bot {bot}", bot))
+        }
         Action::Tagged(ref tagged) => describe_action(formatter, &tagged.action),
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);
@@ -148,7 +186,18 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
     }
 }
 
-fn get_pair(action: &Action) -> Option<PairId> {
+fn add_proposal_time(report: Report, time: Timestamp) -> Report {
+    let proposed_at = format_time(time);
+    report.merge(", ", describe!("proposed at {proposed_at}", proposed_at))
+}
+
+fn describe_replacement(role: &str, authority: &Authority) -> Report {
+    let Authority { threshold: new_threshold, keys: new_keys } = authority;
+    let key_list = join_values(new_keys);
+    describe!("replace the {role} with {new_threshold} of {key_list}", new_threshold, new_keys)
+}
+
+pub fn get_pair(action: &Action) -> Option<PairId> {
     match *action {
         Action::Place(Order { pair, .. })
         | Action::Replace { order: Order { pair, .. }, .. }
@@ -157,6 +206,8 @@ fn get_pair(action: &Action) -> Option<PairId> {
         | Action::Cancel { pair, .. }
         | Action::Reduce { pair, .. }
         | Action::CancelAll { pair }
+        | Action::DelistPair { pair }
+        | Action::ChangeTickSize { pair, .. }
         | Action::SetRules { pair, .. } => Some(pair),
         _ => None,
     }
@@ -312,6 +363,7 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
             let (tag, metadata) = (event_tag.id.escape_debug().to_string(), &event_tag.metadata);
             describe!("ID {id}: tagged {tag}", id, tag, metadata)
         }
+        Record::Bot { number: id, bot } => describe!("ID {id}: sent by bot {bot}", id, bot),
         Record::Skipped { ref event, cause, .. } => describe_event(formatter, event)
             .merge("\n  ", describe!("NOT EXECUTED: {cause}", cause)),
     };

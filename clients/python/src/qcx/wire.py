@@ -511,6 +511,69 @@ class ActionBuyWithQuote:
     self_trade: SelfTradePrevention
 
 
+@dataclass(frozen=True, slots=True)
+class ActionSetVenueStatus:
+    tag: ClassVar[str] = "set_venue_status"
+    status: MarketStatus
+    proposed_at: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class ActionDelistPair:
+    tag: ClassVar[str] = "delist_pair"
+    pair: PairId
+
+
+@dataclass(frozen=True, slots=True)
+class ActionChangeTickSize:
+    tag: ClassVar[str] = "change_tick_size"
+    pair: PairId
+    successor: PairId
+    tick_size: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetAdministrators:
+    tag: ClassVar[str] = "set_administrators"
+    authority: Authority
+    proposed_at: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetCustodians:
+    tag: ClassVar[str] = "set_custodians"
+    authority: Authority
+    proposed_at: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetFrozen:
+    tag: ClassVar[str] = "set_frozen"
+    is_frozen: bool
+    proposed_at: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class ActionSetOwnerKey:
+    tag: ClassVar[str] = "set_owner_key"
+    owner_key: PublicKey
+    proposed_at: Timestamp
+
+
+@dataclass(frozen=True, slots=True)
+class ActionReverseDeposit:
+    tag: ClassVar[str] = "reverse_deposit"
+    asset: AssetId
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class ActionBot:
+    tag: ClassVar[str] = "bot"
+    bot: U8
+    action: Action
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -535,6 +598,15 @@ Action: TypeAlias = (
     | ActionTagged
     | ActionMoveShard
     | ActionBuyWithQuote
+    | ActionSetVenueStatus
+    | ActionDelistPair
+    | ActionChangeTickSize
+    | ActionSetAdministrators
+    | ActionSetCustodians
+    | ActionSetFrozen
+    | ActionSetOwnerKey
+    | ActionReverseDeposit
+    | ActionBot
 )
 
 
@@ -799,8 +871,15 @@ class RecordTagged:
     tag_count: U64
 
 
+@dataclass(frozen=True, slots=True)
+class RecordBot:
+    tag: ClassVar[str] = "bot"
+    number: OrderNumber
+    bot: U8
+
+
 Record: TypeAlias = (
-    RecordExecuted | RecordMakerFill | RecordOrderRemoved | RecordSkipped | RecordTagged
+    RecordExecuted | RecordMakerFill | RecordOrderRemoved | RecordSkipped | RecordTagged | RecordBot
 )
 
 
@@ -871,6 +950,9 @@ class RemovalCause(StrEnum):
     SELF_TRADE = "self_trade"
     EXPIRED = "expired"
     DEAD_MAN_SWITCH = "dead_man_switch"
+    ACCOUNT_FROZEN = "account_frozen"
+    OWNER_KEY_REPLACED = "owner_key_replaced"
+    PAIR_DELISTED = "pair_delisted"
 
 
 class SkipCause(StrEnum):
@@ -883,6 +965,7 @@ class SkipCause(StrEnum):
     STALE_TAG_COUNT = "stale_tag_count"
     INVALID_TAG = "invalid_tag"
     UNSUPPORTED_TAG = "unsupported_tag"
+    INVALID_BOT = "invalid_bot"
 
 
 class RejectReason(StrEnum):
@@ -922,6 +1005,10 @@ class RejectReason(StrEnum):
     SCAN_LIMIT_EXCEEDED = "scan_limit_exceeded"
     SHARD_NOT_MOVABLE = "shard_not_movable"
     UNSUPPORTED_ACTION = "unsupported_action"
+    ACCOUNT_FROZEN = "account_frozen"
+    PAIR_DELISTED = "pair_delisted"
+    SUPERSEDED = "superseded"
+    INVALID_AUTHORITY = "invalid_authority"
 
 
 @dataclass(frozen=True, slots=True)
@@ -984,7 +1071,12 @@ class QueryBookOrders:
     max_count: U32
 
 
-Query: TypeAlias = QueryDepth | QueryAccount | QueryMarkets | QueryBookOrders
+@dataclass(frozen=True, slots=True)
+class QueryControls:
+    tag: ClassVar[str] = "controls"
+
+
+Query: TypeAlias = QueryDepth | QueryAccount | QueryMarkets | QueryBookOrders | QueryControls
 
 
 @dataclass(frozen=True, slots=True)
@@ -1011,8 +1103,17 @@ class AccountQuerySettings:
     tag: ClassVar[str] = "settings"
 
 
+@dataclass(frozen=True, slots=True)
+class AccountQueryControls:
+    tag: ClassVar[str] = "controls"
+
+
 AccountQuery: TypeAlias = (
-    AccountQuerySummary | AccountQueryOpenOrders | AccountQueryOrderStatus | AccountQuerySettings
+    AccountQuerySummary
+    | AccountQueryOpenOrders
+    | AccountQueryOrderStatus
+    | AccountQuerySettings
+    | AccountQueryControls
 )
 
 
@@ -1088,6 +1189,18 @@ class QueryResultSettings:
     value: AccountSettings
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultShardControls:
+    tag: ClassVar[str] = "shard_controls"
+    value: ShardControls
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResultAccountControls:
+    tag: ClassVar[str] = "account_controls"
+    value: AccountControls
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1096,6 +1209,8 @@ QueryResult: TypeAlias = (
     | QueryResultMarkets
     | QueryResultBookOrders
     | QueryResultSettings
+    | QueryResultShardControls
+    | QueryResultAccountControls
 )
 
 
@@ -1200,3 +1315,36 @@ class AccountSettings:
     owner_key: PublicKey
     api_keys: tuple[ApiKey, ...]
     dead_man_deadline: Timestamp | None
+
+
+@dataclass(frozen=True, slots=True)
+class ShardControls:
+    venue_status: MarketStatus
+    authorities: Authorities
+    pairs: tuple[PairControls, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Authorities:
+    custodians: Authority
+    administrators: Authority
+
+
+@dataclass(frozen=True, slots=True)
+class PairControls:
+    pair: PairId
+    status: MarketStatus
+    is_delisted: bool
+
+
+@dataclass(frozen=True, slots=True)
+class AccountControls:
+    owner_key: PublicKey | None
+    is_frozen: bool
+    bot_deadlines: tuple[BotDeadline, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class BotDeadline:
+    bot: U8
+    deadline: Timestamp

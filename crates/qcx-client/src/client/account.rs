@@ -4,10 +4,12 @@ use super::worker::{Reply, Worker};
 use super::{Client, Verified, extract_result};
 use crate::{ClientError, Execution, OperatorSet, Origin, Pair, SubmissionFailure, SubmitOptions};
 use futures_channel::oneshot;
+use qcx_protocol::controls::AccountControls;
 use qcx_protocol::event::{Action, ApiKey, Authorizer, Event, Order, Scopes};
 use qcx_protocol::query::*;
 use qcx_protocol::request::{Approval, ApprovalStatement};
 use qcx_protocol::*;
+use std::num::NonZeroU8;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -54,6 +56,7 @@ pub struct Account {
     id: AccountId,
     pub(super) key: Arc<SecretKey>,
     options: SubmitOptions,
+    bot: Option<NonZeroU8>,
 }
 
 impl Account {
@@ -67,6 +70,7 @@ impl Account {
             client,
             id,
             key: Arc::new(key),
+            bot: None,
             options: SubmitOptions { can_overtake: true, ..SubmitOptions::default() },
         }
     }
@@ -91,6 +95,13 @@ impl Account {
     #[must_use]
     pub fn with_recipients(&self, recipients: OperatorSet) -> Self {
         Self { options: SubmitOptions { recipients, ..self.options }, ..self.clone() }
+    }
+
+    /// Returns a handle whose orders belong to `bot`, and whose dead-man switch cancels only those.
+    /// Give each program that shares the account another number.
+    #[must_use]
+    pub fn with_bot(&self, bot: NonZeroU8) -> Self {
+        Self { bot: Some(bot), ..self.clone() }
     }
 
     pub(super) fn send_command(
@@ -122,7 +133,10 @@ impl Account {
 
     /// Submits an event under the caller's number. If the number has executed before, at any age
     /// and with any content, the result is the original outcome.
-    pub fn submit_event(&self, shard: ShardId, event: Event) -> PendingEvent {
+    pub fn submit_event(&self, shard: ShardId, mut event: Event) -> PendingEvent {
+        if let Some(bot) = self.bot {
+            event.action = event.action.with_bot(bot);
+        }
         let (reply, pending) = self.create_pending(event.number);
         self.send_command(shard, |worker, origin, options| {
             worker.submit_event(origin, event, options, reply)
@@ -234,7 +248,7 @@ impl Account {
     }
 
     /// Cancels the account's orders in the shard after `timeout_ms`, unless it is called again
-    /// before. `None` disarms the switch.
+    /// before. `None` disarms the switch. After `with_bot`, it is that bot's own switch.
     pub fn set_dead_man_switch(&self, shard: ShardId, timeout_ms: Option<u32>) -> PendingEvent {
         self.submit_action(shard, Action::SetDeadManSwitch { timeout_ms })
     }
@@ -262,6 +276,14 @@ impl Account {
         shard: ShardId,
     ) -> Result<Verified<AccountSettings>, ClientError> {
         extract_result!(self.read_state(shard, AccountQuery::Settings).await?, Settings)
+    }
+
+    /// Reads whether the account is frozen, and its bots' switches. A custodian's key may call it.
+    pub async fn get_controls(
+        &self,
+        shard: ShardId,
+    ) -> Result<Verified<AccountControls>, ClientError> {
+        extract_result!(self.read_state(shard, AccountQuery::Controls).await?, AccountControls)
     }
 
     pub async fn get_order_status(

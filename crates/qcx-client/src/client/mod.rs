@@ -11,6 +11,7 @@ pub use transfer::Transfer;
 
 use crate::*;
 use futures_channel::oneshot;
+use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
 use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
 use qcx_protocol::topology::{NodeAddress, Topology};
@@ -239,6 +240,14 @@ impl Client {
         let markets = extract_result!(self.read_state(shard, Query::Markets).await?, Markets)?;
         Arc::make_mut(&mut self.lock_directory()).add_listings(shard, &markets.value);
         Ok(markets)
+    }
+
+    /// Reads the venue's status, the current authorities and the delisted pairs in one shard.
+    pub async fn get_controls(
+        &self,
+        shard: ShardId,
+    ) -> Result<Verified<ShardControls>, ClientError> {
+        extract_result!(self.read_state(shard, Query::Controls).await?, ShardControls)
     }
 
     fn lock_directory(&self) -> MutexGuard<'_, Arc<MarketDirectory>> {

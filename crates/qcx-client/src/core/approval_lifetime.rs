@@ -1,46 +1,36 @@
 //! Approvals outlive the request that carries them: whoever has seen them can submit them again.
+//!
+//! An authority can be replaced at any time, so only the shard knows which keys suffice.
 
 use super::pipeline::ApprovedEvents;
 use super::types::NumberSpace;
-use qcx_protocol::event::Authorizer;
-use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{Approval, ApprovalStatement};
-use qcx_protocol::{Digest, Genesis, Timestamp};
-use std::collections::BTreeSet;
+use qcx_protocol::{Digest, Timestamp};
 
-pub(super) struct Authorities {
-    cluster_id: Digest,
-    custodians: Authority,
-    administrators: Authority,
-}
-
-impl Authorities {
-    pub fn new(genesis: &Genesis, cluster_id: Digest) -> Self {
-        let (custodians, administrators) =
-            (genesis.custodians.clone(), genesis.administrators.clone());
-        Self { cluster_id, custodians, administrators }
+impl ApprovedEvents {
+    /// Counts the approvals that are correctly signed and not expired at consensus time `time`.
+    pub(super) fn count_usable_approvals(
+        &self,
+        cluster_id: &Digest,
+        NumberSpace { shard, account, .. }: NumberSpace,
+        time: Timestamp,
+    ) -> usize {
+        let is_usable = |&&Approval { key, expires_at, ref signature }: &&Approval| {
+            let statement = ApprovalStatement { shard, account, events: &self.events, expires_at };
+            expires_at >= time && key.verify(cluster_id, &statement, signature)
+        };
+        self.approvals.iter().filter(is_usable).count()
     }
 
-    /// Whether some of the approvals suffice to execute the events after consensus time `time`.
-    pub fn can_execute_after(
+    /// Whether some approvals may suffice although the shard has denied all of them together.
+    /// One invalid or expired approval voids a request.
+    pub(super) fn may_have_sufficient_subset(
         &self,
-        approved: &ApprovedEvents,
-        NumberSpace { shard, account, authorizer }: NumberSpace,
-        time: Timestamp,
+        cluster_id: &Digest,
+        space: NumberSpace,
     ) -> bool {
-        let authority = match authorizer {
-            Authorizer::Custodians => &self.custodians,
-            Authorizer::Administrators => &self.administrators,
-            Authorizer::Account | Authorizer::AccountManagement => return false,
-        };
-        let is_usable = |&&Approval { key, expires_at, ref signature }: &&Approval| {
-            let statement =
-                ApprovalStatement { shard, account, events: &approved.events, expires_at };
-            expires_at >= time
-                && authority.keys.contains(&key)
-                && key.verify(&self.cluster_id, &statement, signature)
-        };
-        let keys = approved.approvals.iter().filter(is_usable).map(|approval| approval.key);
-        BTreeSet::from_iter(keys).len() >= usize::from(authority.threshold)
+        let last_expiry = self.approvals.iter().map(|approval| approval.expires_at).max();
+        let count = self.count_usable_approvals(cluster_id, space, last_expiry.unwrap_or_default());
+        (1..self.approvals.len()).contains(&count)
     }
 }

@@ -1,6 +1,5 @@
 //! The state that all parts of the core share.
 
-use super::approval_lifetime::Authorities;
 use super::certificate::Verifier;
 use super::config::ClientConfig;
 use super::pipeline::ApprovedEvents;
@@ -13,7 +12,6 @@ pub(super) struct Context {
     pub config: ClientConfig,
     /// Local time of the current call into the core.
     pub now: Timestamp,
-    pub authorities: Authorities,
     pub sessions: Sessions,
     pub verifier: Verifier,
     pub events: VecDeque<ClientEvent>,
@@ -39,12 +37,13 @@ impl Context {
         space: NumberSpace,
         time: Timestamp,
     ) -> SubmissionFailure {
-        match approved {
-            Some(approved) if self.authorities.can_execute_after(approved, space, time) => {
-                SubmissionFailure::Unknown { last_refusal: None }
-            }
-            _ => denial,
-        }
+        let cluster_id = &self.sessions.cluster_id;
+        let can_execute = approved.is_some_and(|approved| {
+            approved.count_usable_approvals(cluster_id, space, time) > 0
+                && (denial != SubmissionFailure::Unauthorized
+                    || approved.may_have_sufficient_subset(cluster_id, space))
+        });
+        if can_execute { SubmissionFailure::Unknown { last_refusal: None } } else { denial }
     }
 
     pub fn report_fault(&mut self, node: NodeIndex, fault: NodeFault) {

@@ -99,7 +99,6 @@ impl ClientCore {
         let context = Context {
             config,
             now: Timestamp::ZERO,
-            authorities: approval_lifetime::Authorities::new(genesis, cluster_id),
             sessions: Sessions::new(genesis, cluster_id, topology)?,
             verifier,
             events: VecDeque::new(),

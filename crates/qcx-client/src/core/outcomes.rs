@@ -165,6 +165,7 @@ impl ClientCore {
             SkipCause::DuplicateTag
             | SkipCause::StaleTagCount
             | SkipCause::InvalidTag
+            | SkipCause::InvalidBot
             | SkipCause::UnsupportedTag => {
                 let is_permanent =
                     matches!(cause, SkipCause::DuplicateTag | SkipCause::StaleTagCount);
@@ -197,7 +198,7 @@ impl ClientCore {
 
     fn has_valid_approvals(&self, id: EventId, sent: &SentSubmission) -> bool {
         sent.submission.approved.as_ref().is_some_and(|approved| {
-            self.context.authorities.can_execute_after(approved, id.space, Timestamp::ZERO)
+            approved.may_have_sufficient_subset(&self.context.sessions.cluster_id, id.space)
         })
     }
 

@@ -234,7 +234,7 @@ pub enum SubmissionFailure {
         "the outcome is unknown: the key is not authorized for the account, so it may not read it"
     )]
     OutcomeInaccessible,
-    /// The shard refused the tag of an `Action::Tagged`.
+    /// The shard refused the tag of an `Action::Tagged`, or the bot of an `Action::Bot`.
     #[error(transparent)]
     TagRefused(SkipCause),
 }

@@ -6,7 +6,7 @@ mod restore;
 mod seek_index;
 
 pub(crate) use levels::LevelKey;
-pub(crate) use order::{NO_SLOT, OrderSlot, RestingOrder, Slot};
+pub(crate) use order::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
 
 use crate::account::AccountIndex;
 use crate::collections::{Descent, PagedVec, SortedMap};
@@ -62,6 +62,8 @@ pub(crate) struct Books {
     pub levels: Levels,
     by_account: AccountOrders,
     by_expiry: BTreeMap<(Timestamp, Sequence), OrderSlot>,
+    /// Only the orders that have a bot.
+    by_bot: BTreeMap<(AccountIndex, u8, OrderNumber), OrderSlot>,
     seek_index: SeekIndex,
 }
 
@@ -100,6 +102,9 @@ impl Books {
         if order.expires_at != Timestamp::ZERO {
             self.by_expiry.insert((order.expires_at, order.sequence), slot);
         }
+        if order.bot != NO_BOT {
+            self.by_bot.insert((order.account, order.bot, order.number), slot);
+        }
         self.seek_index.insert_order(order, slot);
         let level = self.levels.add_lots(order.level_key(), order.quantity.into());
         let previous = std::mem::replace(&mut level.last, slot);
@@ -125,6 +130,9 @@ impl Books {
             .remove(OrderKey { market: order.market, number: order.number });
         if order.expires_at != Timestamp::ZERO {
             self.by_expiry.remove(&(order.expires_at, order.sequence));
+        }
+        if order.bot != NO_BOT {
+            self.by_bot.remove(&(order.account, order.bot, order.number));
         }
         self.seek_index.remove_order(order);
         let QueueLinks { previous, next } = order.links;
@@ -200,6 +208,20 @@ impl Books {
         orders
             .take_while(move |(key, _)| key.market == market)
             .map(|(key, slot)| (key.number, slot))
+    }
+
+    /// Lists the orders of one bot in number order.
+    pub fn list_bot_orders(
+        &self,
+        account: AccountIndex,
+        bot: u8,
+    ) -> impl Iterator<Item = OrderSlot> {
+        let keys = (account, bot, OrderNumber(0))..=(account, bot, OrderNumber(u64::MAX));
+        self.by_bot.range(keys).map(|(_, &slot)| slot)
+    }
+
+    pub fn count_bot_orders(&self) -> usize {
+        self.by_bot.len()
     }
 
     pub fn get_next_expiry(&self) -> Option<(Timestamp, OrderSlot)> {

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) type OrderSlot = u32;
 /// Terminates the free list and the queue of a price level.
 pub(crate) const NO_SLOT: OrderSlot = u32::MAX;
+/// The bot of an event that names none. Its dead-man switch covers all orders of the account.
+pub(crate) const NO_BOT: u8 = 0;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[repr(align(64))]
@@ -30,6 +32,9 @@ pub(crate) struct RestingOrder {
     pub fee_ppm: u32,
     pub market: MarketIndex,
     pub side: Side,
+    /// Snapshot format 2 stores it separately.
+    #[serde(skip)]
+    pub bot: u8,
     #[serde(skip)]
     pub links: QueueLinks,
 }
@@ -78,7 +83,7 @@ impl Slot {
         if let Self::Occupied(order) = self { Some(order) } else { None }
     }
 
-    pub(super) fn as_order_mut(&mut self) -> &mut RestingOrder {
+    pub fn as_order_mut(&mut self) -> &mut RestingOrder {
         let Self::Occupied(order) = self else { panic!("an indexed order slot is vacant") };
         order
     }
@@ -98,5 +103,6 @@ impl MerkleRecord for Slot {
         bytes[44..48].copy_from_slice(&order.fee_ppm.to_le_bytes());
         bytes[48..50].copy_from_slice(&order.market.to_le_bytes());
         bytes[50] = order.side as u8;
+        bytes[51] = order.bot;
     }
 }

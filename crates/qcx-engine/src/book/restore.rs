@@ -117,10 +117,20 @@ impl Books {
                 list_orders(&slots).filter(|(order, _)| order.expires_at != Timestamp::ZERO);
             orders.map(|(order, slot)| ((order.expires_at, order.sequence), slot)).collect()
         };
-        let ((levels, queues), (by_account, by_expiry)) = run_pair(
+        let build_bot_index = || {
+            let orders = list_orders(&slots).filter(|(order, _)| order.bot != NO_BOT);
+            orders.map(|(order, slot)| ((order.account, order.bot, order.number), slot)).collect()
+        };
+        let ((levels, queues), (by_account, by_expiry, by_bot)) = run_pair(
             slots.len() >= MIN_PARALLEL_SLOT_COUNT,
             || build_levels(&slots, market_count),
-            || (build_account_index(&slots, account_count), build_expiry_index()),
+            || {
+                (
+                    build_account_index(&slots, account_count),
+                    build_expiry_index(),
+                    build_bot_index(),
+                )
+            },
         );
         let seek_index = link_queues(&mut slots, &queues);
         Self {
@@ -129,6 +139,7 @@ impl Books {
             levels,
             by_account,
             by_expiry,
+            by_bot,
             seek_index,
         }
     }

@@ -61,6 +61,7 @@ mod tests {
                 fee_ppm: 0,
                 market: 0,
                 side: Side::Sell,
+                bot: 0,
                 links: Default::default(),
             });
         }

@@ -65,6 +65,17 @@ impl ShardEngine {
         Ok(Outcome::Applied)
     }
 
+    pub(super) fn reverse_deposit(
+        &mut self,
+        index: AccountIndex,
+        asset: AssetId,
+        amount: Amount,
+    ) -> ActionResult {
+        let account = self.check_debit(index, asset, amount)?;
+        self.ledger.withdraw(account, asset, amount.0);
+        Ok(Outcome::Applied)
+    }
+
     pub(super) fn withdraw_escrow(
         &mut self,
         index: AccountIndex,
@@ -72,6 +83,7 @@ impl ShardEngine {
         amount: Amount,
         address: &str,
     ) -> ActionResult {
+        reject_if(self.accounts[index].is_frozen, RejectReason::AccountFrozen)?;
         let account = self.check_debit(index, asset, amount)?;
         reject_if(!is_valid_text(address), RejectReason::InvalidAddress)?;
         self.ledger.withdraw(account, asset, amount.0);
@@ -89,6 +101,7 @@ impl ShardEngine {
         asset: AssetId,
         amount: Amount,
     ) -> ActionResult {
+        reject_if(self.accounts[index].is_frozen, RejectReason::AccountFrozen)?;
         let account = self.check_debit(index, asset, amount)?;
         let is_unknown = self.venue.genesis.get_group(destination).is_none();
         reject_if(is_unknown || destination == self.shard, RejectReason::InvalidDestination)?;

@@ -1,10 +1,11 @@
 //! What happens as consensus time passes: order expiry, dead-man switches and waiting timeouts.
 
-use super::{ActionResult, ShardEngine};
+use super::ShardEngine;
 use crate::account::AccountIndex;
+use crate::book::NO_BOT;
 use crate::metering::WorkUnits;
-use qcx_protocol::outcome::{Outcome, RemovalCause};
-use qcx_protocol::{OrderNumber, Timestamp};
+use qcx_protocol::Timestamp;
+use qcx_protocol::outcome::RemovalCause;
 use std::time::Duration;
 
 impl ShardEngine {
@@ -20,7 +21,7 @@ impl ShardEngine {
 
     fn get_next_removal_time(&self) -> Option<Timestamp> {
         let expiry = self.books.get_next_expiry().map(|(time, _)| time);
-        let dead_man = self.dead_man_deadlines.first().map(|&(time, _)| time);
+        let dead_man = self.dead_man_deadlines.first().map(|&(time, ..)| time);
         expiry.into_iter().chain(dead_man).min()
     }
 
@@ -44,9 +45,9 @@ impl ShardEngine {
                 self.remove_order(slot, RemovalCause::Expired);
                 account
             } else {
-                let (_, account) =
+                let (_, account, bot) =
                     self.dead_man_deadlines.pop_first().expect("deadline is no expiry");
-                self.trigger_dead_man_switch(account);
+                self.trigger_dead_man_switch(account, bot);
                 account
             };
             if charge.is_none_or(|(charged, _)| charged != account) {
@@ -75,21 +76,22 @@ impl ShardEngine {
     pub(super) fn set_dead_man_switch(
         &mut self,
         account: AccountIndex,
+        bot: u8,
         timeout_ms: Option<u32>,
-    ) -> ActionResult {
+    ) {
         let deadline = timeout_ms.map(|timeout| self.time + Duration::from_millis(timeout.into()));
-        let settings = self.accounts[account].settings_mut();
-        if let Some(previous) = std::mem::replace(&mut settings.dead_man_deadline, deadline) {
-            self.dead_man_deadlines.remove(&(previous, account));
+        if let Some(previous) = self.accounts[account].replace_deadline(bot, deadline) {
+            self.dead_man_deadlines.remove(&(previous, account, bot));
         }
-        self.dead_man_deadlines.extend(deadline.map(|deadline| (deadline, account)));
-        Ok(Outcome::Applied)
+        self.dead_man_deadlines.extend(deadline.map(|deadline| (deadline, account, bot)));
     }
 
-    fn trigger_dead_man_switch(&mut self, account: AccountIndex) {
-        self.accounts[account].settings_mut().dead_man_deadline = None;
-        let slots: Vec<_> = self.list_order_slots(account, OrderNumber(0)).collect();
-        for slot in slots {
+    fn trigger_dead_man_switch(&mut self, account: AccountIndex, bot: u8) {
+        self.accounts[account].replace_deadline(bot, None);
+        if bot == NO_BOT {
+            return self.remove_account_orders(account, RemovalCause::DeadManSwitch);
+        }
+        for slot in Vec::from_iter(self.books.list_bot_orders(account, bot)) {
             self.remove_order(slot, RemovalCause::DeadManSwitch);
         }
     }

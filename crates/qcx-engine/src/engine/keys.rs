@@ -4,20 +4,24 @@ use super::{ActionResult, ShardEngine, reject_if};
 use crate::KeyChange;
 use crate::account::AccountIndex;
 use qcx_protocol::event::{ApiKey, MAX_API_KEYS, Scopes};
-use qcx_protocol::outcome::{Outcome, RejectReason};
-use qcx_protocol::{AccountId, PublicKey};
+use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
+use qcx_protocol::{PublicKey, Timestamp};
 
 fn can_sign(api_key: &ApiKey) -> bool {
     api_key.scopes.trade || api_key.scopes.withdraw
 }
 
 impl ShardEngine {
-    /// Lists the keys that may sign events. `LeafBuffer::key_changes` reports later changes.
-    pub fn list_keys(&self) -> impl Iterator<Item = (AccountId, PublicKey)> {
-        let accounts = self.accounts.iter();
-        accounts.flat_map(|account| {
-            account.list_keys().filter(can_sign).map(|api_key| (account.id, api_key.key))
-        })
+    /// Lists the changes from no keys to the current ones. `LeafBuffer` reports later changes.
+    pub fn list_keys(&self) -> impl Iterator<Item = KeyChange> {
+        let account_keys = self.accounts.iter().flat_map(|account| {
+            account.list_keys().filter(can_sign).map(|ApiKey { key, .. }| KeyChange::Account {
+                account: account.id,
+                key,
+                is_added: true,
+            })
+        });
+        account_keys.chain([self.describe_authorities()])
     }
 
     pub(super) fn register_account(
@@ -29,6 +33,35 @@ impl ShardEngine {
         reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
         self.accounts[index].owner_key = Some(owner_key);
         self.report_key_change(index, owner_key, true);
+        Ok(Outcome::Applied)
+    }
+
+    /// The previous key may be in other hands, so nothing that it has set up remains.
+    pub(super) fn set_owner_key(
+        &mut self,
+        index: AccountIndex,
+        owner_key: PublicKey,
+        proposed_at: Timestamp,
+    ) -> ActionResult {
+        let account = &mut self.accounts[index];
+        let previous_key = account.owner_key.ok_or(RejectReason::UnknownAccount)?;
+        reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
+        let controls = account.settings_mut().extension.controls.get_or_insert_default();
+        controls.owner_key_proposal.check_order(proposed_at)?;
+        controls.owner_key_proposal.record_change(proposed_at, self.time);
+        let revoked_keys = Vec::from_iter(account.list_keys().filter(can_sign));
+        let deadlines = Vec::from_iter(account.list_deadlines());
+        account.owner_key = Some(owner_key);
+        account.api_keys_mut().clear();
+        for ApiKey { key, .. } in revoked_keys {
+            self.report_key_change(index, key, false);
+        }
+        self.report_key_change(index, owner_key, true);
+        self.output.retire_owner_key(index, previous_key);
+        for (bot, _) in deadlines {
+            self.set_dead_man_switch(index, bot, None);
+        }
+        self.remove_account_orders(index, RemovalCause::OwnerKeyReplaced);
         Ok(Outcome::Applied)
     }
 
@@ -64,6 +97,6 @@ impl ShardEngine {
 
     fn report_key_change(&mut self, index: AccountIndex, key: PublicKey, is_added: bool) {
         let account = self.accounts[index].id;
-        self.output.key_changes.push(KeyChange { shard: self.shard, account, key, is_added });
+        self.output.key_changes.push(KeyChange::Account { account, key, is_added });
     }
 }

@@ -244,6 +244,7 @@ impl ShardEngine {
         &mut self,
         taker: &Taker,
         number: OrderNumber,
+        bot: u8,
         funding_slot: BalanceSlot,
     ) -> Outcome {
         let Order { side, self_trade, time_in_force, .. } = *taker.order;
@@ -299,7 +300,7 @@ impl ShardEngine {
         }
         let open_quantity = if is_remainder_open { remaining } else { 0 };
         if open_quantity > 0 {
-            self.rest_order(taker, number, funding_slot, open_quantity);
+            self.rest_order(taker, number, bot, funding_slot, open_quantity);
         }
         Outcome::Placed {
             fills,
@@ -380,6 +381,7 @@ impl ShardEngine {
         &mut self,
         taker: &Taker,
         number: OrderNumber,
+        bot: u8,
         funding_slot: BalanceSlot,
         quantity: u64,
     ) {
@@ -397,6 +399,7 @@ impl ShardEngine {
             fee_ppm: self.markets.get_rules(taker.market).maker_fee_ppm,
             market: taker.market,
             side: taker.order.side,
+            bot,
             links: Default::default(),
         };
         let reserve = order.compute_reserve(self.markets.get_units(taker.market), quantity);

@@ -1,8 +1,10 @@
 //! `ShardEngine`: its state, its construction and the end of a batch.
 
+mod controls;
 mod custody;
 mod deadlines;
 mod keys;
+mod listings;
 mod matching;
 mod orders;
 mod prefetch;
@@ -42,7 +44,7 @@ fn reject_if(condition: bool, reason: RejectReason) -> Result<(), RejectReason> 
 
 /// The replicated state of one shard, with the indexes that are derived from it.
 pub struct ShardEngine {
-    venue: Arc<Venue>,
+    pub(crate) venue: Arc<Venue>,
     /// The committees from genesis to the current block. They are not part of a snapshot.
     committees: Arc<[Committee]>,
     shard: ShardId,
@@ -58,7 +60,8 @@ pub struct ShardEngine {
     transfers: triomphe::Arc<BTreeMap<ShardId, TransferChannel>>,
     waiting: WaitingRequests,
     pub(crate) extension: ShardExtension,
-    dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex)>,
+    /// Each with its account and bot.
+    dead_man_deadlines: BTreeSet<(Timestamp, AccountIndex, u8)>,
     output: BatchOutput,
     meter: WorkMeter,
     is_frozen: bool,
@@ -80,7 +83,8 @@ impl ShardEngine {
         let mut dead_man_deadlines = BTreeSet::new();
         for (index, account) in (0..).zip(state.accounts.iter()) {
             account_indexes.insert(account.id, index);
-            dead_man_deadlines.extend(account.settings.dead_man_deadline.map(|time| (time, index)));
+            dead_man_deadlines
+                .extend(account.list_deadlines().map(|(bot, time)| (time, index, bot)));
         }
         let (market_count, account_count) = (state.catalog.listings.len(), state.accounts.len());
         let (books, ledger) = run_pair(
@@ -133,6 +137,7 @@ impl ShardEngine {
             transfers: self.transfers.clone(),
             waiting: self.waiting.slots().clone(),
             extension: self.extension.clone(),
+            bot_order_count: self.books.count_bot_orders(),
         })
     }
 

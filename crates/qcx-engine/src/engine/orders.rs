@@ -16,9 +16,16 @@ use qcx_protocol::{Amount, OrderNumber, PairId, Price, Quantity};
 impl ShardEngine {
     fn find_active_market(&self, pair: PairId) -> Result<MarketIndex, RejectReason> {
         let market = self.markets.find_pair(pair).ok_or(RejectReason::UnknownPair)?;
-        let status = self.markets.get_rules(market).status;
-        reject_if(status == MarketStatus::Halted, RejectReason::MarketHalted)?;
+        if self.get_status(market) == MarketStatus::Halted {
+            // A delisted pair is also halted.
+            return self.find_listed_market(pair).and(Err(RejectReason::MarketHalted));
+        }
         Ok(market)
+    }
+
+    /// The stricter of the pair's and the venue's status.
+    pub(super) fn get_status(&self, market: MarketIndex) -> MarketStatus {
+        self.markets.get_rules(market).status.max(self.extension.controls.venue_status)
     }
 
     /// Places `order`. With a `target`, it is a replace. With a `quote_amount`, it is a market buy
@@ -27,13 +34,15 @@ impl ShardEngine {
         &mut self,
         account: AccountIndex,
         number: OrderNumber,
+        bot: u8,
         order: &Order,
         target: Option<OrderNumber>,
         quote_amount: Option<Amount>,
     ) -> ActionResult {
         let market = self.find_active_market(order.pair)?;
         let rules = self.markets.get_rules(market);
-        reject_if(rules.status == MarketStatus::CancelOnly, RejectReason::CancelOnly)?;
+        reject_if(self.accounts[account].is_frozen, RejectReason::AccountFrozen)?;
+        reject_if(self.get_status(market) == MarketStatus::CancelOnly, RejectReason::CancelOnly)?;
         let find_target = |target| {
             self.books.find_order(account, market, target).ok_or(RejectReason::UnknownTarget)
         };
@@ -68,7 +77,7 @@ impl ShardEngine {
         }
         let funding_slot =
             funding_slot.unwrap_or_else(|| self.ledger.find_or_create_slot(owner, asset));
-        Ok(self.match_order(&taker, number, funding_slot))
+        Ok(self.match_order(&taker, number, bot, funding_slot))
     }
 
     pub(super) fn check_open_quantity(
@@ -175,6 +184,12 @@ impl ShardEngine {
             cause,
         };
         self.output.push_record(Routing::to_readers(order.account), &record);
+    }
+
+    pub(super) fn remove_account_orders(&mut self, account: AccountIndex, cause: RemovalCause) {
+        for slot in Vec::from_iter(self.list_order_slots(account, OrderNumber(0))) {
+            self.remove_order(slot, cause);
+        }
     }
 
     /// Takes `quantity` of `order`, which is in `slot`, off the book and releases its escrow.

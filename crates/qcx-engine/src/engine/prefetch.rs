@@ -35,8 +35,7 @@ pub fn execute_requests<'a>(
     let requests: Vec<_> = requests.into_iter().collect();
     for mut requests in requests.chunks(REQUESTS_PER_WINDOW) {
         requests.iter().for_each(|(_, request)| prefetch::<Request>(request));
-        let signed_requests = requests.iter().map(|&(_, request)| request);
-        let mut approvers = verify_approval_batch(&engines[0].venue, signed_requests).into_iter();
+        let mut approvers = verify_approval_batch(&engines, requests).into_iter();
         while !requests.is_empty() {
             let request_count = prefetch_window(&engines, requests);
             let window;

@@ -4,6 +4,7 @@ use super::ShardEngine;
 use crate::account::AccountIndex;
 use crate::book::OrderSlot;
 use crate::market::MarketIndex;
+use qcx_protocol::controls::{AccountControls, BotDeadline, PairControls, ShardControls};
 use qcx_protocol::event::{Authorizer, Side};
 use qcx_protocol::market_data::{BookOrder, BookOrders, Depth, DepthLevel};
 use qcx_protocol::query::*;
@@ -38,9 +39,9 @@ impl ShardEngine {
     ) -> bool {
         let is_approver = match authorizer {
             Authorizer::Custodians | Authorizer::AccountManagement => {
-                self.venue.genesis.custodians.keys.contains(key)
+                self.authorities().custodians.keys.contains(key)
             }
-            Authorizer::Administrators => self.venue.genesis.administrators.keys.contains(key),
+            Authorizer::Administrators => self.authorities().administrators.keys.contains(key),
             Authorizer::Account => false,
         };
         is_approver || self.can_read(account, key)
@@ -61,6 +62,7 @@ impl ShardEngine {
                 }))
             }
             Query::Markets => Ok(QueryResult::Markets(self.get_markets())),
+            Query::Controls => Ok(QueryResult::ShardControls(self.get_controls())),
             Query::Account { account, ref key, ref query } => {
                 self.answer_account_query(account, key, query)
             }
@@ -104,7 +106,25 @@ impl ShardEngine {
             name: name.clone(),
             accrued_fees: Amount(self.ledger.get_available(None, asset)),
         });
-        ShardMarkets { assets: assets.collect(), listings: catalog.listings.clone() }
+        let mut listings = catalog.listings.clone();
+        for (listing, market) in listings.iter_mut().zip(self.markets.list_indexes()) {
+            listing.rules.status = self.get_status(market);
+        }
+        ShardMarkets { assets: assets.collect(), listings }
+    }
+
+    fn get_controls(&self) -> ShardControls {
+        let controls = &self.extension.controls;
+        let pairs = self.markets.catalog().listings.iter().map(|listing| PairControls {
+            pair: listing.market.pair,
+            status: listing.rules.status,
+            is_delisted: controls.delisted_pairs.contains(&listing.market.pair),
+        });
+        ShardControls {
+            venue_status: controls.venue_status,
+            authorities: self.authorities().clone(),
+            pairs: pairs.collect(),
+        }
     }
 
     fn answer_account_query(
@@ -117,14 +137,18 @@ impl ShardEngine {
             AccountQuery::OrderStatus { authorizer, .. } => {
                 self.can_read_outcome(id, key, authorizer)
             }
+            AccountQuery::Controls => self.can_read_outcome(id, key, Authorizer::Custodians),
             _ => self.can_read(id, key),
         };
         if !is_authorized {
             return Err(QueryError::Unauthorized);
         }
-        // Only an approver's status query is authorized for an account that does not exist.
+        // Only an approver's query is authorized for an account that does not exist.
         let Some(index) = self.find_account(id) else {
-            return Ok(QueryResult::OrderStatus(OrderStatus::Unused));
+            return Ok(match query {
+                AccountQuery::Controls => QueryResult::AccountControls(AccountControls::default()),
+                _ => QueryResult::OrderStatus(OrderStatus::Unused),
+            });
         };
         let account = &self.accounts[index];
         Ok(match *query {
@@ -143,6 +167,13 @@ impl ShardEngine {
             AccountQuery::OrderStatus { authorizer, number } => {
                 QueryResult::OrderStatus(self.get_order_status(index, authorizer, number))
             }
+            AccountQuery::Controls => QueryResult::AccountControls(AccountControls {
+                owner_key: account.owner_key,
+                is_frozen: account.is_frozen,
+                bot_deadlines: (account.settings.extension.bot_deadlines.iter())
+                    .map(|(&bot, &deadline)| BotDeadline { bot, deadline })
+                    .collect(),
+            }),
             AccountQuery::Settings => QueryResult::Settings(AccountSettings {
                 owner_key: account.owner_key.ok_or(QueryError::Unauthorized)?,
                 api_keys: account.api_keys().to_vec(),

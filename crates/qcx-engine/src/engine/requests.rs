@@ -2,12 +2,13 @@
 
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::{Account, AccountIndex};
-use crate::approvals::is_approved;
+use crate::approvals::{AuthorityVersion, is_approved};
+use crate::book::NO_BOT;
 use crate::metering::{EVENT_WORK, SIGNATURE_WORK};
 use crate::output::Routing;
 use crate::waiting::{NumberSpace, get_predecessor};
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
-use qcx_protocol::outcome::{Outcome, RejectReason, SkipCause};
+use qcx_protocol::outcome::{Outcome, Record, RejectReason, SkipCause};
 use qcx_protocol::request::Request;
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, Quantity, RequestPart, Timestamp};
@@ -18,8 +19,7 @@ use std::sync::Arc;
 struct RequestContext<'a> {
     request: &'a RequestPart,
     account: Option<AccountIndex>,
-    has_custodian_approval: Option<bool>,
-    has_administrator_approval: Option<bool>,
+    approval_verdicts: Vec<(AuthorityVersion, bool)>,
 }
 
 impl ShardEngine {
@@ -35,7 +35,7 @@ impl ShardEngine {
     pub(super) fn execute_approved_request(
         &mut self,
         request: &RequestPart,
-        approver: Option<Authorizer>,
+        approver: Option<AuthorityVersion>,
         time: Timestamp,
     ) {
         if self.is_frozen {
@@ -47,11 +47,7 @@ impl ShardEngine {
         if self.is_expired(request) {
             return;
         }
-        match approver {
-            Some(Authorizer::Custodians) => context.has_custodian_approval = Some(true),
-            Some(Authorizer::Administrators) => context.has_administrator_approval = Some(true),
-            _ => {}
-        }
+        context.approval_verdicts.extend(approver.map(|version| (version, true)));
         if let Some((space, number)) = get_predecessor(request)
             && !self.is_used(&context, space.1, number)
             && self.has_executable_event(&mut context)
@@ -82,12 +78,7 @@ impl ShardEngine {
                 + request.approvals.len() as u64 * SIGNATURE_WORK,
         );
         let account = self.find_account(request.account);
-        RequestContext {
-            request,
-            account,
-            has_custodian_approval: None,
-            has_administrator_approval: None,
-        }
+        RequestContext { request, account, approval_verdicts: Vec::new() }
     }
 
     fn is_used(
@@ -103,7 +94,7 @@ impl ShardEngine {
     }
 
     fn is_authorized(&self, context: &mut RequestContext, action: &Action) -> bool {
-        let (request, venue) = (context.request, &self.venue);
+        let request = context.request;
         let account = context.account.map(|index| &self.accounts[index]);
         let is_permitted = match action.authorizer() {
             Authorizer::Account => {
@@ -117,18 +108,36 @@ impl ShardEngine {
                     _ => account.is_owner(&request.key),
                 })
             }
-            Authorizer::Custodians => *(context.has_custodian_approval)
-                .get_or_insert_with(|| is_approved(venue, Authorizer::Custodians, request)),
-            Authorizer::Administrators => *(context.has_administrator_approval)
-                .get_or_insert_with(|| is_approved(venue, Authorizer::Administrators, request)),
+            authorizer => self.check_approvals(context, authorizer),
         };
         is_permitted && request.shard == self.shard
+    }
+
+    fn check_approvals(&self, context: &mut RequestContext, authorizer: Authorizer) -> bool {
+        let version = AuthorityVersion::from_engine(self, authorizer);
+        let verdicts = &mut context.approval_verdicts;
+        if verdicts.iter().all(|&(known, _)| known != version) {
+            verdicts.push((version, is_approved(self, authorizer, context.request)));
+        }
+        verdicts.contains(&(version, true))
+    }
+
+    /// Whether `event` has executed, possibly with the approval of keys that were since replaced,
+    /// and the request's key may know that. `Unauthorized` would be taken to mean that it has not.
+    fn is_approved_duplicate(&self, context: &RequestContext, event: &Event) -> bool {
+        let (request, authorizer) = (context.request, event.action.authorizer());
+        self.extension.controls.authorities.is_some()
+            && !request.approvals.is_empty()
+            && self.can_read_outcome(request.account, &request.key, authorizer)
+            && self.is_used(context, authorizer, event.number)
     }
 
     /// Authorization comes first, so that a foreign key cannot learn which numbers are used.
     /// The expiry of approvals comes last, so that a resubmission finds its outcome at any age.
     fn find_skip_cause(&self, context: &mut RequestContext, event: &Event) -> Option<SkipCause> {
-        if !self.is_authorized(context, &event.action) {
+        if !self.is_authorized(context, &event.action)
+            && !self.is_approved_duplicate(context, event)
+        {
             return Some(SkipCause::Unauthorized);
         }
         if self.is_used(context, event.action.authorizer(), event.number) {
@@ -140,13 +149,31 @@ impl ShardEngine {
         }) {
             return Some(SkipCause::TooManyFutureNumbers);
         }
-        if let Action::Tagged(tagged) = &event.action
-            && let Some(cause) = self.find_tag_skip_cause(context.account, tagged)
+        if let Action::Tagged(_) | Action::Bot { .. } = event.action
+            && let Some(cause) = self.find_wrapper_skip_cause(context.account, &event.action)
         {
             return Some(cause);
         }
         let mut approvals = context.request.approvals.iter();
         approvals.any(|approval| approval.expires_at < self.time).then_some(SkipCause::Unauthorized)
+    }
+
+    fn find_wrapper_skip_cause(
+        &self,
+        account: Option<AccountIndex>,
+        action: &Action,
+    ) -> Option<SkipCause> {
+        match action {
+            Action::Tagged(tagged) => (self.find_tag_skip_cause(account, tagged))
+                .or_else(|| self.find_wrapper_skip_cause(account, &tagged.action)),
+            Action::Bot { bot, action } => {
+                let is_valid = *bot != NO_BOT
+                    && action.can_have_bot()
+                    && self.rules_version() >= RulesVersion::V2;
+                (!is_valid).then_some(SkipCause::InvalidBot)
+            }
+            _ => None,
+        }
     }
 
     fn has_executable_event(&self, context: &mut RequestContext) -> bool {
@@ -199,9 +226,9 @@ impl ShardEngine {
             assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
             if let Action::Tagged(tagged) = &event.action {
                 let event = self.record_tag(account, event.number, tagged);
-                self.execute_event(request, account, &event);
+                self.execute_event(request, account, NO_BOT, &event);
             } else {
-                self.execute_event(request, account, event);
+                self.execute_event(request, account, NO_BOT, event);
             }
             self.waiting.dequeue_successors(((request.account, authorizer), event.number), ready);
         }
@@ -214,11 +241,16 @@ impl ShardEngine {
         index
     }
 
-    fn execute_event(&mut self, request: &Request, account: AccountIndex, event: &Event) {
+    fn execute_event(&mut self, request: &Request, account: AccountIndex, bot: u8, event: &Event) {
+        if let Event { number, action: Action::Bot { bot, ref action } } = *event {
+            self.output.push_record(Routing::to_readers(account), &Record::Bot { number, bot });
+            let event = Event { number, action: Action::clone(action) };
+            return self.execute_event(request, account, bot, &event);
+        }
         self.sequence += 1;
         self.root = None;
         let start_total = self.meter.total();
-        let outcome = self.apply_action(account, event).unwrap_or_else(Outcome::Rejected);
+        let outcome = self.apply_action(account, bot, event).unwrap_or_else(Outcome::Rejected);
         self.meter.attribute_work(request.account, self.meter.total() - start_total);
         let routing = Routing {
             account,
@@ -233,23 +265,25 @@ impl ShardEngine {
         }
     }
 
-    fn apply_action(&mut self, account: AccountIndex, event: &Event) -> ActionResult {
+    fn apply_action(&mut self, account: AccountIndex, bot: u8, event: &Event) -> ActionResult {
         match event.action {
-            Action::Place(ref order) => self.place_order(account, event.number, order, None, None),
+            Action::Place(ref order) => {
+                self.place_order(account, event.number, bot, order, None, None)
+            }
             Action::BuyWithQuote { pair, amount, self_trade } => {
                 reject_if(
                     self.rules_version() < RulesVersion::V2,
                     RejectReason::UnsupportedAction,
                 )?;
                 let order = Order::new_market_buy(pair, Quantity(u64::MAX), self_trade);
-                self.place_order(account, event.number, &order, None, Some(amount))
+                self.place_order(account, event.number, bot, &order, None, Some(amount))
             }
             Action::Replace { target, ref order } => {
-                self.place_order(account, event.number, order, Some(target), None)
+                self.place_order(account, event.number, bot, order, Some(target), None)
             }
             Action::ConditionalReplace { target, ref order, open_quantity } => {
                 self.check_open_quantity(account, order.pair, target, open_quantity)?;
-                self.place_order(account, event.number, order, Some(target), None)
+                self.place_order(account, event.number, bot, order, Some(target), None)
             }
             Action::Cancel { pair, target } => self.reduce_order(account, pair, target, u64::MAX),
             Action::Reduce { pair, target, quantity } => {
@@ -257,7 +291,8 @@ impl ShardEngine {
             }
             Action::CancelAll { pair } => self.cancel_all_orders(account, pair),
             Action::SetDeadManSwitch { timeout_ms } => {
-                self.set_dead_man_switch(account, timeout_ms)
+                self.set_dead_man_switch(account, bot, timeout_ms);
+                Ok(Outcome::Applied)
             }
             Action::Register { owner_key } => self.register_account(account, owner_key),
             Action::SetKey(api_key) => self.set_key(account, api_key),
@@ -273,20 +308,39 @@ impl ShardEngine {
             Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
             Action::ActivateRules { version } => self.activate_rules(version),
             Action::MoveShard => self.move_shard(),
-            Action::Tagged(_) => unreachable!("record_tag has removed the only tag"),
+            Action::Tagged(_) | Action::Bot { .. } => unreachable!("the wrappers were removed"),
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {
                 self.markets.add_asset(&self.venue, asset, name).map(|()| Outcome::Applied)
             }
-            Action::ListPair { ref market, ref rules } => {
-                self.markets.add_pair(&self.venue, self.shard, market, rules)?;
-                self.books.levels.add_market();
+            Action::ListPair { ref market, ref rules } => self.list_pair(market, rules, None),
+            Action::SetRules { pair, ref rules, ref expected_rules } => {
+                let market = self.find_listed_market(pair)?;
+                self.markets.set_rules(market, rules, expected_rules.as_deref())?;
                 Ok(Outcome::Applied)
             }
-            Action::SetRules { pair, ref rules, ref expected_rules } => self
-                .markets
-                .set_rules(pair, rules, expected_rules.as_deref())
-                .map(|()| Outcome::Applied),
+            // The remaining actions do not exist under version 1.
+            _ if self.rules_version() == RulesVersion::V1 => Err(RejectReason::UnsupportedAction),
+            Action::DelistPair { pair } => self.delist_pair(pair),
+            Action::ChangeTickSize { pair, successor, tick_size } => {
+                self.change_tick_size(pair, successor, tick_size)
+            }
+            Action::SetVenueStatus { status, proposed_at } => {
+                self.set_venue_status(status, proposed_at)
+            }
+            Action::SetAdministrators { ref authority, proposed_at }
+            | Action::SetCustodians { ref authority, proposed_at } => {
+                self.set_authority(event.action.authorizer(), authority, proposed_at)
+            }
+            Action::SetFrozen { is_frozen, proposed_at } => {
+                self.set_account_frozen(account, is_frozen, proposed_at)
+            }
+            Action::SetOwnerKey { owner_key, proposed_at } => {
+                self.set_owner_key(account, owner_key, proposed_at)
+            }
+            Action::ReverseDeposit { asset, amount } => {
+                self.reverse_deposit(account, asset, amount)
+            }
         }
     }
 }

@@ -54,9 +54,12 @@ fn api_key_has_exactly_its_scopes_until_revoked() {
             0 => shard.assert_applied(A, Action::RevokeKey { key: API_KEY }),
             _ => set_scopes(&mut shard, scopes),
         }
-        shard.leaves.key_changes().iter().for_each(|change| is_in_directory = change.is_added);
+        let addition = KeyChange::Account { account: A, key: API_KEY, is_added: true };
+        for change in shard.leaves.list_key_changes(ShardId(0)) {
+            is_in_directory = change == addition;
+        }
         assert_eq!(is_in_directory, trade || withdraw);
-        assert_eq!(shard.engine.list_keys().any(|entry| entry == (A, API_KEY)), is_in_directory);
+        assert_eq!(shard.engine.list_keys().any(|entry| entry == addition), is_in_directory);
         assert_eq!(shard.engine.can_read(A, &API_KEY), read);
         for (action, is_allowed) in
             [(&NO_OP, trade), (&withdrawal, withdraw), (&transfer, withdraw), (&escalation, false)]

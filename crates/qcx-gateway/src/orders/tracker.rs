@@ -108,7 +108,7 @@ impl<'a> Tracker<'a> {
             Record::OrderRemoved { order, .. } => {
                 self.close_order(*order, OrderStatus::Cancelled, ReportKind::Cancelled)?;
             }
-            Record::Skipped { .. } => {}
+            Record::Skipped { .. } | Record::Bot { .. } => {}
         }
         Ok(())
     }

@@ -30,6 +30,8 @@ pub struct History {
     pub feed_heights: HashMap<AccountId, Vec<Height>>,
     /// The last height of the source group that affects a moved shard.
     pub move_height: Option<Height>,
+    /// The bot of each event that has a `Record::Bot`.
+    pub bots: HashMap<(AccountId, OrderNumber), u8>,
 }
 
 impl History {
@@ -89,7 +91,7 @@ impl History {
                     .update
                     .records
                     .iter()
-                    .filter(|record| !matches!(record, Record::Tagged { .. }))
+                    .filter(|record| !matches!(record, Record::Tagged { .. } | Record::Bot { .. }))
                     .map(get_sequence)
             };
             let is_valid = match received.update.feed_index {
@@ -140,6 +142,7 @@ impl History {
                     self.duplicates.push((get_event_id(account, &event), height));
                 }
                 Record::Skipped { .. } | Record::Tagged { .. } => {}
+                Record::Bot { number, bot } => _ = self.bots.insert((account, number), bot),
             }
         }
     }
@@ -178,6 +181,6 @@ fn get_sequence(record: &Record) -> Option<Sequence> {
         Record::Executed { sequence, .. }
         | Record::MakerFill { sequence, .. }
         | Record::OrderRemoved { sequence, .. } => Some(*sequence),
-        Record::Skipped { .. } | Record::Tagged { .. } => None,
+        Record::Skipped { .. } | Record::Tagged { .. } | Record::Bot { .. } => None,
     }
 }

@@ -78,6 +78,9 @@ fn is_equivalent(expected: &QueryResult, mut actual: QueryResult) -> bool {
         (QueryResult::Settings(expected), QueryResult::Settings(settings)) => {
             settings.dead_man_deadline = expected.dead_man_deadline;
         }
+        (QueryResult::AccountControls(expected), QueryResult::AccountControls(controls)) => {
+            controls.bot_deadlines.clone_from(&expected.bot_deadlines);
+        }
         (QueryResult::OrderStatus(status), QueryResult::OrderStatus(OrderStatus::BelowFloor)) => {
             return !matches!(status, OrderStatus::Open(_));
         }

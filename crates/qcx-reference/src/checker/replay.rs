@@ -8,6 +8,7 @@ use super::reads::check_read;
 use super::report::{CheckReport, ExecutedEvent, report_violation};
 use crate::ReferenceShard;
 use crate::log::{CompletedRead, DEDICATED_HEIGHT_OFFSET};
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::*;
 
@@ -48,11 +49,17 @@ fn take_prefix<'a, T>(items: &mut &'a [T], predicate: impl Fn(&T) -> bool) -> &'
 }
 
 fn is_timer_removal(notification: &&Notification) -> bool {
-    matches!(notification.record, Record::OrderRemoved { cause, .. } if cause != RemovalCause::SelfTrade)
+    matches!(
+        notification.record,
+        Record::OrderRemoved { cause: RemovalCause::Expired | RemovalCause::DeadManSwitch, .. }
+    )
 }
 
 impl Replay<'_> {
     pub fn check_history(mut self) {
+        for (&(account, number), &bot) in &self.history.bots {
+            self.reference.assign_bot(account, number, bot);
+        }
         let (mut notifications, mut reads) =
             (&self.history.notifications[..], &self.history.reads[..]);
         self.check_interval(Vec::new(), take_prefix(&mut reads, |read| read.answer.sequence == 0));
@@ -93,6 +100,14 @@ impl Replay<'_> {
         self.check_expiries(min_time);
         self.reference.set_time(match executed.outcome {
             Outcome::Rejected(RejectReason::AlreadyExpired) => {
+                self.times.find_time(executed.height)
+            }
+            // A control remembers the earlier of `proposed_at` and the time.
+            _ if matches!(
+                executed.event.action.authorizer(),
+                Authorizer::Custodians | Authorizer::Administrators
+            ) =>
+            {
                 self.times.find_time(executed.height)
             }
             _ => min_time,

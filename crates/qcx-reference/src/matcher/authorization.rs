@@ -5,19 +5,22 @@ use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{ApprovalStatement, Request};
 use qcx_protocol::rules::RulesVersion;
-use qcx_protocol::*;
 
 impl ReferenceShard {
     /// Whether the key or the approvals of `request` authorize `action` now. The request's own
     /// signature is taken to be valid.
-    pub fn is_authorized(&self, genesis: &Genesis, request: &Request, action: &Action) -> bool {
+    pub fn is_authorized(&self, request: &Request, action: &Action) -> bool {
         let keys = self.accounts.get(&request.account);
         let is_owner = keys.is_some_and(|keys| keys.owner_key == request.key);
         let scopes =
             keys.and_then(|keys| keys.api_keys.get(&request.key).copied()).unwrap_or_default();
         match (action.authorizer(), action.get_untagged()) {
-            (Authorizer::Custodians, _) => self.is_approved(&genesis.custodians, request),
-            (Authorizer::Administrators, _) => self.is_approved(&genesis.administrators, request),
+            (Authorizer::Custodians, _) => {
+                self.is_approved(&self.controls.authorities.custodians, request)
+            }
+            (Authorizer::Administrators, _) => {
+                self.is_approved(&self.controls.authorities.administrators, request)
+            }
             (_, Action::SetKey(_) | Action::RevokeKey { .. }) => is_owner,
             (Authorizer::AccountManagement, _) => is_owner || scopes.withdraw,
             (Authorizer::Account, _) => is_owner || scopes.trade,

@@ -3,6 +3,7 @@
 
 mod authorization;
 mod book;
+mod controls;
 mod ledger;
 mod listing;
 mod placement;
@@ -14,6 +15,7 @@ mod venue;
 pub(crate) use ledger::is_nonzero;
 
 use book::{Book, OrderId, RestingOrder};
+use controls::Controls;
 use foldhash::HashMap;
 use ledger::Ledger;
 use listing::Listing;
@@ -43,7 +45,7 @@ pub struct ReferenceShard {
     shard_groups: Vec<GroupId>,
     /// From genesis to the current block.
     committees: Vec<Committee>,
-    authority_keys: BTreeSet<(Authorizer, PublicKey)>,
+    controls: Controls,
     assets: BTreeMap<AssetId, String>,
     /// The genesis markets of all shards, then the markets listed in this shard.
     markets: Vec<Market>,
@@ -56,7 +58,10 @@ pub struct ReferenceShard {
     tag_ids: HashMap<AccountId, Vec<String>>,
     sent_transfer_counts: HashMap<ShardId, u64>,
     received_transfers: BTreeSet<(ShardId, u64)>,
-    dead_man_deadlines: BTreeMap<AccountId, Timestamp>,
+    /// By account and bot. The switch without a bot covers the whole account.
+    dead_man_deadlines: BTreeMap<(AccountId, Option<u8>), Timestamp>,
+    /// The bot of each executed event that names one.
+    bots: HashMap<OrderId, u8>,
     /// The balance of each used scan budget, after the event with this sequence number.
     /// `None` is the key of the shard's budget.
     scan_balances: HashMap<Option<AccountId>, (u64, Sequence)>,
@@ -71,19 +76,13 @@ impl ReferenceShard {
             (genesis.markets.iter()).filter(|market| market.shard == shard).filter_map(|market| {
                 Some((market.pair, Listing::new(market, MarketRules::default())?))
             });
-        let custodians =
-            genesis.custodians.keys.iter().flat_map(|&key| {
-                [(Authorizer::Custodians, key), (Authorizer::AccountManagement, key)]
-            });
-        let administrators =
-            genesis.administrators.keys.iter().map(|key| (Authorizer::Administrators, *key));
         Self {
             shard,
             rules_version: genesis.get_initial_rules(),
             has_moved: false,
             shard_groups: genesis.shard_groups.clone(),
             committees: vec![Committee::from_genesis(genesis)],
-            authority_keys: custodians.chain(administrators).collect(),
+            controls: Controls::new(genesis),
             assets: (0..).map(AssetId).zip(genesis.assets.iter().cloned()).collect(),
             markets: genesis.markets.clone(),
             listings: listings.collect(),
@@ -95,6 +94,7 @@ impl ReferenceShard {
             sent_transfer_counts: HashMap::default(),
             received_transfers: BTreeSet::new(),
             dead_man_deadlines: BTreeMap::new(),
+            bots: HashMap::default(),
             scan_balances: HashMap::default(),
             time: Timestamp::ZERO,
             sequence: 0,
@@ -105,6 +105,11 @@ impl ReferenceShard {
     /// Sets the committees from genesis to the one that orders the following events.
     pub fn set_committees(&mut self, committees: &[Committee]) {
         committees.clone_into(&mut self.committees);
+    }
+
+    /// Assigns the event `number`, which has not executed yet, to `bot`.
+    pub fn assign_bot(&mut self, account: AccountId, number: OrderNumber, bot: u8) {
+        self.bots.insert((account, number), bot);
     }
 
     /// Executes `event` at the time of the last `advance_time`. Returns `None`, and changes nothing,
@@ -154,7 +159,7 @@ impl ReferenceShard {
                 let asset_name = self.assets[&asset].clone();
                 return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
-            Action::Tagged(_) => unreachable!("the caller must call record_tag first"),
+            Action::Tagged(_) | Action::Bot { .. } => unreachable!("the caller unwraps the action"),
             Action::CollectFees { asset } => {
                 return Ok(Outcome::FeesCollected { amount: self.collect_fees(account, asset)? });
             }
@@ -168,7 +173,7 @@ impl ReferenceShard {
             Action::SetKey(api_key) => self.set_key(account, api_key)?,
             Action::RevokeKey { key } => self.revoke_key(account, key)?,
             Action::SetDeadManSwitch { timeout_ms } => {
-                self.set_dead_man_switch(account, timeout_ms)
+                self.set_dead_man_switch((account, self.bots.get(&id).copied()), timeout_ms)
             }
             Action::ActivateRules { version } => {
                 require_that(version > self.rules_version, RejectReason::RulesAlreadyActive)?;
@@ -180,17 +185,45 @@ impl ReferenceShard {
                 self.has_moved = true;
             }
             Action::ListAsset { asset, ref name } => self.add_asset(asset, name)?,
-            Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules)?,
+            Action::ListPair { ref market, ref rules } => self.add_pair(market, **rules, None)?,
             Action::SetRules { pair, ref rules, ref expected_rules } => {
                 self.set_rules(pair, **rules, expected_rules.as_deref())?
+            }
+            _ if self.rules_version == RulesVersion::V1 => {
+                return Err(RejectReason::UnsupportedAction);
+            }
+            Action::SetVenueStatus { status, proposed_at } => {
+                self.set_venue_status(status, proposed_at)?
+            }
+            Action::DelistPair { pair } => self.delist_pair(pair)?,
+            Action::ChangeTickSize { pair, successor, tick_size } => {
+                self.change_tick_size(pair, successor, tick_size)?
+            }
+            Action::SetAdministrators { ref authority, proposed_at } => {
+                self.accept_authority(Authorizer::Administrators, authority, proposed_at)?;
+                self.controls.authorities.administrators.clone_from(authority);
+            }
+            Action::SetCustodians { ref authority, proposed_at } => {
+                self.accept_authority(Authorizer::Custodians, authority, proposed_at)?;
+                self.controls.authorities.custodians.clone_from(authority);
+            }
+            Action::SetFrozen { is_frozen, proposed_at } => {
+                self.set_frozen(account, is_frozen, proposed_at)?
+            }
+            Action::SetOwnerKey { owner_key, proposed_at } => {
+                self.set_owner_key(account, owner_key, proposed_at)?
+            }
+            Action::ReverseDeposit { asset, amount } => {
+                self.check_debit(account, asset, amount)?;
+                self.ledger.debit(account, asset, amount.0);
             }
         }
         Ok(Outcome::Applied)
     }
 
-    /// Returns the listing of a pair that is not halted.
+    /// Returns the listing of a pair that is not halted, with the venue's status applied.
     fn find_listing(&self, pair: PairId) -> Result<Listing, RejectReason> {
-        let listing = *self.listings.get(&pair).ok_or(RejectReason::UnknownPair)?;
+        let listing = self.apply_venue_status(self.find_current_listing(pair)?);
         require_that(listing.rules.status != MarketStatus::Halted, RejectReason::MarketHalted)?;
         Ok(listing)
     }

@@ -62,6 +62,7 @@ impl ReferenceShard {
         quote_amount: Option<u128>,
     ) -> Result<Outcome, RejectReason> {
         let listing = self.find_listing(order.pair)?;
+        self.check_not_frozen(account)?;
         require_that(listing.rules.status == MarketStatus::Open, RejectReason::CancelOnly)?;
         let replaced =
             target.map(|target| self.find_target(account, order.pair, target)).transpose()?;

@@ -1,6 +1,7 @@
 //! Reads of the reference state.
 
 use super::ReferenceShard;
+use qcx_protocol::controls::*;
 use qcx_protocol::event::{ApiKey, Authorizer, Side};
 use qcx_protocol::market_data::{BookOrder, BookOrders, Depth, DepthLevel};
 use qcx_protocol::query::*;
@@ -35,6 +36,20 @@ impl ReferenceShard {
                 QueryResult::BookOrders(BookOrders { feed_index: 0, orders: orders.collect() })
             }
             Query::Markets => QueryResult::Markets(self.describe_markets()),
+            Query::Controls => {
+                let pairs = self.markets.iter().filter_map(|market| {
+                    Some(PairControls {
+                        pair: market.pair,
+                        status: self.listings.get(&market.pair)?.rules.status,
+                        is_delisted: self.controls.delisted_pairs.contains(&market.pair),
+                    })
+                });
+                QueryResult::ShardControls(ShardControls {
+                    venue_status: self.controls.venue_status,
+                    authorities: self.controls.authorities.clone(),
+                    pairs: pairs.collect(),
+                })
+            }
             Query::Account { account, key, ref query } => {
                 if !self.can_read(account, &key, query) {
                     return Err(QueryError::Unauthorized);
@@ -45,8 +60,16 @@ impl ReferenceShard {
     }
 
     fn can_read(&self, account: AccountId, key: &PublicKey, query: &AccountQuery) -> bool {
-        let is_authority = matches!(query, AccountQuery::OrderStatus { authorizer, .. }
-            if self.authority_keys.contains(&(*authorizer, *key)));
+        let role = match *query {
+            AccountQuery::Controls
+            | AccountQuery::OrderStatus { authorizer: Authorizer::AccountManagement, .. } => {
+                Authorizer::Custodians
+            }
+            AccountQuery::OrderStatus { authorizer, .. } => authorizer,
+            _ => Authorizer::Account,
+        };
+        let is_authority = (self.controls.authorities.get_authority(role))
+            .is_some_and(|authority| authority.keys.contains(key));
         is_authority
             || self.accounts.get(&account).is_some_and(|keys| {
                 keys.owner_key == *key || keys.api_keys.get(key).is_some_and(|scopes| scopes.read)
@@ -67,13 +90,23 @@ impl ReferenceShard {
             AccountQuery::OrderStatus { authorizer, number } => {
                 QueryResult::OrderStatus(self.get_order_status(account, authorizer, number))
             }
+            AccountQuery::Controls => {
+                let switches = self.dead_man_deadlines.iter().filter(|(id, _)| id.0 == account);
+                QueryResult::AccountControls(AccountControls {
+                    owner_key: self.accounts.get(&account).map(|keys| keys.owner_key),
+                    is_frozen: self.check_not_frozen(account).is_err(),
+                    bot_deadlines: switches
+                        .filter_map(|(id, &deadline)| Some(BotDeadline { bot: id.1?, deadline }))
+                        .collect(),
+                })
+            }
             AccountQuery::Settings => {
                 let keys = &self.accounts[&account];
                 let api_keys = keys.api_keys.iter().map(|(&key, &scopes)| ApiKey { key, scopes });
                 QueryResult::Settings(AccountSettings {
                     owner_key: keys.owner_key,
                     api_keys: api_keys.collect(),
-                    dead_man_deadline: self.dead_man_deadlines.get(&account).copied(),
+                    dead_man_deadline: self.dead_man_deadlines.get(&(account, None)).copied(),
                 })
             }
         }
@@ -86,7 +119,8 @@ impl ReferenceShard {
             accrued_fees: Amount(self.ledger.get_fees(asset)),
         });
         let listings = self.markets.iter().filter_map(|market| {
-            Some(Listing { market: market.clone(), rules: self.listings.get(&market.pair)?.rules })
+            let rules = self.apply_venue_status(*self.listings.get(&market.pair)?).rules;
+            Some(Listing { market: market.clone(), rules })
         });
         ShardMarkets { assets: assets.collect(), listings: listings.collect() }
     }

@@ -10,20 +10,23 @@ use std::time::Duration;
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Expiry(OrderId),
-    DeadManSwitch(AccountId),
+    DeadManSwitch(SwitchId),
 }
 
+/// An account, and one of its bots or none.
+type SwitchId = (AccountId, Option<u8>);
+
 impl ReferenceShard {
-    pub(super) fn set_dead_man_switch(&mut self, account: AccountId, timeout_ms: Option<u32>) {
+    pub(super) fn set_dead_man_switch(&mut self, switch: SwitchId, timeout_ms: Option<u32>) {
         let deadline = timeout_ms.map(|timeout| self.time + Duration::from_millis(timeout.into()));
-        self.dead_man_deadlines.remove(&account);
-        self.dead_man_deadlines.extend(deadline.map(|deadline| (account, deadline)));
+        self.dead_man_deadlines.remove(&switch);
+        self.dead_man_deadlines.extend(deadline.map(|deadline| (switch, deadline)));
     }
 
     fn find_next_timer(&self) -> Option<(Timestamp, Timer)> {
         let expiry = self.book.find_next_expiry().map(|(time, id)| (time, Timer::Expiry(id)));
         let switches = self.dead_man_deadlines.iter();
-        switches.map(|(account, time)| (*time, Timer::DeadManSwitch(*account))).chain(expiry).min()
+        switches.map(|(switch, time)| (*time, Timer::DeadManSwitch(*switch))).chain(expiry).min()
     }
 
     /// Sets consensus time, fires the due timers, and returns the `OrderRemoved` records.
@@ -37,10 +40,13 @@ impl ReferenceShard {
                     let order = self.book.get_order(id).expect("only open orders expire");
                     self.remove_order(id.0, order, RemovalCause::Expired);
                 }
-                Timer::DeadManSwitch(account) => {
-                    self.dead_man_deadlines.remove(&account);
+                Timer::DeadManSwitch(switch @ (account, bot)) => {
+                    self.dead_man_deadlines.remove(&switch);
                     for order in Vec::from_iter(self.book.iter_account(account, OrderNumber(0))) {
-                        self.remove_order(account, order, RemovalCause::DeadManSwitch);
+                        if bot.is_none() || bot.as_ref() == self.bots.get(&(account, order.number))
+                        {
+                            self.remove_order(account, order, RemovalCause::DeadManSwitch);
+                        }
                     }
                 }
             }
@@ -68,8 +74,11 @@ impl ReferenceShard {
         let resting = self.book.get_resting_order((account, order))?;
         let deadline = match cause {
             RemovalCause::Expired => resting.expires_at?,
-            RemovalCause::DeadManSwitch => *self.dead_man_deadlines.get(&account)?,
-            RemovalCause::SelfTrade => return None,
+            RemovalCause::DeadManSwitch => {
+                let bots = [None, self.bots.get(&(account, order)).copied()].into_iter();
+                *bots.filter_map(|bot| self.dead_man_deadlines.get(&(account, bot))).min()?
+            }
+            _ => return None,
         };
         if deadline <= time {
             self.remove_order(account, resting.order, cause);

@@ -45,7 +45,7 @@ impl ReferenceShard {
         self.check_asset_and_account(account, asset)
     }
 
-    fn check_debit(
+    pub(super) fn check_debit(
         &self,
         account: AccountId,
         asset: AssetId,
@@ -84,6 +84,7 @@ impl ReferenceShard {
         amount: Amount,
         address: &str,
     ) -> Result<(), RejectReason> {
+        self.check_not_frozen(account)?;
         self.check_debit(account, asset, amount)?;
         require_that(is_valid_text(address), InvalidAddress)?;
         self.ledger.debit(account, asset, amount.0);
@@ -98,6 +99,7 @@ impl ReferenceShard {
         amount: Amount,
         destination: ShardId,
     ) -> Result<u64, RejectReason> {
+        self.check_not_frozen(account)?;
         self.check_debit(account, asset, amount)?;
         let is_listed = usize::from(destination.0) < self.shard_groups.len();
         require_that(is_listed && destination != self.shard, InvalidDestination)?;
@@ -184,9 +186,13 @@ impl ReferenceShard {
         &mut self,
         market: &Market,
         rules: MarketRules,
+        predecessor: Option<PairId>,
     ) -> Result<(), RejectReason> {
         let is_listed = (self.markets.iter()).any(|listed| {
-            listed.pair == market.pair || listed.name.eq_ignore_ascii_case(&market.name)
+            let is_retired = Some(listed.pair) == predecessor
+                || self.controls.delisted_pairs.contains(&listed.pair);
+            listed.pair == market.pair
+                || (!is_retired && listed.name.eq_ignore_ascii_case(&market.name))
         });
         require_that(!is_listed, AlreadyListed)?;
         let is_valid = is_valid_text(&market.name)
@@ -206,6 +212,7 @@ impl ReferenceShard {
         rules: MarketRules,
         expected_rules: Option<&MarketRules>,
     ) -> Result<(), RejectReason> {
+        self.find_current_listing(pair)?;
         let listing = self.listings.get_mut(&pair).ok_or(UnknownPair)?;
         require_that(rules.is_valid(), InvalidRules)?;
         require_that(listing.rules == *expected_rules.unwrap_or(&listing.rules), RulesChanged)?;

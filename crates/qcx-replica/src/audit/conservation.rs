@@ -47,7 +47,9 @@ impl Supplies {
                     .ok_or(Violation::NotConserved { shard, asset: proof.asset })?;
                 self.update_supply(shard, asset, proof.amount, u128::checked_add)
             }
-            Action::Withdraw { asset, amount, .. } | Action::TransferOut { asset, amount, .. } => {
+            Action::Withdraw { asset, amount, .. }
+            | Action::ReverseDeposit { asset, amount }
+            | Action::TransferOut { asset, amount, .. } => {
                 self.update_supply(shard, asset, amount, u128::checked_sub)
             }
             _ => Ok(()),

@@ -211,7 +211,7 @@ impl GroupState {
         let mut outcomes = Vec::with_capacity(2 * leaf_count);
         let (mut key_changes, mut account_work) = (Vec::new(), Vec::new());
         for (shard, output) in outputs {
-            key_changes.extend(&output.key_changes);
+            key_changes.extend_from_slice(&output.key_changes);
             account_work.extend(&output.account_work);
             outcomes.extend(output.iter_outcomes(leaves.len() as u32));
             for leaf in output.iter_leaves() {
@@ -392,7 +392,7 @@ impl GroupState {
         let engines = self.lanes.iter().map(|lane| lane.get_published_engine(self.height()));
         let keys =
             engines.collect::<Option<Vec<_>>>()?.into_iter().flat_map(ShardEngine::list_keys);
-        Some(keys.map(|(account, key)| KeyChange { account, key, is_added: true }).collect())
+        Some(keys.collect())
     }
 }
 

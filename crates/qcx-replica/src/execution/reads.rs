@@ -59,7 +59,7 @@ fn estimate_cost(query: &Query) -> VirtualTime {
         | Query::Account { query: AccountQuery::OpenOrders { max_count, .. }, .. } => {
             max_count.min(MAX_QUERY_ROWS)
         }
-        Query::Account { .. } | Query::Markets => 0,
+        Query::Account { .. } | Query::Markets | Query::Controls => 0,
     };
     ANSWER_COST + u64::from(row_count) * ROW_COST
 }

@@ -2,7 +2,6 @@
 
 use super::routing::{LaneIndex, RoutedBlock};
 use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
-use crate::frontend::KeyChange;
 use bytes::Bytes;
 use qcx_engine::{EVENTS_PER_WINDOW, LeafBuffer, ShardEngine, StateHasher};
 use qcx_protocol::PartBuffer;
@@ -159,13 +158,6 @@ fn finish_batches(
         buffer.outcomes().into(),
     ));
     let outputs = engines.iter().zip(leaf_ranges).map(|((lane, engine), leaf_range)| {
-        let key_changes = (buffer.key_changes().iter())
-            .filter(|change| change.shard == engine.shard())
-            .map(|&qcx_engine::KeyChange { account, key, is_added, .. }| KeyChange {
-                account,
-                key,
-                is_added,
-            });
         let can_lag = engine.rules_version() >= RulesVersion::V2;
         let duration = can_lag.then(|| block.compute_duration(*lane, engine.last_batch_work()));
         ShardOutput {
@@ -176,7 +168,7 @@ fn finish_batches(
                 state_root: engine.state_root(),
             },
             snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
-            key_changes: key_changes.collect(),
+            key_changes: buffer.list_key_changes(engine.shard()).collect(),
             account_work: buffer.list_account_work(engine.shard()).collect(),
             leaves: leaves.clone(),
             leaf_range,

@@ -13,7 +13,7 @@ use crate::ConnectionId;
 use crate::execution::ExecutedBatch;
 use foldhash::HashMap;
 use qcx_engine::EVENT_WORK;
-use qcx_protocol::event::Authorizer;
+use qcx_protocol::controls::Authorities;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
@@ -88,6 +88,8 @@ impl GroupAdmission {
 pub struct Admission {
     config: FrontendConfig,
     genesis: Arc<Genesis>,
+    /// Indexed by shard.
+    authorities: Vec<Arc<Authorities>>,
     groups: HashMap<GroupId, GroupAdmission>,
     pub senders: Senders,
     throughput: RateEstimator,
@@ -104,6 +106,11 @@ impl Admission {
         Self {
             config,
             genesis: context.genesis.clone(),
+            authorities: std::iter::repeat_n(
+                Arc::new(Authorities::from_genesis(&context.genesis)),
+                context.genesis.shard_groups.len(),
+            )
+            .collect(),
             groups: context
                 .groups
                 .iter()
@@ -142,12 +149,17 @@ impl Admission {
             state.has_keys = true;
         }
         for change in changes {
-            if !change.is_added
-                && let Some(slot) = self.senders.find_account(change.account)
-            {
+            let (account, key, is_added) = match *change {
+                KeyChange::Account { account, key, is_added } => (account, key, is_added),
+                KeyChange::Authorities { shard, ref authorities } => {
+                    self.authorities[usize::from(shard.0)] = authorities.clone();
+                    continue;
+                }
+            };
+            if !is_added && let Some(slot) = self.senders.find_account(account) {
                 self.senders.get_account_mut(slot).authorization.clear();
             }
-            match (state.key_shard_counts.entry((change.account, change.key)), change.is_added) {
+            match (state.key_shard_counts.entry((account, key)), is_added) {
                 (entry, true) => *entry.or_default() += 1,
                 (Entry::Occupied(mut entry), false) if *entry.get() > 1 => *entry.get_mut() -= 1,
                 (Entry::Occupied(entry), false) => _ = entry.remove(),
@@ -254,10 +266,10 @@ impl Admission {
 
     /// Whether the approvals name a threshold of distinct keys of the authority and no other key.
     fn has_authority_threshold(&self, request: &Request) -> bool {
-        let authority = match request.events.first().map(|event| event.action.authorizer()) {
-            Some(Authorizer::Custodians) => &self.genesis.custodians,
-            Some(Authorizer::Administrators) => &self.genesis.administrators,
-            _ => return false,
+        let authorities = &self.authorities[usize::from(request.shard.0)];
+        let Some(authority) = authorities.get_authority(request.events[0].action.authorizer())
+        else {
+            return false;
         };
         let has_approved = |key| request.approvals.iter().any(|approval| approval.key == key);
         let approver_count = authority.keys.iter().filter(|&&key| has_approved(key)).count();

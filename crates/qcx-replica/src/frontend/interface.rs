@@ -3,9 +3,10 @@
 use crate::execution::ExecutedBatch;
 use crate::verification::Verdicts;
 use crate::{ConnectionId, SharedCommittees};
+use qcx_engine::KeyChange;
 use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
-use qcx_protocol::{AccountId, Digest, Genesis, GroupId, OperatorId, PublicKey, Timestamp};
+use qcx_protocol::{Digest, Genesis, GroupId, OperatorId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,14 +49,6 @@ pub enum FrontendNotice {
     /// From execution: changes of the group's account keys. If `is_complete`, they replace all
     /// earlier changes.
     Keys { changes: Arc<[KeyChange]>, is_complete: bool },
-}
-
-/// In one shard, `key` gained or lost the permission to send events for `account`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyChange {
-    pub account: AccountId,
-    pub key: PublicKey,
-    pub is_added: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -16,5 +16,6 @@ mod verifier;
 
 pub use config::FrontendConfig;
 pub use interface::*;
+pub use qcx_engine::KeyChange;
 pub use qcx_protocol::rate_limit::RateLimit;
 pub use stage::Frontend;

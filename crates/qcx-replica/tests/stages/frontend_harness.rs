@@ -85,7 +85,8 @@ impl FrontendHarness {
     pub fn change_account_key(&mut self, account: u64, is_added: bool) {
         let key = derive_account_key(account).public_key();
         for group in 0..2 {
-            let changes = [KeyChange { account: AccountId(account), key, is_added }].into();
+            let changes =
+                [KeyChange::Account { account: AccountId(account), key, is_added }].into();
             self.send_notice(group, FrontendNotice::Keys { changes, is_complete: false });
         }
     }

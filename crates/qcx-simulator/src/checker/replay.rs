@@ -4,7 +4,7 @@
 use super::lag::{LagModel, ShardBatch};
 use super::{Violation, require};
 use crate::Statistics;
-use qcx_protocol::event::{Action, Event};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::market_data::MarketUpdate;
 use qcx_protocol::outcome::*;
 use qcx_protocol::signature::SignatureDomain;
@@ -176,6 +176,19 @@ impl<'a> Replay<'a> {
                         denials.push((account, event, request));
                     }
                 }
+                Record::Bot { number, bot } => {
+                    let requests =
+                        self.requests.get(&(shard, (account, Authorizer::Account, number)));
+                    let mut events =
+                        requests.into_iter().flatten().flat_map(|(_, part)| &part.events);
+                    let is_signed = events.any(|event| event.number == number && matches!(event.action, Action::Bot { bot: signed, .. } if signed == bot));
+                    require!(
+                        is_signed,
+                        Authenticity,
+                        "no request assigns ID {number} to bot {bot}"
+                    );
+                    self.shards[usize::from(shard.0)].assign_bot(account, number, bot);
+                }
                 _ => notifications.push((account, record)),
             }
         }
@@ -188,16 +201,14 @@ impl<'a> Replay<'a> {
                 |account, event: &Event| self.requests.get(&(shard, get_event_id(account, event)));
             denials.retain(|(account, event, digest)| {
                 (get_requests(*account, event).and_then(|requests| requests.get(digest)))
-                    .is_none_or(|request| {
-                        reference.is_authorized(self.genesis, request, &event.action)
-                    })
+                    .is_none_or(|request| reference.is_authorized(request, &event.action))
             });
             let Some((sequence, (account, event, outcome))) = executions.pop_first() else { break };
             let is_authorized =
                 get_requests(account, &event).into_iter().flatten().any(|(_, request)| {
-                    request.events.contains(&event)
+                    request.events.iter().any(|signed| signed.executes_as(&event))
                         && !reference.is_expired(request)
-                        && reference.is_authorized(self.genesis, request, &event.action)
+                        && reference.is_authorized(request, &event.action)
                 });
             require!(
                 is_authorized,
@@ -236,9 +247,11 @@ impl<'a> Replay<'a> {
             (&Action::Deposit { asset, amount }, Outcome::Applied) => {
                 *self.supplies.entry(asset).or_default() += amount.0 as i128
             }
-            (&Action::Withdraw { asset, amount, .. }, Outcome::Applied) => {
-                *self.supplies.entry(asset).or_default() -= amount.0 as i128
-            }
+            (
+                &(Action::Withdraw { asset, amount, .. }
+                | Action::ReverseDeposit { asset, amount }),
+                Outcome::Applied,
+            ) => *self.supplies.entry(asset).or_default() -= amount.0 as i128,
             (
                 &Action::TransferOut { destination, asset, amount },
                 &Outcome::TransferredOut { transfer_index, .. },

@@ -1,0 +1,44 @@
+//! The replicated state behind `qcx_protocol::controls`.
+
+use qcx_protocol::controls::Authorities;
+use qcx_protocol::outcome::RejectReason;
+use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::{PairId, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use triomphe::Arc;
+
+/// The latest `proposed_at` of the executed changes of one setting.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct LatestProposal(Timestamp);
+
+impl LatestProposal {
+    pub fn check_order(self, proposed_at: Timestamp) -> Result<(), RejectReason> {
+        (proposed_at >= self.0).then_some(()).ok_or(RejectReason::Superseded)
+    }
+
+    /// Limits `proposed_at` to consensus time, so that a wrong clock cannot block later changes.
+    pub fn record_change(&mut self, proposed_at: Timestamp, time: Timestamp) {
+        self.0 = self.0.max(proposed_at.min(time));
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ShardControlState {
+    pub venue_status: MarketStatus,
+    /// `None` while both are those of the genesis.
+    pub authorities: Option<Arc<Authorities>>,
+    /// A verdict on approvals holds only while this is unchanged.
+    pub authority_change_count: u64,
+    pub delisted_pairs: Arc<BTreeSet<PairId>>,
+    pub status_proposal: LatestProposal,
+    pub custodians_proposal: LatestProposal,
+    pub administrators_proposal: LatestProposal,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AccountControlState {
+    pub is_frozen: bool,
+    pub freeze_proposal: LatestProposal,
+    pub owner_key_proposal: LatestProposal,
+}

@@ -1,0 +1,81 @@
+//! The venue's status, the replacement of authorities, and frozen accounts.
+
+use super::{ActionResult, ShardEngine, reject_if};
+use crate::KeyChange;
+use crate::account::AccountIndex;
+use qcx_protocol::Timestamp;
+use qcx_protocol::controls::Authorities;
+use qcx_protocol::event::Authorizer;
+use qcx_protocol::genesis::Authority;
+use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
+use qcx_protocol::rules::MarketStatus;
+
+impl ShardEngine {
+    /// The keys whose approvals the next event needs.
+    pub fn authorities(&self) -> &Authorities {
+        self.extension.controls.authorities.as_deref().unwrap_or(&self.venue.genesis_authorities)
+    }
+
+    pub(super) fn describe_authorities(&self) -> KeyChange {
+        KeyChange::Authorities { shard: self.shard, authorities: self.authorities().clone().into() }
+    }
+
+    pub(super) fn set_authority(
+        &mut self,
+        authorizer: Authorizer,
+        authority: &Authority,
+        proposed_at: Timestamp,
+    ) -> ActionResult {
+        let mut authorities = self.authorities().clone();
+        let controls = &mut self.extension.controls;
+        let (replaced, latest) = match authorizer {
+            Authorizer::Custodians => {
+                (&mut authorities.custodians, &mut controls.custodians_proposal)
+            }
+            _ => (&mut authorities.administrators, &mut controls.administrators_proposal),
+        };
+        latest.check_order(proposed_at)?;
+        reject_if(!authority.is_valid(), RejectReason::InvalidAuthority)?;
+        latest.record_change(proposed_at, self.time);
+        replaced.clone_from(authority);
+        controls.authorities = Some(authorities.into());
+        controls.authority_change_count += 1;
+        self.output.key_changes.push(self.describe_authorities());
+        Ok(Outcome::Applied)
+    }
+
+    pub(super) fn set_venue_status(
+        &mut self,
+        status: MarketStatus,
+        proposed_at: Timestamp,
+    ) -> ActionResult {
+        let controls = &mut self.extension.controls;
+        if status < controls.venue_status {
+            controls.status_proposal.check_order(proposed_at)?;
+        }
+        controls.status_proposal.record_change(proposed_at, self.time);
+        controls.venue_status = status;
+        Ok(Outcome::Applied)
+    }
+
+    /// It also applies to an unregistered account, so that a pending registration cannot evade it.
+    pub(super) fn set_account_frozen(
+        &mut self,
+        index: AccountIndex,
+        is_frozen: bool,
+        proposed_at: Timestamp,
+    ) -> ActionResult {
+        let account = &mut self.accounts[index];
+        let controls = account.settings_mut().extension.controls.get_or_insert_default();
+        if !is_frozen {
+            controls.freeze_proposal.check_order(proposed_at)?;
+        }
+        controls.freeze_proposal.record_change(proposed_at, self.time);
+        controls.is_frozen = is_frozen;
+        account.is_frozen = is_frozen;
+        if is_frozen {
+            self.remove_account_orders(index, RemovalCause::AccountFrozen);
+        }
+        Ok(Outcome::Applied)
+    }
+}

@@ -1,0 +1,76 @@
+//! Listing and delisting a pair, and changing its tick size.
+
+use super::{ActionResult, ShardEngine, reject_if};
+use crate::book::LevelKey;
+use crate::market::MarketIndex;
+use qcx_protocol::event::Side;
+use qcx_protocol::genesis::Market;
+use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
+use qcx_protocol::rules::{Listing, MarketRules, MarketStatus, PriceBand};
+use qcx_protocol::{Amount, PairId, Price};
+
+/// Returns the multiples of `new_tick` in `band`. If there are none, the result is not valid.
+fn convert_band(band: PriceBand, old_tick: Amount, new_tick: Amount) -> PriceBand {
+    let [min, max] = [band.min, band.max].map(|price| old_tick.0.saturating_mul(price.0.into()));
+    let new_tick = new_tick.0.max(1);
+    match u64::try_from(min.div_ceil(new_tick)) {
+        Ok(min) => PriceBand {
+            min: Price(min),
+            max: Price((max / new_tick).try_into().unwrap_or(u64::MAX)),
+        },
+        Err(_) => PriceBand { min: Price(1), max: Price(0) },
+    }
+}
+
+impl ShardEngine {
+    pub(super) fn find_listed_market(&self, pair: PairId) -> Result<MarketIndex, RejectReason> {
+        reject_if(
+            self.extension.controls.delisted_pairs.contains(&pair),
+            RejectReason::PairDelisted,
+        )?;
+        self.markets.find_pair(pair).ok_or(RejectReason::UnknownPair)
+    }
+
+    /// `market` may have the name of a delisted pair, or of `predecessor`.
+    pub(super) fn list_pair(
+        &mut self,
+        market: &Market,
+        rules: &MarketRules,
+        predecessor: Option<PairId>,
+    ) -> ActionResult {
+        let delisted_pairs = &self.extension.controls.delisted_pairs;
+        let is_name_reusable = |pair| delisted_pairs.contains(&pair) || Some(pair) == predecessor;
+        self.markets.add_pair(&self.venue, self.shard, market, rules, is_name_reusable)?;
+        self.books.levels.add_market();
+        Ok(Outcome::Applied)
+    }
+
+    /// Removes the bids and then the asks, in priority order.
+    pub(super) fn delist_pair(&mut self, pair: PairId) -> ActionResult {
+        let market = self.find_listed_market(pair)?;
+        let rules = MarketRules { status: MarketStatus::Halted, ..*self.markets.get_rules(market) };
+        self.markets.set_rules(market, &rules, None)?;
+        triomphe::Arc::make_mut(&mut self.extension.controls.delisted_pairs).insert(pair);
+        for side in [Side::Buy, Side::Sell] {
+            while let Some(price) = self.books.levels.get_best_price(market, side) {
+                let slot = self.books.get_first_order(LevelKey::new(market, side, price));
+                self.remove_order(slot, RemovalCause::PairDelisted);
+            }
+        }
+        Ok(Outcome::Applied)
+    }
+
+    pub(super) fn change_tick_size(
+        &mut self,
+        pair: PairId,
+        successor: PairId,
+        tick_size: Amount,
+    ) -> ActionResult {
+        let index = usize::from(self.find_listed_market(pair)?);
+        let Listing { market, mut rules } = self.markets.catalog().listings[index].clone();
+        rules.price_band =
+            rules.price_band.map(|band| convert_band(band, market.tick_size, tick_size));
+        self.list_pair(&Market { pair: successor, tick_size, ..market }, &rules, Some(pair))?;
+        self.delist_pair(pair)
+    }
+}

@@ -1,0 +1,169 @@
+//! Halts, delistings, frozen accounts and replaced keys.
+
+use super::ReferenceShard;
+use super::listing::Listing;
+use super::venue::{AccountKeys, require_that};
+use qcx_protocol::controls::Authorities;
+use qcx_protocol::event::{Authorizer, Side};
+use qcx_protocol::genesis::{Authority, Market};
+use qcx_protocol::outcome::RejectReason::{self, *};
+use qcx_protocol::outcome::RemovalCause;
+use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Setting {
+    VenueStatus,
+    Authority(Authorizer),
+    Freeze(AccountId),
+    OwnerKey(AccountId),
+}
+
+#[derive(Clone, Debug)]
+pub struct Controls {
+    pub venue_status: MarketStatus,
+    pub authorities: Authorities,
+    pub delisted_pairs: BTreeSet<PairId>,
+    pub frozen_accounts: BTreeSet<AccountId>,
+    /// Every executed change, with the earlier of its `proposed_at` and its execution time.
+    changes: Vec<(Setting, Timestamp)>,
+}
+
+impl Controls {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            venue_status: MarketStatus::Open,
+            authorities: Authorities::from_genesis(genesis),
+            delisted_pairs: BTreeSet::new(),
+            frozen_accounts: BTreeSet::new(),
+            changes: Vec::new(),
+        }
+    }
+
+    fn check_order(&self, setting: Setting, proposed_at: Timestamp) -> Result<(), RejectReason> {
+        let mut changes = self.changes.iter().filter(|change| change.0 == setting);
+        require_that(changes.all(|change| change.1 <= proposed_at), Superseded)
+    }
+}
+
+impl ReferenceShard {
+    fn record_change(&mut self, setting: Setting, proposed_at: Timestamp) {
+        self.controls.changes.push((setting, proposed_at.min(self.time)));
+    }
+
+    pub(super) fn apply_venue_status(&self, mut listing: Listing) -> Listing {
+        listing.rules.status = listing.rules.status.max(self.controls.venue_status);
+        listing
+    }
+
+    pub(super) fn find_current_listing(&self, pair: PairId) -> Result<Listing, RejectReason> {
+        require_that(!self.controls.delisted_pairs.contains(&pair), PairDelisted)?;
+        self.listings.get(&pair).copied().ok_or(UnknownPair)
+    }
+
+    pub(super) fn check_not_frozen(&self, account: AccountId) -> Result<(), RejectReason> {
+        require_that(!self.controls.frozen_accounts.contains(&account), AccountFrozen)
+    }
+
+    pub(super) fn set_venue_status(
+        &mut self,
+        status: MarketStatus,
+        proposed_at: Timestamp,
+    ) -> Result<(), RejectReason> {
+        use MarketStatus::{CancelOnly, Halted, Open};
+        if let (Halted, Open | CancelOnly) | (CancelOnly, Open) =
+            (self.controls.venue_status, status)
+        {
+            self.controls.check_order(Setting::VenueStatus, proposed_at)?;
+        }
+        self.record_change(Setting::VenueStatus, proposed_at);
+        self.controls.venue_status = status;
+        Ok(())
+    }
+
+    pub(super) fn accept_authority(
+        &mut self,
+        role: Authorizer,
+        authority: &Authority,
+        proposed_at: Timestamp,
+    ) -> Result<(), RejectReason> {
+        self.controls.check_order(Setting::Authority(role), proposed_at)?;
+        require_that(authority.is_valid(), InvalidAuthority)?;
+        self.record_change(Setting::Authority(role), proposed_at);
+        Ok(())
+    }
+
+    fn remove_account_orders(&mut self, account: AccountId, cause: RemovalCause) {
+        for order in Vec::from_iter(self.book.iter_account(account, OrderNumber(0))) {
+            self.remove_order(account, order, cause);
+        }
+    }
+
+    pub(super) fn set_frozen(
+        &mut self,
+        account: AccountId,
+        is_frozen: bool,
+        proposed_at: Timestamp,
+    ) -> Result<(), RejectReason> {
+        if is_frozen {
+            self.controls.frozen_accounts.insert(account);
+            self.remove_account_orders(account, RemovalCause::AccountFrozen);
+        } else {
+            self.controls.check_order(Setting::Freeze(account), proposed_at)?;
+            self.controls.frozen_accounts.remove(&account);
+        }
+        self.record_change(Setting::Freeze(account), proposed_at);
+        Ok(())
+    }
+
+    pub(super) fn set_owner_key(
+        &mut self,
+        account: AccountId,
+        owner_key: PublicKey,
+        proposed_at: Timestamp,
+    ) -> Result<(), RejectReason> {
+        require_that(self.is_registered(account), UnknownAccount)?;
+        require_that(!owner_key.has_small_order(), InvalidKey)?;
+        self.controls.check_order(Setting::OwnerKey(account), proposed_at)?;
+        self.record_change(Setting::OwnerKey(account), proposed_at);
+        self.accounts.insert(account, AccountKeys { owner_key, api_keys: BTreeMap::new() });
+        self.dead_man_deadlines.retain(|switch, _| switch.0 != account);
+        self.remove_account_orders(account, RemovalCause::OwnerKeyReplaced);
+        Ok(())
+    }
+
+    pub(super) fn delist_pair(&mut self, pair: PairId) -> Result<(), RejectReason> {
+        let mut listing = self.find_current_listing(pair)?;
+        listing.rules.status = MarketStatus::Halted;
+        self.listings.insert(pair, listing);
+        self.controls.delisted_pairs.insert(pair);
+        for side in [Side::Buy, Side::Sell] {
+            for (account, order) in Vec::from_iter(self.book.iter_side(pair, side, None)) {
+                self.remove_order(account, order, RemovalCause::PairDelisted);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn change_tick_size(
+        &mut self,
+        pair: PairId,
+        successor: PairId,
+        tick_size: Amount,
+    ) -> Result<(), RejectReason> {
+        let mut rules = self.find_current_listing(pair)?.rules;
+        let market = self.markets.iter().find(|market| market.pair == pair).ok_or(UnknownPair)?;
+        if let Some(band) = &mut rules.price_band
+            && tick_size.0 > 0
+        {
+            let get_value = |price: Price| u128::from(price.0).saturating_mul(market.tick_size.0);
+            let min = get_value(band.min).div_ceil(tick_size.0);
+            let max = (get_value(band.max) / tick_size.0).min(u64::MAX.into());
+            let (min, max) = if min <= max { (min as u64, max as u64) } else { (1, 0) };
+            (band.min, band.max) = (Price(min), Price(max));
+        }
+        self.add_pair(&Market { pair: successor, tick_size, ..market.clone() }, rules, Some(pair))?;
+        self.delist_pair(pair)
+    }
+}
