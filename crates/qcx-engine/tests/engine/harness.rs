@@ -299,6 +299,7 @@ impl TestShard {
                     (self.engine.find_asset(&proof.asset_name).unwrap(), proof.amount.0)
                 }
                 Action::Withdraw { asset, amount, .. }
+                | Action::ReverseDeposit { asset, amount }
                 | Action::TransferOut { asset, amount, .. } => (asset, amount.0.wrapping_neg()),
                 _ => continue,
             };

@@ -1,5 +1,7 @@
 //! Tests of the engine through its public API. `harness` checks the invariants after every block.
 
+mod bots;
+mod controls;
 mod custody;
 mod harness;
 mod matching_rules;

@@ -5,7 +5,9 @@ use proptest::collection::vec;
 use proptest::option::weighted;
 use proptest::prelude::*;
 use proptest::sample::select;
+use qcx_protocol::genesis::Authority;
 use qcx_reference::ReferenceShard;
+use std::num::NonZeroU8;
 
 const ACCOUNTS: [AccountId; 3] = [A, B, C];
 
@@ -94,6 +96,37 @@ fn generate_management_action() -> impl Strategy<Value = Action> {
     prop_oneof![set_key, revoke_key, transfer, list_asset, list_pair]
 }
 
+/// The authorities keep the keys that approve, and `resolve_action` keeps the owner key.
+fn generate_control() -> impl Strategy<Value = Action> {
+    use MarketStatus::*;
+    let status = select(vec![Open, Open, Open, CancelOnly, Halted]);
+    let tick_size = select(vec!["0", "0.25", "0.3", "2", "70"]);
+    let values = (status, generate_pair(), 2..5u32, tick_size, 0..3u8, 990..1_070u64);
+    (0..16, values).prop_map(|(kind, (status, pair, successor, tick_size, threshold, time_ms))| {
+        let proposed_at = Timestamp(1_000_000 * time_ms);
+        let set_threshold =
+            |authority: &Authority| Box::new(Authority { threshold, ..authority.clone() });
+        match kind {
+            0 => Action::DelistPair { pair },
+            1 | 2 => Action::ChangeTickSize {
+                pair,
+                successor: PairId(successor),
+                tick_size: tick_size.parse().unwrap(),
+            },
+            3 | 4 => {
+                Action::SetCustodians { authority: set_threshold(&GENESIS.custodians), proposed_at }
+            }
+            5 => Action::SetAdministrators {
+                authority: set_threshold(&GENESIS.administrators),
+                proposed_at,
+            },
+            6 | 7 => Action::SetOwnerKey { owner_key: get_owner_key(A), proposed_at },
+            8..12 => Action::SetFrozen { is_frozen: kind == 8, proposed_at },
+            _ => Action::SetVenueStatus { status, proposed_at },
+        }
+    })
+}
+
 /// A target is an index into the account's open orders.
 fn generate_action() -> impl Strategy<Value = Action> {
     let generate_target = || (0..3u64).prop_map(OrderNumber);
@@ -127,6 +160,8 @@ fn generate_action() -> impl Strategy<Value = Action> {
                 Action::SetRules { pair, rules, expected_rules }
             }),
         6 => generate_management_action(),
+        3 => generate_control(),
+        1 => generate_funds().prop_map(|(asset, amount)| Action::ReverseDeposit { asset, amount }),
         1 => weighted(0.8, 0..20u32).prop_map(|timeout_ms| Action::SetDeadManSwitch { timeout_ms }),
     ]
 }
@@ -138,6 +173,9 @@ fn resolve_action(
     reference: &ReferenceShard,
     time: Timestamp,
 ) {
+    if let Action::SetOwnerKey { owner_key, .. } = action {
+        *owner_key = get_owner_key(account);
+    }
     if let Action::Cancel { target, .. }
     | Action::Reduce { target, .. }
     | Action::Replace { target, .. }
@@ -164,6 +202,10 @@ fn compare_block(
     let (mut requests, mut expected) = (Vec::new(), reference.advance_time(shard.time));
     for (account, number, mut action) in events {
         resolve_action(&mut action, account, reference, shard.time);
+        let bot = NonZeroU8::new((number % 8 / 3) as u8).filter(|_| action.can_have_bot());
+        if let Some(bot) = bot {
+            action = action.with_bot(bot);
+        }
         if number < 1_000 && number % 3 == 0 {
             action = crate::tags::add_tag(number % 29, number % 4, action);
         }
@@ -171,6 +213,13 @@ fn compare_block(
         let request = shard.wrap_events(account, vec![event.clone()]);
         let result = reference.record_tag(account, &event).and_then(|(record, event)| {
             expected.extend(record.map(|record| (account, record)));
+            let event @ Event { number, .. } =
+                Event { action: event.action.get_untagged().clone(), ..event };
+            let status = reference.get_order_status(account, Authorizer::Account, number);
+            if let Some(bot) = bot.map(NonZeroU8::get).filter(|_| status == OrderStatus::Unused) {
+                reference.assign_bot(account, number, bot);
+                expected.push((account, Record::Bot { number, bot }));
+            }
             Ok((reference.execute_event(account, &event).ok_or(SkipCause::Duplicate)?, event))
         });
         let record = match result {
@@ -203,6 +252,9 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
                 shard.query_account(account, AccountQuery::OpenOrders { first, max_count });
             assert_eq!(actual, Ok(QueryResult::OpenOrders(expected)));
         }
+        let query =
+            Query::Account { account, key: get_owner_key(account), query: AccountQuery::Controls };
+        assert_eq!(shard.engine.answer_query(&query), reference.answer_query(&query));
         for number in (0..30).map(OrderNumber) {
             let authorizer = Authorizer::Account;
             let expected = reference.get_order_status(account, authorizer, number);
@@ -211,7 +263,9 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
             assert_eq!(actual, Ok(QueryResult::OrderStatus(expected)));
         }
     }
-    assert_eq!(shard.engine.answer_query(&Query::Markets), reference.answer_query(&Query::Markets));
+    for query in [Query::Markets, Query::Controls] {
+        assert_eq!(shard.engine.answer_query(&query), reference.answer_query(&query));
+    }
     for side in [Side::Buy, Side::Sell] {
         let levels = reference.list_levels(PAIR, side, usize::MAX);
         let expected: Vec<_> =

@@ -1,0 +1,193 @@
+use crate::harness::*;
+use RejectReason::*;
+use qcx_protocol::genesis::{Authority, Market};
+
+const NEW_KEY: PublicKey = PublicKey([7; 32]);
+const DEPOSIT: Action = Action::Deposit { asset: QUOTE, amount: Amount(1) };
+
+fn create_status_change(status: MarketStatus, proposed_at: u64) -> Action {
+    Action::SetVenueStatus { status, proposed_at: Timestamp(proposed_at) }
+}
+
+fn create_freeze(is_frozen: bool, proposed_at: u64) -> Action {
+    Action::SetFrozen { is_frozen, proposed_at: Timestamp(proposed_at) }
+}
+
+#[test]
+fn a_used_halt_and_a_stale_resumption_have_no_effect() {
+    let mut shard = TestShard::with_escrow(1_000);
+    let halt = [shard.create_request(A, [create_status_change(MarketStatus::Halted, 20)])];
+    shard.execute_block(&halt);
+    shard.assert_rejected(B, Action::Place(create_buy(1, 10)), MarketHalted);
+    shard.assert_rejected(A, create_status_change(MarketStatus::Open, 19), Superseded);
+    shard.assert_applied(A, create_status_change(MarketStatus::Open, 21));
+    assert_eq!(shard.execute_block(&halt), [Err(SkipCause::Duplicate)]);
+    let target = shard.rest_order(B, create_buy(1, 10));
+
+    shard.assert_applied(A, create_status_change(MarketStatus::CancelOnly, 1));
+    shard.assert_rejected(B, Action::Place(create_buy(1, 10)), CancelOnly);
+    shard.execute_action(B, Action::Cancel { pair: PAIR, target });
+    assert_eq!(shard.list_levels(Side::Buy), []);
+}
+
+#[test]
+fn a_proposal_time_in_the_future_does_not_block_later_changes() {
+    let mut shard = TestShard::with_escrow(1_000);
+    shard.assert_applied(A, create_status_change(MarketStatus::Halted, u64::MAX));
+    shard.assert_applied(A, create_status_change(MarketStatus::Open, shard.time.0));
+}
+
+#[test]
+fn funds_of_a_frozen_account_move_only_with_approvals() {
+    let mut shard = TestShard::with_escrow(100);
+    let order = shard.rest_order(A, create_buy(10, 10));
+    let (asset, amount) = (QUOTE, Amount(60));
+    shard.assert_rejected(A, Action::ReverseDeposit { asset, amount }, InsufficientEscrow);
+    shard.assert_applied(A, create_freeze(true, 20));
+    assert_eq!(shard.list_removals(), [(order, RemovalCause::AccountFrozen)]);
+    for action in [
+        Action::Place(create_buy(1, 10)),
+        Action::Withdraw { asset, amount, address: "x".into() },
+        Action::TransferOut { destination: ShardId(1), asset, amount },
+    ] {
+        shard.assert_rejected(A, action, AccountFrozen);
+    }
+    shard.assert_applied(A, Action::ReverseDeposit { asset, amount });
+    assert_eq!(shard.get_balance(A, QUOTE), (40, 0));
+    shard.assert_rejected(A, create_freeze(false, 19), Superseded);
+    shard.assert_applied(A, create_freeze(false, 21));
+    shard.rest_order(A, create_buy(1, 10));
+
+    let unregistered = AccountId(9);
+    shard.assert_applied(unregistered, create_freeze(true, 1));
+    shard.register_account(unregistered, &[(QUOTE, 100)]);
+    shard.assert_rejected(unregistered, Action::Place(create_buy(1, 10)), AccountFrozen);
+}
+
+#[test]
+fn a_replaced_owner_and_its_api_keys_lose_access_within_the_block() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    shard.register_account(A, &[]);
+    let (old_key, api_key) = (get_owner_key(A), PublicKey([8; 32]));
+    shard.assert_applied(A, Action::SetKey(ApiKey { key: api_key, scopes: Scopes::ALL }));
+    let replacement = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: Timestamp(1) };
+    let cancel = Action::CancelAll { pair: PAIR };
+    let requests = [
+        (old_key, &cancel),
+        (NEW_KEY, &replacement),
+        (NEW_KEY, &cancel),
+        (old_key, &cancel),
+        (api_key, &cancel),
+    ]
+    .map(|(key, action)| Request { key, ..shard.create_request(A, [action.clone()]) });
+    let results = shard.execute_block(&requests);
+    assert!(results[..3].iter().all(Result::is_ok));
+    assert_eq!(results[3..], [Err(SkipCause::Unauthorized), Err(SkipCause::Unauthorized)]);
+    // The old key still receives the result of its last event, and no later record.
+    assert_eq!(shard.list_recipients()[..2], [&[NEW_KEY, old_key][..], &[NEW_KEY]]);
+    let expected = [(old_key, false), (api_key, false), (NEW_KEY, true)]
+        .map(|(key, is_added)| KeyChange::Account { account: A, key, is_added });
+    assert_eq!(Vec::from_iter(shard.leaves.list_key_changes(ShardId(0))), expected);
+}
+
+#[test]
+fn approvals_of_replaced_custodians_are_void_within_the_block() {
+    let mut shard = TestShard::with_escrow(100);
+    let successor = derive_test_key("custodian", 9);
+    let authority = Box::new(Authority { threshold: 1, keys: vec![successor.public_key()] });
+    let replacement = Action::SetCustodians { authority, proposed_at: Timestamp(1) };
+    let requests = [vec![DEPOSIT], vec![replacement, DEPOSIT], vec![DEPOSIT]]
+        .map(|actions| shard.create_request(A, actions));
+    let (applied, denied) = (Ok(Outcome::Applied), Err(SkipCause::Unauthorized));
+    assert_eq!(
+        shard.execute_block(&requests),
+        [applied.clone(), applied.clone(), denied.clone(), denied]
+    );
+
+    let [executed, _, mut pending] =
+        requests.map(|request| Request { key: successor.public_key(), ..request });
+    let statement = ApprovalStatement {
+        shard: ShardId(0),
+        account: A,
+        events: &pending.events,
+        expires_at: Timestamp::MAX,
+    };
+    pending.approvals = vec![statement.sign(&shard.cluster_id, &successor)];
+    assert_eq!(shard.execute_block(&[pending, executed]), [applied, Err(SkipCause::Duplicate)]);
+    assert!(!shard.engine.can_read_outcome(A, &GENESIS.custodians.keys[0], Authorizer::Custodians));
+    shard.assert_applied(A, create_status_change(MarketStatus::Halted, 1));
+}
+
+#[test]
+fn an_invalid_authority_is_rejected() {
+    let mut shard = TestShard::with_escrow(100);
+    for (threshold, keys) in [
+        (0, vec![NEW_KEY]),
+        (2, vec![NEW_KEY]),
+        (2, vec![NEW_KEY; 2]),
+        (1, vec![PublicKey([0; 32])]),
+        (1, (2..67).map(|byte| PublicKey([byte; 32])).collect()),
+    ] {
+        let authority = Box::new(Authority { threshold, keys });
+        shard.assert_rejected(
+            A,
+            Action::SetAdministrators { authority, proposed_at: Timestamp(1) },
+            InvalidAuthority,
+        );
+    }
+}
+
+#[test]
+fn a_new_tick_size_has_a_new_pair_id_and_keeps_the_rules() {
+    let mut shard = TestShard::with_escrow(1_000);
+    let create_rules = |min, max| MarketRules {
+        taker_fee_ppm: 7,
+        price_band: Some(PriceBand { min: Price(min), max: Price(max) }),
+        ..MarketRules::default()
+    };
+    let set_rules =
+        Action::SetRules { pair: PAIR, rules: Box::new(create_rules(9, 21)), expected_rules: None };
+    shard.assert_applied(A, set_rules.clone());
+    let orders = [shard.rest_order(A, create_buy(1, 10)), shard.rest_order(B, create_sell(1, 11))];
+    let successor = PairId(50);
+    let create_change = |tick_size| Action::ChangeTickSize {
+        pair: PAIR,
+        successor,
+        tick_size: Amount::from_integer(tick_size),
+    };
+    shard.assert_rejected(A, create_change(0), InvalidListing);
+    shard.assert_rejected(A, create_change(22), InvalidRules);
+    shard.assert_applied(A, create_change(5));
+    assert_eq!(shard.list_removals(), orders.map(|order| (order, RemovalCause::PairDelisted)));
+    shard.assert_rejected(A, Action::Place(create_buy(1, 10)), PairDelisted);
+    shard.assert_rejected(A, set_rules, PairDelisted);
+    assert_eq!(shard.get_markets().listings[1].rules, create_rules(2, 4));
+    shard.rest_order(A, Order { pair: successor, ..create_buy(1, 3) });
+    assert_eq!(shard.get_balance(A, QUOTE), (985, 15));
+
+    let create_listing = |pair| Action::ListPair {
+        market: Box::new(Market { pair, ..GENESIS.markets[0].clone() }),
+        rules: Box::default(),
+    };
+    shard.assert_rejected(A, create_listing(PairId(51)), AlreadyListed);
+    shard.assert_applied(A, Action::DelistPair { pair: successor });
+    assert_eq!(shard.get_balance(A, QUOTE), (1_000, 0));
+    shard.assert_rejected(A, create_listing(PAIR), AlreadyListed);
+    shard.assert_applied(A, create_listing(PairId(51)));
+}
+
+#[test]
+fn rules_version_1_has_no_controls() {
+    let mut shard = TestShard::new(&Genesis { format_version: 1, ..GENESIS.clone() }, 0);
+    shard.register_account(A, &[(QUOTE, 100)]);
+    for action in [
+        create_freeze(true, 1),
+        create_status_change(MarketStatus::Halted, 1),
+        Action::DelistPair { pair: PAIR },
+    ] {
+        shard.assert_rejected(A, action, UnsupportedAction);
+    }
+    let order = Action::Place(create_buy(1, 10)).with_bot(std::num::NonZeroU8::MIN);
+    assert_eq!(shard.execute_with_key(A, get_owner_key(A), order), Err(SkipCause::InvalidBot));
+    shard.rest_order(A, create_buy(1, 10));
+}
