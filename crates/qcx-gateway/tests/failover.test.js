@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
+import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, TIMEOUT_MS, Venue } from "./harness.js";
 import { assertIncludes, createOrder, waitUntil } from "./harness.js";
 import { Initiator } from "./initiator.js";
@@ -62,6 +63,38 @@ test("a gateway with an empty or damaged disk returns the original outcomes", as
   }
   await seller.assertExchange("35=F|11=stop|41=ask|55=BTC-USD|54=2", "150=4|14=1");
   assert.deepEqual(await listDollars(venue), ["999899", "1000"]);
+});
+
+test("a repeated mass cancel of all pairs cancels no later order", async (context) => {
+  const venue = await Venue.start(context);
+  const createAsk = (id, pair) => `11=${id}|55=${pair}|54=2|40=2|44=100|38=1`;
+  const logOn = async (target) => {
+    const client = new FixClient(target);
+    await client.assertLogon("141=Y", "35=A");
+    return client;
+  };
+  await venue.placeOrder("first", "sell", "100", "1");
+  const client = await logOn(venue);
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=1");
+
+  // The second order is in a shard in which the account was not registered at the mass cancel.
+  venue.runCommand(`deposit 1 SOL -a ${SELLER}`);
+  for (const pair of ["BTC-USD", "SOL-USD"])
+    await venue.placeOrder(pair, "sell", "100", "1", { pair });
+  for (const session of [client, await logOn(await venue.addGateway(context))]) {
+    await session.assertExchange("q", "11=all|530=7", "35=r|531=7|533=1");
+    await session.assertExchange("q", "11=first|530=7", "35=r|531=0");
+    await session.assertExchange("D", createAsk("all", "BTC-USD"), "150=8|103=6");
+    assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 2);
+  }
+  client.sendMessage("q", "11=next|530=7");
+  const answers = await client.assertExchange(
+    "D",
+    createAsk("next", "BTC-USD"),
+    "11=next",
+    "11=next",
+  );
+  assert.deepEqual(answers.map((answer) => answer[533] ?? answer[103]).sort(), ["2", "6"]);
 });
 
 test("two gateways that receive the same requests at once execute each once", async (context) => {

@@ -9,9 +9,7 @@ use super::requests::{Echo, Instruction, RequestType};
 use super::session_store::Origin;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, StoreError};
-use crate::orders::{
-    Command, FeedUpdate, OrderEntry, OrderReference, ReportStream, Request, Source,
-};
+use crate::orders::{FeedUpdate, OrderEntry, OrderReference, ReportStream, Request, Source};
 use crate::values::ReceiptId;
 use futures_util::FutureExt;
 use qcx_client::Client;
@@ -84,7 +82,13 @@ impl Application {
                 );
             }
             Instruction::CancelAllPairs => {
-                tokio::spawn(self.cancel_all_pairs().map(move |count| queue_reply(echo, count)));
+                let (principal, id) = (self.principal.clone(), echo.client_order_id.clone());
+                match self.orders.cancel_all_pairs(principal, Protocol::Fix, id) {
+                    Ok(count) => {
+                        drop(tokio::spawn(count.map(move |count| queue_reply(echo, count))))
+                    }
+                    Err(error) => queue_reply(echo, Err(error)),
+                }
             }
             Instruction::ReportStatus if let Err(error) = self.principal.admit_read() => {
                 queue_reply(echo, Err(error));
@@ -120,30 +124,6 @@ impl Application {
             return Ok(());
         };
         Err(ErrorCode::InvalidRequest.with_message(format!("{field} does not match order {id}")))
-    }
-
-    /// Submits one event for each pair before it returns, so they keep their order in the session.
-    fn cancel_all_pairs(&self) -> impl Future<Output = ApiResult<u64>> + use<> {
-        let (sender, mut results) = mpsc::unbounded_channel();
-        let (orders, directory) = (&self.orders, self.sdk.get_directory());
-        for pair in directory.iter_pairs() {
-            let (sender, command) =
-                (sender.clone(), Command::CancelAll { pair: pair.name.clone() });
-            let request = Request { client_order_id: None, command };
-            let is_registered = orders.is_registered(self.principal.account, pair.shard);
-            let reply = move |result| drop(sender.send((is_registered, result)));
-            orders.submit_request(&self.principal, Protocol::Fix, request, reply);
-        }
-        async move {
-            let mut cancelled_count = 0;
-            while let Some((is_registered, result)) = results.recv().await {
-                match result {
-                    Err(error) if error.code == ErrorCode::Forbidden && !is_registered => {}
-                    _ => cancelled_count += result?.cancelled_count.unwrap_or(0),
-                }
-            }
-            Ok(cancelled_count)
-        }
     }
 
     /// Returns once `deliver_messages` has something to send. Dropping the future loses nothing.

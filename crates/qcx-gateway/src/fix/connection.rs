@@ -5,7 +5,7 @@ use super::builder::SessionId;
 use super::framing::Decoder;
 use super::message::Message;
 use super::message_store::MessageStore;
-use super::requests::{Instruction, decode_request};
+use super::requests::decode_request;
 use super::session::{ClockReading, Phase, Session};
 use crate::error::{GatewayError, StoreError};
 use crate::listener::Socket;
@@ -159,13 +159,7 @@ impl Driver<'_> {
         while let Some(request) = self.session.poll_request() {
             match decode_request(&request, self.application.principal.account, self.session.now.utc)
             {
-                Ok((echo, instruction)) => {
-                    // This request is not idempotent: a resent copy would cancel later orders.
-                    if matches!(instruction, Instruction::CancelAllPairs) {
-                        self.session.store.sync_numbers().await;
-                    }
-                    self.application.execute_instruction(echo, instruction);
-                }
+                Ok((echo, instruction)) => self.application.execute_instruction(echo, instruction),
                 Err(rejection) => self.session.reject_message(&request, &rejection),
             }
         }

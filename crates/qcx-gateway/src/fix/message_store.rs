@@ -57,12 +57,6 @@ impl MessageStore {
         self.required_wal_sequence
     }
 
-    /// Returns once a restart cannot request the received messages again.
-    pub async fn sync_numbers(&mut self) {
-        let wal_sequence = self.log_numbers();
-        self.orders.wait_until_logged(wal_sequence).await;
-    }
-
     fn log_numbers(&mut self) -> u64 {
         self.has_unlogged_numbers = false;
         let Principal { account, name, .. } = &*self.principal;

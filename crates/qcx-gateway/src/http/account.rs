@@ -3,7 +3,7 @@
 use super::bodies::*;
 use super::extractors::*;
 use crate::clients::{Principal, Protocol};
-use crate::error::{ApiResult, ErrorCode};
+use crate::error::ApiResult;
 use crate::orders::{Completion, OrderReference, OrderState, Request};
 use crate::services::Services;
 use crate::values::{OrderId, ReceiptId, iter_shards};
@@ -15,7 +15,6 @@ use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::sync::oneshot;
 
 const MAX_PAGE_ORDER_COUNT: usize = 10_000;
 
@@ -26,12 +25,7 @@ pub async fn execute_request(
     principal: &Principal,
     request: Request,
 ) -> CompletionResponse {
-    let (sender, receiver) = oneshot::channel();
-    // The send fails if the client has disconnected.
-    let reply = |result| drop(sender.send(result));
-    services.orders.submit_request(principal, Protocol::Rest, request, reply);
-    let result = receiver.await;
-    result.map_err(|_| ErrorCode::Unknown.with_message("the gateway is stopping"))?.map(Json)
+    services.orders.execute_request(principal, Protocol::Rest, request).await.map(Json)
 }
 
 pub async fn place_order(

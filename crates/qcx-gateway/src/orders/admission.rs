@@ -2,10 +2,10 @@
 
 use super::command::*;
 use super::keys::Key;
-use super::label::Label;
+use super::label::{CARRIER_ACTION, Label};
 use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::*;
-use crate::error::{ApiResult, ErrorCode, StoreError};
+use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, scale_step};
 use qcx_client::Client;
 use qcx_protocol::event::{Action, Event, MAX_TEXT_BYTES, Order};
@@ -18,13 +18,18 @@ pub enum Admission {
     Executed(Box<ApiResult<Completion>>),
 }
 
+fn describe_conflict(id: &str) -> ApiError {
+    let message = format!("client_order_id {id:?} was used for a different request");
+    ErrorCode::ClientOrderIdConflict.with_message(message)
+}
+
 impl State {
     pub fn recognize_repetition(&mut self, request: &Request) -> ApiResult<Admission> {
         let Some(id) = &request.client_order_id else { return Ok(Admission::New) };
         let binding = self.store.get(Key::Request(self.account, id))?;
         let pending_id = self.pending_ids.get(id).copied();
         if binding.is_none() && pending_id.is_none() {
-            return Ok(Admission::New);
+            return self.admit_unused_id(id, &request.command);
         }
         let fingerprint = request.command.compute_fingerprint();
         let stored = match binding {
@@ -41,10 +46,23 @@ impl State {
         let is_same_request = |event_id: &OrderId| {
             self.pending[event_id].call.request.command.compute_fingerprint() == fingerprint
         };
-        pending_id.filter(is_same_request).map(Admission::Pending).ok_or_else(|| {
-            let message = format!("client_order_id {id:?} was used for a different request");
-            ErrorCode::ClientOrderIdConflict.with_message(message)
-        })
+        pending_id
+            .filter(is_same_request)
+            .map(Admission::Pending)
+            .ok_or_else(|| describe_conflict(id))
+    }
+
+    fn admit_unused_id(&mut self, id: &str, command: &Command) -> ApiResult<Admission> {
+        match command {
+            // A mass cancel that has ended gains no part.
+            Command::MassCancelPart { parent_id, .. } => self.recognize_repetition(&Request {
+                client_order_id: Some(parent_id.clone()),
+                command: Command::MassCancelEnd { shard: ShardId::default() },
+            }),
+            Command::MassCancelEnd { .. } => Ok(Admission::New),
+            _ if self.mass_cancel_counts.contains_key(id) => Err(describe_conflict(id)),
+            _ => Ok(Admission::New),
+        }
     }
 
     fn load_outcome(&mut self, id: &str, stored: &StoredRequest) -> ApiResult<Completion> {
@@ -86,8 +104,10 @@ impl State {
         match command {
             Command::Place(OrderTerms { pair, .. })
             | Command::Amend { terms: OrderTerms { pair, .. }, .. }
+            | Command::MassCancelPart { pair, .. }
             | Command::CancelAll { pair } => Some(sdk.get_directory().find_pair(pair).ok()?.shard),
             Command::SetDeadManSwitch { shard, .. }
+            | Command::MassCancelEnd { shard }
             | Command::Withdraw { shard, .. }
             | Command::Transfer { source: shard, .. } => Some(*shard),
             _ => self.find_order_shard(command.get_target()?),
@@ -146,7 +166,8 @@ impl State {
                 let quantity = count_lots(pair, *quantity)?;
                 (pair.shard, Action::Reduce { pair: pair.pair, target, quantity })
             }
-            Command::CancelAll { pair } => {
+            &Command::MassCancelEnd { shard } => (shard, CARRIER_ACTION),
+            Command::CancelAll { pair } | Command::MassCancelPart { pair, .. } => {
                 let pair = directory.find_pair(pair)?;
                 (pair.shard, Action::CancelAll { pair: pair.pair })
             }

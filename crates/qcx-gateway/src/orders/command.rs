@@ -66,15 +66,26 @@ pub enum Command {
         pair: String,
         side: Side,
     },
+    /// One pair's part of the mass cancel `parent_id`.
+    MassCancelPart {
+        parent_id: Arc<str>,
+        pair: String,
+    },
+    /// Binds the ID of a mass cancel, in any shard of the account.
+    MassCancelEnd {
+        shard: ShardId,
+    },
 }
 
 impl Command {
     /// Tells a repetition from an accidental reuse of its client order ID.
     pub fn compute_fingerprint(&self) -> u64 {
-        if let Self::CancelMatching { target, .. } = self {
-            return Self::Cancel(target.clone()).compute_fingerprint();
-        }
-        u64::from_le_bytes(FINGERPRINT_DOMAIN.hash_value(self).0.as_chunks().0[0])
+        let canonical = match self {
+            Self::CancelMatching { target, .. } => &Self::Cancel(target.clone()),
+            Self::MassCancelEnd { .. } => &Self::MassCancelEnd { shard: ShardId::default() },
+            _ => self,
+        };
+        u64::from_le_bytes(FINGERPRINT_DOMAIN.hash_value(canonical).0.as_chunks().0[0])
     }
 
     /// Whether the command only lowers exposure.
@@ -86,6 +97,8 @@ impl Command {
                 | CancelMatching { .. }
                 | Reduce { .. }
                 | CancelAll { .. }
+                | MassCancelPart { .. }
+                | MassCancelEnd { .. }
                 | SetDeadManSwitch { .. }
         )
     }

@@ -3,10 +3,29 @@
 
 use super::command::{Command, Source, check_client_order_id};
 use crate::clients::Protocol;
-use qcx_protocol::OrderNumber;
+use qcx_protocol::event::Action;
+use qcx_protocol::hash::HashDomain;
 use qcx_protocol::tag::Tag;
+use qcx_protocol::{OrderNumber, PairId, Quantity};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+
+/// Carries a tag and changes nothing, because a reduction by zero is always rejected.
+pub const CARRIER_ACTION: Action =
+    Action::Reduce { pair: PairId(0), target: OrderNumber(0), quantity: Quantity(0) };
+/// No client order ID has a space.
+const PART_ID_PREFIX: &str = "part ";
+const PART_ID_DOMAIN: HashDomain = HashDomain::new("qcx/1/gateway-part-id");
+
+/// Returns the tag ID of one pair's part of the request `parent_id`.
+pub fn derive_part_id(parent_id: &str, pair: &str) -> Arc<str> {
+    let digest = PART_ID_DOMAIN.hash_value(&(parent_id, pair));
+    format!("{PART_ID_PREFIX}{}", hex::encode(&digest.0[..16])).into()
+}
+
+pub fn is_part_id(id: &str) -> bool {
+    id.starts_with(PART_ID_PREFIX)
+}
 
 /// The parts of a request that its event lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,10 +70,12 @@ impl Label {
         Tag { id: self.client_order_id.to_string(), metadata }
     }
 
-    /// Returns `None` if `tag.id` is not a client order ID. Another program's metadata gives a
-    /// label that matches no request, so its ID is reserved.
+    /// Returns `None` if `tag.id` is neither a client order ID nor a part ID. Another program's
+    /// metadata gives a label that matches no request, so its ID is reserved.
     pub fn from_tag(tag: &Tag) -> Option<Self> {
-        check_client_order_id(&tag.id).ok()?;
+        if !is_part_id(&tag.id) {
+            check_client_order_id(&tag.id).ok()?;
+        }
         let (source, fingerprint, target_client_order_id, import): Metadata =
             serde_json::from_str(&tag.metadata).unwrap_or((None, Some(0), None, None));
         let source = source.map(|(client, protocol)| Source { client, protocol });

@@ -17,6 +17,7 @@ mod entry;
 mod feed;
 mod keys;
 mod label;
+mod mass_cancel;
 mod migration;
 mod pruning;
 mod publication;

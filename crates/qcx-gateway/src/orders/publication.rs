@@ -2,21 +2,17 @@
 
 use super::entry::OrderEntry;
 use super::keys::{Key, UNPUBLISHED_ID_TAG, encode_account_prefix};
-use super::label::{ImportedEvent, Label};
+use super::label::{CARRIER_ACTION, ImportedEvent, Label};
 use super::state::Binding;
 use crate::error::StoreError;
 use futures_util::future::join_all;
-use qcx_protocol::event::Action;
-use qcx_protocol::{AccountId, OrderNumber, PairId, Quantity};
+use qcx_protocol::AccountId;
 use std::time::Duration;
 
 const CHUNK_ID_COUNT: usize = 1024;
 /// Each chunk is read after the previous one's removals have been committed.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// Carries a tag and changes nothing, because a reduction by zero is always rejected.
-const CARRIER_ACTION: Action =
-    Action::Reduce { pair: PairId(0), target: OrderNumber(0), quantity: Quantity(0) };
 
 impl OrderEntry {
     pub(super) fn list_unpublished_labels(

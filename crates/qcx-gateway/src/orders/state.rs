@@ -132,6 +132,8 @@ pub struct State {
     pub pending: foldhash::HashMap<OrderId, PendingEvent>,
     /// The keys of `pending`, by client order ID.
     pub pending_ids: foldhash::HashMap<Arc<str>, OrderId>,
+    /// The number of mass cancels in progress, by client order ID.
+    pub mass_cancel_counts: foldhash::HashMap<Arc<str>, usize>,
     /// Holds requests in arrival order until the account's feeds have been read once.
     pub startup_queue: Option<Vec<Call>>,
     /// The number of refused requests that wait for a synchronization.
@@ -153,6 +155,7 @@ impl State {
             open_orders,
             pending: Default::default(),
             pending_ids: Default::default(),
+            mass_cancel_counts: Default::default(),
             startup_queue: Some(Vec::new()),
             deferred_count: 0,
             is_poisoned: false,

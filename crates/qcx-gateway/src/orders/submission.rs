@@ -16,6 +16,7 @@ use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
 
 /// Below the number of tags that a shard retains for an account.
 const MAX_PENDING_COUNT: usize = 100_000;
@@ -41,7 +42,9 @@ impl OrderEntry {
             let message = format!("client {:?} is read_only", principal.name);
             return reply(Err(ErrorCode::Forbidden.with_message(message)));
         }
-        if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id) {
+        if let Some(Err(error)) = request.client_order_id.as_deref().map(check_client_order_id)
+            && !matches!(request.command, Command::MassCancelPart { .. })
+        {
             return reply(Err(error));
         }
         self.activate_account(principal.account);
@@ -62,6 +65,19 @@ impl OrderEntry {
             }
             _ => self.admit_call(state, call, answers),
         });
+    }
+
+    /// Like `submit_request`. It submits before the future is polled.
+    pub fn execute_request(
+        self: &Arc<Self>,
+        principal: &Principal,
+        protocol: Protocol,
+        request: Request,
+    ) -> impl Future<Output = ApiResult<Completion>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        // The send fails if the client has disconnected.
+        self.submit_request(principal, protocol, request, |result| drop(sender.send(result)));
+        async { receiver.await.map_err(|_| describe_unknown_outcome("the gateway is stopping"))? }
     }
 
     fn update_state(&self, account: AccountId, update: impl FnOnce(&mut State, &mut Answers)) {

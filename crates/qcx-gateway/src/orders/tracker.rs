@@ -3,7 +3,7 @@
 //! The result depends only on the feed, so every gateway derives the same reports.
 
 use super::keys::Key;
-use super::label::{ImportedEvent, Label};
+use super::label::{CARRIER_ACTION, ImportedEvent, Label, is_part_id};
 use super::report::*;
 use super::state::{Binding, Call, EventLabel, State, StoredRequest, find_event_order};
 use crate::error::StoreError;
@@ -91,7 +91,12 @@ impl<'a> Tracker<'a> {
                             return Ok(());
                         }
                     }
+                    let is_carrier = label.is_some() && event.action == CARRIER_ACTION;
                     self.request = Some(self.record_execution(event, label)?);
+                    if is_carrier {
+                        self.add_report(ReportKind::Other, None);
+                        return Ok(());
+                    }
                 }
                 self.apply_outcome(event, outcome)?;
             }
@@ -147,7 +152,9 @@ impl<'a> Tracker<'a> {
         {
             self.completed.extend(Some(event_id).zip(self.state.remove_pending(event_id)));
         }
-        Ok(info)
+        // A mass cancel has one answer, so its parts are reported like events without a client.
+        let is_part = info.client_order_id.as_deref().is_some_and(is_part_id);
+        Ok(if is_part { describe_request(event_id, None) } else { info })
     }
 
     fn bind_request(&mut self, id: &str, request: StoredRequest) -> Result<(), StoreError> {

@@ -1,0 +1,113 @@
+//! Cancels an account's orders in all pairs, at most once for a client order ID.
+//!
+//! Each pair's part is tagged with an ID that is derived from the client's. Once all parts have an
+//! outcome, a last event binds the client's ID itself. A repetition then sends no part, also not for
+//! a pair or a shard that the account has gained since.
+
+use super::command::{Command, Request, check_client_order_id};
+use super::entry::OrderEntry;
+use super::label::derive_part_id;
+use super::report::Completion;
+use super::state::describe_unknown_outcome;
+use crate::clients::{Principal, Protocol};
+use crate::error::{ApiError, ApiResult, ErrorCode};
+use qcx_client::Pair;
+use qcx_protocol::AccountId;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+/// Keeps other requests from using a client order ID until the mass cancel has bound it.
+struct IdReservation {
+    entry: Arc<OrderEntry>,
+    account: AccountId,
+    id: Arc<str>,
+}
+
+impl IdReservation {
+    fn new(entry: Arc<OrderEntry>, account: AccountId, id: Arc<str>) -> Self {
+        *entry.lock_state(account).mass_cancel_counts.entry(id.clone()).or_default() += 1;
+        Self { entry, account, id }
+    }
+}
+
+impl Drop for IdReservation {
+    fn drop(&mut self) {
+        match self.entry.lock_state(self.account).mass_cancel_counts.entry(self.id.clone()) {
+            Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+            Entry::Occupied(count) => _ = count.remove(),
+            Entry::Vacant(_) => {}
+        }
+    }
+}
+
+impl OrderEntry {
+    /// Submits all parts before it returns, so they keep their order among the client's requests.
+    /// The future yields the number of cancelled orders.
+    pub fn cancel_all_pairs(
+        self: &Arc<Self>,
+        principal: Arc<Principal>,
+        protocol: Protocol,
+        id: Arc<str>,
+    ) -> ApiResult<impl Future<Output = ApiResult<u64>> + use<>> {
+        check_client_order_id(&id)?;
+        let reservation = IdReservation::new(self.clone(), principal.account, id.clone());
+        let submit_part = |pair: &Pair| {
+            let request = Request {
+                client_order_id: Some(derive_part_id(&id, &pair.name)),
+                command: Command::MassCancelPart { parent_id: id.clone(), pair: pair.name.clone() },
+            };
+            (pair.clone(), self.execute_request(&principal, protocol, request))
+        };
+        let parts: Vec<_> = self.sdk.get_directory().iter_pairs().map(submit_part).collect();
+        Ok(async move {
+            let mut results = Vec::new();
+            for (pair, result) in parts {
+                results.push((pair, result.await));
+            }
+            reservation.entry.finish_mass_cancel(&principal, protocol, id, results).await
+        })
+    }
+
+    async fn finish_mass_cancel(
+        self: &Arc<Self>,
+        principal: &Principal,
+        protocol: Protocol,
+        id: Arc<str>,
+        results: Vec<(Pair, ApiResult<Completion>)>,
+    ) -> ApiResult<u64> {
+        let (mut cancelled_count, mut executed_shard) = (0, None);
+        let (mut rejection, mut refusal, mut missing_registration) = (None, None, None);
+        for (pair, result) in results {
+            let add_pair = |error: ApiError| ApiError {
+                message: format!("{}: {}", pair.name, error.message),
+                ..error
+            };
+            match result.map_err(add_pair) {
+                Ok(completion) => cancelled_count += completion.cancelled_count.unwrap_or(0),
+                Err(error) if error.code == ErrorCode::Rejected => rejection = Some(error),
+                Err(error) if error.code == ErrorCode::Unknown => return Err(error),
+                Err(error) => {
+                    let is_unregistered = error.code == ErrorCode::Forbidden
+                        && !self.is_registered(principal.account, pair.shard);
+                    *if is_unregistered { &mut missing_registration } else { &mut refusal } =
+                        Some(error);
+                    continue;
+                }
+            }
+            executed_shard.get_or_insert(pair.shard);
+        }
+        let Some(shard) = executed_shard else {
+            return refusal.or(missing_registration).map_or(Ok(0), Err);
+        };
+        // A refusal would deny the parts that have executed.
+        let describe_incomplete = |error: ApiError| match error.code {
+            ErrorCode::Expired => error,
+            _ => describe_unknown_outcome(error.message),
+        };
+        refusal.map_or(Ok(()), Err).map_err(describe_incomplete)?;
+        let request =
+            Request { client_order_id: Some(id), command: Command::MassCancelEnd { shard } };
+        self.execute_request(principal, protocol, request).await.map_err(describe_incomplete)?;
+        rejection.map_or(Ok(cancelled_count), Err)
+    }
+}
