@@ -14,10 +14,11 @@ async def test_market_feed_delivers_one_pair_and_resumes(client, maker, taker):
         first_index = feed.next_index
         await taker.place_order("ETH-USD", "buy", 1, price=1)
         ask = await maker.place_order(PAIR, "sell", 3, price=100)
-        await taker.place_order(PAIR, "buy", 1, price=None)
+        (fill,) = (await taker.place_order(PAIR, "buy", 1, price=None)).fills
         updates = [await anext(feed), await anext(feed)]
     assert updates[0].changes == (qcx.BookChange("added", ask.sequence, "sell", 100, 3),)
     assert updates[1].trades == (qcx.BookChange("traded", ask.sequence, "sell", 100, 1),)
+    assert (updates[1].trades[0].trade_id, updates[1].time) == (fill.trade_id, fill.time)
     async with client.open_market_feed(PAIR, first_index=first_index) as feed:
         assert [await anext(feed), await anext(feed)] == updates
 

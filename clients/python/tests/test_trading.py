@@ -23,6 +23,8 @@ async def test_trade_is_reported_to_both_sides_and_in_reads(client, maker, taker
         assert (await anext(feed)).executions == (ask,)
         update = await anext(feed)
         assert update.fills == (qcx.Fill(PAIR, ask.number, "sell", price, quantity, 0, True),)
+        assert update.fills[0].trade_id == bid.fills[0].trade_id == f"T0-{bid.sequence}-0"
+        assert update.fills[0].time == bid.fills[0].time
         assert qcx.verify_receipt(client.venue, update.receipt).account == 1
     assert await client.get_depth(PAIR) == qcx.Depth((), (qcx.Level(price, remainder),))
     open_order = qcx.OpenOrder(ask.number, PAIR, "sell", price, remainder)

@@ -73,9 +73,9 @@ impl LocalBook {
     /// Applies the shard's update `feed_index() + 1`. After an error, discard the book.
     pub fn apply_update(&mut self, update: &MarketUpdate) -> Result<(), ClientError> {
         let (pair, index) = (self.pair, update.feed_index);
-        let mut changes = update.changes.iter().filter(|change| change.pair == pair);
+        let mut changes = update.iter_changes().filter(|(change, _)| change.pair == pair);
         if index != self.feed_index + 1
-            || !changes.all(|change| self.apply_change(index, change).is_some())
+            || !changes.all(|(change, _)| self.apply_change(index, &change).is_some())
         {
             return Err(ClientError::InconsistentBook(index));
         }

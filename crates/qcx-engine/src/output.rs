@@ -6,6 +6,7 @@ use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::market_data::BookChange;
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
+use qcx_protocol::trade::TradeId;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, RequestPart, Sequence, ShardId, codec};
 use serde::Serialize;
 use std::ops::Range;
@@ -160,6 +161,8 @@ pub(crate) struct BatchOutput {
     feed_records: Vec<PendingRecord<Routing>>,
     skipped_records: Vec<PendingRecord<(AccountId, PublicKey)>>,
     pub book_changes: Vec<BookChange>,
+    /// The indexes in `book_changes` of the trades that a marker precedes, in increasing order.
+    marked_trades: Vec<(usize, TradeId)>,
     pub key_changes: Vec<KeyChange>,
 }
 
@@ -215,6 +218,19 @@ impl BatchOutput {
         });
     }
 
+    /// The next book change must be the trade `id`. A later fill of its event in the same leaf
+    /// needs no marker.
+    pub fn mark_trade(&mut self, id: TradeId) {
+        let index = self.book_changes.len();
+        let is_implied = self.marked_trades.last().is_some_and(|(marked_index, marked)| {
+            marked.sequence == id.sequence
+                && marked_index / MAX_CHANGES_PER_LEAF == index / MAX_CHANGES_PER_LEAF
+        });
+        if !is_implied {
+            self.marked_trades.push((index, id));
+        }
+    }
+
     /// Appends the feed leaves, the leaves of skipped events and the market leaves to `leaves`.
     pub fn flush_leaves(
         &mut self,
@@ -231,20 +247,35 @@ impl BatchOutput {
             self.write_account_leaf((shard, account, None), records, [key], leaves);
         }
 
-        for changes in self.book_changes.chunks(MAX_CHANGES_PER_LEAF) {
-            *market_feed_index += 1;
-            codec::encode_into(
-                &(MARKET_LEAF_TAG, shard, *market_feed_index, changes),
-                &mut leaves.bytes,
-            );
-            leaves.finish_leaf(shard, None);
-        }
+        self.write_market_leaves(shard, market_feed_index, leaves);
 
         leaves.key_changes.extend(self.key_changes.drain(..).map(|change| (shard, change)));
         reset_buffer(&mut self.record_bytes);
         reset_buffer(&mut self.feed_records);
         reset_buffer(&mut self.skipped_records);
         reset_buffer(&mut self.book_changes);
+        reset_buffer(&mut self.marked_trades);
+    }
+
+    fn write_market_leaves(&self, shard: ShardId, feed_index: &mut u64, leaves: &mut LeafBuffer) {
+        let (mut marked_trades, mut start) = (&self.marked_trades[..], 0);
+        for changes in self.book_changes.chunks(MAX_CHANGES_PER_LEAF) {
+            *feed_index += 1;
+            let end = start + changes.len();
+            let count = changes.len() + 2 * marked_trades.partition_point(|trade| trade.0 < end);
+            codec::encode_into(&(MARKET_LEAF_TAG, shard, *feed_index, count), &mut leaves.bytes);
+            for (index, change) in (start..).zip(changes) {
+                if let [(marked_index, id), later_trades @ ..] = marked_trades
+                    && *marked_index == index
+                {
+                    codec::encode_into(&id.to_marker(change.pair), &mut leaves.bytes);
+                    marked_trades = later_trades;
+                }
+                codec::encode_into(change, &mut leaves.bytes);
+            }
+            leaves.finish_leaf(shard, None);
+            start = end;
+        }
     }
 
     fn write_feed_leaves(

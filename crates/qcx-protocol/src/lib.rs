@@ -30,6 +30,7 @@ pub mod tag;
 pub mod testing;
 pub mod time;
 pub mod topology;
+pub mod trade;
 pub mod transfer;
 
 pub use amount::Amount;

@@ -10,6 +10,7 @@ pub struct MarketUpdate {
     pub shard: ShardId,
     /// Position in the shard's market feed, starting at 1, without gaps.
     pub feed_index: u64,
+    /// Includes the markers of trade IDs, which `iter_changes` decodes.
     pub changes: Vec<BookChange>,
 }
 

@@ -14,5 +14,8 @@ mod values;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::{client::Client, error::NativeError, key::SigningKey, values::Update};
+    use crate::{
+        client::Client, error::NativeError, key::SigningKey, values::Update,
+        values::format_trade_id,
+    };
 }

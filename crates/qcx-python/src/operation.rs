@@ -61,14 +61,12 @@ impl Feed {
                 return Ok(Output::Encoded(encode(&feed.next_update().await?.to_receipt())));
             }
             Self::Market(feed, pair) => loop {
-                let update = feed.next_update().await?;
-                let changes = update.changes.iter().filter(|change| change.pair == *pair);
-                let changes: Vec<_> = changes.copied().collect();
+                let changes = feed.next_update().await?.list_pair_changes(*pair);
                 if !changes.is_empty() {
                     break (changes, feed.time());
                 }
             },
-            Self::Book(feed) => (feed.next_update().await?, feed.time()),
+            Self::Book(feed) => (feed.next_update_with_trade_ids().await?, feed.time()),
         };
         Ok(Output::MarketUpdate((self.get_next_index() - 1, time.0, encode(&changes))))
     }

@@ -4,6 +4,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use qcx_client::{CertifiedUpdate, Execution};
 use qcx_protocol::topology::{NodeAddress, Topology};
+use qcx_protocol::trade::TradeId;
 use qcx_protocol::{GroupId, OperatorId, codec};
 use serde::de::DeserializeOwned;
 use std::hash::{Hash, Hasher};
@@ -68,4 +69,9 @@ pub fn build_topology(nodes: Vec<Node>) -> PyResult<Topology> {
         Ok(NodeAddress { operator, groups, client_address, peer_address: String::new() })
     });
     Ok(Topology { nodes: nodes.collect::<PyResult<_>>()? })
+}
+
+#[pyfunction]
+pub fn format_trade_id(shard: u16, sequence: u64, fill_index: u32) -> String {
+    TradeId { shard: qcx_protocol::ShardId(shard), sequence, fill_index }.to_string()
 }

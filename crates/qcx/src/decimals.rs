@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// Formats the values of one shard. Without a listing, as when offline, it prints IDs and raw units.
 pub struct ShardFormatter {
     directory: Arc<MarketDirectory>,
-    shard: ShardId,
+    pub shard: ShardId,
     has_missed: Cell<bool>,
 }
 

@@ -7,6 +7,7 @@ use qcx_protocol::genesis::{Authority, Market};
 use qcx_protocol::outcome::*;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::rules::MarketRules;
+use qcx_protocol::trade::TradeId;
 use qcx_protocol::*;
 use serde_json::{Value, json};
 use std::time::{Duration, UNIX_EPOCH};
@@ -269,11 +270,15 @@ pub fn describe_rules(rules: &MarketRules, format_price: impl Fn(Price) -> Strin
     report
 }
 
-fn describe_fill(formatter: &ShardFormatter, pair: PairId, fill: &Fill) -> Report {
+fn describe_fill(
+    formatter: &ShardFormatter,
+    pair: PairId,
+    (trade_id, fill): (TradeId, Fill),
+) -> Report {
     let quantity = formatter.format_quantity(pair, fill.quantity);
     let (price, fee) = (formatter.format_price(pair, fill.price), fill.fee);
     let fee_text = if fee == Amount::ZERO { String::new() } else { format!(", fee {fee}") };
-    describe!("filled {quantity} at {price}{fee_text}", quantity, price, fee)
+    describe!("[{trade_id}] filled {quantity} at {price}{fee_text}", quantity, price, fee, trade_id)
 }
 
 pub fn describe_execution(
@@ -298,7 +303,10 @@ pub fn describe_execution(
     let (status, mut report) = match *outcome {
         Outcome::Placed { ref fills, open_quantity, cancelled_quantity } => {
             let (status, remainder) = describe_remainder(open_quantity, cancelled_quantity);
-            let reports = fills.iter().map(|fill| describe_fill(formatter, pair, fill)).collect();
+            let reports = outcome
+                .iter_fills(formatter.shard, sequence)
+                .map(|fill| describe_fill(formatter, pair, fill))
+                .collect();
             (
                 status,
                 Report::join("fills", reports)
@@ -337,13 +345,14 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
             pair: pair_id,
             order: id,
             side,
-            fill,
             open_quantity,
+            ..
         } => {
+            let fill = record.iter_fills(formatter.shard).next().expect("a MakerFill has one fill");
             let (pair, side) = (formatter.format_pair(pair_id), get_variant_name(&side));
             let open_quantity = formatter.format_quantity(pair_id, open_quantity);
             describe!("ID {id}: resting {side} in {pair}", id, side, pair, sequence, fill_index)
-                .merge(" ", describe_fill(formatter, pair_id, &fill))
+                .merge(" ", describe_fill(formatter, pair_id, fill))
                 .merge(", ", describe!("{open_quantity} open", open_quantity))
         }
         Record::OrderRemoved { sequence, pair, order: id, quantity, cause } => {

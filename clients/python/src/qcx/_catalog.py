@@ -5,7 +5,8 @@ from collections.abc import Awaitable, Callable
 from decimal import Decimal
 
 from . import wire
-from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal
+from ._native import format_trade_id
+from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal, convert_time
 
 
 class Catalog:
@@ -67,8 +68,8 @@ class Catalog:
                 pair, side = _get_pair_and_side(action)
                 market = await self._get_market(receipt.update.shard, pair)
                 fills = tuple(
-                    _convert_fill(market, number, side, fill, is_maker=False)
-                    for fill in placed.fills
+                    _convert_fill(market, receipt, record, side, fill_index, fill)
+                    for fill_index, fill in enumerate(placed.fills)
                 )
                 filled_quantity = market.to_quantity(sum(fill.quantity for fill in placed.fills))
                 open_quantity = market.to_quantity(placed.open_quantity)
@@ -102,9 +103,9 @@ class Catalog:
                 case wire.RecordExecuted():
                     executions.append(await self.convert_execution(record, receipt))
                     fills.extend(executions[-1].fills)
-                case wire.RecordMakerFill(pair=pair, order=number, side=side, fill=fill):
+                case wire.RecordMakerFill(pair=pair, side=side, fill_index=fill_index, fill=fill):
                     market = await self._get_market(shard, pair)
-                    fills.append(_convert_fill(market, number, side, fill, is_maker=True))
+                    fills.append(_convert_fill(market, receipt, record, side, fill_index, fill))
                 case wire.RecordOrderRemoved():
                     market = await self._get_market(shard, record.pair)
                     quantity = market.to_quantity(record.quantity)
@@ -138,7 +139,18 @@ def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:
 
 
 def _convert_fill(
-    market: Market, number: int, side: wire.Side, fill: wire.Fill, *, is_maker: bool
+    market: Market,
+    receipt: wire.Receipt,
+    record: wire.RecordExecuted | wire.RecordMakerFill,
+    side: wire.Side,
+    fill_index: int,
+    fill: wire.Fill,
 ) -> Fill:
     price, quantity = market.to_price(fill.price), market.to_quantity(fill.quantity)
-    return Fill(market.name, number, side, price, quantity, fill.fee, is_maker)
+    if isinstance(record, wire.RecordMakerFill):
+        number, is_maker = record.order, True
+    else:
+        number, is_maker = record.event.number, False
+    trade_id = format_trade_id(market.shard, record.sequence, fill_index)
+    time = convert_time(receipt.certificate.header.time)
+    return Fill(market.name, number, side, price, quantity, fill.fee, is_maker, trade_id, time)

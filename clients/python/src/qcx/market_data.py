@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import sys
-from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from dataclasses import dataclass, field
+from datetime import datetime
 from decimal import Decimal
 from typing import TYPE_CHECKING
 
@@ -12,7 +12,7 @@ from . import wire
 from ._session import Session
 from .codec import decode, encode
 from .feed import Feed
-from .results import Depth, Level, Market, SideLike
+from .results import Depth, Level, Market, SideLike, convert_time
 
 if TYPE_CHECKING:
     from ._native import Token, _MarketUpdate
@@ -20,13 +20,17 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True, slots=True)
 class BookChange:
-    """`quantity` was added to, removed from or traded with a resting order of `side`."""
+    """`quantity` was added to, removed from or traded with a resting order of `side`.
+
+    Only a trade under rules version 2 has a `trade_id`.
+    """
 
     kind: wire.BookChangeKind
     order_sequence: int
     side: wire.Side
     price: Decimal
     quantity: Decimal
+    trade_id: str | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,14 +66,14 @@ class MarketFeed(Feed["_MarketUpdate"]):
     async def __anext__(self) -> MarketUpdate:
         feed_index, time_ns, encoded_changes = await self._receive_update()
         self._next_index = feed_index + 1
-        changes = decode(encoded_changes, tuple[wire.BookChange, ...])
-        time = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=time_ns // 1000)
-        return MarketUpdate(feed_index, time, tuple(map(self._convert_change, changes)))
+        decoded = decode(encoded_changes, tuple[tuple[wire.BookChange, str | None], ...])
+        changes = tuple(self._convert_change(change, trade_id) for change, trade_id in decoded)
+        return MarketUpdate(feed_index, convert_time(time_ns), changes)
 
-    def _convert_change(self, change: wire.BookChange) -> BookChange:
+    def _convert_change(self, change: wire.BookChange, trade_id: str | None) -> BookChange:
         market = self._market
         price, quantity = market.to_price(change.price), market.to_quantity(change.quantity)
-        return BookChange(change.kind, change.order_sequence, change.side, price, quantity)
+        return BookChange(change.kind, change.order_sequence, change.side, price, quantity, trade_id)
 
 
 class BookFeed(MarketFeed):

@@ -1,6 +1,7 @@
 """Markets and verified results, with pair names and decimals instead of IDs, ticks and lots."""
 
 from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from typing import Literal, TypeAlias
 
@@ -8,6 +9,11 @@ from . import wire
 from .amounts import DecimalLike, from_units, to_units
 
 SideLike: TypeAlias = wire.Side | Literal["buy", "sell"]
+_UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+def convert_time(time_ns: int) -> datetime:
+    return _UNIX_EPOCH + timedelta(microseconds=time_ns // 1000)
 
 
 class Market:
@@ -58,6 +64,8 @@ class Fill:
     quantity: Decimal
     fee: Decimal
     is_maker: bool
+    trade_id: str = field(default="", compare=False)
+    time: datetime = field(default=_UNIX_EPOCH, compare=False)
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChange, BookOrders, MarketUpdate};
 use qcx_protocol::query::{MAX_QUERY_ROWS, Query, QueryResult};
+use qcx_protocol::trade::TradeId;
 use qcx_protocol::{ShardId, Timestamp};
 use std::sync::Arc;
 
@@ -149,11 +150,17 @@ impl BookFeed {
     /// Applies the next update that changes this pair, and returns those changes. The trades are
     /// the changes of kind `Traded`; their `side` is the maker's.
     pub async fn next_update(&mut self) -> Result<Vec<BookChange>, ClientError> {
+        Ok(self.next_update_with_trade_ids().await?.into_iter().map(|(change, _)| change).collect())
+    }
+
+    /// Like `next_update`; see `MarketUpdate::iter_changes`.
+    pub async fn next_update_with_trade_ids(
+        &mut self,
+    ) -> Result<Vec<(BookChange, Option<TradeId>)>, ClientError> {
         loop {
             let update = self.feed.next_update().await?;
             self.book.apply_update(&update)?;
-            let changes = update.changes.iter().filter(|change| change.pair == self.book.pair());
-            let changes: Vec<_> = changes.copied().collect();
+            let changes = update.list_pair_changes(self.book.pair());
             if !changes.is_empty() {
                 return Ok(changes);
             }

@@ -192,6 +192,11 @@ impl Execution {
         self.get_fields().2
     }
 
+    /// The event's trades. Their time is that of the update's header.
+    pub fn iter_fills(&self) -> impl Iterator<Item = (trade::TradeId, outcome::Fill)> {
+        self.outcome().iter_fills(self.update.update.shard, self.sequence())
+    }
+
     /// The update that holds the outcome.
     pub fn update(&self) -> &Arc<CertifiedUpdate> {
         &self.update

@@ -12,6 +12,7 @@ use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::rules::{MarketRules, RulesVersion};
+use qcx_protocol::trade::TradeId;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
 use std::cell::Cell;
 
@@ -335,6 +336,10 @@ impl ShardEngine {
         fill_index: u32,
     ) -> Fill {
         let maker = *self.books.get_order(maker_slot);
+        if self.rules_version() >= RulesVersion::V2 {
+            let (shard, sequence) = (self.shard, self.sequence);
+            self.output.mark_trade(TradeId { shard, sequence, fill_index });
+        }
         self.remove_quantity(maker_slot, &maker, quantity, BookChangeKind::Traded);
 
         let units = self.markets.get_units(taker.market);

@@ -247,6 +247,7 @@ impl TestShard {
 
     fn consume_leaves(&mut self) {
         self.updates.clear();
+        let mut public_trades = Vec::new();
         for encoded in self.leaves.iter() {
             let leaf: Leaf = codec::decode(encoded.bytes).unwrap();
             assert_eq!(codec::encode(&leaf), encoded.bytes);
@@ -271,6 +272,11 @@ impl TestShard {
                     self.market_feed_index += 1;
                     assert_eq!(update.feed_index, self.market_feed_index);
                     assert_eq!(encoded.recipients, Recipients::MarketSubscribers);
+                    public_trades.extend(
+                        update
+                            .iter_changes()
+                            .filter_map(|(change, id)| Some((id?, change.price, change.quantity))),
+                    );
                     for BookChange { kind, pair, order_sequence, side, price, quantity } in
                         update.changes
                     {
@@ -286,6 +292,20 @@ impl TestShard {
             }
         }
         self.feed_book.retain(|_, quantity| *quantity > 0);
+        self.assert_trade_ids_match(public_trades);
+    }
+
+    /// Each trade is in the market feed once, and in the accounts' feeds twice.
+    fn assert_trade_ids_match(&self, public_trades: Vec<(trade::TradeId, Price, Quantity)>) {
+        let records = self.updates.iter().flat_map(|update| &update.records);
+        let fills = records.flat_map(|record| record.iter_fills(self.engine.shard()));
+        let mut expected = Vec::from_iter(fills.map(|(id, fill)| (id, fill.price, fill.quantity)));
+        expected.retain(|_| self.engine.rules_version() >= RulesVersion::V2);
+        expected.sort();
+        assert_eq!(
+            Vec::from_iter(public_trades.into_iter().flat_map(|trade| [trade; 2])),
+            expected
+        );
     }
 
     fn assert_conservation(&mut self) {

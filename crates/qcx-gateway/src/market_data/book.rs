@@ -90,7 +90,7 @@ impl Book {
         self.orders.apply_update(update)?;
         let mut changes = Vec::new();
         let mut changed_prices: [BTreeSet<Price>; 2] = Default::default();
-        for change in update.changes.iter().filter(|change| change.pair == self.pair.pair) {
+        for (change, _) in update.list_pair_changes(self.pair.pair) {
             let (kind, side, order) = (change.kind, change.side, change.order_sequence);
             let levels = &mut self.levels[side as usize];
             let lot_count = levels.entry(change.price).or_default();

@@ -4,6 +4,7 @@ use crate::values::{Time, scale_step};
 use qcx_client::Pair;
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
+use qcx_protocol::trade::TradeId;
 use qcx_protocol::{Amount, PairId, Price, Timestamp};
 use serde::Serialize;
 use std::collections::{HashMap, VecDeque};
@@ -44,6 +45,8 @@ pub struct CandleList {
 /// A trade in ticks and lots.
 #[derive(Clone, Copy)]
 pub struct TradeRecord {
+    /// `None` under rules version 1, where the position in the feed serves as the ID.
+    id: Option<TradeId>,
     feed_index: u64,
     change_index: usize,
     time: Timestamp,
@@ -51,16 +54,25 @@ pub struct TradeRecord {
 }
 
 pub fn iter_trades(update: &MarketUpdate, time: Timestamp) -> impl Iterator<Item = TradeRecord> {
-    let changes = update.changes.iter().copied().enumerate();
-    let trades = changes.filter(|(_, change)| change.kind == BookChangeKind::Traded);
+    let changes = update.iter_changes().enumerate();
+    let trades = changes.filter(|(_, (change, _))| change.kind == BookChangeKind::Traded);
     let feed_index = update.feed_index;
-    trades.map(move |(change_index, change)| TradeRecord { feed_index, change_index, time, change })
+    trades.map(move |(change_index, (change, id))| TradeRecord {
+        id,
+        feed_index,
+        change_index,
+        time,
+        change,
+    })
 }
 
 impl TradeRecord {
     pub fn to_trade(self, pair: &Pair) -> Trade {
         Trade {
-            trade_id: format!("{}-{}-{}", pair.shard, self.feed_index, self.change_index),
+            trade_id: match self.id {
+                Some(id) => id.to_string(),
+                None => format!("{}-{}-{}", pair.shard, self.feed_index, self.change_index),
+            },
             price: scale_step(pair.tick_size, self.change.price.0),
             quantity: scale_step(pair.lot_size, self.change.quantity.0),
             taker_side: self.change.side.opposite(),

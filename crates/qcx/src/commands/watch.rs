@@ -9,6 +9,7 @@ use anyhow::{Context as _, Result};
 use qcx_client::Wait;
 use qcx_protocol::ShardId;
 use qcx_protocol::market_data::{BookChange, BookChangeKind};
+use qcx_protocol::trade::TradeId;
 use serde_json::json;
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -129,26 +130,28 @@ fn watch_market(
             let update = feed.next_update().wait()?;
             let (pair, feed_index, time) =
                 (&market.name, update.feed_index, format_time(feed.time()));
-            let describe_change = |change: &BookChange| {
+            let describe_change = |(change, trade_id): (BookChange, Option<TradeId>)| {
                 let (kind, side) = (get_variant_name(&change.kind), get_variant_name(&change.side));
                 let price = market.format_price(change.price);
                 let (quantity, order) =
                     (market.format_quantity(change.quantity), change.order_sequence);
-                let text = format!("{kind} {quantity} at {price} (resting {side} {order})");
+                let suffix = trade_id.map(|id| format!(" [{id}]")).unwrap_or_default();
+                let text = format!("{kind} {quantity} at {price} (resting {side} {order}){suffix}");
                 let json = json!({
                     "kind": kind,
                     "resting_side": side,
                     "price": price,
                     "quantity": quantity,
                     "order_sequence": order,
+                    "trade_id": trade_id,
                 });
                 Report::new(format!("{feed_index} {time} {pair} {text}"), json)
             };
-            let is_selected = |change: &&BookChange| {
+            let is_selected = |(change, _): &(BookChange, _)| {
                 change.pair == market.pair && kind.is_none_or(|kind| kind == change.kind)
             };
             let changes: Vec<_> =
-                update.changes.iter().filter(is_selected).map(describe_change).collect();
+                update.iter_changes().filter(is_selected).map(describe_change).collect();
             if !changes.is_empty() {
                 let fields = json!({"pair": pair, "feed_index": feed_index, "time": time});
                 return Ok(Report::new("", fields).merge("", Report::join("changes", changes)));

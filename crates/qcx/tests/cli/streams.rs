@@ -10,7 +10,7 @@ fn market_streams_follow_the_book_through_a_node_failure_and_replay_history() {
     workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
     workspace.run_command("order sell 1 BTC-USD -p 101 -a 1");
     workspace.cluster.as_mut().unwrap().nodes[2].kill().unwrap();
-    workspace.run_command("order buy 0.25 BTC-USD --market -a 2");
+    let buy = workspace.run_command("order buy 0.25 BTC-USD --market -a 2");
 
     for quantity in ["1", "0.75"] {
         quotes.assert_next(json!({"asks": [{"price": "100", "quantity": quantity}]}));
@@ -18,8 +18,11 @@ fn market_streams_follow_the_book_through_a_node_failure_and_replay_history() {
     for (feed_index, kind) in [(1, "added"), (2, "added"), (3, "traded")] {
         changes.assert_next(json!({"feed_index": feed_index, "changes": [{"kind": kind}]}));
     }
-    let trade = json!({"price": "100", "quantity": "0.25", "resting_side": "sell"});
-    workspace.assert_result("watch trades BTC-USD --from 1 --count 1", json!({"changes": [trade]}));
+    let id = format!("T0-{}-0", buy["sequence"]);
+    assert_eq!(buy["fills"][0]["trade_id"], id);
+    let trade = json!({"price": "100", "quantity": "0.25", "resting_side": "sell", "trade_id": id});
+    let expected = json!({"changes": [trade], "time": buy["time"]});
+    workspace.assert_result("watch trades BTC-USD --from 1 --count 1", expected);
 }
 
 #[test]
