@@ -24,10 +24,14 @@ const LOGIN_ALLOWANCE: Duration = Duration::from_millis(1);
 /// After this time, a new client accepts two clock samples that differ by at most the tolerance.
 const THIRD_SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
 const TWO_SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
+/// A group's third session causes a retry of every request. The first two get their requests
+/// only after this time without it, or the group would order the backlog of an outage twice.
+pub(super) const THIRD_SESSION_TIMEOUT: Duration = Duration::from_millis(400);
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state of a connection that has received its `Welcome`.
 struct Session {
+    opened_at: Timestamp,
     challenge: Digest,
     logged_in_keys: HashSet<KeyId>,
     /// The unanswered ping, and when it was sent.
@@ -383,6 +387,7 @@ impl Sessions {
         let sent_keys = entry.paced_logins.take().map(|logins| logins.keys).unwrap_or_default();
         let login_allowance = LOGIN_ALLOWANCE * sent_keys.len() as u32;
         entry.session = Some(Session {
+            opened_at: now,
             challenge,
             logged_in_keys: HashSet::from_iter(sent_keys),
             ping: None,
@@ -523,6 +528,16 @@ impl Sessions {
             .or_else(|| find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset)))
             .or_else(|| self.find_agreed_offset(now, shard))?;
         Some(Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64))
+    }
+
+    /// Like `estimate_time`, but `None` while no node would receive a request. Such a request's
+    /// expiry would rest on stale clock samples, and a denial of its events would have to await it.
+    pub fn estimate_signing_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
+        let sessions = self.iter_nodes(shard).filter_map(|node| node.session.as_ref());
+        let can_send = (1..).zip(sessions).any(|(session_count, session)| {
+            session_count == QUORUM || now >= session.opened_at + THIRD_SESSION_TIMEOUT
+        });
+        can_send.then(|| self.estimate_time(now, shard))?
     }
 
     /// A new client waits for a listed dedicated group, whose announcements precede its first pongs.

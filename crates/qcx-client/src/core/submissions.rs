@@ -5,6 +5,7 @@ use super::pipeline::{
     DigestIndex, PartLocations, Pipeline, SentSubmission, SignedPart, Submission,
 };
 use super::retry_budget::RetryBudget;
+use super::sessions::THIRD_SESSION_TIMEOUT;
 use super::shrink_table;
 use super::signing::{Draft, DraftClass, count_joinable_drafts, send_request};
 use super::types::*;
@@ -18,9 +19,6 @@ use std::time::Duration;
 
 /// How long after a refused request the client expects further refusals.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
-/// A group's third session causes a retry of every request. The first two get their retransmissions
-/// only after this time without it, or the group would order the backlog of an outage twice.
-const THIRD_SESSION_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Submissions {

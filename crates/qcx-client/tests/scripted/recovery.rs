@@ -184,3 +184,20 @@ fn concurrent_resubmissions_are_hedged_only_after_a_delay() {
         assert_eq!(venue.core.statistics().lookup_count, if has_silent_node { 10 } else { 8 });
     }
 }
+
+#[test]
+fn client_without_a_session_signs_nothing() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Unavailable));
+    let refused = venue.submit_event(create_buy(1));
+    venue.flush_client();
+    venue.update_replicas(|replica| (replica.refusal, replica.is_unreachable) = (None, true));
+    venue.run_milliseconds(10);
+    let queued = venue.submit_with_timeout(create_buy(2), 1000);
+    venue.run_milliseconds(10_000);
+    assert_eq!(venue.core.statistics().signed_request_count, 1);
+    assert_eq!(venue.get_failure(queued), SubmissionFailure::NotSent);
+    venue.update_replicas(|replica| replica.is_unreachable = false);
+    venue.run_milliseconds(100);
+    assert!(!venue.get_execution(refused).is_resubmission);
+}

@@ -130,3 +130,8 @@ fn seeds_whose_venue_operations_found_bugs_pass() {
 fn voter_that_is_one_commit_behind_fetches_an_expired_request() {
     check_seeds([8109899], run_seed);
 }
+
+#[test]
+fn denial_does_not_wait_for_an_expiry_from_stale_clock_samples() {
+    check_seeds([8106527], run_seed);
+}

@@ -228,7 +228,7 @@ impl Pipeline {
         context: &mut Context,
         space: NumberSpace,
     ) -> Option<(Request, VecDeque<Submission>)> {
-        let Some(time) = context.sessions.estimate_time(context.now, space.shard) else {
+        let Some(time) = context.sessions.estimate_signing_time(context.now, space.shard) else {
             // The scan of the next tick schedules the pipeline again.
             self.next_scan_at = context.now;
             return None;

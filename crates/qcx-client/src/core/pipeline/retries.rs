@@ -129,7 +129,7 @@ impl Pipeline {
         space: NumberSpace,
         digests: &mut DigestIndex,
     ) -> bool {
-        let Some(time) = context.sessions.estimate_time(context.now, space.shard) else {
+        let Some(time) = context.sessions.estimate_signing_time(context.now, space.shard) else {
             return false;
         };
         let needs_retry = |request: &InFlightRequest| match request.state {
@@ -171,7 +171,7 @@ impl Pipeline {
         digests: &mut DigestIndex,
     ) -> bool {
         if let Some(serial) = self.requests.get_first_throttled()
-            && let Some(time) = context.sessions.estimate_time(context.now, space.shard)
+            && let Some(time) = context.sessions.estimate_signing_time(context.now, space.shard)
         {
             self.merge_successors(serial, context.config.max_events_per_request, digests);
             self.resend_request(context, space, time, serial, digests);
