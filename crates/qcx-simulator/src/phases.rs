@@ -173,7 +173,7 @@ impl Simulation {
         self.wait_for_convergence()?;
         let mut blocks = self.execution_order.clone();
         blocks.retain(|(group, height)| *height <= heights[group]);
-        self.replay_history(&blocks)?;
+        let max_shard_lag = self.replay_history(&blocks)?;
         for group in self.list_groups() {
             let initial_sequence = group
                 .get_dedicated_shard()
@@ -186,7 +186,8 @@ impl Simulation {
                 }
             }
         }
-        let options = CheckOptions { collect_events: true, ..CheckOptions::default() };
+        let options =
+            CheckOptions { collect_events: true, max_shard_lag, ..CheckOptions::default() };
         let report = check_log(self.genesis(), &self.client_log, &options);
         require!(report.violations.is_empty(), ClientRecord, "{}", report.violations[0]);
         self.check_failures(&report.events)?;
@@ -198,8 +199,8 @@ impl Simulation {
         Ok(self.statistics)
     }
 
-    /// Replays the batches of `blocks` from the honest nodes' disks.
-    fn replay_history(&mut self, blocks: &[(GroupId, Height)]) -> Result<(), Violation> {
+    /// Replays the batches of `blocks` from the honest nodes' disks. Returns the longest shard lag.
+    fn replay_history(&mut self, blocks: &[(GroupId, Height)]) -> Result<Duration, Violation> {
         let nodes = self.list_running_honest_nodes(GROUP);
         let open_store = |&node: &NodeIndex| {
             HistoryStore::open_read_only(Arc::new(self.get_disk(node).copy_contents())).ok()
@@ -225,7 +226,8 @@ impl Simulation {
             let committees = chain.list_committees(batch.certificate.header.epoch);
             replay.check_batch(&batch, committees.expect("the node has converged"))?;
         }
-        replay.check_transfers_completed()
+        replay.check_transfers_completed()?;
+        Ok(replay.max_lag)
     }
 
     /// New clients read each account and its whole feed, which must cover every earlier receipt.

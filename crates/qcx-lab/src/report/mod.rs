@@ -194,6 +194,7 @@ impl Run<'_> {
         let check_options = CheckOptions {
             fair_order_window: Some(window),
             clock_tolerance: self.clock_tolerance,
+            max_shard_lag: qcx_replica::execution::MAX_LAG,
             collect_trades: true,
             collect_events: options.outcomes.is_some(),
             is_parallel: true,

@@ -29,6 +29,9 @@ pub struct CheckOptions {
     pub fair_order_window: Option<Duration>,
     /// The largest difference between the clocks that recorded the log.
     pub clock_tolerance: Duration,
+    /// The longest time by which a shard lagged behind its group's headers. A timer must fire
+    /// before an event only if it was due this long before the preceding header.
+    pub max_shard_lag: Duration,
     pub collect_trades: bool,
     pub collect_events: bool,
     /// Checks the shards on all cores instead of on the calling thread.
@@ -68,7 +71,9 @@ fn check_shard(
     if let Some(height) = history.move_height {
         times.apply_move(height);
     }
-    Replay { reference, history: &history, times: &times, report: &mut report }.check_history();
+    let max_lag = options.max_shard_lag;
+    Replay { reference, history: &history, times: &times, max_lag, report: &mut report }
+        .check_history();
     if options.collect_trades {
         report.trades = history.join_trades();
     }

@@ -11,6 +11,7 @@ use crate::log::{CompletedRead, DEDICATED_HEIGHT_OFFSET};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::*;
+use std::time::Duration;
 
 /// The height and time of each recorded header of one group, in height order.
 #[derive(Default)]
@@ -37,6 +38,7 @@ pub struct Replay<'a> {
     pub reference: ReferenceShard,
     pub history: &'a History,
     pub times: &'a HeaderTimes,
+    pub max_lag: Duration,
     pub report: &'a mut CheckReport,
 }
 
@@ -96,7 +98,7 @@ impl Replay<'_> {
 
     /// Returns the expected notifications, or `None` if the event's number is already used.
     fn check_event(&mut self, executed: &ExecutedEvent) -> Option<Vec<(AccountId, Record)>> {
-        let min_time = self.times.find_time(executed.height.saturating_sub(1));
+        let min_time = self.times.find_time(executed.height.saturating_sub(1)) - self.max_lag;
         self.check_expiries(min_time);
         self.reference.set_time(match executed.outcome {
             Outcome::Rejected(RejectReason::AlreadyExpired) => {

@@ -18,6 +18,7 @@ struct Scenario {
     updates: Vec<(Timestamp, Header, AccountUpdate)>,
     /// One read of the sender's summary after each event.
     reads: Vec<(Timestamp, ReadAnswer)>,
+    max_shard_lag: Duration,
 }
 
 fn create_header(height: Height, parent: Digest) -> Header {
@@ -102,6 +103,7 @@ impl Scenario {
         let options = CheckOptions {
             fair_order_window: Some(Duration::from_millis(2)),
             collect_trades: true,
+            max_shard_lag: self.max_shard_lag,
             ..CheckOptions::default()
         };
         check_log(&create_test_genesis(1, 1), &log, &options)
@@ -218,8 +220,8 @@ fn counts_overtake_within_window_without_violation() {
     assert_eq!(report.overtakes, BTreeMap::from([(1024, 1)]));
 }
 
-/// Replaces B's buy with a removal of A's sell at height 8, whose time is 80 ms.
-fn check_expiry(expires_at_ms: u64, is_removed: bool) -> Vec<ViolationKind> {
+/// A's sell expires at `expires_at_ms`.
+fn create_expiring_scenario(expires_at_ms: u64) -> Scenario {
     let mut scenario = Scenario::new();
     let time_in_force = TimeInForce::GoodTillTime(Timestamp(expires_at_ms * MILLISECOND));
     let action = Action::Place(Order { time_in_force, ..create_order(Side::Sell, 5, 100) });
@@ -227,6 +229,12 @@ fn check_expiry(expires_at_ms: u64, is_removed: bool) -> Vec<ViolationKind> {
     if let Record::Executed { event, .. } = &mut scenario.updates[6].2.records[0] {
         event.action = action;
     }
+    scenario
+}
+
+/// Replaces B's buy with a removal of A's sell at height 8, whose time is 80 ms.
+fn check_expiry(expires_at_ms: u64, is_removed: bool) -> Vec<ViolationKind> {
+    let mut scenario = create_expiring_scenario(expires_at_ms);
     scenario.updates.remove(7);
     scenario.reads.pop();
     if is_removed {
@@ -245,4 +253,17 @@ fn bounds_expiry_by_header_times() {
     assert_eq!(check_expiry(81, true), [ViolationKind::WrongNotification]);
     assert_eq!(check_expiry(70, false), [ViolationKind::WrongNotification]);
     assert!(check_expiry(60, false).contains(&ViolationKind::WrongOutcome));
+}
+
+/// B's buy fills A's sell, although the header before the buy is 5 ms later than the sell's expiry.
+#[test]
+fn accepts_fill_after_expiry_only_within_the_shard_lag() {
+    for (lag_ms, is_accepted) in [(0, false), (5, false), (6, true)] {
+        let max_shard_lag = Duration::from_millis(lag_ms);
+        // A lagging shard answers no read.
+        let scenario =
+            Scenario { max_shard_lag, reads: Vec::new(), ..create_expiring_scenario(65) };
+        let report = scenario.check_record();
+        assert_eq!(report.violations.is_empty(), is_accepted, "lag_ms {lag_ms}");
+    }
 }

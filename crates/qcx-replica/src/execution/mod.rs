@@ -21,7 +21,7 @@ mod stage;
 pub use certifier::Divergence;
 pub use group_state::GroupState;
 pub use interface::*;
-pub(crate) use lag::MAX_LAG;
+pub use lag::MAX_LAG;
 pub use shard_job::{FinishedJob, ShardJob};
 pub use snapshot::{ExecutionSnapshot, SnapshotError};
 pub use stage::{Execution, ExecutionError};

@@ -13,6 +13,7 @@ use qcx_reference::ReferenceShard;
 use qcx_reference::log::{EventId, get_event_id};
 use qcx_replica::execution::CertifiedBatch;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 type AccountRecord = (AccountId, Record);
 
@@ -21,6 +22,8 @@ pub(crate) struct Replay<'a> {
     statistics: &'a mut Statistics,
     shards: Vec<ReferenceShard>,
     lag_models: Vec<LagModel>,
+    /// The longest time from a block to the header that covers one of its leaves.
+    pub max_lag: Duration,
     /// The only group that may change each shard.
     shard_groups: Vec<GroupId>,
     /// The sequenced requests with valid signatures that carry each event number.
@@ -45,6 +48,7 @@ impl<'a> Replay<'a> {
             statistics,
             shards,
             lag_models,
+            max_lag: Duration::ZERO,
             shard_groups,
             requests,
             unrecorded_counts,
@@ -86,8 +90,10 @@ impl<'a> Replay<'a> {
                 committees.into(),
                 time,
             );
-            let lagging = due_batches.iter().filter(|due| due.time < time && due.leaf_count > 0);
-            self.statistics.add_count("lagging batches", lagging.count() as u64);
+            for due in due_batches.iter().filter(|due| due.time < time && due.leaf_count > 0) {
+                self.statistics.add_count("lagging batches", 1);
+                self.max_lag = self.max_lag.max(time - due.time);
+            }
             self.check_leaves(shard, &due_batches, leaves)?;
         }
         self.check_conservation()
