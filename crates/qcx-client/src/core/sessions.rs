@@ -31,7 +31,8 @@ const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state of a connection that has received its `Welcome`.
 struct Session {
-    opened_at: Timestamp,
+    /// From this time on, requests do not wait for a third session.
+    usable_at: Timestamp,
     challenge: Digest,
     logged_in_keys: HashSet<KeyId>,
     /// The unanswered ping, and when it was sent.
@@ -324,6 +325,11 @@ impl Sessions {
                 nodes.filter(|&index| self.has_session(index)).count()
             });
             self.nodes[node].min_session_count = counts.min().unwrap_or(OPERATOR_COUNT);
+            if let Node { session: Some(session), min_session_count: QUORUM.., .. } =
+                &mut self.nodes[node]
+            {
+                session.usable_at = Timestamp::ZERO;
+            }
         }
     }
 
@@ -387,7 +393,7 @@ impl Sessions {
         let sent_keys = entry.paced_logins.take().map(|logins| logins.keys).unwrap_or_default();
         let login_allowance = LOGIN_ALLOWANCE * sent_keys.len() as u32;
         entry.session = Some(Session {
-            opened_at: now,
+            usable_at: now + THIRD_SESSION_TIMEOUT,
             challenge,
             logged_in_keys: HashSet::from_iter(sent_keys),
             ping: None,
@@ -534,9 +540,9 @@ impl Sessions {
     /// expiry would rest on stale clock samples, and a denial of its events would have to await it.
     pub fn estimate_signing_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
         let sessions = self.iter_nodes(shard).filter_map(|node| node.session.as_ref());
-        let can_send = (1..).zip(sessions).any(|(session_count, session)| {
-            session_count == QUORUM || now >= session.opened_at + THIRD_SESSION_TIMEOUT
-        });
+        let can_send = (1..)
+            .zip(sessions)
+            .any(|(session_count, session)| session_count == QUORUM || now >= session.usable_at);
         can_send.then(|| self.estimate_time(now, shard))?
     }
 
