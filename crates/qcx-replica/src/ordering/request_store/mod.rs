@@ -39,6 +39,8 @@ pub(super) struct RequestStore {
     /// Pooled requests that the write-ahead log (WAL) record `next_wal_sequence` will hold.
     unwritten_requests: Vec<SignedRequest>,
     next_wal_sequence: u64,
+    /// No pooled request expires earlier. It spares a backlog the scan of `has_expiry_in`.
+    min_expiry: Timestamp,
 }
 
 impl RequestStore {
@@ -75,12 +77,23 @@ impl RequestStore {
     }
 
     pub fn has_expiry_in(&self, range: std::ops::Range<Timestamp>) -> bool {
-        self.pool.iter_keys().any(|key| range.contains(&key.expires_at))
+        self.min_expiry < range.end
+            && self.pool.iter_keys().any(|key| range.contains(&key.expires_at))
     }
 
     /// Whether a log entry for `key` needs no fetch.
     pub fn is_available(&self, sequencer: &Sequencer, key: &RequestKey) -> bool {
         self.pool.get(key).is_some() || sequencer.is_settled(key)
+    }
+
+    fn pool_request(
+        &mut self,
+        request: &SignedRequest,
+        state: PoolState,
+        wal_sequence: u64,
+    ) -> Option<PoolState> {
+        self.min_expiry = self.min_expiry.min(request.expires_at);
+        self.pool.insert(request, state, wal_sequence)
     }
 
     /// Returns the request with the sequence number of its WAL record.
@@ -124,7 +137,7 @@ impl RequestStore {
             chain.supply_request(&request);
             return None;
         }
-        let previous_state = self.pool.insert(&request, PoolState::Logged, self.next_wal_sequence);
+        let previous_state = self.pool_request(&request, PoolState::Logged, self.next_wal_sequence);
         if previous_state == Some(PoolState::Logged) {
             return None;
         }
@@ -152,7 +165,7 @@ impl RequestStore {
         if chain.sequencer().is_settled(&key) {
             chain.supply_request(&request);
         } else if request.expires_at <= self.expiry_limit.get_limit(now)
-            && self.pool.insert(&request, state, self.next_wal_sequence).is_none()
+            && self.pool_request(&request, state, self.next_wal_sequence).is_none()
         {
             self.unwritten_requests.push(request.clone());
             if needs_commit {
@@ -225,6 +238,8 @@ impl RequestStore {
 
     pub fn remove_expired_requests(&mut self, horizon: Timestamp) {
         let requests = self.pool.remove_matching(|key| key.expires_at < horizon);
+        self.min_expiry =
+            self.pool.iter_keys().map(|key| key.expires_at).fold(Timestamp::MAX, Ord::min);
         self.expired_requests.insert_requests(requests);
         self.quarantine.forget_removed_requests(&self.pool);
     }
@@ -252,7 +267,7 @@ impl RequestStore {
 
     pub fn restore_requests(&mut self, wal_sequence: u64, requests: &[SignedRequest]) {
         for request in requests {
-            self.pool.insert(request, PoolState::Logged, wal_sequence);
+            self.pool_request(request, PoolState::Logged, wal_sequence);
         }
         self.next_wal_sequence = wal_sequence + 1;
     }
