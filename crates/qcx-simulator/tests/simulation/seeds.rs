@@ -127,7 +127,7 @@ fn seeds_whose_venue_operations_found_bugs_pass() {
 }
 
 #[test]
-fn voter_that_is_one_commit_behind_fetches_an_expired_request() {
+fn voter_that_is_one_commit_behind_needs_no_expired_request() {
     check_seeds([8109899], run_seed);
 }
 

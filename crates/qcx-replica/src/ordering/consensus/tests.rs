@@ -4,7 +4,7 @@ use crate::ordering::fixture::*;
 use crate::wal_writer::WalInput;
 use crate::{Effect, ReplicaInput};
 use qcx_protocol::testing::append_test_change;
-use qcx_sequencer::RequestKey;
+use qcx_sequencer::{Entry, RequestKey, TipStatement};
 
 #[test]
 fn vote_waits_for_the_requests_and_then_for_the_record_that_holds_them() {
@@ -25,6 +25,31 @@ fn vote_waits_for_the_requests_and_then_for_the_record_that_holds_them() {
     assert_eq!((record.blocks.len(), record.requests.len()), (1, 1));
     consensus.send_durable_statements(dependencies, TestWal::new().sync_record(input));
     assert!(matches!(take_messages(dependencies.env)[..], [(None, OrderingMessage::Vote(_))]));
+}
+
+#[test]
+fn vote_needs_no_request_that_the_uncommitted_parent_expires() {
+    for (expires_at, is_expired) in [(START_TIME - SECOND, true), (START_TIME, false)] {
+        let (mut components, mut consensus) = Components::start();
+        components.set_time(START_TIME + SECOND / 100);
+        let parent = create_proposal(&PEERS, &[]);
+        let (author, parent_qc) = (PEERS[1], certify_block(&parent.block));
+        let key = RequestKey { expires_at, ..RequestKey::from(&create_request(1, SECOND)) };
+        let segment = Segment::new(0, vec![Entry { key, timestamp: START_TIME }], START_TIME, None);
+        let tip = create_segment(author, &[]).compute_tip().append_segment(&segment);
+        let (signer, mut child) = (create_context(author), create_proposal(&[], &[]));
+        let block = Arc::make_mut(&mut child.block);
+        (block.view, block.author, block.parent) = (2, author, parent_qc.block());
+        block.extensions[author.index()].push(segment.into());
+        child.signature =
+            signer.sign(&ProposalStatement { group: GROUP, block: block.compute_id() });
+        child.tip_signatures[author.index()] =
+            Some(signer.sign(&TipStatement { group: GROUP, tip }));
+        for proposal in [parent, Proposal { parent_qc, ..child }] {
+            consensus.handle_proposal(&components.env, &mut components.health, proposal).unwrap();
+        }
+        assert_eq!(consensus.try_vote(&mut components.borrow_dependencies()), is_expired);
+    }
 }
 
 #[test]

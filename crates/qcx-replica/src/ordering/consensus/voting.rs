@@ -3,9 +3,10 @@
 use super::{BodyCheck, Candidate, Consensus, ConsensusEvent, Dependencies};
 use crate::ordering::Proposal;
 use crate::ordering::message::PeerError;
-use qcx_consensus::{VoteStatement, select_excluded};
-use qcx_protocol::{CommitteeChain, OperatorId};
-use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, Segment, TipStatement};
+use qcx_consensus::{BlockId, VoteStatement, select_excluded};
+use qcx_protocol::{CommitteeChain, OperatorId, Timestamp};
+use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, Segment, Sequencer, TipStatement};
+use std::borrow::Cow;
 use std::time::Duration;
 
 /// A retired key's committed watermark would count towards the horizon until its successor has a
@@ -79,11 +80,27 @@ impl Consensus {
             self.view_state.cut_age = self.compute_cut_age(dependencies, candidate, &cut);
             candidate.cut = Some(cut);
         }
-        let Dependencies { store, sequencer, .. } = dependencies;
-        let is_available = |key: &RequestKey| store.is_available(sequencer, key);
-        candidate.checks.retain_mut(|check| !check.availability.resume(is_available));
+        let Dependencies { env, store, logs, sequencer, .. } = dependencies;
+        let Candidate { proposal, checks, parent_horizon, .. } = &mut *candidate;
+        let compute_horizon = || self.compute_horizon_after(sequencer, proposal.block.parent);
+        // Peers that have committed the parent have discarded the requests that it expires.
+        let is_available = |key: &RequestKey| {
+            store.is_available(sequencer, key)
+                || (key.expires_at < env.now + logs.clock_offset()
+                    && key.expires_at < *parent_horizon.get_or_init(compute_horizon))
+        };
+        checks.retain_mut(|check| !check.availability.resume(is_available));
         self.add_voters_as_holders(dependencies, candidate);
         Ok(candidate.cut.filter(|_| candidate.checks.is_empty()))
+    }
+
+    fn compute_horizon_after(&self, committed: &Sequencer, block: BlockId) -> Timestamp {
+        let mut sequencer = Cow::Borrowed(committed);
+        let path = self.tree.find_path(block).unwrap_or_default();
+        for stored in path.into_iter().filter_map(|id| self.tree.get_block(id)) {
+            stored.block.apply_to_sequencer(sequencer.to_mut());
+        }
+        sequencer.horizon()
     }
 
     fn compute_cut_age(

@@ -23,9 +23,9 @@ pub(in crate::ordering) fn serve_requests(
     if requests.len() < keys.len() {
         let keys: HashSet<_> = keys.iter().collect();
         let sequenced = chain.list_latest_requests().take(MAX_SEGMENT_ENTRIES);
-        let settled = sequenced.chain(store.iter_expired_requests());
-        requests
-            .extend(settled.filter(|&request| keys.contains(&RequestKey::from(request))).cloned());
+        requests.extend(
+            sequenced.filter(|&request| keys.contains(&RequestKey::from(request))).cloned(),
+        );
     }
     let mut byte_count = 0;
     requests.retain(|request| {

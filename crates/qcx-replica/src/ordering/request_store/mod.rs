@@ -4,7 +4,6 @@
 //! its signature is valid, so a forger cannot make an honest log repeat a forgery; see
 //! journal/relayed-forgeries.md.
 
-mod expired_requests;
 mod expiry_limit;
 mod pool;
 mod quarantine;
@@ -16,7 +15,6 @@ use super::committed_chain::CommittedChain;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
 use crate::verification::RelayedRequest;
-use expired_requests::ExpiredRequests;
 use expiry_limit::ExpiryLimit;
 use foldhash::HashSet;
 use pool::{PoolState, RequestPool};
@@ -33,7 +31,6 @@ const MAX_UNWRITTEN_REQUESTS: usize = 8192;
 pub(super) struct RequestStore {
     pool: RequestPool,
     quarantine: Quarantine,
-    expired_requests: ExpiredRequests,
     expiry_limit: ExpiryLimit,
     verification_queue: VerificationQueue,
     /// Pooled requests that the write-ahead log (WAL) record `next_wal_sequence` will hold.
@@ -64,11 +61,6 @@ impl RequestStore {
 
     pub fn get_request(&self, key: &RequestKey) -> Option<&SignedRequest> {
         self.pool.get(key)
-    }
-
-    /// The latest requests that `remove_expired_requests` removed.
-    pub fn iter_expired_requests(&self) -> impl Iterator<Item = &SignedRequest> {
-        self.expired_requests.iter_requests()
     }
 
     /// The second highest of the peers' log clocks.
@@ -237,10 +229,9 @@ impl RequestStore {
     }
 
     pub fn remove_expired_requests(&mut self, horizon: Timestamp) {
-        let requests = self.pool.remove_matching(|key| key.expires_at < horizon);
+        self.pool.remove_matching(|key| key.expires_at < horizon);
         self.min_expiry =
             self.pool.iter_keys().map(|key| key.expires_at).fold(Timestamp::MAX, Ord::min);
-        self.expired_requests.insert_requests(requests);
         self.quarantine.forget_removed_requests(&self.pool);
     }
 

@@ -50,17 +50,3 @@ fn fetched_request_is_available_at_once_and_loggable_only_if_valid() {
         assert_eq!(store.request_count(), usize::from(is_valid));
     }
 }
-
-#[test]
-fn only_the_latest_expired_requests_are_retained() {
-    let (Components { env, health, mut chain, mut store, .. }, _) = Components::start();
-    let mut expected_digests = Vec::new();
-    for index in 0..=qcx_sequencer::MAX_SEGMENT_ENTRIES as u64 {
-        let request = create_request(1, SECOND + std::time::Duration::from_micros(index));
-        expected_digests.push(request.digest());
-        assert!(store.insert_admitted(&env, &health, &mut chain, request, false).is_some());
-    }
-    store.remove_expired_requests(START_TIME + 2 * SECOND);
-    let digests: Vec<_> = store.iter_expired_requests().map(|request| request.digest()).collect();
-    assert_eq!(digests, expected_digests[1..]);
-}
