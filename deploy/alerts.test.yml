@@ -41,3 +41,22 @@ tests:
       - expr: *firing
         eval_time: 20m
         exp_samples: [{labels: '{alertname="QcxArchiveFailing", group="lasting"}', value: 1}]
+  - name: a disk alerts before it is full, but not once the archive keeps up
+    interval: 1m
+    input_series:
+      # History grows by 2.4 GB a minute at 250,000 events/s.
+      - {series: 'qcx_disk_headroom_bytes{instance="filling"}', values: 240e9-2.4e9x99}
+      - {series: 'qcx_disk_headroom_bytes{instance="archiving"}', values: 240e9-2.4e9x7 223e9+0x91}
+      - {series: 'qcx_disk_headroom_bytes{instance="idle"}', values: 3e9+0x99}
+    promql_expr_test:
+      - expr: &firing_instances count by (alertname, instance) (last_over_time(ALERTS{alertstate="firing"}[2h]))
+        eval_time: 50m
+        exp_samples:
+          - &filling {labels: '{alertname="QcxDiskFilling", instance="filling"}', value: 1}
+          - &idle {labels: '{alertname="QcxDiskAlmostFull", instance="idle"}', value: 1}
+      - expr: *firing_instances
+        eval_time: 75m
+        exp_samples:
+          - *filling
+          - *idle
+          - {labels: '{alertname="QcxDiskAlmostFull", instance="filling"}', value: 1}

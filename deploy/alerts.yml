@@ -35,6 +35,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The replica of group {{ $labels.group }} refuses requests for lack of space.
+      - alert: QcxDiskAlmostFull
+        expr: qcx_disk_headroom_bytes < 4 * 2^30 or predict_linear(qcx_disk_headroom_bytes[5m], 1800) < 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node will refuse requests within 30 minutes, or after 4 GiB more.
+      - alert: QcxDiskFilling
+        expr: predict_linear(qcx_disk_headroom_bytes[30m], 86400) < 0
+        for: 45m
+        labels: {severity: warning}
+        annotations:
+          summary: At its current growth, the data directory is full within a day.
       - alert: QcxPeerUnreachable
         expr: min by (job, instance, peer) (qcx_peer_connected) == 0
         for: 1m

@@ -74,12 +74,13 @@ impl ArchivedDisk {
     /// Changes no file, so a node may be running. Reads wait for the archive.
     pub fn open_read_only(local: Arc<dyn Disk>, archive: ObjectDirectory) -> io::Result<Self> {
         let catalog = Arc::new(Catalog::read_markers(local.clone())?);
+        catalog.load_files(&archive)?;
         Ok(Self { local, catalog, cache: Arc::new(ReadCache::new(archive, true)), mover: None })
     }
 
     /// A read-only disk must observe the files that a running node moves.
     fn reload_if_read_only(&self) -> io::Result<()> {
-        if self.mover.is_none() { self.catalog.reload_files(&self.cache.archive) } else { Ok(()) }
+        if self.mover.is_none() { self.catalog.load_new_markers() } else { Ok(()) }
     }
 }
 

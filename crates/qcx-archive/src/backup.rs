@@ -36,7 +36,7 @@ pub fn create_backup(disk: &dyn Disk, backup: &ObjectDirectory) -> io::Result<Co
     let phases: [fn(&FileName) -> bool; 4] = [
         |file| matches!(file, FileName::Checkpoint { .. }),
         |file| matches!(file, FileName::OpenSegment { .. }),
-        |file| file.get_heights().is_some(),
+        |file| file.get_end_height().is_some(),
         |file| matches!(file, FileName::CommitteeChain { .. } | FileName::FinalState),
     ];
     let (mut sizes, mut summary) = (backup.list_files()?, CopySummary::default());
@@ -92,9 +92,10 @@ fn is_superseded(file: &FileName, files: &[FileName], sizes: &BTreeMap<String, u
         _ => false,
     });
     match file {
-        FileName::SealedSegment { .. } | FileName::CommitteeChain { .. } | FileName::FinalState => {
-            false
-        }
+        FileName::SealedSegment { .. }
+        | FileName::RetainedCheckpoint { .. }
+        | FileName::CommitteeChain { .. }
+        | FileName::FinalState => false,
         FileName::Checkpoint { .. } => successors.count() >= RETAINED_CHECKPOINT_COUNT,
         FileName::OpenSegment { .. } | FileName::IndexRun { .. } => successors.count() > 0,
     }
@@ -124,7 +125,7 @@ pub fn restore_backup(
         (None, _) => name == SAVED_WAL_FILE_NAME && end_height.is_none(),
         (Some(FileName::CommitteeChain { .. } | FileName::FinalState), _) | (_, None) => true,
         (Some(FileName::Checkpoint { height, .. }), Some(end)) => height < end,
-        (Some(file), Some(end)) => file.get_heights().is_some_and(|heights| heights.end <= end),
+        (Some(file), Some(end)) => file.get_end_height().is_some_and(|height| height <= end),
     });
     let mut summary = CopySummary::default();
     for (name, &size) in sizes.iter().filter(|(name, _)| local_names.binary_search(name).is_err()) {

@@ -129,8 +129,21 @@ impl Catalog {
     }
 
     /// Reads the archive's listing without writing markers.
-    pub fn reload_files(&self, archive: &ObjectDirectory) -> io::Result<()> {
+    pub fn load_files(&self, archive: &ObjectDirectory) -> io::Result<()> {
         list_archived_files(archive).map(|sizes| *self.sizes.lock() = sizes)
+    }
+
+    /// Adds the files that another process has archived since `load_files`.
+    pub fn load_new_markers(&self) -> io::Result<()> {
+        let (names, mut listings) = (self.local.list_files()?, self.listings.lock());
+        self.sizes.lock().extend(parse_markers(&names));
+        for listing in names.iter().filter_map(|name| Listing::parse(name)) {
+            if !listings.contains(&listing) {
+                self.sizes.lock().extend(listing.read_entries(&*self.local)?);
+                listings.push(listing);
+            }
+        }
+        Ok(())
     }
 
     pub fn list_names(&self) -> Vec<String> {

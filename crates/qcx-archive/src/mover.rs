@@ -71,13 +71,13 @@ impl Mover {
         let replay_height = checkpoint_heights.first().copied().unwrap_or(0);
         let (mut selected, mut newer_bytes) = (Vec::new(), 0);
         for file in FileName::list_files(&*self.local)?.iter().rev() {
-            let Some(heights) = file.get_heights().filter(|_| file.is_permanent()) else {
+            let Some(end_height) = file.get_end_height().filter(|_| file.is_permanent()) else {
                 continue;
             };
             let name = file.to_string();
             let size = self.local.open_reader(&name)?.get_size()?;
             newer_bytes += size;
-            if newer_bytes > self.config.retained_local_bytes && heights.end <= replay_height {
+            if newer_bytes > self.config.retained_local_bytes && end_height <= replay_height {
                 selected.push((name, size));
             }
         }

@@ -11,8 +11,9 @@ use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state_root::RecordVec;
 use crate::waiting::{WaitingSlots, get_predecessor};
 use qcx_protocol::codec::{self, DecodeError};
+use qcx_protocol::query::Balance;
 use qcx_protocol::rules::{MAX_FEE_PPM, RulesVersion};
-use qcx_protocol::{Amount, AssetId, Sequence, ShardId, Timestamp};
+use qcx_protocol::{AccountId, Amount, AssetId, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use triomphe::Arc;
@@ -81,6 +82,21 @@ impl ShardSnapshot {
         self.0.balances.iter().flat_map(|entry| {
             [entry.available, entry.reserved].map(|amount| (entry.asset, Amount(amount)))
         })
+    }
+
+    /// Returns every balance with its account, or with `None` for the venue's accrued fees.
+    pub fn iter_balances(&self) -> impl Iterator<Item = (Option<AccountId>, Balance)> {
+        self.0.balances.iter().map(|&BalanceEntry { owner, asset, available, reserved }| {
+            (owner, Balance { asset, available: Amount(available), reserved: Amount(reserved) })
+        })
+    }
+
+    /// Returns how many transfers the shard has ever debited, and how many it has credited.
+    pub fn count_transfers(&self) -> (u64, u64) {
+        let channels = || self.0.transfers.values();
+        let credits =
+            channels().map(|channel| channel.credited_indexes.count_numbers(1..=u64::MAX));
+        (channels().map(|channel| channel.sent_count).sum(), credits.sum())
     }
 
     /// Replicas that executed the same batches return equal bytes, with or without a restore.

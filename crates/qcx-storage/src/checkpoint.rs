@@ -71,6 +71,14 @@ impl CheckpointStore {
         obsolete_heights.try_for_each(|height| self.remove_checkpoint(height))
     }
 
+    /// Takes the checkpoint out of the store, and keeps its file permanently.
+    pub fn retain_checkpoint(&mut self, height: u64) -> io::Result<()> {
+        let Some(record_count) = self.record_counts.remove(&height) else { return Ok(()) };
+        let old_name = FileName::Checkpoint { height, record_count };
+        let new_name = FileName::RetainedCheckpoint { height, record_count };
+        self.disk.rename_file(&old_name.to_string(), &new_name.to_string())
+    }
+
     pub fn remove_checkpoint(&mut self, height: u64) -> io::Result<()> {
         let Some(record_count) = self.record_counts.remove(&height) else { return Ok(()) };
         let name = FileName::Checkpoint { height, record_count };

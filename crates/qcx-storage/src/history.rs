@@ -80,10 +80,25 @@ impl HistoryStore {
 
     /// Changes no file, so a node may be running. The caller must not append.
     pub fn open_read_only(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        Self::scan_disk(disk, Vec::new())
+    }
+
+    /// Makes a read-only store see new records, without scanning the known ones again.
+    pub fn refresh_records(&mut self) -> io::Result<()> {
+        *self = Self::scan_disk(self.disk.clone(), std::mem::take(&mut self.scanned_readers))?;
+        Ok(())
+    }
+
+    fn scan_disk(disk: Arc<dyn Disk>, mut old_readers: Vec<RecordReader>) -> io::Result<Self> {
         let mut scanned_readers = Vec::new();
         for name in FileName::list_files(&*disk)? {
             let FileName::OpenSegment { first_height } = name else { continue };
-            match RecordReader::scan_file(&*disk, &name.to_string(), first_height) {
+            let is_same_file = |reader: &mut RecordReader| reader.numbers().start == first_height;
+            let result = match old_readers.extract_if(.., is_same_file).next() {
+                Some(mut reader) => reader.continue_scan().map(|()| reader),
+                None => RecordReader::scan_file(&*disk, &name.to_string(), first_height),
+            };
+            match result {
                 Ok(reader) if reader.numbers().is_empty() => {}
                 // The node has sealed it, so the next listing has it.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}

@@ -13,6 +13,7 @@ pub enum FileName {
     SealedSegment { heights: Range<u64> },
     IndexRun { heights: Range<u64>, page_count: u64 },
     Checkpoint { height: u64, record_count: u64 },
+    RetainedCheckpoint { height: u64, record_count: u64 },
     CommitteeChain { epoch: u64 },
     FinalState,
 }
@@ -31,6 +32,9 @@ impl FileName {
                 Self::IndexRun { heights: start..end, page_count }
             }
             ("checkpoint", &[height, record_count]) => Self::Checkpoint { height, record_count },
+            ("retained", &[height, record_count]) => {
+                Self::RetainedCheckpoint { height, record_count }
+            }
             ("committee", &[epoch]) => Self::CommitteeChain { epoch },
             ("state", &[0]) => Self::FinalState,
             _ => return None,
@@ -58,15 +62,24 @@ impl FileName {
             Self::SealedSegment { heights } | Self::IndexRun { heights, .. } => Some(heights),
             Self::OpenSegment { .. }
             | Self::Checkpoint { .. }
+            | Self::RetainedCheckpoint { .. }
             | Self::CommitteeChain { .. }
             | Self::FinalState => None,
+        }
+    }
+
+    /// Returns the height after a sealed segment, an index run or a retained checkpoint.
+    pub fn get_end_height(&self) -> Option<u64> {
+        match self {
+            Self::RetainedCheckpoint { height, .. } => Some(height.saturating_add(1)),
+            _ => self.get_heights().map(|heights| heights.end),
         }
     }
 
     /// Whether the file is kept unchanged forever, so that it can move to an archive.
     pub fn is_permanent(&self) -> bool {
         match self {
-            Self::SealedSegment { .. } => true,
+            Self::SealedSegment { .. } | Self::RetainedCheckpoint { .. } => true,
             Self::IndexRun { page_count, .. } => *page_count >= FINAL_RUN_PAGE_COUNT,
             Self::OpenSegment { .. }
             | Self::Checkpoint { .. }
@@ -90,6 +103,9 @@ impl fmt::Display for FileName {
             Self::CommitteeChain { epoch } => write!(formatter, "{epoch:014}.committee"),
             Self::Checkpoint { height, record_count } => {
                 write!(formatter, "{height:014}-{record_count}.checkpoint")
+            }
+            Self::RetainedCheckpoint { height, record_count } => {
+                write!(formatter, "{height:014}-{record_count}.retained")
             }
         }
     }

@@ -114,13 +114,20 @@ impl RecordReader {
     /// Finds the intact prefix of a file that has no table.
     pub fn scan_file(disk: &dyn Disk, name: &str, first_number: u64) -> io::Result<Self> {
         let mut reader = Self::open(disk, name, first_number..first_number)?;
-        let mut offset = 0;
-        while let Some(location) = find_frame(&*reader.file, offset, reader.numbers.end)? {
-            offset = location.offset.get() + location.size.get();
-            reader.scanned_locations.push(location);
-            reader.numbers.end += 1;
+        reader.continue_scan().map(|()| reader)
+    }
+
+    /// Finds the records that were appended since `scan_file`.
+    pub(crate) fn continue_scan(&mut self) -> io::Result<()> {
+        loop {
+            let last = self.scanned_locations.last();
+            let offset = last.map_or(0, |last| last.offset.get() + last.size.get());
+            let Some(location) = find_frame(&*self.file, offset, self.numbers.end)? else {
+                return Ok(());
+            };
+            self.scanned_locations.push(location);
+            self.numbers.end += 1;
         }
-        Ok(reader)
     }
 
     pub fn numbers(&self) -> Range<u64> {

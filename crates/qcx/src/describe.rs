@@ -9,20 +9,9 @@ use qcx_protocol::receipt::Receipt;
 use qcx_protocol::rules::MarketRules;
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::*;
-use serde_json::{Value, json};
-use std::time::{Duration, UNIX_EPOCH};
+use serde_json::json;
 
-pub fn format_time(time: Timestamp) -> String {
-    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_nanos(time.0)).to_string()
-}
-
-/// Returns the snake_case name under which an enum variant is serialized.
-pub fn get_variant_name(value: &impl serde::Serialize) -> String {
-    match json!(value) {
-        Value::Object(members) => members.into_iter().map(|(name, _)| name).collect(),
-        value => value.as_str().unwrap_or_default().to_owned(),
-    }
-}
+pub use qcx_export::{format_time, get_variant_name};
 
 pub fn list_scopes(scopes: Scopes) -> Vec<&'static str> {
     let scopes = [(scopes.read, "read"), (scopes.trade, "trade"), (scopes.withdraw, "withdraw")];

@@ -11,6 +11,7 @@ mod proposal;
 mod proposal_file;
 mod report;
 mod session;
+mod stored_history;
 mod submission;
 
 use clap::Parser;

@@ -1,6 +1,7 @@
 //! The output of a command, as text and as JSON.
 
 use crate::failure::FailureKind;
+use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::Value;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -72,6 +73,10 @@ impl Report {
 /// Writes a line to standard error. Unlike `eprintln!`, it does not panic on a closed stream.
 pub fn print_notice(text: impl std::fmt::Display) {
     let _ = writeln!(io::stderr(), "{text}");
+}
+
+pub fn create_progress_bar(length: u64) -> ProgressBar {
+    ProgressBar::new(length).with_finish(ProgressFinish::AndClear)
 }
 
 pub fn join_values(values: impl IntoIterator<Item = impl ToString>) -> String {

@@ -73,7 +73,9 @@ class MarketFeed(Feed["_MarketUpdate"]):
     def _convert_change(self, change: wire.BookChange, trade_id: str | None) -> BookChange:
         market = self._market
         price, quantity = market.to_price(change.price), market.to_quantity(change.quantity)
-        return BookChange(change.kind, change.order_sequence, change.side, price, quantity, trade_id)
+        return BookChange(
+            change.kind, change.order_sequence, change.side, price, quantity, trade_id
+        )
 
 
 class BookFeed(MarketFeed):

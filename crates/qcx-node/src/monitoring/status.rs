@@ -11,6 +11,7 @@ use qcx_replica::frontend::FrontendStatus;
 use qcx_replica::history::HistoryStatus;
 use qcx_replica::ordering::OrderingStatus;
 use qcx_replica::stage::StageReport;
+use qcx_storage::{DirectoryDisk, Disk};
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, PoisonError};
 
@@ -31,6 +32,10 @@ pub struct NodeStatus {
     pub cpu_seconds: f64,
     /// The resident set size.
     pub memory_bytes: u64,
+    /// The space that history can still use before a group refuses requests. `None` if it is unknown.
+    pub disk_headroom_bytes: Option<u64>,
+    /// The smallest free space among the file systems of the groups' directories.
+    pub disk_free_bytes: Option<u64>,
     pub client_count: usize,
     pub groups: Vec<GroupStatus>,
     pub frontends: Vec<FrontendStatus>,
@@ -146,6 +151,8 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
     let threads = (tasks.flat_map(|task| task.stat()))
         .map(|stat| ThreadStatus { cpu_seconds: compute_cpu_seconds(&stat), name: stat.comm });
     let identity = &shared.identity;
+    let disk_free_bytes = read_free_bytes(shared);
+    let min_free_bytes = shared.config.replica.history.min_free_bytes;
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         cluster_id: identity.cluster_id,
@@ -160,11 +167,21 @@ pub(crate) fn collect_status(shared: &Shared) -> NodeStatus {
         uptime_seconds: shared.clock.elapsed().as_secs_f64(),
         cpu_seconds: process_stat.as_ref().map_or(0.0, compute_cpu_seconds),
         memory_bytes: process_stat.map_or(0, |stat| stat.rss * procfs::page_size()),
+        disk_headroom_bytes: disk_free_bytes.map(|free| free.saturating_sub(min_free_bytes)),
+        disk_free_bytes,
         client_count: shared.count_clients(),
         groups: shared.groups.iter().map(|handle| collect_group_status(shared, handle)).collect(),
         frontends: shared.frontends.iter().map(|frontend| frontend.report.load()).collect(),
         threads: threads.collect(),
     }
+}
+
+fn read_free_bytes(shared: &Shared) -> Option<u64> {
+    let sizes = shared.groups.iter().filter_map(|handle| {
+        let disk = DirectoryDisk::open_unlocked(shared.config.get_group_directory(handle.group));
+        disk.and_then(|disk| disk.get_available_bytes()).ok()
+    });
+    sizes.min()
 }
 
 fn compute_cpu_seconds(stat: &Stat) -> f64 {

@@ -52,6 +52,13 @@ fn add_process_metrics(metrics: &Metrics, status: &NodeStatus) {
         ("clients", "Open client connections.", status.client_count as u64),
     ];
     add_samples(&scope, &samples);
+    if let Some((free, headroom)) = status.disk_free_bytes.zip(status.disk_headroom_bytes) {
+        let samples = [
+            ("disk_free_bytes", "Free space in the data directory.", free),
+            ("disk_headroom_bytes", "Space that remains until requests are refused.", headroom),
+        ];
+        add_samples(&scope, &samples);
+    }
     let help = "User and system time.";
     scope.add_counter::<AtomicF64>("cpu_seconds_total", help).inc_by(status.cpu_seconds);
     let mut cpu_seconds_by_name = BTreeMap::new();

@@ -22,6 +22,11 @@ fn endpoints_follow_trading_and_the_loss_of_quorum() {
     assert!(
         status.memory_bytes > 0 && status.threads.iter().any(|thread| thread.name == "ordering-1")
     );
+    let min_free_bytes = cluster.configs[1].replica.history.min_free_bytes;
+    assert_eq!(status.disk_free_bytes, Some(status.disk_headroom_bytes.unwrap() + min_free_bytes));
+    for name in ["qcx_disk_free_bytes", "qcx_disk_headroom_bytes"] {
+        assert!(cluster.sum_metric(1, name) > 0.0, "{name}");
+    }
     assert!(fetch_endpoint(address, "/ready").is_ok());
     cluster.nodes[2..].fill_with(|| None);
     wait_until("the node is not ready", || fetch_endpoint(address, "/ready").is_err());

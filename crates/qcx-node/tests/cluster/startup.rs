@@ -21,6 +21,7 @@ fn invalid_configuration_file_is_refused_with_its_cause() {
     let example = include_str!("../../../../deploy/node.toml");
     std::fs::write(&path, example).unwrap();
     assert_eq!(NodeConfig::load(&path).unwrap().genesis_file, path.with_file_name("genesis.toml"));
+    assert!(NodeConfig::load(&path).unwrap().archive.is_some());
     for (text, expected) in [
         (format!("group = [0]\n{example}"), "line 1: unknown field `group`"),
         (example.replace("/var/lib/qcx", ""), "data_directory is empty"),

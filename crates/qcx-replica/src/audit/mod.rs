@@ -1,33 +1,29 @@
-//! Replays a group's stored history from genesis, trusting nothing but the genesis file.
-//!
-//! Signatures are verified on all cores, one window of batches ahead of the sequential replay.
+//! Reads and replays a group's stored history, trusting nothing but the genesis file.
 
+mod certified_history;
 mod conservation;
 mod replay;
+mod start_state;
 
-use crate::committees::read_stored_changes;
-use crate::execution::GroupState;
-use crate::history::{BatchError, decode_batch, verify_batch};
-use crate::shard_move::{FinalState, FinalStateError};
-use crate::verification::VerifiedBlock;
-use bytes::Bytes;
+pub use certified_history::CertifiedHistory;
+pub use replay::Audit;
+
+use crate::execution::SnapshotError;
+use crate::history::BatchError;
+use crate::shard_move::FinalStateError;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Amount, AssetId, CommitteeChain, Digest, Genesis, GroupId, Height, ShardId};
-use qcx_storage::names::FileName;
-use qcx_storage::{Disk, HistoryStore};
-use rayon::prelude::*;
-use replay::Replay;
+use qcx_protocol::{Amount, AssetId, Digest, Genesis, GroupId, Height, ShardId};
+use qcx_storage::Disk;
 use serde::Serialize;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
-
-const WINDOW_BYTES: usize = 16 << 20;
 
 /// What a successful audit covered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AuditReport {
     pub group: GroupId,
+    /// The height of the checkpoint after which the audit began, or 0.
+    pub start_height: Height,
     pub height: Height,
     /// The digest of the header at `height`, which covers the whole history.
     pub header_digest: Option<Digest>,
@@ -71,6 +67,10 @@ pub enum Violation {
     WrongHeader { certified: Box<Header>, replayed: Box<Header> },
     #[error("the balances of asset {asset} in shard {shard} differ from its net deposits")]
     NotConserved { shard: ShardId, asset: AssetId },
+    #[error("the checkpoint's header or block differs from the certified one")]
+    UncertifiedCheckpoint,
+    #[error("the checkpoint is invalid: {0}")]
+    InvalidCheckpoint(#[from] SnapshotError),
     #[error(transparent)]
     InvalidState(#[from] qcx_engine::SnapshotError),
 }
@@ -81,76 +81,16 @@ impl Violation {
     }
 }
 
-/// Checks every certificate, request signature, result and state root, the fair order, and the
-/// conservation of assets. It changes no file, so a node may be running on `disk`.
-/// `report_progress` receives the audited height and the last height.
+/// Audits the whole stored history. `report_progress` receives the audited and the last height.
 pub fn audit_group(
     genesis: &Genesis,
     group: GroupId,
     disk: Arc<dyn Disk>,
     mut report_progress: impl FnMut(Height, Height),
 ) -> Result<AuditReport, AuditError> {
-    let checkpoint_height = FileName::list_checkpoint_heights(&*disk)?.pop().unwrap_or(0);
-    let mut store = HistoryStore::open_read_only(disk.clone())?;
-    let last_height = store.get_last_height().max(checkpoint_height);
-    let mut committees = CommitteeChain::from_genesis(genesis);
-    committees.apply_changes(&read_stored_changes(&*disk)?)?;
-    let state = match group.get_dedicated_shard() {
-        Some(shard) => {
-            let engine =
-                FinalState::read_from_disk(&*disk)?.restore_engine(genesis, &committees, shard)?;
-            GroupState::from_final_state(genesis, engine)
-        }
-        None => GroupState::new(genesis, group),
-    };
-    let mut replay =
-        Replay::new(genesis, group, state).map_err(|violation| violation.into_error(0))?;
-    let (mut unread_heights, mut batches) = (1..last_height + 1, Vec::new());
-    while !unread_heights.is_empty() || !batches.is_empty() {
-        let first_height = unread_heights.start;
-        let (replay_result, next_batches) = rayon::join(
-            || replay.replay_batches(batches, &committees),
-            || {
-                let records = read_window(&mut store, &mut unread_heights)?;
-                verify_window(&committees, group, first_height, records)
-            },
-        );
-        batches = replay_result.and(next_batches)?;
-        report_progress(first_height - 1, last_height);
-    }
-    replay.finish_audit().map_err(|violation| violation.into_error(last_height))
-}
-
-fn read_window(
-    store: &mut HistoryStore,
-    heights: &mut Range<Height>,
-) -> Result<Vec<Bytes>, AuditError> {
-    let (mut records, mut byte_count) = (Vec::new(), 0);
-    while byte_count < WINDOW_BYTES
-        && let Some(height) = heights.next()
-    {
-        let record = store.read_record(height)?.ok_or(AuditError::MissingBatch(height))?;
-        byte_count += record.len();
-        records.push(record);
-    }
-    Ok(records)
-}
-
-fn verify_window(
-    committees: &CommitteeChain,
-    group: GroupId,
-    first_height: Height,
-    records: Vec<Bytes>,
-) -> Result<Vec<(Header, VerifiedBlock)>, AuditError> {
-    let cluster_id = &committees.latest().cluster_id;
-    let verify_record = |(index, record): (usize, Bytes)| {
-        let height = first_height + index as Height;
-        decode_batch(&record)
-            .and_then(|batch| verify_batch(&batch, committees, group, height).map(|()| batch))
-            .map(|batch| (batch.certificate.header, VerifiedBlock::verify(cluster_id, batch.block)))
-            .map_err(|error| Violation::from(error).into_error(height))
-    };
-    // Collected in two steps, so that the reported error is the one at the lowest height.
-    let results: Vec<_> = records.into_par_iter().enumerate().map(verify_record).collect();
-    results.into_iter().collect()
+    let mut history = CertifiedHistory::open(genesis, group, disk)?;
+    let (mut audit, last_height) = (Audit::start(&mut history, 0)?, history.last_height());
+    audit.replay_until(&mut history, last_height, |height| report_progress(height, last_height))?;
+    audit.check_state()?;
+    Ok(audit.create_report())
 }

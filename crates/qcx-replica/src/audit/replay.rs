@@ -1,22 +1,56 @@
 //! Orders and executes verified batches again, and compares the results with the certified ones.
 
 use super::conservation::Supplies;
-use super::{AuditError, AuditReport, Violation};
-use crate::execution::GroupState;
+use super::{AuditError, AuditReport, CertifiedHistory, Violation};
+use crate::execution::{CertifiedBatch, GroupState};
 use crate::history::BatchError;
 use crate::verification::VerifiedBlock;
 use qcx_consensus::BlockId;
 use qcx_engine::{ShardSnapshot, Venue};
+use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
-use qcx_protocol::{CommitteeChain, Genesis, GroupId, codec};
+use qcx_protocol::{CommitteeChain, Digest, Height, Sequence, ShardId, codec};
 use qcx_sequencer::{RequestKey, Sequencer};
+use rayon::prelude::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Summing all balances is too slow for every batch.
 const EVENTS_PER_CONSERVATION_CHECK: u64 = 1_000_000;
 
-pub struct Replay {
+/// The result of the checks that need no state, and therefore run on all cores.
+struct PreparedBatch {
+    header: Header,
+    block: VerifiedBlock,
+    fill_count: u64,
+    /// The successful actions other than trading, in each shard's execution order.
+    actions: BTreeMap<(ShardId, Sequence), Action>,
+}
+
+impl PreparedBatch {
+    fn new(cluster_id: &Digest, batch: CertifiedBatch) -> Result<Self, BatchError> {
+        let (mut fill_count, mut actions) = (0, BTreeMap::new());
+        for leaf in &batch.leaves {
+            let Leaf::Account(update) = codec::decode(leaf)? else { continue };
+            for record in update.records {
+                let Record::Executed { sequence, event, outcome } = record else { continue };
+                match outcome {
+                    Outcome::Placed { fills, .. } => fill_count += fills.len() as u64,
+                    Outcome::Rejected(_) => {}
+                    _ if event.action.authorizer() == Authorizer::Account => {}
+                    _ => _ = actions.insert((update.shard, sequence), event.action),
+                }
+            }
+        }
+        let block = VerifiedBlock::verify(cluster_id, batch.block);
+        Ok(Self { header: batch.certificate.header, block, fill_count, actions })
+    }
+}
+
+/// Checks every certificate, request signature, result and state root, the fair order, and the
+/// conservation of assets.
+pub struct Audit {
     venue: Arc<Venue>,
     last_block: BlockId,
     sequencer: Sequencer,
@@ -26,37 +60,56 @@ pub struct Replay {
     report: AuditReport,
 }
 
-impl Replay {
-    pub fn new(genesis: &Genesis, group: GroupId, state: GroupState) -> Result<Self, Violation> {
+impl Audit {
+    /// Starts from the newest certified checkpoint at or below `max_height`, or from height 0.
+    pub fn start(history: &mut CertifiedHistory, max_height: Height) -> Result<Self, AuditError> {
+        let (ordering, state) = history.load_state(max_height)?;
+        let (group, start_height) = (history.group, state.height());
+        let supplies = Supplies::from_holdings(state.iter_engines());
         Ok(Self {
-            venue: Venue::new(genesis),
-            last_block: BlockId::GENESIS,
-            sequencer: Sequencer::default(),
-            supplies: Supplies::from_holdings(state.iter_engines())?,
+            venue: Venue::new(history.genesis),
+            last_block: ordering.block,
+            sequencer: ordering.sequencer,
+            supplies: supplies.map_err(|violation| violation.into_error(start_height))?,
             state,
             unchecked_event_count: 0,
-            report: AuditReport { group, ..AuditReport::default() },
+            report: AuditReport { group, start_height, ..AuditReport::default() },
         })
     }
 
-    pub fn replay_batches(
+    pub fn state(&self) -> &GroupState {
+        &self.state
+    }
+
+    /// Replays the batches up to and including `last_height`. It may be called again after any
+    /// error except a violation.
+    pub fn replay_until(
         &mut self,
-        batches: Vec<(Header, VerifiedBlock)>,
-        committees: &CommitteeChain,
+        history: &mut CertifiedHistory,
+        last_height: Height,
+        mut report_progress: impl FnMut(Height),
     ) -> Result<(), AuditError> {
-        batches.into_iter().try_for_each(|(header, block)| {
-            let result = self.replay_batch(header, block, committees);
-            result.map_err(|violation| violation.into_error(header.height))
+        let committees = history.committees.clone();
+        let prepare_batch = |batch: CertifiedBatch| {
+            let height = batch.certificate.header.height;
+            PreparedBatch::new(&committees.latest().cluster_id, batch)
+                .map_err(|error| Violation::from(error).into_error(height))
+        };
+        history.process_batches(self.state.height() + 1..=last_height, prepare_batch, |batch| {
+            let height = batch.header.height;
+            self.replay_batch(batch, &committees)
+                .map_err(|violation| violation.into_error(height))?;
+            report_progress(height);
+            Ok(())
         })
     }
 
     fn replay_batch(
         &mut self,
-        certified: Header,
-        verified: VerifiedBlock,
+        batch: PreparedBatch,
         committees: &CommitteeChain,
     ) -> Result<(), Violation> {
-        let block = verified.certified().clone();
+        let (certified, block) = (batch.header, batch.block.certified().clone());
         if block.block.parent != std::mem::replace(&mut self.last_block, block.certificate.block())
         {
             return Err(Violation::BrokenChain);
@@ -67,14 +120,18 @@ impl Replay {
         }
         let committees =
             committees.list_committees(certified.epoch).map_err(BatchError::HeaderCertificate)?;
-        let executed = self.state.execute_block(verified, committees, self.sequencer.horizon());
+        let executed = self.state.execute_block(batch.block, committees, self.sequencer.horizon());
         if executed.header != certified {
             let (certified, replayed) = (Box::new(certified), Box::new(executed.header));
             return Err(Violation::WrongHeader { certified, replayed });
         }
-        executed.leaves.iter().try_for_each(|leaf| self.record_leaf(leaf))?;
+        for ((shard, _), action) in batch.actions {
+            let engine = self.state.find_latest_engine(shard).expect("an engine produced the leaf");
+            self.supplies.record_action(engine, &action)?;
+        }
         self.report.request_count += block.requests.len() as u64;
         self.report.event_count += executed.event_count;
+        self.report.fill_count += batch.fill_count;
         self.unchecked_event_count += executed.event_count;
         if self.unchecked_event_count >= EVENTS_PER_CONSERVATION_CHECK {
             self.unchecked_event_count = 0;
@@ -90,34 +147,23 @@ impl Replay {
             .check_balances(engines.filter_map(|engine| self.state.find_engine(engine.shard())))
     }
 
-    fn record_leaf(&mut self, leaf: &[u8]) -> Result<(), Violation> {
-        let Leaf::Account(update) = codec::decode(leaf).map_err(BatchError::from)? else {
-            return Ok(());
-        };
-        let engine =
-            self.state.find_latest_engine(update.shard).expect("an engine produced the leaf");
-        for record in &update.records {
-            let Record::Executed { event, outcome, .. } = record else { continue };
-            match outcome {
-                Outcome::Placed { fills, .. } => self.report.fill_count += fills.len() as u64,
-                Outcome::Rejected(_) => {}
-                _ => self.supplies.record_action(engine, &event.action)?,
-            }
-        }
-        Ok(())
+    /// Checks conservation and the engines' invariants, such as that escrow covers each open order.
+    pub fn check_state(&self) -> Result<(), AuditError> {
+        let snapshots =
+            Vec::from_iter(self.state.iter_engines().map(|engine| engine.create_snapshot()));
+        let venue = &self.venue;
+        let validation = (snapshots.into_par_iter())
+            .try_for_each(|snapshot| ShardSnapshot::decode(venue, &snapshot.encode()).map(drop));
+        (self.check_conservation().and(validation.map_err(Violation::from)))
+            .map_err(|violation| violation.into_error(self.state.height()))
     }
 
-    pub fn finish_audit(self) -> Result<AuditReport, Violation> {
-        self.check_conservation()?;
-        for engine in self.state.iter_engines() {
-            // Decoding checks the engine's invariants, such as that escrow covers each open order.
-            ShardSnapshot::decode(&self.venue, &engine.create_snapshot().encode())?;
-        }
-        Ok(AuditReport {
+    pub fn create_report(&self) -> AuditReport {
+        AuditReport {
             height: self.state.height(),
             header_digest: self.state.header().map(Header::compute_digest),
             supplies: self.supplies.list_supplies(),
             ..self.report
-        })
+        }
     }
 }

@@ -58,6 +58,8 @@ pub struct CheckpointConfig {
     pub serve_bytes_per_second: NonZeroU64,
     /// A checkpoint is abandoned if the disk has less space available.
     pub min_free_bytes: u64,
+    /// The last checkpoint of each such interval of consensus time is kept for audits and exports.
+    pub retention_interval_ms: NonZeroU64,
 }
 
 impl Default for CheckpointConfig {
@@ -66,6 +68,7 @@ impl Default for CheckpointConfig {
             write_bytes_per_second: convert_mebibytes(64),
             serve_bytes_per_second: convert_mebibytes(64),
             min_free_bytes: 512 << 20,
+            retention_interval_ms: const { NonZeroU64::new(3_600_000).unwrap() },
         }
     }
 }

@@ -2,12 +2,11 @@
 //! the chunks, so its hash, the checkpoint's root, covers all replicated state.
 
 use super::Snapshot;
-use crate::ReplicaContext;
 use crate::execution::ExecutionSnapshot;
 use bytes::Bytes;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::signature::{SignatureDomain, Statement};
-use qcx_protocol::{Digest, GroupId, Height, Signature, codec};
+use qcx_protocol::{Digest, Genesis, GroupId, Height, Signature, codec};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -59,7 +58,7 @@ impl Manifest {
     /// The manifest must be trusted, and `chunks` verified against it.
     pub(super) fn decode_snapshot(
         &self,
-        context: &ReplicaContext,
+        genesis: &Genesis,
         chunks: Vec<Bytes>,
     ) -> io::Result<Snapshot> {
         let mut chunks = chunks.into_iter();
@@ -68,7 +67,7 @@ impl Manifest {
         });
         let ordering_chunks = parts.next().unwrap_or_default();
         let (execution, ordering) = rayon::join(
-            || ExecutionSnapshot::decode(&context.genesis, context.group, parts),
+            || ExecutionSnapshot::decode(genesis, self.group, parts),
             || codec::decode(&ordering_chunks.concat()).map_err(io::Error::other),
         );
         Ok(Snapshot { ordering: ordering?, execution: execution.map_err(io::Error::other)? })

@@ -11,4 +11,5 @@ mod writer;
 
 pub use interface::*;
 pub use manifest::{CheckpointStatement, Manifest, SignedManifest};
+pub(crate) use published::read_checkpoint;
 pub use stage::CheckpointStage;

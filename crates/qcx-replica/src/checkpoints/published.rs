@@ -1,13 +1,16 @@
 //! The checkpoints on the local disk. A file's records are the chunks, followed by the manifest.
 
-use super::{Manifest, SignedManifest, Snapshot};
+use super::manifest::CHUNK_SIZE;
+use super::{CheckpointConfig, Manifest, SignedManifest, Snapshot};
 use crate::ReplicaContext;
 use bytes::Bytes;
-use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp, codec};
+use qcx_protocol::header::Header;
+use qcx_protocol::{Genesis, Height, OPERATOR_COUNT, OperatorId, Timestamp, codec};
 use qcx_storage::checkpoint::{CheckpointReader, CheckpointWriter, RETAINED_CHECKPOINT_COUNT};
 use qcx_storage::{CheckpointStore, Disk, is_data_loss};
 use rayon::prelude::*;
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,15 +28,20 @@ pub struct PublishedCheckpoints {
     /// Newest first.
     offers: Vec<SignedManifest>,
     peer_readers: [Option<PeerReader>; OPERATOR_COUNT],
+    retention_interval_ms: NonZeroU64,
 }
 
 fn sign_manifest(context: &ReplicaContext, manifest: Manifest) -> SignedManifest {
     SignedManifest { signature: context.sign(&manifest.compute_statement()), manifest }
 }
 
-fn read_manifest(context: &ReplicaContext, file: &CheckpointReader) -> io::Result<Manifest> {
+fn decode_manifest(file: &CheckpointReader) -> io::Result<Manifest> {
     let record = file.read_record(file.numbers().end.saturating_sub(1))?;
-    let manifest: Manifest = codec::decode(&record).map_err(io::Error::other)?;
+    codec::decode(&record).map_err(io::Error::other)
+}
+
+fn read_manifest(context: &ReplicaContext, file: &CheckpointReader) -> io::Result<Manifest> {
+    let manifest = decode_manifest(file)?;
     if (manifest.cluster_id, manifest.group) != (context.cluster_id, context.group) {
         return Err(io::Error::other(format!(
             "it belongs to group {} of cluster {}; expected group {} of cluster {}",
@@ -43,7 +51,7 @@ fn read_manifest(context: &ReplicaContext, file: &CheckpointReader) -> io::Resul
     Ok(manifest)
 }
 
-fn read_chunks(manifest: &Manifest, file: CheckpointReader) -> io::Result<Vec<Bytes>> {
+fn read_chunks(manifest: &Manifest, file: &CheckpointReader) -> io::Result<Vec<Bytes>> {
     let chunks = (0..manifest.chunk_digests.len()).into_par_iter().map(|index| {
         match file.read_record(index as u64)? {
             chunk if manifest.verify_chunk(index, &chunk) => Ok(chunk),
@@ -55,10 +63,17 @@ fn read_chunks(manifest: &Manifest, file: CheckpointReader) -> io::Result<Vec<By
     chunks.collect()
 }
 
+/// The caller must compare the result with a certified header.
+pub fn read_checkpoint(genesis: &Genesis, file: &CheckpointReader) -> io::Result<Snapshot> {
+    let manifest = decode_manifest(file)?;
+    manifest.decode_snapshot(genesis, read_chunks(&manifest, file)?)
+}
+
 impl PublishedCheckpoints {
     /// Also returns the newest intact checkpoint. Newer, corrupt ones are removed.
     pub fn open(
         context: &ReplicaContext,
+        config: &CheckpointConfig,
         disk: Arc<dyn Disk>,
     ) -> io::Result<(Self, Option<Snapshot>)> {
         let mut store = CheckpointStore::open(disk)?;
@@ -67,8 +82,8 @@ impl PublishedCheckpoints {
             let result = store.open_checkpoint(height).and_then(|file| {
                 let manifest = read_manifest(context, &file)?;
                 if snapshot.is_none() {
-                    let chunks = read_chunks(&manifest, file)?;
-                    snapshot = Some(manifest.decode_snapshot(context, chunks)?);
+                    let chunks = read_chunks(&manifest, &file)?;
+                    snapshot = Some(manifest.decode_snapshot(&context.genesis, chunks)?);
                 }
                 Ok(manifest)
             });
@@ -84,7 +99,11 @@ impl PublishedCheckpoints {
                 }
             }
         }
-        Ok((Self { store, offers, peer_readers: Default::default() }, snapshot))
+        let retention_interval_ms = config.retention_interval_ms;
+        Ok((
+            Self { store, offers, peer_readers: Default::default(), retention_interval_ms },
+            snapshot,
+        ))
     }
 
     pub fn offers(&self) -> &[SignedManifest] {
@@ -103,10 +122,25 @@ impl PublishedCheckpoints {
         mut file: CheckpointWriter,
     ) -> io::Result<()> {
         file.append_record(&codec::encode(&manifest))?;
+        if let [newer, older] = &self.offers[..]
+            && let Some(interval_index) = self.read_interval_index(&older.manifest)
+            && self.read_interval_index(&newer.manifest) != Some(interval_index)
+        {
+            self.store.retain_checkpoint(older.manifest.height)?;
+        }
         self.store.publish_checkpoint(file, manifest.height)?;
         self.offers.insert(0, sign_manifest(context, manifest));
         self.offers.truncate(RETAINED_CHECKPOINT_COUNT);
         Ok(())
+    }
+
+    /// Returns the index of the checkpoint's retention interval, or `None` if it is unreadable.
+    fn read_interval_index(&self, manifest: &Manifest) -> Option<u64> {
+        // The part after the ordering state starts with the header.
+        let chunk_index = manifest.part_sizes.first()?.div_ceil(CHUNK_SIZE as u64);
+        let file = self.store.open_checkpoint(manifest.height).ok()?;
+        let header: Header = postcard::from_bytes(&file.read_record(chunk_index).ok()?).ok()?;
+        Some(header.time.0 / 1_000_000 / self.retention_interval_ms)
     }
 
     pub fn read_chunk(

@@ -57,7 +57,7 @@ impl CheckpointStage {
         config: CheckpointConfig,
         disk: Arc<dyn Disk>,
     ) -> io::Result<(Self, Option<Snapshot>)> {
-        let (published, snapshot) = PublishedCheckpoints::open(&context, disk.clone())?;
+        let (published, snapshot) = PublishedCheckpoints::open(&context, &config, disk.clone())?;
         let stage = Self {
             context,
             disk,
@@ -178,7 +178,7 @@ impl CheckpointStage {
         let mut file = self.published.store.create_checkpoint()?;
         let (write_result, snapshot) = rayon::join(
             || chunks.iter().try_for_each(|chunk| file.append_record(chunk)),
-            || manifest.decode_snapshot(&self.context, chunks.clone()),
+            || manifest.decode_snapshot(&self.context.genesis, chunks.clone()),
         );
         let Snapshot { ordering, execution } = write_result.and(snapshot)?;
         self.published.publish_checkpoint(&self.context, manifest, file)?;

@@ -376,6 +376,11 @@ impl GroupState {
         self.lanes[self.router.find_lane(shard)?].get_published_engine(self.height())
     }
 
+    /// Returns the block after which the shard had the state that is in the latest header.
+    pub fn find_published_height(&self, shard: ShardId) -> Option<Height> {
+        Some(self.lanes[self.router.find_lane(shard)?].get_published_height())
+    }
+
     /// Returns the shard's latest state, which no header may cover yet, unless a job owns it.
     pub fn find_latest_engine(&self, shard: ShardId) -> Option<&ShardEngine> {
         self.lanes[self.router.find_lane(shard)?].get_engine()

@@ -106,6 +106,11 @@ impl Lane {
             || self.outputs.front().is_some_and(|output| output.summary.height <= height)
     }
 
+    /// The last executed block whose results are in a header.
+    pub fn get_published_height(&self) -> Height {
+        self.outputs.front().map_or(self.executed_height, |output| output.summary.height - 1)
+    }
+
     /// Returns the frozen state, if the latest header covers the move.
     pub fn get_published_final_state(&self) -> Option<&ShardSnapshot> {
         let (root, snapshot) = self.final_state.as_deref()?;

@@ -39,6 +39,11 @@ impl ExecutionSnapshot {
         1 + self.shards.len()
     }
 
+    /// The header's `state_root` does not cover the state of a lagging shard.
+    pub fn has_lagging_shard(&self) -> bool {
+        !self.lagging_shards.is_empty()
+    }
+
     /// `part_index` must be less than `part_count`.
     pub fn encode_part(&self, part_index: usize) -> Vec<u8> {
         match part_index.checked_sub(1) {

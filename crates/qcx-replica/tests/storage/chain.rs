@@ -169,7 +169,11 @@ impl Chain {
     }
 
     pub fn write_history(&self) -> Arc<dyn Disk> {
-        let disk = Arc::new(MemoryDisk::new());
+        self.write_history_to(MemoryDisk::new())
+    }
+
+    pub fn write_history_to(&self, disk: MemoryDisk) -> Arc<dyn Disk> {
+        let disk = Arc::new(disk);
         let mut store = HistoryStore::open(disk.clone(), 10_000).unwrap();
         for batch in &self.batches {
             store.append_record(batch.certificate.header.height, &encode_batch(batch)).unwrap();
@@ -179,7 +183,11 @@ impl Chain {
     }
 
     pub fn create_snapshot(&self) -> Box<Snapshot> {
-        let ordering = OrderingSnapshot { height: self.state.height(), ..Default::default() };
+        let ordering = OrderingSnapshot {
+            height: self.state.height(),
+            block: self.last_block,
+            ..Default::default()
+        };
         Box::new(Snapshot { ordering, execution: self.state.create_snapshot() })
     }
 }

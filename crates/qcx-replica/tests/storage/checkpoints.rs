@@ -8,6 +8,7 @@ use qcx_replica::execution::ExecutionInput;
 use qcx_replica::history::HistoryInput;
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::{Effect, PeerMessage, ReplicaInput};
+use qcx_storage::names::FileName;
 use qcx_storage::{Disk, MemoryDisk};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -32,7 +33,7 @@ static SNAPSHOTS: LazyLock<[Box<Snapshot>; 4]> = LazyLock::new(|| {
     })
 });
 
-fn open_checkpoints(index: usize, disk: &MemoryDisk) -> (Checkpoints, Option<Height>) {
+pub fn open_checkpoints(index: usize, disk: &MemoryDisk) -> (Checkpoints, Option<Height>) {
     let (context, disk) = (CONTEXTS[index].clone(), Arc::new(disk.clone()));
     let (stage, snapshot) =
         CheckpointStage::open(context, CheckpointConfig::default(), disk).unwrap();
@@ -52,6 +53,27 @@ fn store_checkpoint(stage: &mut Checkpoints, height: Height) -> Vec<Effect> {
     stage.send_input(CheckpointInput::Store(SNAPSHOTS[height as usize - 1].clone()));
     stage.send_input(CheckpointInput::Stored { height });
     stage.advance_time(SECOND)
+}
+
+#[test]
+fn only_the_last_checkpoint_of_each_retention_interval_is_kept() {
+    let disk = Arc::new(MemoryDisk::new());
+    // The time of each snapshot, in milliseconds, equals its height.
+    let config =
+        CheckpointConfig { retention_interval_ms: 3.try_into().unwrap(), ..Default::default() };
+    for height in 1..=4 {
+        let (stage, _) =
+            CheckpointStage::open(CONTEXTS[0].clone(), config.clone(), disk.clone()).unwrap();
+        store_checkpoint(&mut Driver::new(stage), height);
+    }
+    assert!(matches!(
+        FileName::list_files(&*disk).unwrap()[..],
+        [
+            FileName::RetainedCheckpoint { height: 2, .. },
+            FileName::Checkpoint { height: 3, .. },
+            FileName::Checkpoint { height: 4, .. }
+        ]
+    ));
 }
 
 /// Operator 0 fetches for `tick_count` ticks from peers that hold the checkpoints at `heights`.

@@ -1,67 +1,109 @@
 use crate::context::Context;
-use crate::report::{Report, format_table};
-use anyhow::{Context as _, Result, ensure};
-use indicatif::{ProgressBar, ProgressFinish};
-use qcx_node::NodeConfig;
-use qcx_node::maintenance::{GroupDisks, open_directory_read_only, open_groups_read_only};
-use qcx_protocol::{Genesis, GroupId};
-use qcx_replica::audit::audit_group;
+use crate::describe::format_time;
+use crate::report::{Report, create_progress_bar, format_table, print_notice};
+use crate::stored_history::{RangeArguments, SourceArguments, StoredHistory};
+use anyhow::{Context as _, Result};
+use qcx_protocol::GroupId;
+use qcx_replica::audit::{Audit, AuditError, AuditReport, CertifiedHistory};
 use serde_json::json;
-use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Replay stored history and check every signature, result, the fair order and conservation
 ///
 /// The audit changes no file, so the node may be running. It fails at the first violation or gap.
+/// With a start, it begins at the newest certified checkpoint before that start.
 #[derive(clap::Args)]
+#[command(after_help = "Examples:
+  qcx audit --config node.toml
+  qcx audit --from 2030-01-30 --to 2030-01-31
+  qcx audit --from-checkpoint --follow")]
 pub struct Arguments {
-    /// The configuration file of the node whose history and archive to audit
-    #[arg(long = "config", value_name = "FILE", default_value = "node.toml")]
-    config_path: PathBuf,
-    /// Audit this copy of a data directory instead, which needs no private key
-    #[arg(
-        long,
-        value_name = "DIRECTORY",
-        requires = "genesis_path",
-        conflicts_with = "config_path"
-    )]
-    data_directory: Option<PathBuf>,
-    /// The genesis file for --data-directory
-    #[arg(long = "genesis", value_name = "FILE", requires = "data_directory")]
-    genesis_path: Option<PathBuf>,
-    /// Audit only this group
-    #[arg(long, value_name = "ID")]
-    group: Option<GroupId>,
+    #[command(flatten)]
+    source: SourceArguments,
+    #[command(flatten)]
+    range: RangeArguments,
+    /// Start at the newest certified checkpoint
+    #[arg(long = "from-checkpoint", group = "start")]
+    is_from_checkpoint: bool,
+    /// Keep auditing the batches that the node stores, and print each group's progress
+    #[arg(long = "follow", conflicts_with = "end")]
+    is_following: bool,
 }
 
-fn open_disks(arguments: &Arguments) -> Result<(Genesis, GroupDisks)> {
-    if let (Some(directory), Some(genesis_path)) =
-        (&arguments.data_directory, &arguments.genesis_path)
-    {
-        let genesis = qcx_config::load_genesis(genesis_path)?;
-        let disks = open_directory_read_only(directory, &genesis)?;
-        ensure!(!disks.is_empty(), "{} holds no group-<N> directory", directory.display());
-        return Ok((genesis, disks));
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let stored = StoredHistory::open(context, &arguments.source)?;
+    let (mut rows, mut followed) = (Vec::new(), Vec::new());
+    for &group in stored.disks.keys() {
+        let (history, audit) =
+            audit_group(&stored, group, &arguments).with_context(|| describe_failure(group))?;
+        if arguments.is_following {
+            describe_progress(&audit).print(context.is_json)?;
+            followed.push((history, audit));
+        } else {
+            rows.push(describe_progress(&audit).json);
+        }
     }
-    let config = NodeConfig::load(&arguments.config_path)?;
-    Ok((qcx_config::load_genesis(&config.genesis_file)?, open_groups_read_only(&config)?))
-}
-
-pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
-    let (genesis, mut disks) = open_disks(&arguments)?;
-    if let Some(selected) = arguments.group {
-        disks.retain(|&group, _| group == selected);
-        ensure!(!disks.is_empty(), "the data directory does not hold group {selected}");
+    while !followed.is_empty() {
+        let start = Instant::now();
+        followed
+            .iter_mut()
+            .try_for_each(|(history, audit)| audit_new_batches(context, history, audit))?;
+        std::thread::sleep(FOLLOW_INTERVAL.saturating_sub(start.elapsed()));
     }
-    let mut rows = Vec::new();
-    for (group, disk) in disks {
-        let bar = ProgressBar::new(0).with_finish(ProgressFinish::AndClear);
-        let report = audit_group(&genesis, group, disk, |height, last_height| {
-            bar.set_length(last_height);
-            bar.set_position(height);
-        });
-        rows.push(json!(report.with_context(|| format!("the audit of group {group} failed"))?));
-    }
-    let table =
-        format_table(&["group", "height", "request_count", "event_count", "fill_count"], &rows);
+    let columns = ["group", "start_height", "height", "request_count", "event_count", "fill_count"];
+    let table = format_table(&columns, &rows);
     Ok(Report::new(format!("{table}\nThe audit found no violation."), json!({"groups": rows})))
+}
+
+fn describe_failure(group: GroupId) -> String {
+    format!("the audit of group {group} failed")
+}
+
+fn audit_group<'a>(
+    stored: &'a StoredHistory,
+    group: GroupId,
+    arguments: &Arguments,
+) -> Result<(CertifiedHistory<'a>, Audit)> {
+    let mut history = stored.open_group(group)?;
+    let (first_height, last_height) =
+        stored.resolve_range(&mut history, &arguments.range)?.into_inner();
+    let max_height = if arguments.is_from_checkpoint { last_height } else { first_height - 1 };
+    let mut audit = Audit::start(&mut history, max_height)?;
+    let bar = create_progress_bar(last_height);
+    audit.replay_until(&mut history, last_height, |height| bar.set_position(height))?;
+    audit.check_state()?;
+    Ok((history, audit))
+}
+
+fn audit_new_batches(
+    context: &Context,
+    history: &mut CertifiedHistory,
+    audit: &mut Audit,
+) -> Result<()> {
+    let (group, previous_height) = (history.group(), audit.state().height());
+    match history
+        .refresh_batches()
+        .and_then(|()| audit.replay_until(history, history.last_height(), |_| {}))
+    {
+        // A node that has installed a peer's checkpoint fetches the earlier batches afterwards.
+        Err(error @ AuditError::MissingBatch(_)) => {
+            print_notice(format_args!("warning: the audit of group {group} waits: {error}"));
+        }
+        result => result.with_context(|| describe_failure(group))?,
+    }
+    if audit.state().height() > previous_height {
+        describe_progress(audit).print(context.is_json)?;
+    }
+    Ok(())
+}
+
+fn describe_progress(audit: &Audit) -> Report {
+    let (report, time) = (audit.create_report(), format_time(audit.state().time()));
+    let AuditReport { group, start_height, height, event_count, .. } = report;
+    let text = format!(
+        "Group {group}: no violation in {event_count} events after height {start_height}, up to height {height}"
+    );
+    Report::new(text, json!(report)).merge(" at ", Report::new(&time, json!({"time": time})))
 }

@@ -17,6 +17,7 @@ mod demo;
 mod deposit;
 mod disaster_recovery;
 mod evidence;
+mod export;
 mod gateway;
 mod genesis;
 mod init;
@@ -100,6 +101,7 @@ define_commands! {
     Node => node,
     Evidence => evidence,
     Audit => audit,
+    Export => export,
     Backup => backup,
     Restore => restore,
     Recover => recover,

@@ -142,8 +142,13 @@ pub struct Stream {
 
 impl Stream {
     #[track_caller]
+    pub fn read_next(&self) -> Value {
+        self.lines.recv_timeout(TIMEOUT).unwrap().parse().unwrap()
+    }
+
+    #[track_caller]
     pub fn assert_next(&self, expected: Value) {
-        assert_includes(&self.lines.recv_timeout(TIMEOUT).unwrap().parse().unwrap(), expected);
+        assert_includes(&self.read_next(), expected);
     }
 }
 

@@ -8,6 +8,7 @@ mod evidence;
 mod funds;
 mod harness;
 mod lifecycle;
+mod reports;
 mod setup;
 mod shard_move;
 mod storage;

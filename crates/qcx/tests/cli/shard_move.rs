@@ -3,6 +3,7 @@
 use crate::compatibility::unpack_fixture;
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
 use crate::harness::*;
+use crate::reports::{export_rows, format_current_time};
 use qcx_cluster::{Cluster, Node, reserve_ports};
 use qcx_protocol::GroupId;
 use serde_json::{Value, json};
@@ -39,6 +40,7 @@ fn shard_of_the_first_release_moves_with_its_orders_receipts_feeds_and_transfers
     start_dedicated_nodes(&workspace, &mut cluster);
     workspace.assert_rejection("admin move-shard 0", "shard_not_movable");
     workspace.run_command("admin activate-rules");
+    let time_before_move = format_current_time();
     workspace.run_command("admin move-shard 0");
     workspace.assert_rejection("admin move-shard 0", "shard_not_movable");
 
@@ -53,6 +55,21 @@ fn shard_of_the_first_release_moves_with_its_orders_receipts_feeds_and_transfers
     }
     let trades = workspace.capture_output("watch trades BTC-USD --from 1 --count 17 --json", 0);
     assert_eq!(trades.matches("resting_side").count(), 17);
+    for (time, expected_counts, host_index, expected_total) in
+        [(time_before_move, [15, 0], 0, "0.15"), (format_current_time(), [15, 2], 1, "0.17")]
+    {
+        let export_table = |table| {
+            [0, 4].map(|index| {
+                export_rows(&workspace, &cluster.nodes[index], &format!("{table} --to {time}"))
+            })
+        };
+        assert_eq!(export_table("trades").map(|rows| rows.len()), expected_counts);
+        for (index, mut rows) in export_table("balances").into_iter().enumerate() {
+            rows.retain(|row| row["account"] == "2" && row["asset"] == "BTC");
+            let expected = (index == host_index).then(|| json!({"total": expected_total}));
+            assert_includes(&rows.into(), expected.into_iter().collect());
+        }
+    }
     cluster.stop().unwrap();
     assert_eq!(
         run_on_nodes(&workspace, &cluster.nodes[..4], "audit")["groups"][0]["fill_count"],

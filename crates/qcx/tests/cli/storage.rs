@@ -3,9 +3,10 @@ use serde_json::json;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-fn has_archived_file(data_directory: &Path) -> bool {
+pub fn has_archived_file(data_directory: &Path, extension: &str) -> bool {
+    let infix = format!(".{extension}.archived-");
     let mut entries = data_directory.join("group-0").read_dir().unwrap();
-    entries.any(|entry| entry.unwrap().file_name().to_string_lossy().contains(".archived-"))
+    entries.any(|entry| entry.unwrap().file_name().to_string_lossy().contains(&infix))
 }
 
 #[test]
@@ -34,7 +35,7 @@ fn resubmission_and_audit_work_from_the_archive_and_after_a_restore() {
     cluster.nodes.iter().for_each(|node| node.override_config(&archive.parse().unwrap()).unwrap());
     cluster.start().unwrap();
     let deadline = Instant::now() + TIMEOUT;
-    while !cluster.nodes.iter().all(|node| has_archived_file(&node.data_directory())) {
+    while !cluster.nodes.iter().all(|node| has_archived_file(&node.data_directory(), "history")) {
         assert!(Instant::now() < deadline, "a node archived nothing within {TIMEOUT:?}");
         std::thread::sleep(Duration::from_millis(20));
     }

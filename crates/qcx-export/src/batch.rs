@@ -1,0 +1,62 @@
+//! A certified batch's records, in execution order.
+
+use crate::ExportError;
+use crate::row::Position;
+use qcx_client::MarketDirectory;
+use qcx_protocol::header::Header;
+use qcx_protocol::outcome::{Leaf, Record};
+use qcx_protocol::{AccountId, Sequence, ShardId, codec};
+use qcx_replica::execution::CertifiedBatch;
+
+pub struct AccountRecord {
+    pub shard: ShardId,
+    pub sequence: Sequence,
+    /// Orders the records of one sequence number: the event, its makers' fills, then removals.
+    rank: u64,
+    pub account: AccountId,
+    /// The ID of the tag of an `Executed` record.
+    pub tag: Option<String>,
+    pub record: Record,
+}
+
+pub struct DecodedBatch<'a> {
+    pub header: Header,
+    pub markets: &'a MarketDirectory,
+    pub records: Vec<AccountRecord>,
+}
+
+impl<'a> DecodedBatch<'a> {
+    pub fn decode(
+        batch: CertifiedBatch,
+        markets: &'a MarketDirectory,
+    ) -> Result<Self, ExportError> {
+        // An account's leaves are adjacent, so a tag at the end of one applies to the next leaf.
+        let (mut records, mut next_tag) = (Vec::with_capacity(batch.leaves.len()), None);
+        for leaf in &batch.leaves {
+            let Leaf::Account(update) = codec::decode(leaf)? else { continue };
+            let (shard, account) = (update.shard, update.account);
+            for record in update.records {
+                let (sequence, rank, tag) = match record {
+                    Record::Executed { sequence, .. } => (sequence, 0, next_tag.take()),
+                    Record::MakerFill { sequence, fill_index, .. } => {
+                        (sequence, 1 + u64::from(fill_index), None)
+                    }
+                    Record::OrderRemoved { sequence, .. } => (sequence, u64::MAX, None),
+                    Record::Tagged { event_tag, .. } => {
+                        next_tag = Some(event_tag.id.to_string());
+                        continue;
+                    }
+                    Record::Skipped { .. } | Record::Bot { .. } => continue,
+                };
+                records.push(AccountRecord { shard, sequence, rank, account, tag, record });
+            }
+        }
+        records.sort_by_cached_key(|record| (record.shard, record.sequence, record.rank));
+        Ok(Self { header: batch.certificate.header, markets, records })
+    }
+
+    pub fn get_position(&self, &AccountRecord { shard, sequence, .. }: &AccountRecord) -> Position {
+        let Header { time, group, height, .. } = self.header;
+        Position { time, group_id: group, height, shard, sequence }
+    }
+}

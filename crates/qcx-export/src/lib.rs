@@ -1,0 +1,158 @@
+//! Converts a group's certified history to tables, as CSV or Parquet. `docs/reports.md` specifies them.
+
+mod balances;
+mod batch;
+mod csv_format;
+mod operations;
+mod orders;
+mod output;
+mod parquet_format;
+mod row;
+mod trades;
+
+pub use balances::BalanceCoverage;
+pub use output::{Format, TableFile};
+pub use row::{format_time, get_variant_name};
+
+use batch::DecodedBatch;
+use output::{RowBuffer, TableWriter};
+use qcx_client::MarketDirectory;
+use qcx_protocol::query::{Query, QueryResult};
+use qcx_protocol::{Amount, Height, PairId, ShardId, Timestamp};
+use qcx_replica::audit::{Audit, AuditError, CertifiedHistory};
+use row::{Column, Row};
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    #[error(transparent)]
+    History(#[from] AuditError),
+    #[error("a certified leaf does not decode: {0}")]
+    Decode(#[from] qcx_protocol::codec::DecodeError),
+    #[error("a certified fill in pair #{pair} of shard {shard} lacks its taker or its listing")]
+    IncompleteTrade { shard: ShardId, pair: PairId },
+    #[error("{column} {value} exceeds Parquet's DECIMAL(38,18); export this table as CSV")]
+    DecimalOverflow { column: &'static str, value: Amount },
+    #[error(transparent)]
+    Parquet(#[from] parquet::errors::ParquetError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Table {
+    Trades,
+    Orders,
+    Operations,
+    Balances,
+}
+
+impl Table {
+    pub const ALL: [Self; 4] = [Self::Trades, Self::Orders, Self::Operations, Self::Balances];
+
+    pub fn name(self) -> &'static str {
+        ["trades", "orders", "operations", "balances"][self as usize]
+    }
+
+    fn columns(self) -> &'static [Column] {
+        match self {
+            Self::Trades => trades::TradeRow::COLUMNS,
+            Self::Orders => orders::OrderRow::COLUMNS,
+            Self::Operations => operations::OperationRow::COLUMNS,
+            Self::Balances => balances::BalanceRow::COLUMNS,
+        }
+    }
+}
+
+pub struct ExportRequest<'a> {
+    pub tables: &'a [Table],
+    pub format: Format,
+    /// The batches whose events are exported. Balances are those at its end, even if it is empty.
+    pub heights: RangeInclusive<Height>,
+    /// The time that determined the end of `heights`, or `Timestamp::MAX`.
+    pub end_time: Timestamp,
+    pub output_directory: &'a Path,
+}
+
+pub struct GroupExport {
+    /// They are deleted unless the caller publishes them.
+    pub files: Vec<TableFile>,
+    /// `None` without `Table::Balances`.
+    pub coverage: Option<BalanceCoverage>,
+}
+
+/// Writes one temporary file per table. `report_progress` receives each height that is processed.
+pub fn export_group(
+    history: &mut CertifiedHistory,
+    request: &ExportRequest,
+    mut report_progress: impl FnMut(Height),
+) -> Result<GroupExport, ExportError> {
+    let create_writer =
+        |table| TableWriter::create(request.output_directory, table, request.format);
+    let latest = replay_history(history, history.last_height(), |_| {})?;
+    let markets = collect_markets(history, &latest);
+    let (mut files, mut coverage) = (Vec::new(), None);
+    let end_height = *request.heights.end();
+    let audit = Some(latest).filter(|latest| latest.state().height() == end_height);
+    if request.tables.contains(&Table::Balances) {
+        let audit =
+            audit.map_or_else(|| replay_history(history, end_height, &mut report_progress), Ok)?;
+        let mut writer = create_writer(Table::Balances)?;
+        coverage = Some(balances::write_balances(history, &audit, request, &markets, &mut writer)?);
+        files.push(writer.finish_file()?);
+    }
+    let tables =
+        Vec::from_iter(request.tables.iter().copied().filter(|&table| table != Table::Balances));
+    let mut writers = tables.iter().copied().map(create_writer).collect::<Result<Vec<_>, _>>()?;
+    let convert_batch = |batch| {
+        let batch = DecodedBatch::decode(batch, &markets)?;
+        let buffers = tables.iter().map(|&table| encode_events(&batch, table, request.format));
+        Ok::<_, ExportError>((batch.header.height, buffers.collect::<Result<Vec<_>, _>>()?))
+    };
+    if !tables.is_empty() {
+        history.process_batches(request.heights.clone(), convert_batch, |(height, buffers)| {
+            report_progress(height);
+            writers.iter_mut().zip(buffers).try_for_each(|(writer, rows)| writer.write_rows(rows))
+        })?;
+    }
+    for writer in writers {
+        files.push(writer.finish_file()?);
+    }
+    Ok(GroupExport { files, coverage })
+}
+
+fn encode_events(
+    batch: &DecodedBatch,
+    table: Table,
+    format: Format,
+) -> Result<RowBuffer, ExportError> {
+    let mut rows = RowBuffer::new(table, format);
+    match table {
+        Table::Trades => trades::append_rows(batch, &mut rows)?,
+        Table::Orders => orders::append_rows(batch, &mut rows)?,
+        Table::Operations => operations::append_rows(batch, &mut rows)?,
+        Table::Balances => {}
+    }
+    Ok(rows)
+}
+
+fn replay_history(
+    history: &mut CertifiedHistory,
+    height: Height,
+    report_progress: impl FnMut(Height),
+) -> Result<Audit, AuditError> {
+    let mut audit = Audit::start(history, height)?;
+    audit.replay_until(history, height, report_progress).map(|()| audit)
+}
+
+/// An ID never changes its name or units, so the latest listings describe every earlier event.
+fn collect_markets(history: &CertifiedHistory, latest: &Audit) -> MarketDirectory {
+    let mut directory = MarketDirectory::from_genesis(history.genesis());
+    for engine in latest.state().iter_engines() {
+        if let Ok(QueryResult::Markets(markets)) = engine.answer_query(&Query::Markets) {
+            directory.add_listings(engine.shard(), &markets);
+        }
+    }
+    directory
+}

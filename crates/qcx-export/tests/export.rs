@@ -1,0 +1,116 @@
+#[allow(dead_code)]
+#[path = "../../qcx-replica/tests/storage/chain.rs"]
+mod chain;
+
+use chain::{CONTEXTS, Chain, DEPOSIT, GROUP, create_order};
+use qcx_export::{ExportError, ExportRequest, Format, Table, export_group};
+use qcx_protocol::event::{Action, Event, Side};
+use qcx_protocol::tag::{Tag, TaggedAction};
+use qcx_protocol::{Amount, AssetId, Height, OrderNumber, PairId, Timestamp};
+use qcx_replica::audit::{AuditError, CertifiedHistory};
+use std::ops::RangeInclusive;
+
+fn export_table(
+    chain: &Chain,
+    table: Table,
+    format: Format,
+    heights: RangeInclusive<Height>,
+) -> Result<Vec<u8>, ExportError> {
+    let directory = tempfile::tempdir()?;
+    let (output_directory, end_time) = (directory.path(), Timestamp::MAX);
+    let request = ExportRequest { tables: &[table], format, heights, end_time, output_directory };
+    let mut history = CertifiedHistory::open(&CONTEXTS[0].genesis, GROUP, chain.write_history())?;
+    let mut export = export_group(&mut history, &request, |_| {})
+        .inspect_err(|_| assert_eq!(output_directory.read_dir().unwrap().count(), 0))?;
+    let path = output_directory.join("table");
+    export.files.remove(0).publish_file(&path)?;
+    Ok(std::fs::read(path)?)
+}
+
+fn export_column(
+    chain: &Chain,
+    table: Table,
+    heights: RangeInclusive<Height>,
+    name: &str,
+) -> Vec<String> {
+    let bytes = export_table(chain, table, Format::Csv, heights).unwrap();
+    let mut reader = csv::Reader::from_reader(&bytes[..]);
+    let index = reader.headers().unwrap().iter().position(|header| header == name).unwrap();
+    reader.records().map(|record| record.unwrap()[index].to_owned()).collect()
+}
+
+fn append_action(chain: &mut Chain, account: u64, action: Action) {
+    let number = OrderNumber(20_000 + chain.batches.len() as u64);
+    chain.append_block(vec![chain.sign_request(account, vec![Event { number, action }])]);
+}
+
+#[test]
+fn balances_of_a_lagging_shard_match_the_exported_events_at_every_height() {
+    let mut chain = Chain::new(1);
+    let orders = Vec::from_iter((1..=15_000).map(|number| create_order(number, Side::Buy)));
+    chain.append_block(
+        orders.chunks(250).map(|events| chain.sign_request(1, events.to_vec())).collect(),
+    );
+    append_action(&mut chain, 1, Action::CancelAll { pair: PairId(0) });
+    append_action(&mut chain, 1, Action::Deposit { asset: AssetId(0), amount: DEPOSIT });
+    (0..8).for_each(|_| chain.append_block(Vec::new()));
+    let mut deposit_counts = Vec::new();
+    for height in 4..=12 {
+        let deposit_count = export_column(&chain, Table::Operations, 2..=height, "credit").len();
+        let total = Amount(DEPOSIT.0 * (1 + deposit_count as u128));
+        assert_eq!(
+            export_column(&chain, Table::Balances, 1..=height, "total")[0],
+            total.to_string()
+        );
+        deposit_counts.push(deposit_count);
+    }
+    deposit_counts.dedup();
+    assert_eq!(deposit_counts, [0, 1]);
+}
+
+#[test]
+fn a_changed_leaf_or_a_gap_fails_the_export() {
+    let mut chain = Chain::new(5);
+    assert_eq!(export_column(&chain, Table::Trades, 3..=4, "trade_id"), ["T0-10-0", "T0-12-0"]);
+    chain.batches[2].leaves = chain.batches[3].leaves.clone();
+    let result = export_table(&chain, Table::Trades, Format::Csv, 1..=5);
+    assert!(matches!(result, Err(ExportError::History(AuditError::Violation { height: 3, .. }))));
+    chain.batches.remove(2);
+    let result = export_table(&chain, Table::Trades, Format::Parquet, 1..=5);
+    assert!(matches!(result, Err(ExportError::History(AuditError::MissingBatch(3)))));
+}
+
+#[test]
+fn a_client_order_id_stays_text_in_a_spreadsheet() {
+    let mut chain = Chain::new(1);
+    for id in ["=1+1", "'quoted", "a,\"b\""] {
+        let (tag, action) =
+            (Tag { id: id.into(), metadata: "".into() }, create_order(1, Side::Buy).action);
+        append_action(
+            &mut chain,
+            1,
+            Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action })),
+        );
+    }
+    assert_eq!(
+        export_column(&chain, Table::Orders, 1..=4, "client_order_id"),
+        ["'=1+1", "''quoted", "a,\"b\""]
+    );
+}
+
+#[test]
+fn a_balance_of_39_digits_is_exact_in_csv_and_refused_in_parquet() {
+    let mut chain = Chain::new(1);
+    let total = Amount(10u128.pow(38) + 1);
+    append_action(
+        &mut chain,
+        1,
+        Action::Deposit { asset: AssetId(0), amount: Amount(total.0 - DEPOSIT.0) },
+    );
+    assert_eq!(
+        export_column(&chain, Table::Balances, 1..=2, "total")[0],
+        "100000000000000000000.000000000000000001"
+    );
+    let result = export_table(&chain, Table::Balances, Format::Parquet, 1..=2);
+    assert!(matches!(result, Err(ExportError::DecimalOverflow { value, .. }) if value == total));
+}

@@ -1,0 +1,71 @@
+//! The state from which a replay starts: a checkpoint that a certified header proves, or height 0.
+
+use super::{AuditError, CertifiedHistory, Violation};
+use crate::checkpoints::{Snapshot, read_checkpoint};
+use crate::execution::GroupState;
+use crate::ordering::OrderingSnapshot;
+use crate::shard_move::FinalState;
+use qcx_protocol::Height;
+use qcx_storage::checkpoint::CheckpointReader;
+use qcx_storage::is_data_loss;
+use qcx_storage::names::FileName;
+use std::collections::BTreeMap;
+
+impl CertifiedHistory<'_> {
+    /// Returns the newest state at or below `max_height` that needs no replay.
+    pub(super) fn load_state(
+        &mut self,
+        max_height: Height,
+    ) -> Result<(OrderingSnapshot, GroupState), AuditError> {
+        let Some((height, Snapshot { ordering, execution })) = self.find_checkpoint(max_height)?
+        else {
+            return Ok((OrderingSnapshot::default(), self.load_initial_state()?));
+        };
+        let batch = self.read_batch(height)?;
+        if execution.header != batch.certificate.header
+            || ordering.block != batch.block.certificate.block()
+        {
+            return Err(Violation::UncertifiedCheckpoint.into_error(height));
+        }
+        // It computes the state root again, and compares it with the header's.
+        let state = GroupState::restore(self.genesis, execution);
+        Ok((ordering, state.map_err(|error| Violation::from(error).into_error(height))?))
+    }
+
+    /// Skips a damaged checkpoint, and one whose header does not cover every shard's state.
+    fn find_checkpoint(&self, max_height: Height) -> std::io::Result<Option<(Height, Snapshot)>> {
+        let mut retained_files = BTreeMap::new();
+        for name in FileName::list_files(&*self.disk)? {
+            if let FileName::RetainedCheckpoint { height, record_count } = name {
+                retained_files.insert(height, Some((name, record_count)));
+            }
+        }
+        retained_files.extend(self.recent_checkpoints.keys().map(|&height| (height, None)));
+        for (&height, retained_file) in retained_files.range(..=max_height).rev() {
+            let result = match retained_file {
+                Some((name, record_count)) => {
+                    CheckpointReader::open(&*self.disk, &name.to_string(), 0..*record_count)
+                        .and_then(|file| read_checkpoint(self.genesis, &file))
+                }
+                None => read_checkpoint(self.genesis, &self.recent_checkpoints[&height]),
+            };
+            match result {
+                Err(error) if is_data_loss(&error) => {
+                    tracing::warn!(height, %error, "skipping a damaged checkpoint");
+                }
+                Ok(snapshot) if snapshot.execution.has_lagging_shard() => {}
+                result => return Ok(Some((height, result?))),
+            }
+        }
+        Ok(None)
+    }
+
+    fn load_initial_state(&self) -> Result<GroupState, AuditError> {
+        let Some(shard) = self.group.get_dedicated_shard() else {
+            return Ok(GroupState::new(self.genesis, self.group));
+        };
+        let final_state = FinalState::read_from_disk(&*self.disk)?;
+        let engine = final_state.restore_engine(self.genesis, &self.committees, shard)?;
+        Ok(GroupState::from_final_state(self.genesis, engine))
+    }
+}

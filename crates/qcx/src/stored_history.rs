@@ -1,0 +1,186 @@
+//! The options that select a node's stored history, and a range of it.
+
+use crate::context::Context;
+use crate::describe::format_time;
+use anyhow::{Context as _, Result, bail, ensure};
+use qcx_client::{Client, ClientConfig, Wait};
+use qcx_node::NodeConfig;
+use qcx_node::maintenance::{GroupDisks, open_directory_read_only, open_groups_read_only};
+use qcx_protocol::{Genesis, GroupId, Height, Timestamp};
+use qcx_replica::audit::CertifiedHistory;
+use std::cell::OnceCell;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct SourceArguments {
+    /// The configuration file of the node whose history and archive to read
+    #[arg(long = "config", value_name = "FILE", default_value = "node.toml")]
+    config_path: PathBuf,
+    /// Read this copy of a data directory instead, which needs no private key
+    #[arg(
+        long,
+        value_name = "DIRECTORY",
+        requires = "genesis_path",
+        conflicts_with = "config_path"
+    )]
+    data_directory: Option<PathBuf>,
+    /// The genesis file for --data-directory
+    #[arg(long = "genesis", value_name = "FILE", requires = "data_directory")]
+    genesis_path: Option<PathBuf>,
+    /// Read only this group
+    #[arg(long, value_name = "ID")]
+    group: Option<GroupId>,
+}
+
+#[derive(clap::Args)]
+pub struct RangeArguments {
+    /// Start at this UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z [default: genesis]
+    #[arg(long = "from", value_name = "TIME", value_parser = parse_time, group = "start")]
+    start_time: Option<Timestamp>,
+    /// End before this UTC date or time [default: the last stored batch]
+    #[arg(long = "to", value_name = "TIME", value_parser = parse_time, group = "end")]
+    pub end_time: Option<Timestamp>,
+    /// Start with the batch at this height of one group
+    #[arg(long = "from-height", value_name = "HEIGHT", group = "start")]
+    first_height: Option<Height>,
+    /// End with the batch at this height of one group
+    #[arg(long = "to-height", value_name = "HEIGHT", group = "end")]
+    last_height: Option<Height>,
+}
+
+fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+    let time = humantime::parse_rfc3339(text)
+        .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")))
+        .map_err(|_| "expected a UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z")?;
+    Ok(Timestamp::ZERO + time.duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+pub struct StoredHistory {
+    pub genesis: Genesis,
+    pub disks: GroupDisks,
+    /// `None` for a copy of a data directory.
+    config: Option<NodeConfig>,
+    client: OnceCell<Client>,
+    timeout: Duration,
+}
+
+impl StoredHistory {
+    pub fn open(context: &Context, arguments: &SourceArguments) -> Result<Self> {
+        let (genesis, mut disks, config) =
+            match (&arguments.data_directory, &arguments.genesis_path) {
+                (Some(directory), Some(genesis_path)) => {
+                    let genesis = qcx_config::load_genesis(genesis_path)?;
+                    let disks = open_directory_read_only(directory, &genesis)?;
+                    ensure!(
+                        !disks.is_empty(),
+                        "{} holds no group-<N> directory",
+                        directory.display()
+                    );
+                    (genesis, disks, None)
+                }
+                _ => {
+                    let config = NodeConfig::load(&arguments.config_path)?;
+                    let genesis = qcx_config::load_genesis(&config.genesis_file)?;
+                    (genesis, open_groups_read_only(&config)?, Some(config))
+                }
+            };
+        if let Some(selected) = arguments.group {
+            disks.retain(|&group, _| group == selected);
+            ensure!(!disks.is_empty(), "the data directory does not hold group {selected}");
+        }
+        Ok(Self { genesis, disks, config, client: OnceCell::new(), timeout: context.timeout })
+    }
+
+    pub fn open_group(&self, group: GroupId) -> Result<CertifiedHistory<'_>> {
+        Ok(CertifiedHistory::open(&self.genesis, group, self.disks[&group].clone())?)
+    }
+
+    /// Fails unless `history` reaches the end of `range`. The result is empty if no batch is in it.
+    pub fn resolve_range(
+        &self,
+        history: &mut CertifiedHistory,
+        range: &RangeArguments,
+    ) -> Result<RangeInclusive<Height>> {
+        ensure!(
+            self.disks.len() == 1 || range.first_height.or(range.last_height).is_none(),
+            "each group has its own heights; pass --group with --from-height or --to-height"
+        );
+        if let Some((start, end)) = range.start_time.zip(range.end_time) {
+            ensure!(start < end, "--from must be before --to, which is excluded from the range");
+        }
+        let last_height = match range.end_time {
+            Some(time) => self.find_end_height(history, time)?,
+            None => range.last_height.unwrap_or(history.last_height()),
+        };
+        let stored_height = history.last_height();
+        ensure!(
+            last_height <= stored_height,
+            "--to-height exceeds the last stored height, {stored_height}"
+        );
+        ensure!(
+            range.first_height <= Some(last_height),
+            "--from-height exceeds the last height, {last_height}"
+        );
+        let first_height = match range.start_time {
+            Some(time) => history.find_height_before(time)? + 1,
+            None => range.first_height.unwrap_or(1).max(1),
+        };
+        Ok(first_height.min(last_height + 1)..=last_height)
+    }
+
+    /// Only a batch at or after `time` proves that no earlier one is absent.
+    fn find_end_height(&self, history: &mut CertifiedHistory, time: Timestamp) -> Result<Height> {
+        let mut deadline = None;
+        loop {
+            let height = history.find_height_before(time)?;
+            if height < history.last_height() {
+                return Ok(height);
+            }
+            let message = format!(
+                "the stored history ends at height {height}, before --to {}",
+                format_time(time)
+            );
+            ensure!(
+                time <= Timestamp::ZERO + UNIX_EPOCH.elapsed()?,
+                "{message}, which is in the future"
+            );
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.timeout);
+            match &self.config {
+                Some(config) if Instant::now() < deadline => {
+                    self.request_block(config, history.group()).context(message)?
+                }
+                _ => bail!(message),
+            }
+            std::thread::sleep(POLL_INTERVAL);
+            history.refresh_batches()?;
+        }
+    }
+
+    /// An idle group commits a block only when a read waits for the current time.
+    fn request_block(&self, config: &NodeConfig, group: GroupId) -> Result<()> {
+        let client = match self.client.get() {
+            Some(client) => client,
+            None => {
+                let path = qcx_config::get_committee_path(&config.genesis_file);
+                let committee_changes =
+                    qcx_config::load_committees(&path, &self.genesis)?.changes().to_vec();
+                let topology = qcx_config::load_topology(&config.topology_file)?;
+                let client = Client::new(
+                    &self.genesis,
+                    &topology,
+                    ClientConfig { committee_changes, ..ClientConfig::default() },
+                )?;
+                self.client.get_or_init(|| client.with_timeout(self.timeout))
+            }
+        };
+        // Any of the shards may have moved to another group.
+        let reads =
+            self.genesis.list_shards(group).into_iter().map(|shard| client.get_markets(shard));
+        futures_util::future::try_join_all(reads).wait()?;
+        Ok(())
+    }
+}

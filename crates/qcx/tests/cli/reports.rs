@@ -1,0 +1,95 @@
+use crate::harness::*;
+use qcx_cluster::Node;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::time::{Instant, SystemTime};
+
+const BUY_ORDER: &str = "order buy 0.0001 BTC-USD -p 100 -a 2";
+
+pub fn format_current_time() -> String {
+    humantime::format_rfc3339_nanos(SystemTime::now()).to_string()
+}
+
+/// Returns the rows of all files, with each field as a string.
+#[track_caller]
+pub fn export_rows(workspace: &Workspace, node: &Node, options: &str) -> Vec<Value> {
+    let (name, config) = (rand::random::<u64>(), node.config_path());
+    let result =
+        workspace.run_command(&format!("export {options} -o {name} --config {}", config.display()));
+    let rows = result["files"].as_array().unwrap().iter().flat_map(|file| {
+        let reader = csv::Reader::from_path(workspace.get_path(file["path"].as_str().unwrap()));
+        reader.unwrap().into_deserialize::<BTreeMap<String, String>>()
+    });
+    rows.map(|row| json!(row.unwrap())).collect()
+}
+
+#[test]
+fn audits_and_exports_follow_history_into_the_archive() {
+    let archive = tempfile::tempdir().unwrap();
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (2, 200);
+        let overrides = format!(
+            "archive = {{location = {:?}, retained_local_bytes = 0}}
+            replica = {{history.segment_bytes = 20000, checkpoints.retention_interval_ms = 1}}",
+            archive.path()
+        );
+        spec.config_overrides.extend(overrides.parse::<toml::Table>().unwrap());
+    });
+    let mut cluster = workspace.cluster.take().unwrap();
+    let audit = format!("audit --group 0 --config {}", cluster.nodes[0].config_path().display());
+    let follower = workspace.start_stream(&format!("{audit} --from-checkpoint --follow"));
+    follower.assert_next(json!({"fill_count": 0}));
+    workspace.run_command("deposit 2 BTC -a 1");
+    workspace.run_command("deposit 1000 USD --pair BTC-USD -a 2");
+    workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
+    let mut buys = Vec::from_iter((0..25).map(|_| workspace.run_command(BUY_ORDER)));
+    cluster.nodes[0].kill().unwrap();
+    cluster.start().unwrap();
+    let (node, deadline) = (&cluster.nodes[0], Instant::now() + TIMEOUT);
+    while !crate::storage::has_archived_file(&node.data_directory(), "retained") {
+        assert!(Instant::now() < deadline, "no checkpoint was archived within {TIMEOUT:?}");
+        buys.push(workspace.run_command(BUY_ORDER));
+    }
+    buys.push(workspace.run_command(BUY_ORDER));
+    while follower.read_next()["fill_count"] != buys.len() {}
+
+    let [start, end] = [15, 18].map(|index| buys[index]["time"].as_str().unwrap());
+    let range = format!("--from {start} --to {end}");
+    let expected = buys[15..18].iter().map(|buy| {
+        json!({"trade_id": buy["fills"][0]["trade_id"], "time": buy["time"], "seller_account": "1"})
+    });
+    assert_includes(
+        &export_rows(&workspace, node, &format!("trades {range}")).into(),
+        expected.collect(),
+    );
+    let expected = json!([
+        {"account": "1", "asset": "BTC", "available": "1", "reserved": "0.9982"},
+        {"total": "0.18"}, {"total": "0.0018"}, {"total": "999.82"},
+    ]);
+    for options in [range.clone(), format!("--group 0 --to-height {}", buys[17]["height"])] {
+        assert_includes(
+            &export_rows(&workspace, node, &format!("balances {options}")).into(),
+            expected.clone(),
+        );
+    }
+    let report = workspace.run_command(&format!("{audit} {range}"))["groups"][0].take();
+    assert!(
+        (Some(1)..buys[15]["height"].as_u64()).contains(&report["start_height"].as_u64()),
+        "{report}"
+    );
+
+    let export = format!("export -o report --config {}", node.config_path().display());
+    cluster.stop().unwrap();
+    for (options, code, expected) in [
+        ("--to 2200-01-01", 1, "in the future"),
+        (&format!("--timeout 200ms --to {}", format_current_time()), 1, "the stored history ends"),
+        ("--from 31.01.2030", 2, "expected a UTC date"),
+        ("--from 2020-01-01 --to 2020-01-01", 1, "--from must be before --to"),
+        ("--to-height 1", 1, "pass --group"),
+        ("--group 0 --to-height 1000000", 1, "exceeds the last stored height"),
+    ] {
+        workspace.assert_error(&format!("{export} {options}"), code, expected);
+    }
+    workspace.assert_result(&export, json!({"uncredited_transfer_count": 0}));
+    workspace.assert_error(&export, 1, "exists");
+}
