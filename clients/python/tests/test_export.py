@@ -127,4 +127,4 @@ async def test_exports_match_receipts_and_balances(cluster, client, tmp_path):
     liabilities = dict(
         database.sql(re.search(r"SELECT asset.*?;", manual, re.DOTALL)[0]).fetchall()
     )
-    assert liabilities == {"BTC": 3 * DEPOSIT, "SOL": 3 * DEPOSIT, "USD": 3 * DEPOSIT - 7 - fees}
+    assert liabilities == {"BTC": 3 * DEPOSIT, "SOL": 3 * DEPOSIT, "USD": 6 * DEPOSIT - 7 - fees}
