@@ -95,17 +95,20 @@ pub struct MarketDirectory {
     /// Within a shard, a later listing of a name replaces the earlier one, which is delisted.
     pair_names: BTreeMap<String, (PairId, ShardId)>,
     replaced_pairs: BTreeSet<(PairId, ShardId)>,
+    /// The shards whose listings have been added.
+    pub(crate) read_shards: BTreeSet<ShardId>,
 }
 
 impl MarketDirectory {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let (listed_assets, pairs, pair_names, replaced_pairs) = Default::default();
+        let (listed_assets, pairs, pair_names, replaced_pairs, read_shards) = Default::default();
         let mut directory = Self {
             genesis_assets: genesis.assets.clone(),
             listed_assets,
             pairs,
             pair_names,
             replaced_pairs,
+            read_shards,
         };
         genesis.markets.iter().for_each(|market| directory.add_market(market));
         directory
@@ -113,6 +116,7 @@ impl MarketDirectory {
 
     /// Adds the answer to a `Query::Markets`.
     pub fn add_listings(&mut self, shard: ShardId, markets: &ShardMarkets) {
+        self.read_shards.insert(shard);
         for listed in &markets.assets {
             if listed.asset.0 as usize >= self.genesis_assets.len() {
                 self.listed_assets.insert((shard, listed.asset), listed.name.clone());
@@ -155,10 +159,12 @@ impl MarketDirectory {
         found.map(|(asset, _)| asset).ok_or_else(|| ClientError::UnknownAsset(name.to_owned()))
     }
 
+    pub fn get_asset_name(&self, shard: ShardId, asset: AssetId) -> Option<&String> {
+        self.genesis_assets.get(asset.0 as usize).or(self.listed_assets.get(&(shard, asset)))
+    }
+
     /// Returns the asset's name, or `#<id>` if it is not in the directory.
     pub fn format_asset(&self, shard: ShardId, asset: AssetId) -> String {
-        let name =
-            self.genesis_assets.get(asset.0 as usize).or(self.listed_assets.get(&(shard, asset)));
-        name.cloned().unwrap_or_else(|| format!("#{asset}"))
+        self.get_asset_name(shard, asset).cloned().unwrap_or_else(|| format!("#{asset}"))
     }
 }

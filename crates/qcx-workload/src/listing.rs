@@ -89,7 +89,7 @@ impl Listing {
     }
 }
 
-pub(crate) fn parse_shard(field: Field<'_>) -> Result<ShardId, String> {
+pub fn parse_shard(field: Field<'_>) -> Result<ShardId, String> {
     match u16::try_from(field.parse_unsigned()?) {
         Ok(shard @ ..=MAX_SHARD) => Ok(ShardId(shard)),
         _ => Err(field.describe_error(format_args!("the highest shard is {MAX_SHARD}"))),

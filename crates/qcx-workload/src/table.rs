@@ -29,7 +29,7 @@ pub enum WorkloadError {
 
 /// Calls `parse_row` with the fields of `columns` for each non-empty row below the header.
 /// The header must hold the first `required_count` columns; other absent columns are empty.
-pub(crate) fn read_table<const N: usize>(
+pub fn read_table<const N: usize>(
     path: &Path,
     columns: [&'static str; N],
     required_count: usize,
@@ -170,7 +170,7 @@ fn parse_decimal(text: &str) -> Result<Amount, AmountError> {
 
 /// One trimmed value. Its errors name the column, the value and the cause.
 #[derive(Clone, Copy)]
-pub(crate) struct Field<'a> {
+pub struct Field<'a> {
     column: &'static str,
     pub bytes: &'a [u8],
     /// The decimal mark that earlier values of the file use.

@@ -101,7 +101,7 @@ impl ShardArguments {
     /// Returns the selected shard, or every shard.
     pub fn resolve_shards(&self, session: &Session) -> Result<Vec<ShardId>> {
         Ok(match (&self.pair, self.shard) {
-            (Some(pair), _) => vec![session.resolve_market(pair)?.shard],
+            (Some(pair), _) => vec![session.resolve_pair_shard(pair)?],
             (None, Some(shard)) => vec![session.check_shard(shard)?],
             (None, None) => session.list_shards(),
         })

@@ -1,5 +1,6 @@
 //! Prices, quantities, pairs and assets as people type and read them.
 
+use crate::listing_names::ListingNames;
 use anyhow::{Context, Result};
 use qcx_client::{MarketDirectory, Pair};
 use qcx_protocol::genesis::Market;
@@ -12,11 +13,13 @@ pub struct ShardFormatter {
     directory: Arc<MarketDirectory>,
     pub shard: ShardId,
     has_missed: Cell<bool>,
+    /// Used for what `directory` lacks.
+    pub names: ListingNames,
 }
 
 impl ShardFormatter {
     pub fn new(directory: Arc<MarketDirectory>, shard: ShardId) -> Self {
-        Self { directory, shard, has_missed: Cell::new(false) }
+        Self { directory, shard, has_missed: Cell::new(false), names: ListingNames::default() }
     }
 
     pub fn from_genesis(genesis: &Genesis, shard: ShardId) -> Self {
@@ -35,15 +38,16 @@ impl ShardFormatter {
     }
 
     pub fn format_asset(&self, asset: AssetId) -> String {
-        let name = self.directory.format_asset(self.shard, asset);
-        self.has_missed
-            .set(self.has_missed() || self.directory.find_asset(self.shard, &name).is_err());
-        name.escape_debug().to_string()
+        let name = self.directory.get_asset_name(self.shard, asset);
+        self.has_missed.set(self.has_missed() || name.is_none());
+        name.map_or_else(|| self.names.format_asset(asset), |name| name.escape_debug().to_string())
     }
 
     pub fn format_pair(&self, pair: PairId) -> String {
-        self.get_pair(pair)
-            .map_or_else(|| format!("#{pair}"), |pair| pair.name.escape_debug().to_string())
+        self.get_pair(pair).map_or_else(
+            || self.names.format_pair(pair),
+            |pair| pair.name.escape_debug().to_string(),
+        )
     }
 
     pub fn format_price(&self, pair: PairId, price: Price) -> String {

@@ -1,13 +1,16 @@
 //! The `qcx` command. `docs/cli.md` is its manual.
 
 mod arguments;
+mod bulk_submission;
 mod commands;
 mod context;
 mod decimals;
 mod describe;
 mod failure;
 mod json_file;
+mod listing_names;
 mod proposal;
+mod proposal_arguments;
 mod proposal_file;
 mod report;
 mod session;

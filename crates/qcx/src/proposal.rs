@@ -1,56 +1,50 @@
-//! Events that a threshold of custodians or administrators approves, one key at a time.
+//! An event that a threshold of custodians or administrators approves, one key at a time.
 
-use crate::decimals::ShardFormatter;
-use crate::describe::{describe_event, describe_origin};
+use crate::listing_names::ListingNames;
 use crate::report::Report;
-use crate::session::Session;
-use crate::submission::Submission;
-use anyhow::{Result, bail, ensure};
-use qcx_protocol::event::{Authorizer, Event};
+use anyhow::{Result, ensure};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{Approval, ApprovalStatement};
 use qcx_protocol::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-const PROPOSAL_FORMAT_VERSION: u32 = 1;
+pub const PROPOSAL_FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
-    format_version: u32,
-    cluster_id: Digest,
+    pub format_version: u32,
+    pub cluster_id: Digest,
     pub shard: ShardId,
     pub account: AccountId,
     pub event: Event,
-    expires_at: Timestamp,
-    approvals: Vec<Approval>,
+    pub expires_at: Timestamp,
+    pub approvals: Vec<Approval>,
+    /// The approvers, if they are no longer those of the genesis. It only lets an offline command
+    /// count approvals: the shard checks them against its own state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<Authority>,
+    #[serde(default, skip_serializing_if = "ListingNames::is_empty")]
+    pub names: ListingNames,
+}
+
+/// Returns the name and the genesis keys of the authority behind `authorizer`.
+pub fn get_genesis_authority(
+    genesis: &Genesis,
+    authorizer: Authorizer,
+) -> (&'static str, &Authority) {
+    match authorizer {
+        Authorizer::Custodians => ("custodians", &genesis.custodians),
+        _ => ("administrators", &genesis.administrators),
+    }
 }
 
 impl Proposal {
-    pub fn new(
-        genesis: &Genesis,
-        shard: ShardId,
-        account: AccountId,
-        event: Event,
-        expires_at: Timestamp,
-    ) -> Self {
-        let (format_version, cluster_id) = (PROPOSAL_FORMAT_VERSION, genesis.compute_cluster_id());
-        Self {
-            format_version,
-            cluster_id,
-            shard,
-            account,
-            event,
-            expires_at,
-            approvals: Vec::new(),
-        }
-    }
-
-    pub fn validate(&mut self, genesis: &Genesis) -> Result<()> {
-        let (version, cluster_id) = (self.format_version, genesis.compute_cluster_id());
+    pub fn validate(&mut self, genesis: &Genesis, cluster_id: Digest) -> Result<()> {
+        let version = self.format_version;
         ensure!(
             version == PROPOSAL_FORMAT_VERSION,
             "format_version is {version}; expected {PROPOSAL_FORMAT_VERSION}"
@@ -60,22 +54,53 @@ impl Proposal {
             "cluster_id is {}, but the genesis file has {cluster_id}",
             self.cluster_id
         );
-        self.get_authority(genesis)?;
-        let approvals = std::mem::take(&mut self.approvals);
-        approvals.into_iter().try_for_each(|approval| self.add_approval(genesis, approval))
+        ensure!(
+            matches!(
+                self.event.action.authorizer(),
+                Authorizer::Custodians | Authorizer::Administrators
+            ),
+            "the event needs the account's key, not approvals"
+        );
+        self.names.check_names()?;
+        for approval @ Approval { key, .. } in std::mem::take(&mut self.approvals) {
+            self.add_approval(genesis, approval)?;
+            ensure!(
+                approval.expires_at == self.expires_at
+                    && key.verify(&self.cluster_id, &self.to_statement(), &approval.signature),
+                "the approval by key {key} does not match the event; the file was changed after signing"
+            );
+        }
+        Ok(())
     }
 
-    pub fn get_authority<'a>(&self, genesis: &'a Genesis) -> Result<(&'static str, &'a Authority)> {
-        match self.event.action.authorizer() {
-            Authorizer::Custodians => Ok(("custodians", &genesis.custodians)),
-            Authorizer::Administrators => Ok(("administrators", &genesis.administrators)),
-            _ => bail!("the event needs the account's key, not approvals"),
+    pub fn get_authority<'a>(&'a self, genesis: &'a Genesis) -> (&'static str, &'a Authority) {
+        let (name, authority) = get_genesis_authority(genesis, self.event.action.authorizer());
+        (name, self.authority.as_ref().unwrap_or(authority))
+    }
+
+    /// The authority that the event installs. A threshold of it must also sign, because nobody
+    /// could replace mistyped keys afterwards.
+    pub fn get_successors(&self) -> Option<&Authority> {
+        match &self.event.action {
+            Action::SetCustodians { authority, .. }
+            | Action::SetAdministrators { authority, .. } => Some(authority),
+            _ => None,
         }
     }
 
-    pub fn has_same_event_and_expiry(&self, other: &Self) -> bool {
-        (self.account, &self.event, self.expires_at)
-            == (other.account, &other.event, other.expires_at)
+    pub fn check_signer(&self, genesis: &Genesis, key: PublicKey) -> Result<()> {
+        let (name, authority) = self.get_authority(genesis);
+        let mut authorities = self.get_successors().into_iter().chain([authority]);
+        ensure!(
+            authorities.any(|authority| authority.keys.contains(&key)),
+            "key {key} is not one of the venue's {name}"
+        );
+        Ok(())
+    }
+
+    pub fn list_approvals(&self, authority: &Authority) -> Vec<Approval> {
+        let approvals = self.approvals.iter().copied();
+        approvals.filter(|approval| authority.keys.contains(&approval.key)).collect()
     }
 
     fn to_statement(&self) -> ApprovalStatement<'_> {
@@ -88,14 +113,8 @@ impl Proposal {
     }
 
     fn add_approval(&mut self, genesis: &Genesis, approval: Approval) -> Result<()> {
-        let ((name, authority), key) = (self.get_authority(genesis)?, approval.key);
-        ensure!(authority.keys.contains(&key), "key {key} is not one of the venue's {name}");
-        ensure!(
-            approval.expires_at == self.expires_at
-                && key.verify(&self.cluster_id, &self.to_statement(), &approval.signature),
-            "the approval by key {key} does not match the event; the file was changed after signing"
-        );
-        self.approvals.retain(|existing| existing.key != key);
+        self.check_signer(genesis, approval.key)?;
+        self.approvals.retain(|existing| existing.key != approval.key);
         self.approvals.push(approval);
         Ok(())
     }
@@ -115,7 +134,7 @@ impl Proposal {
         self.add_approval(genesis, self.to_statement().sign(&self.cluster_id, key))
     }
 
-    /// Adds the approvals of another copy of the same proposal.
+    /// Adds the approvals of another validated copy of the same proposal.
     pub fn merge_approvals(&mut self, genesis: &Genesis, other: Self) -> Result<()> {
         let is_same =
             (self.shard, self.account, &self.event) == (other.shard, other.account, &other.event);
@@ -127,46 +146,33 @@ impl Proposal {
         other.approvals.into_iter().try_for_each(|approval| self.add_approval(genesis, approval))
     }
 
-    pub fn describe(&self, genesis: &Genesis, formatter: &ShardFormatter) -> Result<Report> {
-        let ((name, authority), count) = (self.get_authority(genesis)?, self.approvals.len());
-        let expiry = self.format_expiry();
-        let approvals = Report::new(
-            format!(
-                "Expires at {expiry}\nApprovals by {name}: {count} of {} required",
-                authority.threshold
-            ),
+    pub fn describe_approvals(&self, genesis: &Genesis) -> Report {
+        let ((name, authority), expiry) = (self.get_authority(genesis), self.format_expiry());
+        let (count, threshold) = (self.list_approvals(authority).len(), authority.threshold);
+        let report = Report::new(
+            format!("Expires at {expiry}\nApprovals by {name}: {count} of {threshold} required"),
             json!({
                 "authority": name,
                 "approval_count": count,
-                "threshold": authority.threshold,
+                "threshold": threshold,
                 "expires_at": expiry,
             }),
         );
-        let event = describe_event(formatter, &self.event);
-        Ok(describe_origin(self.account, self.shard).merge(", ", event).merge("\n", approvals))
+        let Some(successors) = self.get_successors() else { return report };
+        let (count, threshold) = (self.list_approvals(successors).len(), successors.threshold);
+        let text = format!("Approvals by the new keys: {count} of {threshold} required");
+        report.merge("\n", Report::new(text, json!({"new_key_approval_count": count})))
     }
 
-    /// `key` must belong to the authority, so that it can read the outcome of a resubmission.
-    pub fn submit(
-        self,
-        session: &Session,
-        key: SecretKey,
-        receipt_path: Option<&Path>,
-    ) -> Result<Report> {
-        let (name, authority) = self.get_authority(session.genesis())?;
-        let Self { shard, account, event, approvals, .. } = self;
-        ensure!(
-            approvals.len() >= authority.threshold.into(),
-            "the proposal has {} of the {} required approvals by {name}; add them with `qcx approve`",
-            approvals.len(),
-            authority.threshold
-        );
-        ensure!(
-            authority.keys.contains(&key.public_key()),
-            "key {} is not one of the venue's {name}",
-            key.public_key()
-        );
-        let account = session.client.open_account(account, key);
-        Ok(Submission { shard, account, event, approvals }.execute(session, receipt_path)?.0)
+    pub fn check_thresholds(&self, genesis: &Genesis) -> Result<()> {
+        let successors = self.get_successors().map(|authority| ("the new keys", authority));
+        for (name, authority) in [self.get_authority(genesis)].into_iter().chain(successors) {
+            let (count, threshold) = (self.list_approvals(authority).len(), authority.threshold);
+            ensure!(
+                count >= threshold.into(),
+                "the proposal has {count} of the {threshold} required approvals by {name}; add them with `qcx approve`"
+            );
+        }
+        Ok(())
     }
 }

@@ -1,24 +1,27 @@
-//! What one round of approvals covers: one event, in one or several shards.
+//! What one round of approvals covers: any number of events of one authority.
 
+use crate::bulk_submission::execute_submissions;
 use crate::decimals::ShardFormatter;
+use crate::describe::{describe_event, describe_origin};
 use crate::json_file::{PendingFile, read_json};
 use crate::proposal::Proposal;
 use crate::report::{Report, join_values};
 use crate::session::Session;
-use crate::submission::{EventArguments, submit_to_shards};
+use crate::submission::Submission;
 use anyhow::{Context, Result, ensure};
-use qcx_cluster::{AuthorityRole, list_authority_key_paths};
-use qcx_config::KeyFile;
-use qcx_protocol::event::{Action, Authorizer};
+use qcx_client::MarketDirectory;
+use qcx_protocol::event::Action;
 use qcx_protocol::*;
 use serde::de::IgnoredAny;
 use serde_json::json;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
 
-/// Proposals that differ only in their shard. One is stored as an object, and several as an array.
+/// One proposal is stored as an object, and several as an array.
 pub struct ProposalFile {
-    proposals: Vec<Proposal>,
+    /// Not empty.
+    pub proposals: Vec<Proposal>,
 }
 
 impl ProposalFile {
@@ -36,14 +39,16 @@ impl ProposalFile {
     }
 
     fn validate(&mut self, genesis: &Genesis) -> Result<()> {
-        let (first, others) = self.proposals.split_first().context("the array is empty")?;
-        // An approver reviews only the first proposal, and other actions depend on their shard.
-        let is_activation = matches!(first.event.action, Action::ActivateRules { .. });
+        let first = self.proposals.first().context("the array is empty")?;
+        // An approver sees these only once.
+        let get_terms =
+            |proposal: &Proposal| (proposal.event.action.authorizer(), proposal.expires_at);
         ensure!(
-            others.iter().all(|other| is_activation && first.has_same_event_and_expiry(other)),
-            "an array must hold the same activate_rules event for each shard"
+            self.proposals.iter().all(|other| get_terms(other) == get_terms(first)),
+            "all events must have the same authority and expires_at"
         );
-        self.proposals.iter_mut().try_for_each(|proposal| proposal.validate(genesis))
+        let cluster_id = genesis.compute_cluster_id();
+        self.proposals.iter_mut().try_for_each(|proposal| proposal.validate(genesis, cluster_id))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -57,8 +62,8 @@ impl ProposalFile {
         &self.proposals[0]
     }
 
-    fn list_shards(&self) -> Vec<ShardId> {
-        self.proposals.iter().map(|proposal| proposal.shard).collect()
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        Vec::from_iter(BTreeSet::from_iter(self.proposals.iter().map(|proposal| proposal.shard)))
     }
 
     pub fn sign(&mut self, genesis: &Genesis, key: &SecretKey) -> Result<()> {
@@ -69,106 +74,95 @@ impl ProposalFile {
     pub fn merge_approvals(&mut self, genesis: &Genesis, other: Self) -> Result<()> {
         ensure!(
             self.proposals.len() == other.proposals.len(),
-            "the files cover different shards; pass copies of one proposal"
+            "the files hold different events; pass copies of one proposal"
         );
         let mut pairs = self.proposals.iter_mut().zip(other.proposals);
         pairs.try_for_each(|(proposal, copy)| proposal.merge_approvals(genesis, copy))
     }
 
-    pub fn describe(&self, genesis: &Genesis, formatter: &ShardFormatter) -> Result<Report> {
-        let (report, shards) = (self.get_first().describe(genesis, formatter)?, self.list_shards());
-        if shards.len() == 1 {
-            return Ok(report);
+    /// Shows every event. One that is repeated in consecutive proposals is shown once.
+    pub fn describe(&self, genesis: &Genesis) -> Result<Report> {
+        let directory = Arc::new(MarketDirectory::from_genesis(genesis));
+        let (mut reports, mut deposit_totals) = (Vec::new(), BTreeMap::<String, Amount>::new());
+        let is_repeated = |left: &Proposal, right: &Proposal| {
+            (left.account, &left.event) == (right.account, &right.event)
+                && left.shard < right.shard
+                && left.names.is_empty()
+        };
+        for proposals in self.proposals.chunk_by(is_repeated) {
+            let Proposal { shard, account, ref event, ref names, .. } = proposals[0];
+            let mut formatter = ShardFormatter::new(directory.clone(), shard);
+            formatter.names = names.clone();
+            let origin = match &Vec::from_iter(proposals.iter().map(|proposal| proposal.shard))[..]
+            {
+                [_] => describe_origin(account, shard),
+                shards => Report::new(
+                    format!("Account {account}, shards {}", join_values(shards)),
+                    json!({"account": account, "shards": shards}),
+                ),
+            };
+            reports.push(origin.merge(", ", describe_event(&formatter, event)));
+            if let Action::Deposit { asset, amount } = event.action {
+                let Amount(total) =
+                    deposit_totals.entry(formatter.format_asset(asset)).or_default();
+                let sum = proposals.iter().try_fold(*total, |sum, _| sum.checked_add(amount.0));
+                *total = sum.context("the deposits of one asset sum to more than 128 bits")?;
+            }
         }
-        let text = format!("The file holds this event for shards {}", join_values(shards.clone()));
-        Ok(report.merge("\n", Report::new(text, json!({"shards": shards}))))
+        let events = if self.proposals.len() == 1 {
+            reports.remove(0)
+        } else {
+            Report::join("events", reports).merge("\n", self.describe_totals(&deposit_totals))
+        };
+        Ok(events.merge("\n", self.get_first().describe_approvals(genesis)))
     }
 
+    fn describe_totals(&self, deposit_totals: &BTreeMap<String, Amount>) -> Report {
+        let (event_count, shards) = (self.proposals.len(), self.list_shards());
+        let account_count =
+            BTreeSet::from_iter(self.proposals.iter().map(|proposal| proposal.account)).len();
+        let mut text =
+            format!("Events: {event_count}, accounts: {account_count}, shards: {}", shards.len());
+        text.extend(
+            deposit_totals
+                .iter()
+                .map(|(asset, total)| format!("\nTotal deposits: {total} {asset}")),
+        );
+        let json = json!({
+            "event_count": event_count,
+            "account_count": account_count,
+            "shards": shards,
+            "deposit_totals": deposit_totals,
+        });
+        Report::new(text, json)
+    }
+
+    /// `key` must belong to the authority, so that it can read the outcome of a resubmission.
     pub fn submit(
-        mut self,
+        &self,
         session: &Session,
-        key: SecretKey,
+        key: &SecretKey,
         receipt_path: Option<&Path>,
     ) -> Result<Report> {
-        if self.proposals.len() == 1 {
-            return self.proposals.remove(0).submit(session, key, receipt_path);
+        let (genesis, first) = (session.genesis(), self.get_first());
+        self.proposals.iter().try_for_each(|proposal| proposal.check_thresholds(genesis))?;
+        if let Err(error) = first.check_signer(genesis, key.public_key()) {
+            let current =
+                session.fetch_authority(&self.list_shards(), first.event.action.authorizer())?;
+            ensure!(current.keys.contains(&key.public_key()), error);
         }
-        ensure!(receipt_path.is_none(), "--receipt needs a proposal for one shard");
-        let (shards, mut proposals) = (self.list_shards(), self.proposals.into_iter());
-        submit_to_shards(shards, |_| {
-            proposals.next().expect("each shard has a proposal").submit(session, key.clone(), None)
-        })
-    }
-}
-
-#[derive(clap::Args)]
-pub struct ProposalArguments {
-    /// Write a proposal for `qcx approve` and `qcx submit`. Without this option, the keys of a
-    /// local cluster approve the event and it is submitted at once
-    #[arg(long = "propose", value_name = "FILE", conflicts_with = "receipt_path")]
-    pub proposal_path: Option<PathBuf>,
-    /// Time until the proposal and its approvals expire, such as 2h or 7d
-    #[arg(long = "valid-for", value_name = "DURATION", default_value = "1d")]
-    #[arg(value_parser = humantime::parse_duration)]
-    pub lifetime: Duration,
-    #[command(flatten)]
-    pub event: EventArguments,
-}
-
-impl ProposalArguments {
-    pub fn propose_action(
-        &self,
-        session: &Session,
-        shard: ShardId,
-        account: AccountId,
-        action: Action,
-    ) -> Result<Report> {
-        self.propose_in_shards(session, &[shard], account, action)
-    }
-
-    pub fn propose_in_shards(
-        &self,
-        session: &Session,
-        shards: &[ShardId],
-        account: AccountId,
-        action: Action,
-    ) -> Result<Report> {
-        let role = match action.authorizer() {
-            Authorizer::Custodians => AuthorityRole::Custodian,
-            _ => AuthorityRole::Administrator,
-        };
-        let event = self.event.create_event(session, action);
-        let expires_at = Timestamp::ZERO + UNIX_EPOCH.elapsed()? + self.lifetime;
-        let proposals = (shards.iter()).map(|&shard| {
-            Proposal::new(session.genesis(), shard, account, event.clone(), expires_at)
+        let named = self.proposals.iter().filter(|proposal| !proposal.names.is_empty());
+        let named_shards = BTreeSet::from_iter(named.map(|proposal| proposal.shard));
+        session.fetch_listings(&Vec::from_iter(named_shards))?;
+        let submissions = self.proposals.iter().map(|proposal| Submission {
+            shard: proposal.shard,
+            account: session.client.open_account(proposal.account, key.clone()),
+            event: proposal.event.clone(),
+            approvals: proposal.list_approvals(proposal.get_authority(genesis).1),
         });
-        let mut proposal = ProposalFile { proposals: proposals.collect() };
-        if let Some(path) = &self.proposal_path {
-            ensure!(!path.exists(), "--propose {} already exists", path.display());
-            proposal.save(path)?;
-            let path = path.display().to_string();
-            let saved = Report::new(
-                format!("Next: qcx approve {path} --key FILE"),
-                json!({"proposal_file": path}),
-            );
-            return Ok(proposal
-                .describe(session.genesis(), &session.get_formatter(shards[0]))?
-                .merge("\n", saved));
+        match &Vec::from_iter(submissions)[..] {
+            [submission] => Ok(submission.execute(session, receipt_path)?.0),
+            submissions => execute_submissions(session, submissions, receipt_path),
         }
-        ensure!(
-            session.context.is_local_cluster(),
-            "{} is not a local cluster, so the event needs approvals; pass --propose FILE",
-            session.context.cluster_directory.display()
-        );
-        let threshold = proposal.get_first().get_authority(session.genesis())?.1.threshold;
-        let key_paths = list_authority_key_paths(&session.context.cluster_directory, role);
-        for path in key_paths.iter().take(threshold.into()) {
-            proposal.sign(session.genesis(), &KeyFile::load(path)?.to_secret_key())?;
-        }
-        proposal.submit(
-            session,
-            KeyFile::load(&key_paths[0])?.to_secret_key(),
-            self.event.receipt_path.as_deref(),
-        )
     }
 }

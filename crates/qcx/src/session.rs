@@ -4,9 +4,11 @@ use crate::context::Context;
 use crate::decimals::ShardFormatter;
 use crate::failure::{Failure, FailureKind};
 use anyhow::{Context as _, Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use qcx_client::{Client, ClientConfig, ClientError, Pair, Verified, Wait};
+use qcx_protocol::controls::ShardControls;
 use qcx_protocol::event::Authorizer;
+use qcx_protocol::genesis::Authority;
 use qcx_protocol::query::ShardMarkets;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::topology::{NodeAddress, Topology};
@@ -61,8 +63,17 @@ impl Session {
 
     /// Waits for a quorum of the shard's nodes, whatever the state of other shards.
     pub fn connect_shard(&self, shard: ShardId) -> Result<()> {
-        let source_group = self.genesis().shard_groups[usize::from(self.check_shard(shard)?.0)];
-        self.connect_any_group(shard, &[source_group, shard.to_dedicated_group()])
+        self.connect_any_shard(&[shard])
+    }
+
+    /// `shards` is not empty.
+    pub fn connect_any_shard(&self, shards: &[ShardId]) -> Result<()> {
+        let mut groups = Vec::new();
+        for &shard in shards {
+            let source_group = self.genesis().shard_groups[usize::from(self.check_shard(shard)?.0)];
+            groups.extend([source_group, shard.to_dedicated_group()]);
+        }
+        self.connect_any_group(shards[0], &groups)
     }
 
     /// Waits for a quorum of the nodes without which a moved shard would not trade.
@@ -171,6 +182,22 @@ impl Session {
         Ok(listings.into_iter().map(|Verified { value, .. }| value).collect())
     }
 
+    pub fn fetch_controls(&self, shards: &[ShardId]) -> Result<Vec<ShardControls>> {
+        let controls = self.read_shards(shards, |shard| self.client.get_controls(shard))?;
+        Ok(controls.into_iter().map(|Verified { value, .. }| value).collect())
+    }
+
+    /// Returns the current approvers of the first of `shards` that answers.
+    pub fn fetch_authority(&self, shards: &[ShardId], authorizer: Authorizer) -> Result<Authority> {
+        self.connect_any_shard(shards)?;
+        let reads = shards.iter().map(|&shard| Box::pin(self.client.get_controls(shard)));
+        let (controls, _) = select_ok(reads).wait().map_err(|error| {
+            Failure::new(FailureKind::Unavailable, format!("cannot read the approvers: {error}"))
+        })?;
+        let authority = controls.value.authorities.get_authority(authorizer);
+        authority.cloned().context("the event needs the account's key, not approvals")
+    }
+
     pub fn get_formatter(&self, shard: ShardId) -> ShardFormatter {
         ShardFormatter::new(self.client.get_directory(), shard)
     }
@@ -190,19 +217,24 @@ impl Session {
         Ok(format(&self.get_formatter(shard)))
     }
 
-    /// Asks the cluster only for a name that is not in the directory.
+    /// Reads the pair's current listing, because its tick size can change.
     pub fn resolve_market(&self, name: &str) -> Result<Pair> {
+        self.read_shard(self.resolve_pair_shard(name)?, || self.client.find_pair(name))
+    }
+
+    /// Asks the cluster only for a name that is not in the directory.
+    pub fn resolve_pair_shard(&self, name: &str) -> Result<ShardId> {
         if self.client.get_directory().find_pair(name).is_err() {
             self.fetch_listings(&self.list_shards())
                 .with_context(|| format!("pair {name:?} is not in the genesis file"))?;
         }
-        (self.client.get_directory().find_pair(name).cloned())
+        (self.client.get_directory().find_pair(name).map(|pair| pair.shard))
             .map_err(|error| anyhow::anyhow!("{error}; `qcx markets` prints the pairs"))
     }
 
-    /// Asks the cluster only for a name that is not in the genesis.
+    /// Asks the cluster only for a name that is not in the directory.
     pub fn resolve_asset(&self, shard: ShardId, name: &str) -> Result<AssetId> {
-        if self.genesis().find_asset(name).is_none() {
+        if self.client.get_directory().find_asset(shard, name).is_err() {
             self.fetch_listings(&[shard])
                 .with_context(|| format!("asset {name:?} is not in the genesis file"))?;
         }

@@ -14,6 +14,7 @@ use qcx_protocol::receipt::Receipt;
 use qcx_protocol::request::Approval;
 use qcx_protocol::*;
 use serde_json::json;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -28,7 +29,7 @@ pub struct EventArguments {
     #[arg(long)]
     pub id: Option<OrderNumber>,
 
-    /// Save the receipt, for `qcx verify`
+    /// Save the receipt, for `qcx verify`. For several approved events, this is a directory
     #[arg(long = "receipt", value_name = "FILE")]
     pub receipt_path: Option<PathBuf>,
 }
@@ -73,6 +74,22 @@ impl SenderArguments {
     }
 }
 
+#[derive(clap::Args)]
+pub struct BotArguments {
+    /// Act as this bot of the account, 1 to 255. A bot's dead-man switch cancels only its own orders
+    #[arg(long, value_name = "NUMBER", env = "QCX_BOT")]
+    bot: Option<NonZeroU8>,
+}
+
+impl BotArguments {
+    pub fn assign_bot(&self, action: Action) -> Action {
+        match self.bot {
+            Some(bot) => action.with_bot(bot),
+            None => action,
+        }
+    }
+}
+
 pub struct Submission {
     pub shard: ShardId,
     pub account: Account,
@@ -80,15 +97,32 @@ pub struct Submission {
     pub approvals: Vec<Approval>,
 }
 
-/// `expected_rules` comes from the venue's state, so it differs when a command is repeated.
+/// Ignores the fields that come from the venue's state or the clock, which differ when a command is
+/// repeated.
 fn is_same_command(executed: &Action, submitted: &Action) -> bool {
-    match (executed, submitted) {
-        (
-            Action::SetRules { pair, rules, .. },
-            Action::SetRules { pair: other_pair, rules: other_rules, .. },
-        ) => (pair, rules) == (other_pair, other_rules),
-        _ => executed == submitted,
+    use Action::*;
+    if let (
+        ChangeTickSize { successor, tick_size, .. },
+        ChangeTickSize { pair, tick_size: submitted_size, .. },
+    ) = (executed, submitted)
+        && (successor, tick_size) == (pair, submitted_size)
+    {
+        return true;
     }
+    let [executed, submitted] = [executed, submitted.get_untagged()].map(|action| {
+        let mut action = action.clone();
+        match &mut action {
+            SetRules { expected_rules, .. } => *expected_rules = None,
+            SetVenueStatus { proposed_at, .. }
+            | SetAdministrators { proposed_at, .. }
+            | SetCustodians { proposed_at, .. }
+            | SetFrozen { proposed_at, .. }
+            | SetOwnerKey { proposed_at, .. } => *proposed_at = Timestamp::ZERO,
+            _ => {}
+        }
+        action
+    });
+    executed == submitted
 }
 
 impl Submission {
@@ -100,7 +134,18 @@ impl Submission {
     ) -> Result<(Report, Receipt)> {
         let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
         let execution = self.wait_for_execution(session)?;
-        let mut report = describe_receipt(session, &execution);
+        let (mut report, receipt) =
+            (self.describe_result(session, &execution), execution.to_receipt());
+        if let Some(file) = receipt_file {
+            let to_failure =
+                |error| self.create_unknown_outcome(format!("the ID has executed, but {error:#}"));
+            report = report.merge("\n", save_receipt(file, &receipt).map_err(to_failure)?);
+        }
+        Ok((report, receipt))
+    }
+
+    pub fn describe_result(&self, session: &Session, execution: &Execution) -> Report {
+        let mut report = describe_receipt(session, execution);
         let is_conflict = !is_same_command(&execution.event().action, &self.event.action);
         report.json["is_resubmission"] = json!(execution.is_resubmission || is_conflict);
         report.json["is_id_conflict"] = json!(is_conflict);
@@ -117,26 +162,40 @@ impl Submission {
         if let Outcome::Rejected(_) = execution.outcome() {
             report.failure.get_or_insert(FailureKind::Rejected);
         }
-        let receipt = execution.to_receipt();
-        if let Some(file) = receipt_file {
-            let to_failure =
-                |error| self.create_unknown_outcome(format!("the ID has executed, but {error:#}"));
-            report = report.merge("\n", save_receipt(file, &receipt).map_err(to_failure)?);
+        report
+    }
+
+    pub async fn send_event(&self) -> Result<Execution, Failure> {
+        let Self { shard, account, event, approvals } = self;
+        let result =
+            account.submit_approved(*shard, vec![event.clone()], approvals.clone()).remove(0).await;
+        // Once its approvers are replaced, an executed event is also denied to their keys.
+        if let Err(ClientError::Submission { failure: SubmissionFailure::Unauthorized, .. }) =
+            result
+            && !approvals.is_empty()
+            && let Err(error) =
+                account.get_outcome(*shard, event.action.authorizer(), event.number).await
+        {
+            let message = format!(
+                "the approvals are not valid now, and only a current approver's --key can tell whether they were used: {error}"
+            );
+            return Err(Failure::new(FailureKind::UnknownOutcome, message));
         }
-        Ok((report, receipt))
+        result.map_err(|error| self.convert_error(&error))
     }
 
     fn wait_for_execution(&self, session: &Session) -> Result<Execution> {
         session.connect_shard(self.shard)?;
-        let (events, approvals) = (vec![self.event.clone()], self.approvals.clone());
-        let pending = self.account.submit_approved(self.shard, events, approvals).remove(0);
         let (id, (_sender, completion)) = (self.event.number, mpsc::channel::<()>());
         std::thread::spawn(move || {
             if completion.recv_timeout(ID_NOTICE_DELAY) == Err(mpsc::RecvTimeoutError::Timeout) {
                 print_notice(format_args!("Waiting for the receipt of ID {id}"));
             }
         });
-        Ok(pending.wait().map_err(|error| self.convert_error(&error))?)
+        Ok(self.send_event().wait().map_err(|failure| match failure.kind {
+            FailureKind::UnknownOutcome => self.create_unknown_outcome(failure),
+            _ => failure,
+        })?)
     }
 
     fn convert_error(&self, error: &ClientError) -> Failure {
@@ -146,11 +205,14 @@ impl Submission {
                 let refusal = last_refusal
                     .map(|cause| format!(" (last refusal: {cause})"))
                     .unwrap_or_default();
-                return self.create_unknown_outcome(format!(
-                    "the outcome is unknown: no receipt arrived in time{refusal}"
-                ));
+                return Failure::new(
+                    FailureKind::UnknownOutcome,
+                    format!("the outcome is unknown: no receipt arrived in time{refusal}"),
+                );
             }
-            _ if error.is_outcome_unknown() => return self.create_unknown_outcome(error),
+            _ if error.is_outcome_unknown() => {
+                return Failure::new(FailureKind::UnknownOutcome, error);
+            }
             ClientError::Submission { failure: Expired { .. } | NotSent, .. } => {
                 FailureKind::Unavailable
             }

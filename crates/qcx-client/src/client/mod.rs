@@ -268,9 +268,14 @@ impl Client {
     }
 
     /// Finds a pair by name. If it is not in the directory, all shards' listings are read first.
+    /// Otherwise its shard's listings are read once, because its tick size may have changed. After
+    /// `RejectReason::PairDelisted`, call `get_markets` and find the pair again.
     pub async fn find_pair(&self, name: &str) -> Result<Pair, ClientError> {
         if let Ok(pair) = self.get_directory().find_pair(name) {
-            return Ok(pair.clone());
+            if !self.get_directory().read_shards.contains(&pair.shard) {
+                self.get_markets(pair.shard).await?;
+            }
+            return self.get_directory().find_pair(name).cloned();
         }
         let refresh_error = self.refresh_directory().await.err();
         self.get_directory()

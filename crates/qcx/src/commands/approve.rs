@@ -1,5 +1,5 @@
 use crate::context::Context;
-use crate::decimals::ShardFormatter;
+use crate::proposal::Proposal;
 use crate::proposal_file::ProposalFile;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
@@ -29,18 +29,18 @@ pub struct Arguments {
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let genesis = context.load_genesis()?;
     let mut proposal = ProposalFile::load(&arguments.proposal_path, &genesis)?;
-    let formatter = ShardFormatter::from_genesis(&genesis, proposal.get_first().shard);
-    let description = proposal.describe(&genesis, &formatter)?;
+    let description = proposal.describe(&genesis)?;
     let Some(key_path) = arguments.key_path else { return Ok(description) };
     let key = KeyFile::load(&key_path)?.to_secret_key();
     proposal.sign(&genesis, &key)?;
-    if let Action::ApprovedTransferIn(proof) = &proposal.get_first().event.action {
+    for Proposal { account, event, .. } in &proposal.proposals {
+        let Action::ApprovedTransferIn(proof) = &event.action else { continue };
         // The destination checks that the proof's fields lead to this header.
         let debit = Session::open(context)?.fetch_debit(
             proof.source,
-            proposal.get_first().account,
+            *account,
             proof.number,
-            key,
+            key.clone(),
         )?;
         ensure!(
             debit.is_some_and(|debit| debit.certificate.header == proof.certificate.header),
@@ -56,5 +56,5 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         ensure!(is_confirmed, "not approved; answer y, or pass --yes");
     }
     proposal.save(&arguments.proposal_path)?;
-    proposal.describe(&genesis, &formatter)
+    proposal.describe(&genesis)
 }

@@ -1,6 +1,6 @@
 use crate::context::Context;
 use crate::json_file::read_json;
-use crate::proposal_file::ProposalArguments;
+use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context as _, Result};

@@ -3,13 +3,15 @@ use crate::context::Context;
 use crate::describe::format_time;
 use crate::report::Report;
 use crate::session::Session;
-use crate::submission::SenderArguments;
+use crate::submission::{BotArguments, SenderArguments};
 use anyhow::{Context as _, Result};
 use qcx_client::Account;
 use qcx_protocol::event::Action;
 use serde_json::json;
 
 /// Cancel an account's orders in a shard unless the switch is armed again in time
+///
+/// With --bot, it is that bot's own switch, and cancels only the orders placed with the same --bot.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  qcx dead-man-switch arm 30s --pair BTC-USD --account 1")]
 pub struct Arguments {
@@ -28,6 +30,8 @@ enum Command {
         shard: ShardArguments,
         #[command(flatten)]
         sender: SenderArguments,
+        #[command(flatten)]
+        bot: BotArguments,
     },
     /// Disarm the switch
     Disarm {
@@ -35,8 +39,10 @@ enum Command {
         shard: ShardArguments,
         #[command(flatten)]
         sender: SenderArguments,
+        #[command(flatten)]
+        bot: BotArguments,
     },
-    /// Show the deadline in each shard
+    /// Show the account's deadline in each shard, and those of its bots
     Status {
         #[command(flatten)]
         shard: ShardArguments,
@@ -52,16 +58,32 @@ fn parse_milliseconds(text: &str) -> Result<u32> {
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
-    let (timeout_ms, shard, sender) = match arguments.command {
-        Command::Arm { timeout_ms, shard, sender } => (Some(timeout_ms), shard, sender),
-        Command::Disarm { shard, sender } => (None, shard, sender),
-        Command::Status { shard, account } => {
-            let rows = account.read_shards(session, &shard, Account::get_settings)?.into_iter().map(|(shard, settings)| {
-                json!({"shard": shard, "deadline": settings.dead_man_deadline.map(format_time)})
-            });
-            return Ok(Report::from_rows("switches", &["shard", "deadline"], rows.collect()));
-        }
+    let (timeout_ms, shard, sender, bot) = match arguments.command {
+        Command::Arm { timeout_ms, shard, sender, bot } => (Some(timeout_ms), shard, sender, bot),
+        Command::Disarm { shard, sender, bot } => (None, shard, sender, bot),
+        Command::Status { shard, account } => return show_switches(session, &shard, &account),
     };
     let shard = shard.resolve_shard(session)?;
-    sender.submit_action(session, shard, Action::SetDeadManSwitch { timeout_ms })
+    sender.submit_action(session, shard, bot.assign_bot(Action::SetDeadManSwitch { timeout_ms }))
+}
+
+fn show_switches(
+    session: &Session,
+    shards: &ShardArguments,
+    account: &AccountArguments,
+) -> Result<Report> {
+    let mut switches = Vec::new();
+    for (shard, settings) in account.read_shards(session, shards, Account::get_settings)? {
+        switches.push((shard, None, settings.dead_man_deadline));
+    }
+    for (shard, controls) in account.read_shards(session, shards, Account::get_controls)? {
+        let armed = controls.bot_deadlines.into_iter();
+        switches.extend(armed.map(|switch| (shard, Some(switch.bot), Some(switch.deadline))));
+    }
+    switches.sort_unstable();
+    let rows = switches.into_iter().map(|(shard, bot, deadline)| {
+        let deadline = deadline.map(format_time);
+        json!({"shard": shard, "bot": bot, "deadline": deadline})
+    });
+    Ok(Report::from_rows("switches", &["shard", "deadline", "bot"], rows.collect()))
 }

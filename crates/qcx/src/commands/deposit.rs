@@ -1,7 +1,7 @@
 use super::register::register_local_account;
 use crate::arguments::ShardArguments;
 use crate::context::Context;
-use crate::proposal_file::ProposalArguments;
+use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::Result;

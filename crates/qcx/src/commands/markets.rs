@@ -6,6 +6,7 @@ use crate::session::Session;
 use anyhow::Result;
 use qcx_protocol::rules::Listing;
 use serde_json::json;
+use std::collections::BTreeSet;
 
 /// List the pairs with their shards, tick and lot sizes, fees and status
 ///
@@ -22,8 +23,20 @@ pub fn run(context: &Context, Arguments { shard }: Arguments) -> Result<Report> 
     let shards = shard.resolve_shards(session)?;
     let listings =
         session.fetch_listings(&shards)?.into_iter().flat_map(|markets| markets.listings);
+    let mut delisted_pairs = Vec::new();
+    for (&shard, controls) in shards.iter().zip(session.fetch_controls(&shards)?) {
+        let pairs = controls.pairs.iter().filter(|pair| pair.is_delisted);
+        delisted_pairs.extend(pairs.map(|pair| (shard, pair.pair)));
+    }
+    let directory = session.client.get_directory();
+    let latest_pairs =
+        BTreeSet::from_iter(directory.iter_pairs().map(|pair| (pair.shard, pair.pair)));
     let is_selected = |listing: &Listing| {
-        shard.pair.as_ref().is_none_or(|pair| pair.eq_ignore_ascii_case(&listing.market.name))
+        latest_pairs.contains(&(listing.market.shard, listing.market.pair))
+            && shard
+                .pair
+                .as_ref()
+                .is_none_or(|pair| pair.eq_ignore_ascii_case(&listing.market.name))
     };
     let rows = listings.filter(is_selected).map(|Listing { market, rules }| {
         let formatter = session.get_formatter(market.shard);
@@ -36,7 +49,10 @@ pub fn run(context: &Context, Arguments { shard }: Arguments) -> Result<Report> 
             "tick_size": market.tick_size,
             "lot_size": market.lot_size,
         });
-        let rules = describe_rules(&rules, |price| formatter.format_price(market.pair, price));
+        let mut rules = describe_rules(&rules, |price| formatter.format_price(market.pair, price));
+        if delisted_pairs.contains(&(market.shard, market.pair)) {
+            rules.json["status"] = json!("delisted");
+        }
         Report::new("", fields).merge("", rules).json
     });
     let mut columns =

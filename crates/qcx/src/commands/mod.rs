@@ -1,5 +1,6 @@
 //! One module per command. Each has `Arguments`, whose documentation is the command's help, and `run`.
 
+mod account;
 mod admin;
 mod api_key;
 mod approve;
@@ -25,6 +26,7 @@ mod keygen;
 mod load;
 mod markets;
 mod node;
+mod onboard;
 mod operator;
 mod order;
 mod orders;
@@ -87,9 +89,11 @@ define_commands! {
     ApiKey => api_key,
     Register => register,
     Deposit => deposit,
+    Onboard => onboard,
     Withdraw => withdraw,
     Transfer => transfer,
     CreditTransfer => credit_transfer,
+    Account => account,
     Admin => admin,
     Approve => approve,
     Submit => submit,

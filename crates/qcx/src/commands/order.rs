@@ -2,7 +2,7 @@ use crate::context::Context;
 use crate::decimals::{convert_price, convert_quantity};
 use crate::report::Report;
 use crate::session::Session;
-use crate::submission::SenderArguments;
+use crate::submission::{BotArguments, SenderArguments};
 use anyhow::Result;
 use qcx_protocol::event::{Action, Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::{Amount, ShardId, Timestamp};
@@ -19,6 +19,8 @@ pub struct Arguments {
     order: OrderArguments,
     #[command(flatten)]
     sender: SenderArguments,
+    #[command(flatten)]
+    bot: BotArguments,
 }
 
 #[derive(clap::Args)]
@@ -119,5 +121,5 @@ impl OrderArguments {
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     let (shard, order) = arguments.order.resolve_order(session)?;
-    arguments.sender.submit_action(session, shard, Action::Place(order))
+    arguments.sender.submit_action(session, shard, arguments.bot.assign_bot(Action::Place(order)))
 }

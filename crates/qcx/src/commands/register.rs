@@ -1,6 +1,6 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
-use crate::proposal_file::ProposalArguments;
+use crate::proposal_arguments::ProposalArguments;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
 use crate::submission::EventArguments;

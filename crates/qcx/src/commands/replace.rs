@@ -2,7 +2,7 @@ use super::order::OrderArguments;
 use crate::context::Context;
 use crate::report::Report;
 use crate::session::Session;
-use crate::submission::SenderArguments;
+use crate::submission::{BotArguments, SenderArguments};
 use anyhow::Result;
 use qcx_protocol::OrderNumber;
 use qcx_protocol::event::Action;
@@ -20,11 +20,13 @@ pub struct Arguments {
     order: OrderArguments,
     #[command(flatten)]
     sender: SenderArguments,
+    #[command(flatten)]
+    bot: BotArguments,
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     let (shard, order) = arguments.order.resolve_order(session)?;
     let action = Action::Replace { target: arguments.target, order };
-    arguments.sender.submit_action(session, shard, action)
+    arguments.sender.submit_action(session, shard, arguments.bot.assign_bot(action))
 }

@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The private key of any one of the custodians or administrators who may approve it
     #[arg(long = "key", value_name = "FILE")]
     key_path: PathBuf,
-    /// Save the receipt, for `qcx verify`
+    /// Save the receipt, for `qcx verify`. For a proposal of several events, this is a directory
     #[arg(long = "receipt", value_name = "FILE")]
     receipt_path: Option<PathBuf>,
 }
@@ -30,6 +30,5 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         proposal.merge_approvals(genesis, ProposalFile::load(path, genesis)?)?;
     }
     let key = KeyFile::load(&arguments.key_path)?.to_secret_key();
-    session.fetch_listings(&[proposal.get_first().shard])?;
-    proposal.submit(session, key, arguments.receipt_path.as_deref())
+    proposal.submit(session, &key, arguments.receipt_path.as_deref())
 }

@@ -80,7 +80,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
 fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {
     match text.parse() {
         Ok(shard) => session.check_shard(shard),
-        Err(_) => Ok(session.resolve_market(text)?.shard),
+        Err(_) => session.resolve_pair_shard(text),
     }
 }
 

@@ -2,9 +2,12 @@ use crate::context::Context;
 use crate::report::{Report, format_table};
 use anyhow::Result;
 use qcx_protocol::Genesis;
+use qcx_protocol::genesis::Authority;
 use serde_json::json;
 
 /// Show the cluster ID, operators and authorities of the genesis file, offline
+///
+/// `qcx admin status` shows the current custodians and administrators.
 #[derive(clap::Args)]
 pub struct Arguments {}
 
@@ -24,10 +27,7 @@ pub fn describe_genesis(genesis: &Genesis) -> Report {
             &operators.each_ref().map(|operator| json!(operator))
         )
     );
-    for (role, authority) in [("Custodians", custodians), ("Administrators", administrators)] {
-        text += &format!("\n\n{role}, any {} of:", authority.threshold);
-        text.extend(authority.keys.iter().map(|key| format!("\n  {key}")));
-    }
+    text += &format_authorities(custodians, administrators);
     let json = json!({
         "name": name,
         "cluster_id": cluster_id,
@@ -38,4 +38,13 @@ pub fn describe_genesis(genesis: &Genesis) -> Report {
         "administrators": administrators,
     });
     Report::new(text, json)
+}
+
+pub fn format_authorities(custodians: &Authority, administrators: &Authority) -> String {
+    let mut text = String::new();
+    for (role, authority) in [("Custodians", custodians), ("Administrators", administrators)] {
+        text += &format!("\n\n{role}, any {} of:", authority.threshold);
+        text.extend(authority.keys.iter().map(|key| format!("\n  {key}")));
+    }
+    text
 }

@@ -1,0 +1,97 @@
+use crate::arguments::{AccountArguments, ShardArguments};
+use crate::context::Context;
+use crate::proposal_arguments::{ProposalArguments, get_current_time};
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::Result;
+use qcx_client::Account;
+use qcx_protocol::controls::AccountControls;
+use qcx_protocol::event::Action;
+use qcx_protocol::{AccountId, Amount, PublicKey};
+use serde_json::json;
+
+/// Freeze an account, replace its owner key or reverse a deposit, with the custodians' approval
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  qcx account freeze --account 7 --propose freeze.json
+  qcx account set-owner-key PUBLIC_KEY --account 7 --propose owner.json
+  qcx account reverse-deposit 900 USD --pair BTC-USD --account 7 --propose reversal.json")]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Cancel the account's orders, and reject its orders, withdrawals and transfers
+    ///
+    /// It applies to every shard, unless you select one.
+    Freeze(TargetArguments),
+    /// End a freeze that was proposed earlier
+    Unfreeze(TargetArguments),
+    /// Replace a lost, stolen or wrongly registered owner key
+    ///
+    /// It also revokes all API keys and cancels all orders. It applies to every shard in which the
+    /// account is registered, unless you select one.
+    SetOwnerKey {
+        /// The new public key, as printed by `qcx keygen`
+        owner_key: PublicKey,
+        #[command(flatten)]
+        target: TargetArguments,
+    },
+    /// Debit escrow that was deposited in error
+    ///
+    /// The amount must be available. If orders reserve it, freeze the account first.
+    ReverseDeposit {
+        /// A decimal amount
+        amount: Amount,
+        /// Asset name, such as USD
+        asset: String,
+        #[command(flatten)]
+        target: TargetArguments,
+    },
+    /// Show the owner key in each shard, and whether the account is frozen
+    #[command(mut_arg("key_path", |argument| argument.help("A key of the account or of a custodian")))]
+    Status {
+        #[command(flatten)]
+        account: AccountArguments,
+        #[command(flatten)]
+        shard: ShardArguments,
+    },
+}
+
+#[derive(clap::Args)]
+struct TargetArguments {
+    /// Account number
+    #[arg(long, short)]
+    account: AccountId,
+    #[command(flatten)]
+    shard: ShardArguments,
+    #[command(flatten)]
+    proposal: ProposalArguments,
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let (session, proposed_at) = (&Session::open(context)?, get_current_time());
+    let (TargetArguments { account, shard, proposal }, action) = match arguments.command {
+        Command::Freeze(target) => (target, Action::SetFrozen { is_frozen: true, proposed_at }),
+        Command::Unfreeze(target) => (target, Action::SetFrozen { is_frozen: false, proposed_at }),
+        Command::SetOwnerKey { owner_key, target } => {
+            (target, Action::SetOwnerKey { owner_key, proposed_at })
+        }
+        Command::ReverseDeposit { amount, asset, target } => {
+            let (shard, asset) = target.shard.resolve_asset(session, &asset)?;
+            let action = Action::ReverseDeposit { asset, amount };
+            return target.proposal.propose_action(session, shard, target.account, action);
+        }
+        Command::Status { account, shard } => {
+            let mut rows = Vec::new();
+            for (shard, controls) in account.read_shards(session, &shard, Account::get_controls)? {
+                let AccountControls { owner_key, is_frozen, .. } = controls;
+                rows.push(json!({"shard": shard, "is_frozen": is_frozen, "owner_key": owner_key}));
+            }
+            return Ok(Report::from_rows("shards", &["shard", "is_frozen", "owner_key"], rows));
+        }
+    };
+    proposal.propose_in_shards(session, &shard.resolve_shards(session)?, account, action)
+}

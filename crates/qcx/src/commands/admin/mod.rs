@@ -1,0 +1,159 @@
+mod controls;
+mod listings;
+mod rules;
+
+use crate::arguments::ShardArguments;
+use crate::context::Context;
+use crate::proposal_arguments::ProposalArguments;
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::Result;
+use listings::{AssetArguments, PairArguments, propose_asset, propose_pair};
+use qcx_protocol::event::Action;
+use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::{AccountId, Amount, ShardId};
+use rules::{RuleArguments, propose_rules};
+use serde_json::json;
+
+/// Listings and rule changes take their IDs from this account's administrator number space.
+const VENUE_ACCOUNT: AccountId = AccountId(0);
+
+/// Halt the venue, manage pairs, rules and fees, and replace approvers, with approvals
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  qcx admin halt --propose halt.json --valid-for 1year
+  qcx admin set-rules BTC-USD --maker-fee-ppm 100 --taker-fee-ppm 400
+  qcx admin set-rules BTC-USD --status halted --propose rules.json
+  qcx admin list-asset DOGE --shard 1
+  qcx admin list-pair DOGE USD --shard 1 --tick-size 0.00001 --lot-size 1")]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Control(controls::Command),
+    /// Change a pair's status, fees or limits
+    ///
+    /// The event holds all rules. Those not given keep the values that they have now. It is
+    /// rejected if another change of the pair's rules executes first.
+    SetRules {
+        /// Pair name, such as BTC-USD
+        pair: String,
+        #[command(flatten)]
+        rules: RuleArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Switch shards to this release's execution rules, after all four operators have upgraded
+    ///
+    /// One proposal covers every shard, unless you select one. The switch cannot be reverted.
+    ActivateRules {
+        #[command(flatten)]
+        shard: ShardArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Move a shard to the running nodes of its dedicated group, while it trades
+    ///
+    /// The dedicated group of shard N has the ID 10000 + N. The move cannot be reverted.
+    MoveShard {
+        /// The shard's ID
+        shard: ShardId,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// List a new asset in a shard
+    ListAsset(AssetArguments),
+    /// List a new pair, named BASE-QUOTE, in a shard
+    ListPair(PairArguments),
+    /// Cancel all orders in a pair and close it. `list-pair` can list its name again
+    Delist {
+        /// Pair name, such as BTC-USD
+        pair: String,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Change a pair's tick size, which cancels all of its orders
+    ///
+    /// The pair keeps its name and rules, and gets a new numeric ID. An order that was priced for
+    /// the old tick size is rejected.
+    SetTickSize {
+        /// Pair name, such as BTC-USD
+        pair: String,
+        /// The new price increment
+        tick_size: Amount,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Show each shard's assets, their IDs and the uncollected fees
+    Fees(ShardArguments),
+    /// Credit a shard's uncollected fees in one asset to a registered account
+    CollectFees {
+        /// Asset name, such as USD
+        asset: String,
+        /// The account that receives the fees
+        #[arg(long, short)]
+        account: AccountId,
+        #[command(flatten)]
+        shard: ShardArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    match arguments.command {
+        Command::SetRules { pair, rules, proposal } => {
+            propose_rules(session, &pair, &rules, &proposal)
+        }
+        Command::ActivateRules { shard, proposal } => {
+            let action = Action::ActivateRules { version: RulesVersion::LATEST };
+            proposal.propose_in_shards(
+                session,
+                &shard.resolve_shards(session)?,
+                VENUE_ACCOUNT,
+                action,
+            )
+        }
+        Command::MoveShard { shard, proposal } => {
+            session.connect_dedicated_group(shard)?;
+            proposal.propose_action(session, shard, VENUE_ACCOUNT, Action::MoveShard)
+        }
+        Command::ListAsset(arguments) => propose_asset(session, arguments),
+        Command::ListPair(arguments) => propose_pair(session, arguments),
+        Command::Control(command) => controls::run(session, command),
+        Command::Delist { pair, proposal } => {
+            let market = session.resolve_market(&pair)?;
+            let action = Action::DelistPair { pair: market.pair };
+            proposal.propose_action(session, market.shard, VENUE_ACCOUNT, action)
+        }
+        Command::SetTickSize { pair, tick_size, proposal } => {
+            listings::propose_tick_size(session, &pair, tick_size, &proposal)
+        }
+        Command::Fees(shard) => show_fees(session, &shard),
+        Command::CollectFees { asset, account, shard, proposal } => {
+            let (shard, asset) = shard.resolve_asset(session, &asset)?;
+            proposal.propose_action(session, shard, account, Action::CollectFees { asset })
+        }
+    }
+}
+
+fn show_fees(session: &Session, shard: &ShardArguments) -> Result<Report> {
+    let shards = shard.resolve_shards(session)?;
+    let mut rows = Vec::new();
+    for (shard, markets) in shards.iter().zip(session.fetch_listings(&shards)?) {
+        for asset in markets.assets {
+            rows.push(json!({
+                "shard": shard,
+                "asset": asset.name,
+                "asset_id": asset.asset,
+                "accrued_fees": asset.accrued_fees,
+            }));
+        }
+    }
+    Ok(Report::from_rows("assets", &["shard", "asset", "asset_id", "accrued_fees"], rows))
+}

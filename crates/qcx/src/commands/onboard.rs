@@ -1,0 +1,118 @@
+use crate::arguments::ShardArguments;
+use crate::context::Context;
+use crate::proposal_arguments::{ProposalArguments, ProposedAction};
+use crate::report::Report;
+use crate::session::Session;
+use anyhow::{Result, ensure};
+use qcx_protocol::event::Action;
+use qcx_protocol::{AccountId, Amount, AssetId, PublicKey, ShardId};
+use qcx_workload::{Field, parse_shard, read_table};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+/// Keeps the approved proposal within the size limit of `read_json`.
+const MAX_ROW_COUNT: usize = 50_000;
+const COLUMNS: [&str; 6] = ["account", "owner_key", "asset", "amount", "shard", "pair"];
+
+/// Register and fund many accounts from a CSV file, with one round of the custodians' approvals
+///
+/// An account with an owner_key is registered in every shard that its rows name. If that is
+/// rejected, it gets no deposit there. Leave owner_key empty to fund a registered account.
+#[derive(clap::Args)]
+#[command(after_help = "The file, in which a `pair` column can replace `shard`:
+  account,owner_key,shard,asset,amount
+  7,PUBLIC_KEY,0,USD,100000
+  7,,0,BTC,2
+
+Example:
+  qcx onboard accounts.csv --propose onboard.json")]
+pub struct Arguments {
+    #[arg(value_name = "CSV_FILE")]
+    table_path: PathBuf,
+    #[command(flatten)]
+    proposal: ProposalArguments,
+}
+
+#[derive(Default)]
+struct AccountPlan {
+    owner_key: Option<PublicKey>,
+    /// Sorted, so that the events' IDs do not depend on the order of the rows.
+    deposits: BTreeMap<ShardId, BTreeMap<AssetId, Amount>>,
+}
+
+fn resolve_shard(session: &Session, shard: Field<'_>, pair: Field<'_>) -> Result<ShardId, String> {
+    let selection = ShardArguments {
+        pair: (!pair.is_empty()).then(|| pair.require_text().map(str::to_owned)).transpose()?,
+        shard: (!shard.is_empty()).then(|| parse_shard(shard)).transpose()?,
+    };
+    match selection.resolve_shards(session).map_err(|error| format!("{error:#}"))?[..] {
+        [selected] if selection.shard.is_none_or(|shard| shard == selected) => Ok(selected),
+        [selected] => Err(shard.describe_error(format_args!("the pair is in shard {selected}"))),
+        _ => Err("escrow is held per shard, so the row needs a shard or a pair".to_owned()),
+    }
+}
+
+impl AccountPlan {
+    fn add_row(&mut self, session: &Session, fields: [Field<'_>; 6]) -> Result<(), String> {
+        let [_, owner_key, asset, amount, shard, pair] = fields;
+        if !owner_key.is_empty() {
+            let key: PublicKey = owner_key
+                .require_text()?
+                .parse()
+                .map_err(|error| owner_key.describe_error(error))?;
+            if *self.owner_key.get_or_insert(key) != key {
+                return Err(
+                    owner_key.describe_error("an earlier row gives the account another key")
+                );
+            }
+        }
+        let shard = resolve_shard(session, shard, pair)?;
+        let deposits = self.deposits.entry(shard).or_default();
+        if asset.is_empty() && amount.is_empty() {
+            return Ok(());
+        }
+        let asset_id = (session.resolve_asset(shard, asset.require_text()?))
+            .map_err(|error| format!("{error:#}"))?;
+        match deposits.insert(asset_id, amount.parse_amount()?) {
+            Some(_) => {
+                Err(asset.describe_error("an earlier row has the same account, shard and asset"))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+fn read_actions(session: &Session, arguments: &Arguments) -> Result<Vec<ProposedAction>> {
+    let (mut plans, mut row_count) = (BTreeMap::<AccountId, AccountPlan>::new(), 0);
+    read_table(&arguments.table_path, COLUMNS, 4, |fields| {
+        row_count += 1;
+        if row_count > MAX_ROW_COUNT {
+            return Err(format!(
+                "the file has more than {MAX_ROW_COUNT} rows; split it by account"
+            ));
+        }
+        plans.entry(AccountId(fields[0].parse_unsigned()?)).or_default().add_row(session, fields)
+    })?;
+    let (mut actions, path) = (Vec::new(), arguments.table_path.display());
+    for (account, AccountPlan { owner_key, deposits }) in plans {
+        for (shard, amounts) in deposits {
+            ensure!(
+                owner_key.is_some() || !amounts.is_empty(),
+                "{path}: account {account} has no owner_key, and no deposit in shard {shard}"
+            );
+            let registration = owner_key.map(|owner_key| Action::Register { owner_key });
+            let deposits =
+                amounts.into_iter().map(|(asset, amount)| Action::Deposit { asset, amount });
+            actions.extend(
+                registration.into_iter().chain(deposits).map(|action| (shard, account, action)),
+            );
+        }
+    }
+    ensure!(!actions.is_empty(), "{path} has no data row");
+    Ok(actions)
+}
+
+pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
+    let session = &Session::open(context)?;
+    arguments.proposal.propose_actions(session, read_actions(session, &arguments)?)
+}
