@@ -1,7 +1,7 @@
 """Quotes both sides of a pair around a reference price, and shifts the quotes against inventory.
 
-A dead-man switch cancels the quotes if this process dies or loses the network. Use an account that
-nothing else trades: the switch covers all of its orders in the shard.
+A dead-man switch cancels the quotes if this process dies or loses the network. To quote several
+pairs from one account, give each process another --bot.
 """
 
 import argparse
@@ -104,6 +104,7 @@ async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pair")
     parser.add_argument("--account", type=int, required=True)
+    parser.add_argument("--bot", type=int, help="1 to 255; default: use the account's switch")
     parser.add_argument("--price", type=Decimal, required=True, help="the reference price")
     parser.add_argument("--spread", type=Decimal, required=True, help="ask minus bid")
     parser.add_argument("--quantity", type=Decimal, required=True, help="the size of each quote")
@@ -116,6 +117,8 @@ async def main() -> None:
     key_path = options.key or options.cluster / f"keys/account-{options.account}.key"
     async with qcx.Client.from_directory(options.cluster) as client:
         account = client.open_account(options.account, qcx.SigningKey.from_file(key_path))
+        if options.bot is not None:
+            account = account.with_bot(options.bot)
         await MarketMaker(account, await client.get_market(options.pair), options).run_strategy()
 
 

@@ -8,6 +8,7 @@ mod client;
 pub mod command;
 mod config;
 mod connections;
+mod control_workload;
 mod dispatch;
 mod fault;
 mod network;

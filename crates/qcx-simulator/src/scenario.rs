@@ -24,6 +24,8 @@ pub enum Step {
     Operation,
     /// See `Simulation::start_venue_operation`.
     VenueOperation,
+    /// See `Simulation::start_control_operation`.
+    ControlOperation,
     /// See `Simulation::start_rules_activation`.
     RulesActivation,
     /// See `Simulation::start_shard_move`.
@@ -164,6 +166,7 @@ impl Scenario {
                 match step {
                     Step::Fault(fault, duration) => simulation.inject_fault(fault, duration),
                     Step::Operation => start_operation(&mut simulation),
+                    Step::ControlOperation => simulation.start_control_operation(),
                     Step::RulesActivation => simulation.start_rules_activation(),
                     Step::ShardMove => simulation.start_shard_move(),
                     Step::VenueOperation => simulation.start_venue_operation(),

@@ -26,17 +26,19 @@ const FIRST_APPROVED_NUMBER: u64 = 10;
 pub(crate) struct VenueClients {
     api_key_clients: BTreeMap<usize, usize>,
     transfer_clients: BTreeMap<usize, usize>,
+    /// The submitted replacements of each authority. After `n`, the keys `n` and `n + 1` approve.
+    pub authority_change_counts: BTreeMap<(ShardId, Authorizer), u64>,
 }
 
-fn get_listed_pair(shard: ShardId) -> PairId {
+pub(crate) fn get_listed_pair(shard: ShardId) -> PairId {
     PairId(100 + u32::from(shard.0))
 }
 
-fn draw_pair(rng: &mut ChaCha8Rng, shard: ShardId) -> PairId {
+pub(crate) fn draw_pair(rng: &mut ChaCha8Rng, shard: ShardId) -> PairId {
     if rng.random_bool(0.7) { PairId(shard.0.into()) } else { get_listed_pair(shard) }
 }
 
-fn draw_funds(rng: &mut ChaCha8Rng, shard: ShardId) -> (AssetId, Amount) {
+pub(crate) fn draw_funds(rng: &mut ChaCha8Rng, shard: ShardId) -> (AssetId, Amount) {
     let base_asset = AssetId(u32::from(shard.0) + 1);
     let (asset, max_units) =
         choose_value(rng, &[(QUOTE_ASSET, 1000), (base_asset, 15), (LISTED_ASSET, 30)]);
@@ -56,7 +58,7 @@ fn draw_rules(rng: &mut ChaCha8Rng) -> MarketRules {
     }
 }
 
-fn draw_timeout_ms(rng: &mut ChaCha8Rng) -> u32 {
+pub(crate) fn draw_timeout_ms(rng: &mut ChaCha8Rng) -> u32 {
     choose_value(rng, &[0, 5, 50, 500, 3000])
 }
 
@@ -159,7 +161,12 @@ impl Simulation {
     }
 
     /// Submits `action` under the next number of the account's trading client.
-    fn submit_for_account(&mut self, client: usize, shard: ShardId, action: Action) -> Submission {
+    pub(crate) fn submit_for_account(
+        &mut self,
+        client: usize,
+        shard: ShardId,
+        action: Action,
+    ) -> Submission {
         let number = self.reserve_number(self.clients[client].account.0 as usize);
         let options = SubmitOptions { is_chained: self.rng.random(), ..SubmitOptions::default() };
         self.submit_event(client, shard, Event { number, action }, options)

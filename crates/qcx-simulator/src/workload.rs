@@ -21,6 +21,11 @@ pub(crate) fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
     values[rng.random_range(0..values.len())]
 }
 
+pub(crate) fn derive_approver_keys(authorizer: Authorizer, change_count: u64) -> [SecretKey; 2] {
+    let role = if authorizer == Authorizer::Custodians { "custodian" } else { "administrator" };
+    [0, 1].map(|index| derive_test_key(role, change_count + index))
+}
+
 pub(crate) fn draw_order(rng: &mut ChaCha8Rng, shard: ShardId) -> Order {
     use {SelfTradePrevention::*, TimeInForce::*};
     Order {
@@ -91,23 +96,22 @@ impl Simulation {
         events: Vec<Event>,
         expires_at: Timestamp,
     ) {
-        let role = match events[0].action.authorizer() {
-            Authorizer::Custodians => "custodian",
-            _ => "administrator",
-        };
+        let authorizer = events[0].action.authorizer();
+        let change_counts = &self.venue_clients.authority_change_counts;
+        let change_count = change_counts.get(&(shard, authorizer)).copied().unwrap_or(0);
         let (origin, options) = (self.clients[client].get_origin(shard), SubmitOptions::default());
         let core = &mut self.clients[client].core;
         let statement =
             ApprovalStatement { shard, account: origin.account, events: &events, expires_at };
         let cluster_id = core.committee().cluster_id;
-        let approvals =
-            [0, 1].map(|index| statement.sign(&cluster_id, &derive_test_key(role, index)));
+        let approvals = derive_approver_keys(authorizer, change_count)
+            .map(|key| statement.sign(&cluster_id, &key));
         core.submit_approved(origin, events.clone(), approvals.into(), options)
             .expect("the events are valid");
         for event in events {
             let Submission { index, .. } = self.record_submission(client, shard, event, options);
             self.clients[client].submissions[index].may_be_unauthorized =
-                expires_at < Timestamp::MAX;
+                expires_at < Timestamp::MAX || change_count > 0;
         }
     }
 

@@ -45,7 +45,8 @@ pub fn read_table<const N: usize>(
 
     // The parser counts LF bytes. It consumes a record's LF, but stops between CR and LF.
     let line_offset = u64::from(!prefix.contains(&b'\r'));
-    let mut reader = create_reader(prefix.chain(input).chain(&b"\n"[..]), header.separator);
+    let line_end = &b"\r\n"[line_offset as usize..];
+    let mut reader = create_reader(prefix.chain(input).chain(line_end), header.separator);
     let mut record = ByteRecord::new();
     let decimal_mark = Cell::new(None);
     while reader.read_byte_record(&mut record).map_err(|error| to_io_error(error.into()))? {

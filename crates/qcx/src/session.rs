@@ -15,6 +15,7 @@ use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
 use std::time::{Duration, Instant};
 
+const LISTING_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Time to connect to the nodes of a local cluster that `qcx cluster up` did not start.
 const STOPPED_CHECK_DELAY: Duration = Duration::from_millis(500);
@@ -220,6 +221,18 @@ impl Session {
     /// Reads the pair's current listing, because its tick size can change.
     pub fn resolve_market(&self, name: &str) -> Result<Pair> {
         self.read_shard(self.resolve_pair_shard(name)?, || self.client.find_pair(name))
+    }
+
+    /// Like `resolve_market`, but a stalled shard does not keep the event from being sent. An
+    /// outdated listing is safe here, because the shard rejects its ID.
+    pub fn resolve_event_market(&self, name: &str) -> Result<Pair> {
+        self.connect_shard(self.resolve_pair_shard(name)?)?;
+        match self.client.with_timeout(LISTING_READ_TIMEOUT).find_pair(name).wait() {
+            Err(ClientError::ReadTimeout(_)) => {
+                Ok(self.client.get_directory().find_pair(name)?.clone())
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Asks the cluster only for a name that is not in the directory.

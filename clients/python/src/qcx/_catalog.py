@@ -2,11 +2,16 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from decimal import Decimal
 
 from . import wire
 from ._native import format_trade_id
+from .errors import QcxError
 from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal, convert_time
+
+# A call waits at most this long for a listing, and then proceeds with the known one.
+_READ_TIMEOUT_SECONDS = 2.0
 
 
 class Catalog:
@@ -21,20 +26,48 @@ class Catalog:
         self._markets_by_name = {market.name: market for market in self._markets.values()}
         self._asset_names: dict[tuple[int, int], str] = {}
         self._search_lock = asyncio.Lock()
+        self._current_shards: set[int] = set()
+        self._reloads: dict[int, asyncio.Task[None]] = {}
 
     async def find_market(self, name: str) -> Market:
-        if name in self._markets_by_name:
-            return self._markets_by_name[name]
+        """Reads the pair's shard on first use, because its tick size may have changed."""
+        market = self._markets_by_name.get(name) or await self._search_shards(name)
+        shard = market.shard
+        if shard in self._current_shards:
+            return market
+        if shard not in self._reloads:
+            self._reloads[shard] = asyncio.create_task(self._reload_shard(shard))
+        # The waiters resume in the order of their calls.
+        await asyncio.wait([reload := self._reloads[shard]], timeout=_READ_TIMEOUT_SECONDS)
+        if reload.done():
+            self._current_shards.add(shard)
+        return self._markets_by_name[name]
+
+    def invalidate_shard(self, shard: int) -> None:
+        """Makes the next `find_market` in `shard` read its listings again."""
+        if shard in self._current_shards:
+            self._current_shards.remove(shard)
+            self._reloads.pop(shard, None)
+
+    async def _reload_shard(self, shard: int) -> None:
+        # An outdated listing is safe: the shard rejects its orders, which invalidates it again.
+        with suppress(QcxError):
+            await self._load_shard(shard)
+
+    async def _search_shards(self, name: str) -> Market:
         # The lock is first in, first out, so orders that wait for one search keep their order.
         async with self._search_lock:
             if name not in self._markets_by_name:
-                await asyncio.gather(*map(self._load_shard, range(len(self._genesis.shard_groups))))
-                matches = [market for market in self._markets.values() if market.name == name]
+                shards = range(len(self._genesis.shard_groups))
+                await asyncio.gather(*map(self._load_shard, shards))
+                self._current_shards.update(shards)
+                markets = self._markets.values()
+                matches = {market.shard: market for market in markets if market.name == name}
                 if not matches:
                     raise ValueError(f"pair {name!r} is not listed; names are case-sensitive")
                 if len(matches) > 1:
                     raise ValueError(f"pair {name!r} is listed in {len(matches)} shards")
-                self._markets_by_name[name] = matches[0]
+                (self._markets_by_name[name],) = matches.values()
             return self._markets_by_name[name]
 
     async def find_asset(self, shard: int, name: str) -> int:
@@ -61,6 +94,9 @@ class Catalog:
         self, record: wire.RecordExecuted, receipt: wire.Receipt
     ) -> Execution:
         number, action, outcome = record.event.number, record.event.action, record.outcome
+        reject_reason = outcome.value if isinstance(outcome, wire.OutcomeRejected) else None
+        if reject_reason is wire.RejectReason.PAIR_DELISTED:
+            self.invalidate_shard(receipt.update.shard)
         fills: tuple[Fill, ...] = ()
         filled_quantity = open_quantity = cancelled_quantity = Decimal(0)
         match action, outcome:
@@ -84,7 +120,7 @@ class Catalog:
         return Execution(
             number=number,
             sequence=record.sequence,
-            reject_reason=outcome.value if isinstance(outcome, wire.OutcomeRejected) else None,
+            reject_reason=reject_reason,
             fills=fills,
             filled_quantity=filled_quantity,
             open_quantity=open_quantity,
@@ -107,6 +143,8 @@ class Catalog:
                     market = await self._get_market(shard, pair)
                     fills.append(_convert_fill(market, receipt, record, side, fill_index, fill))
                 case wire.RecordOrderRemoved():
+                    if record.cause is wire.RemovalCause.PAIR_DELISTED:
+                        self.invalidate_shard(shard)
                     market = await self._get_market(shard, record.pair)
                     quantity = market.to_quantity(record.quantity)
                     removals.append(Removal(market.name, record.order, quantity, record.cause))
@@ -120,7 +158,11 @@ class Catalog:
     async def _load_shard(self, shard: int) -> None:
         listed = await self._read_markets(shard)
         for listing in listed.listings:
-            self._markets.setdefault((shard, listing.market.pair), Market(listing.market))
+            if (shard, listing.market.pair) not in self._markets:
+                market = self._markets[shard, listing.market.pair] = Market(listing.market)
+                predecessor = self._markets_by_name.get(market.name)
+                if predecessor and predecessor.shard == shard:
+                    self._markets_by_name[market.name] = market
         for asset in listed.assets:
             self._asset_names[shard, asset.asset] = asset.name
 

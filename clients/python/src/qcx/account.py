@@ -2,8 +2,9 @@
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
+from copy import copy
 from datetime import UTC, datetime, timedelta
-from typing import Literal, TypeAlias, TypeVar
+from typing import Literal, Self, TypeAlias, TypeVar
 
 from . import wire
 from ._native import SigningKey
@@ -18,6 +19,12 @@ TimeInForce: TypeAlias = Literal["gtc", "ioc", "fok", "post_only"] | datetime
 SelfTrade: TypeAlias = Literal["cancel_maker", "cancel_taker", "cancel_both"]
 
 _Result = TypeVar("_Result")
+_BOT_ACTIONS = (
+    wire.ActionPlace,
+    wire.ActionReplace,
+    wire.ActionConditionalReplace,
+    wire.ActionSetDeadManSwitch,
+)
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 _TIME_IN_FORCE_BY_NAME: dict[str, wire.TimeInForce] = {
     "gtc": wire.TimeInForceGtc(),
@@ -42,7 +49,16 @@ class Account:
         self.account_id = account_id
         self._session = session
         self._key = key
+        self._bot: int | None = None
         self._account_index = session.bridge.client.open_account(account_id, key)
+
+    def with_bot(self, bot: int) -> Self:
+        """Returns a handle for `bot`, 1 to 255. Its dead-man switch cancels only its own orders."""
+        if type(bot) is not int or not 1 <= bot <= 255:
+            raise ValueError(f"bot {bot!r} is not an integer from 1 to 255")
+        account = copy(self)
+        account._bot = bot
+        return account
 
     def allocate_number(self) -> int:
         """Returns a new event number: the Unix time in microseconds, made strictly increasing."""
@@ -195,11 +211,11 @@ class Account:
         rows = await session.complete_call(
             session.bridge.start_call(token), self._describe_shard(market.shard)
         )
-        return [
+        orders = [
             await session.catalog.convert_order(market.shard, row)
             for row in decode(rows, tuple[wire.OpenOrder, ...])
-            if row.pair == market.pair_id
         ]
+        return [order for order in orders if order.pair == pair]
 
     async def get_order_status(
         self, pair: str, number: int
@@ -238,8 +254,11 @@ class Account:
         if number is not None and (type(number) is not int or not 0 <= number < 2**64):
             raise ValueError(f"number {number!r} is not an unsigned 64-bit integer")
         session, shard = self._session, market.shard
+        sent_action = action
+        if self._bot and isinstance(action, _BOT_ACTIONS):
+            sent_action = wire.ActionBot(self._bot, action)
         call = session.bridge.queue_event(
-            (self._account_index, shard, encode(action, wire.Action), number)
+            (self._account_index, shard, encode(sent_action, wire.Action), number)
         )
         location, is_conflict = await session.complete_call(call, self._describe_shard(shard))
         execution = await session.convert_execution(location)

@@ -71,7 +71,12 @@ class Client:
     async def get_depth(self, pair: str, *, max_levels: int = 20) -> Depth:
         """Reads the best `max_levels` price levels of each side, as two operators signed them."""
         market = await self.get_market(pair)
-        return convert_depth(market, await self._read_depth(market, max_levels), max_levels)
+        depth = await self._read_depth(market, max_levels)
+        if not depth.bids and not depth.asks:  # A change of the tick size empties the old listing.
+            self._session.catalog.invalidate_shard(market.shard)
+            if await self.get_market(pair) is not market:
+                return await self.get_depth(pair, max_levels=max_levels)
+        return convert_depth(market, depth, max_levels)
 
     @asynccontextmanager
     async def open_market_feed(

@@ -52,7 +52,9 @@ pub fn check_submissions(
     for executed in &history.events {
         let submission = submissions.get_mut(&get_event_id(executed.account, &executed.event));
         let Some(submission) = submission.filter(|sent| {
-            sent.content == executed.event || sent.other_contents.contains(&executed.event)
+            std::iter::once(&sent.content)
+                .chain(&sent.other_contents)
+                .any(|event| event.executes_as(&executed.event))
         }) else {
             report_violation!(report, UnsentEvent, "no client sent {executed:?}");
             continue;

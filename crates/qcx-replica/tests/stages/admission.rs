@@ -2,6 +2,8 @@
 
 use crate::fixture::*;
 use crate::frontend_harness::*;
+use qcx_protocol::controls::Authorities;
+use qcx_protocol::genesis::Authority;
 use qcx_protocol::message::RefusalCause::*;
 use qcx_protocol::request::{MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::*;
@@ -143,6 +145,24 @@ fn approved_request_is_admitted_despite_anonymous_and_forged_traffic() {
         .sign_request(Request::clone(&registration.decode_part(0)), &derive_account_key(9));
     let requests = [registration, replayed, harness.venue.sign_registration(2, 1)];
     assert_eq!(harness.submit_requests(custodian, &requests), [Ok(()), Err(RateLimited), Ok(())]);
+}
+
+#[test]
+fn only_the_current_authority_of_a_shard_bypasses_the_anonymous_limit() {
+    let mut harness = create_limited_harness();
+    let connection = harness.log_in_accounts([]);
+    assert_eq!(harness.submit_orders(connection, 9, 10), 5);
+    let registration = [harness.venue.sign_registration(0, 1)];
+    let approvers =
+        registration[0].decode_part(0).approvals.iter().map(|approval| approval.key).collect();
+    let others = [7, 8].map(|index| derive_account_key(index).public_key()).into();
+    for (keys, expected) in [(others, Err(RateLimited)), (approvers, Ok(()))] {
+        let custodians = Authority { threshold: 2, keys };
+        let authorities = Authorities { administrators: custodians.clone(), custodians }.into();
+        let changes = [KeyChange::Authorities { shard: ShardId(0), authorities }].into();
+        harness.send_notice(0, FrontendNotice::Keys { changes, is_complete: false });
+        assert_eq!(harness.submit_requests(connection, &registration), [expected]);
+    }
 }
 
 #[test]

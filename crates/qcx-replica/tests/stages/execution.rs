@@ -2,6 +2,7 @@
 
 use crate::execution_harness::*;
 use crate::fixture::*;
+use qcx_engine::KeyChange;
 use qcx_protocol::event::{Action, Order, Side, TimeInForce};
 use qcx_protocol::message::{Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::query::{Query, Read};
@@ -168,10 +169,11 @@ fn install_skips_covered_blocks_and_republishes_the_keys() {
     harness.handle_input(0, ExecutionInput::Install(snapshot));
     harness.advance_time(50);
     assert_eq!(harness.replicas[0].list_stored_heights(), [6]);
+    let is_account_key = |change: &&KeyChange| matches!(change, KeyChange::Account { .. });
     assert!(harness.replicas[0].effects.iter().any(|effect| matches!(
         effect,
         Effect::NotifyFrontends(_, FrontendNotice::Keys { changes, is_complete: true })
-            if changes.len() == 1
+            if changes.iter().filter(is_account_key).count() == 1
     )));
 }
 

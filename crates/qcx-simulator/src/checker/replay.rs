@@ -308,6 +308,9 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
         Record::Executed { outcome: Outcome::Rejected(reason), .. } => match reason {
             MarketHalted => "rejections while halted",
             CancelOnly => "rejections while cancel-only",
+            AccountFrozen => "rejections while frozen",
+            PairDelisted => "rejections after a delisting",
+            Superseded => "superseded proposals",
             OutsidePriceBand => "rejections by price band",
             BelowMinNotional => "rejections by minimum notional",
             TooManyOpenOrders => "rejections by open-order limit",
@@ -320,6 +323,14 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
             (Action::TransferIn(_) | Action::ApprovedTransferIn(_), _) => "credited transfers",
             (Action::RevokeKey { .. }, _) => "revoked keys",
             (Action::ActivateRules { .. }, _) => "rules activations",
+            (Action::SetVenueStatus { .. }, _) => "venue status changes",
+            (Action::SetOwnerKey { .. }, _) => "replaced owner keys",
+            (Action::SetCustodians { .. } | Action::SetAdministrators { .. }, _) => {
+                "replaced authorities"
+            }
+            (Action::ReverseDeposit { .. }, _) => "reversed deposits",
+            (Action::DelistPair { .. }, _) => "delisted pairs",
+            (Action::ChangeTickSize { .. }, _) => "tick size changes",
             (Action::MoveShard, _) => "shard moves",
             (Action::ListPair { .. }, _) => "listed pairs",
             (_, Outcome::FeesCollected { amount: Amount(1..) }) => "fee collections",
@@ -327,6 +338,7 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
         },
         Record::OrderRemoved { cause: RemovalCause::Expired, .. } => "expired orders",
         Record::OrderRemoved { cause: RemovalCause::DeadManSwitch, .. } => "dead-man removals",
+        Record::Bot { .. } => "bot events",
         Record::Skipped { cause: SkipCause::Unauthorized, .. } => "unauthorized events",
         _ => return None,
     })

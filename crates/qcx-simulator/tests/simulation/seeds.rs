@@ -113,6 +113,32 @@ fn rules_activation_amid_faults_and_power_loss_keeps_the_invariants() {
     });
 }
 
+#[test]
+fn controls_amid_faults_keep_the_invariants() {
+    // Odd seeds also have API keys, transfers and rule changes.
+    let runs = check_seeds((1..32).step_by(2), |seed| {
+        let mut scenario = Scenario::generate(seed);
+        let Scenario { steps, heal_time, .. } = &mut scenario;
+        steps.extend((0..80).map(|index| (*heal_time * index / 80, Step::ControlOperation)));
+        steps.sort_by_key(|&(time, _)| time);
+        scenario.run(None)
+    });
+    for name in [
+        "bot events",
+        "delisted pairs",
+        "rejections after a delisting",
+        "rejections while frozen",
+        "replaced authorities",
+        "replaced owner keys",
+        "reversed deposits",
+        "superseded proposals",
+        "tick size changes",
+        "venue status changes",
+    ] {
+        assert_reached(&runs, name);
+    }
+}
+
 /// See journal/simulator-findings.md.
 #[test]
 fn seeds_that_found_bugs_pass() {

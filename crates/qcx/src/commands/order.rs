@@ -91,7 +91,7 @@ fn parse_expiry(text: &str) -> Result<Timestamp, &'static str> {
 
 impl OrderArguments {
     pub fn resolve_order(&self, session: &Session) -> Result<(ShardId, Order)> {
-        let market = session.resolve_market(&self.pair)?;
+        let market = session.resolve_event_market(&self.pair)?;
         let order = Order {
             pair: market.pair,
             side: match self.side {

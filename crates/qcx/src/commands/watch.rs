@@ -125,12 +125,23 @@ fn watch_market(
     let mut feed = session.client.subscribe_market(market.shard, first_index);
     spawn_connection_monitor(session, market.shard);
     print_notice(format_args!("Watching from feed index {first_index}"));
-    Ok(Box::new(move |_| {
+    Ok(Box::new(move |session| {
         loop {
             let update = feed.next_update().wait()?;
             let (pair, feed_index, time) =
                 (&market.name, update.feed_index, format_time(feed.time()));
+            // The name gets another ID with each tick size.
+            let mut directory = session.client.get_directory();
+            let is_unknown = |pair| directory.get_pair(market.shard, pair).is_none();
+            if update.changes.iter().any(|change| is_unknown(change.pair)) {
+                session.fetch_listings(&[market.shard])?;
+                directory = session.client.get_directory();
+            }
+            let find_listing = |pair| {
+                directory.get_pair(market.shard, pair).filter(|listed| listed.name == market.name)
+            };
             let describe_change = |(change, trade_id): (BookChange, Option<TradeId>)| {
+                let market = find_listing(change.pair).unwrap_or(&market);
                 let (kind, side) = (get_variant_name(&change.kind), get_variant_name(&change.side));
                 let price = market.format_price(change.price);
                 let (quantity, order) =
@@ -148,7 +159,7 @@ fn watch_market(
                 Report::new(format!("{feed_index} {time} {pair} {text}"), json)
             };
             let is_selected = |(change, _): &(BookChange, _)| {
-                change.pair == market.pair && kind.is_none_or(|kind| kind == change.kind)
+                find_listing(change.pair).is_some() && kind.is_none_or(|kind| kind == change.kind)
             };
             let changes: Vec<_> =
                 update.iter_changes().filter(is_selected).map(describe_change).collect();

@@ -3,6 +3,7 @@
 mod administration;
 mod committee;
 mod compatibility;
+mod controls;
 mod disaster_recovery;
 mod evidence;
 mod funds;

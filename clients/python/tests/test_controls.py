@@ -1,0 +1,34 @@
+from datetime import timedelta
+from decimal import Decimal
+
+import pytest
+
+import qcx
+
+PAIR = "BTC-USD"
+
+
+async def test_each_bot_has_its_own_dead_man_switch(maker):
+    bots = [maker.with_bot(1), maker.with_bot(2)]
+    orders = [await bot.place_order(PAIR, "sell", 1, price=100) for bot in bots]
+    await bots[1].set_dead_man_switch(PAIR, timedelta(hours=1))
+    await bots[0].set_dead_man_switch(PAIR, timedelta(0))
+    assert [order.number for order in await maker.get_open_orders(PAIR)] == [orders[1].number]
+    with pytest.raises(ValueError, match="1 to 255"):
+        maker.with_bot(0)
+
+
+async def test_clients_follow_a_new_tick_size(cluster, maker):
+    await maker.place_order(PAIR, "sell", 1, price=100)
+    async with (
+        qcx.Client.from_directory(cluster.directory, timeout=60) as reader,
+        qcx.Client.from_directory(cluster.directory, timeout=60) as unused_client,
+    ):
+        await reader.get_depth(PAIR)
+        cluster.run_command(f"admin set-tick-size {PAIR} 0.001")
+        await cluster.open_account(unused_client, 1).place_order(PAIR, "sell", 1, price="100.001")
+        assert (await reader.get_depth(PAIR)).asks[0].price == Decimal("100.001")
+    for expected_reason in ["pair_delisted", None]:
+        execution = await maker.place_order(PAIR, "sell", 1, price=100)
+        assert execution.reject_reason == expected_reason
+    assert [order.price for order in await maker.get_open_orders(PAIR)] == [Decimal("100.001"), 100]
