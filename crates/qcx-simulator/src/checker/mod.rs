@@ -280,7 +280,10 @@ impl Checker {
                     continue;
                 }
                 for part in request.decode_parts() {
-                    let events = part.events.iter().map(codec::encode);
+                    let events = part
+                        .events
+                        .iter()
+                        .map(|event| codec::encode(&(event.number, event.action.get_untagged())));
                     self.signed_events
                         .extend(events.map(|event| (part.shard, part.account, event)));
                 }
