@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
+use tokio::sync::watch;
 
 /// An authenticated client.
 #[derive(Debug)]
@@ -18,12 +19,32 @@ pub struct Principal {
     pub account: AccountId,
     pub is_read_only: bool,
     pub quota: Quota,
-    can_withdraw: bool,
+    section: ClientSection,
+    is_revoked: watch::Sender<bool>,
     request_limiter: RateLimiter,
     cancellation_limiter: RateLimiter,
 }
 
 impl Principal {
+    fn new(section: &ClientSection, listener_capacity: usize) -> Self {
+        Self {
+            name: section.name[..].into(),
+            account: section.account,
+            is_read_only: section.read_only,
+            quota: Quota::new(listener_capacity),
+            section: section.clone(),
+            is_revoked: Default::default(),
+            request_limiter: RateLimiter::new(section.max_requests_per_second),
+            cancellation_limiter: RateLimiter::new(section.max_requests_per_second),
+        }
+    }
+
+    /// Returns once the client has been removed, or its token or settings have changed.
+    pub async fn wait_for_revocation(&self) {
+        // The sender is in `self`, so the channel cannot close.
+        let _ = self.is_revoked.subscribe().wait_for(|&is_revoked| is_revoked).await;
+    }
+
     pub fn admit_read(&self) -> ApiResult<()> {
         self.request_limiter.admit_request(Instant::now())
     }
@@ -36,7 +57,7 @@ impl Principal {
     }
 
     pub fn check_withdrawal_permission(&self) -> ApiResult<()> {
-        self.can_withdraw.then_some(()).ok_or_else(|| {
+        self.section.can_withdraw.then_some(()).ok_or_else(|| {
             let name = &self.name;
             ErrorCode::Forbidden
                 .with_message(format!("client {name:?} needs can_withdraw = true in gateway.toml"))
@@ -52,16 +73,26 @@ pub enum Protocol {
     Fix,
 }
 
-#[derive(Clone)]
+/// The current clients, which a change of the configuration file replaces.
+pub type ClientRegistry = watch::Sender<Clients>;
+
+#[derive(Default)]
 pub struct Clients {
     /// Keyed by the hash of the token, so that the lookup time reveals nothing about tokens.
     principals: HashMap<blake3::Hash, Arc<Principal>>,
+    principals_by_name: HashMap<Arc<str>, Arc<Principal>>,
+    account_client_names: HashMap<AccountId, Vec<Arc<str>>>,
     pub account_keys: BTreeMap<AccountId, SecretKey>,
 }
 
 impl Clients {
-    pub fn load(sections: &[ClientSection], listener_capacity: usize) -> Result<Self, ConfigError> {
-        let mut clients = Self { principals: HashMap::new(), account_keys: BTreeMap::new() };
+    /// Loads `sections`. An unchanged client keeps its `Principal`, and thereby its connections.
+    pub fn load_successor(
+        &self,
+        sections: &[ClientSection],
+        listener_capacity: usize,
+    ) -> Result<Self, ConfigError> {
+        let mut clients = Self::default();
         for section @ ClientSection { name, account, key_file, token_file, .. } in sections {
             let key = KeyFile::load(key_file)?;
             let account_key = clients.account_keys.entry(*account).or_insert(key.to_secret_key());
@@ -70,21 +101,35 @@ impl Clients {
                 return Err(ConfigError::new_invalid(key_file, cause));
             }
             let hash = blake3::hash(read_token_file(token_file)?.as_bytes());
-            let principal = Principal {
-                name: name[..].into(),
-                account: *account,
-                is_read_only: section.read_only,
-                quota: Quota::new(listener_capacity),
-                can_withdraw: section.can_withdraw,
-                request_limiter: RateLimiter::new(section.max_requests_per_second),
-                cancellation_limiter: RateLimiter::new(section.max_requests_per_second),
+            let principal = match self.principals.get(&hash) {
+                Some(principal) if principal.section == *section => principal.clone(),
+                _ => Arc::new(Principal::new(section, listener_capacity)),
             };
-            if let Some(other) = clients.principals.insert(hash, Arc::new(principal)) {
+            clients.principals_by_name.insert(principal.name.clone(), principal.clone());
+            clients.account_client_names.entry(*account).or_default().push(principal.name.clone());
+            if let Some(other) = clients.principals.insert(hash, principal) {
                 let cause = format!("clients {:?} and {name:?} have the same token", other.name);
                 return Err(ConfigError::new_invalid(token_file, cause));
             }
         }
         Ok(clients)
+    }
+
+    /// Ends the connections of the clients that `successor` has removed or changed.
+    pub fn revoke_replaced(&self, successor: &Self) {
+        for (hash, principal) in &self.principals {
+            if !successor.principals.get(hash).is_some_and(|other| Arc::ptr_eq(principal, other)) {
+                principal.is_revoked.send_replace(true);
+            }
+        }
+    }
+
+    pub fn find_principal(&self, name: &str) -> Option<Arc<Principal>> {
+        self.principals_by_name.get(name).cloned()
+    }
+
+    pub fn list_client_names(&self, account: AccountId) -> Vec<Arc<str>> {
+        self.account_client_names.get(&account).cloned().unwrap_or_default()
     }
 
     pub fn authenticate_token(&self, token: &[u8]) -> ApiResult<Arc<Principal>> {

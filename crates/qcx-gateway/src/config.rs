@@ -1,11 +1,12 @@
 //! `gateway.toml` and token files.
 
+use crate::clients::Clients;
 use qcx_config::ConfigError;
 use qcx_protocol::AccountId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -68,7 +69,26 @@ pub struct ClientSection {
 }
 
 impl ClientSection {
-    pub fn get_default_rate_limit() -> NonZeroU32 {
+    /// Returns the default settings, with files that are named after the client.
+    pub fn new(name: String, account: AccountId) -> Result<Self, String> {
+        check_name("name", &name)?;
+        Ok(Self {
+            key_file: format!("{name}.key").into(),
+            token_file: format!("{name}.token").into(),
+            name,
+            account,
+            read_only: false,
+            can_withdraw: false,
+            max_requests_per_second: Self::get_default_rate_limit(),
+        })
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        self.key_file = directory.join(&self.key_file);
+        self.token_file = directory.join(&self.token_file);
+    }
+
+    fn get_default_rate_limit() -> NonZeroU32 {
         const { NonZeroU32::new(50_000).unwrap() }
     }
 }
@@ -107,16 +127,32 @@ impl GatewayConfig {
             tls.certificate_file = directory.join(&tls.certificate_file);
             tls.key_file = directory.join(&tls.key_file);
         }
-        for client in &mut config.clients {
-            client.key_file = directory.join(&client.key_file);
-            client.token_file = directory.join(&client.token_file);
-        }
+        config.clients.iter_mut().for_each(|client| client.resolve_paths(directory));
         Ok(config)
     }
 
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         self.validate().map_err(|cause| ConfigError::new_invalid(path, cause))?;
         qcx_config::save_toml(path, self)
+    }
+
+    /// Keeps the file's text. It changes nothing if a gateway would refuse the result.
+    pub fn append_client(path: &Path, client: &ClientSection) -> Result<(), ConfigError> {
+        let to_invalid = |cause: String| ConfigError::new_invalid(path, cause);
+        let mut config = Self::load(path)?;
+        config.clients.push_mut(client.clone()).resolve_paths(path.parent().unwrap_or(path));
+        config.validate().map_err(to_invalid)?;
+        Clients::default().load_successor(&config.clients, 0)?;
+        let section = toml::to_string(&BTreeMap::from([("clients", [client])]));
+        let section = format!("\n{}", section.map_err(|cause| to_invalid(cause.to_string()))?);
+        let append_section = || {
+            // An inline array of clients cannot be extended.
+            (fs::read_to_string(path)? + &section)
+                .parse::<toml::Table>()
+                .map_err(io::Error::other)?;
+            File::options().append(true).open(path)?.write_all(section.as_bytes())
+        };
+        append_section().map_err(|cause| ConfigError::Write { path: path.into(), cause })
     }
 
     fn validate(&self) -> Result<(), String> {

@@ -1,6 +1,6 @@
 //! Starts the gateway's tasks and stops when one of them fails.
 
-use crate::clients::Clients;
+use crate::clients::{ClientRegistry, Clients};
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
 use crate::health::HealthMonitor;
@@ -9,7 +9,7 @@ use crate::market_data::MarketData;
 use crate::orders::{OrderEntry, Receipts};
 use crate::services::Services;
 use crate::tasks::Tasks;
-use crate::{fix, http};
+use crate::{fix, http, reload};
 use qcx_client::{Client, ClientConfig};
 use qcx_config::FileWatcher;
 use qcx_protocol::topology::Topology;
@@ -26,7 +26,7 @@ pub struct Gateway {
     pub http_address: SocketAddr,
     pub fix_address: Option<SocketAddr>,
     pub has_tls: bool,
-    sdk: Client,
+    services: Arc<Services>,
     tasks: Tasks,
     signals: [Signal; 2],
     runtime: Runtime,
@@ -44,7 +44,9 @@ impl Gateway {
     ) -> Result<Self, GatewayError> {
         // fjall creates its files with the default mode.
         rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-        let clients = Clients::load(&config.clients, reserve_descriptors()?)?;
+        let clients = ClientRegistry::new(
+            Clients::default().load_successor(&config.clients, reserve_descriptors()?)?,
+        );
         let runtime = create_runtime("gateway", config.thread_count)?;
         let market_runtime = create_runtime("market-data", 1)?;
         let _runtime_guard = runtime.enter();
@@ -77,16 +79,15 @@ impl Gateway {
         if let Some(section) = &config.fix {
             let listener = Listener::bind(section.listen_address, tls)?;
             fix_address = Some(listener.address);
-            let Services { orders, clients, .. } = &*services;
-            fix::start_acceptor(&sdk, orders, clients, section, listener, &mut tasks)?;
+            fix::start_acceptor(services.clone(), section, listener, &mut tasks);
         }
         let http_address = http_listener.address;
-        tasks.spawn(http::serve_requests(services, http_listener));
+        tasks.spawn(http::serve_requests(services.clone(), http_listener));
         Ok(Self {
             http_address,
             fix_address,
             has_tls: config.tls.is_some(),
-            sdk,
+            services,
             tasks,
             signals,
             runtime,
@@ -96,7 +97,7 @@ impl Gateway {
 
     /// Applies every later change of the file. An invalid file is logged and ignored.
     pub fn watch_topology(&mut self, path: PathBuf) {
-        let (sdk, mut watcher) = (self.sdk.clone(), FileWatcher::new(path));
+        let (sdk, mut watcher) = (self.services.sdk.clone(), FileWatcher::new(path));
         let task = async move {
             loop {
                 if let Some(path) = watcher.poll_change()
@@ -107,6 +108,12 @@ impl Gateway {
                 tokio::time::sleep(FileWatcher::POLL_INTERVAL).await;
             }
         };
+        self.tasks.spawn_on(task, self.runtime.handle());
+    }
+
+    /// Applies every later change of the clients in `path`, from which `config` was loaded.
+    pub fn watch_clients(&mut self, path: PathBuf, config: GatewayConfig) {
+        let task = reload::watch_clients(self.services.clone(), path, config);
         self.tasks.spawn_on(task, self.runtime.handle());
     }
 

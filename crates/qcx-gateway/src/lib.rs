@@ -16,6 +16,7 @@ mod market_data;
 mod orders;
 mod quota;
 mod rate_limiter;
+mod reload;
 mod services;
 mod tasks;
 mod values;

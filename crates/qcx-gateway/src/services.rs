@@ -1,6 +1,6 @@
 //! What the protocols share.
 
-use crate::clients::Clients;
+use crate::clients::ClientRegistry;
 use crate::health::HealthMonitor;
 use crate::market_data::MarketData;
 use crate::orders::{OrderEntry, Receipts};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 pub struct Services {
     pub sdk: Client,
-    pub clients: Clients,
+    pub clients: ClientRegistry,
     pub orders: Arc<OrderEntry>,
     pub receipts: Receipts,
     pub market_data: MarketData,

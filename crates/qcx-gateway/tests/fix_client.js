@@ -13,14 +13,14 @@ export function parseFields(text) {
   );
 }
 
-/** A connection of `SELLER`. */
 export class FixClient {
   nextSequence = 1;
   #received = "";
   #readCount = 0;
 
-  constructor(venue) {
-    this.token = venue.getToken(SELLER);
+  constructor(venue, account = SELLER) {
+    this.account = account;
+    this.token = venue.getToken(account);
     this.socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");
     this.socket.on("data", (data) => (this.#received += `${data}`.replaceAll("\x01", "|")));
     this.socket.on("error", (error) => (this.#received += error));
@@ -30,7 +30,7 @@ export class FixClient {
   sendMessage(type, fields) {
     if (!fields.startsWith("34=")) fields = `34=${this.nextSequence}|${fields}`;
     this.nextSequence = Math.max(this.nextSequence, Number(parseFields(fields)[34]) + 1);
-    this.socket.write(encodeFixMessage(type, fields));
+    this.socket.write(encodeFixMessage(type, fields, this.account));
   }
 
   async assertExchange(type, fields, ...expectedAnswers) {

@@ -49,10 +49,10 @@ export function createOrder(client_order_id, side, price, quantity, options = {}
   return { client_order_id, pair: "BTC-USD", side, price, quantity, ...options };
 }
 
-/** Encodes a message from `SELLER`. `fields` are separated by `|`. */
-export function encodeFixMessage(type, fields) {
+/** Encodes a message from `account`. `fields` are separated by `|`. */
+export function encodeFixMessage(type, fields, account = SELLER) {
   const time = new Date().toISOString().replaceAll("-", "").replace("T", "-").replace("Z", "");
-  const body = `35=${type}|49=account-${SELLER}|56=QCX|52=${time}|${fields}|`;
+  const body = `35=${type}|49=account-${account}|56=QCX|52=${time}|${fields}|`;
   const text = `8=FIX.4.4|9=${body.length}|${body}`.replaceAll("|", "\x01");
   const checksum = Buffer.from(text).reduce((sum, byte) => sum + byte) % 256;
   return `${text}10=${`${checksum}`.padStart(3, "0")}\x01`;

@@ -2,12 +2,16 @@
 //! the token therefore changes no sequence number and does not block the client.
 
 use super::builder::{Builder, Header, SessionId, format_time};
-use super::connection::{Connection, read_input};
+use super::connection::{Connection, read_input, serve_client};
 use super::framing::{Decoder, FIX_VERSION, MAX_BODY_LENGTH};
 use super::message::Message;
 use super::tags::*;
-use crate::clients::Clients;
+use crate::clients::Principal;
+use crate::error::GatewayError;
 use crate::listener::Socket;
+use crate::services::Services;
+use crate::tasks::Tasks;
+use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +25,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 type AcceptResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
+#[derive(Clone)]
 struct Route {
     id: SessionId,
     connections: mpsc::Sender<Connection>,
@@ -29,22 +34,41 @@ struct Route {
 }
 
 pub struct Acceptor {
-    clients: Clients,
-    /// By SenderCompID.
-    routes: HashMap<String, Route>,
+    services: Arc<Services>,
+    comp_id: String,
+    /// By SenderCompID. A removed client keeps its route and its task.
+    routes: Mutex<HashMap<Arc<str>, Route>>,
 }
 
 impl Acceptor {
-    pub fn new(clients: Clients) -> Self {
-        Self { clients, routes: HashMap::new() }
+    pub fn new(services: Arc<Services>, comp_id: String) -> Self {
+        Self { services, comp_id, routes: Mutex::default() }
     }
 
-    /// Returns the queue of the session's authenticated connections.
-    pub fn add_session(&mut self, id: SessionId) -> mpsc::Receiver<Connection> {
-        let (connections, receiver) = mpsc::channel(1);
-        let exclusive_access = Arc::new(Semaphore::new(1));
-        self.routes.insert(id.client.clone(), Route { id, connections, exclusive_access });
-        receiver
+    /// Starts a task for each client. The future does so for later clients, until a task fails.
+    pub fn start_sessions(self: Arc<Self>) -> impl Future<Output = Result<(), GatewayError>> {
+        let (mut clients, mut sessions) = (self.services.clients.subscribe(), Tasks::new());
+        self.add_sessions(&mut sessions);
+        async move {
+            loop {
+                tokio::select! {
+                    Some(result) = sessions.join_next() => return result?,
+                    _ = clients.changed() => self.add_sessions(&mut sessions),
+                }
+            }
+        }
+    }
+
+    fn add_sessions(&self, sessions: &mut Tasks) {
+        for principal in self.services.clients.borrow().iter_principals() {
+            self.routes.lock().entry(principal.name.clone()).or_insert_with(|| {
+                let id =
+                    SessionId { gateway: self.comp_id.clone(), client: principal.name.to_string() };
+                let (connections, receiver) = mpsc::channel(1);
+                sessions.spawn(serve_client(id.clone(), self.services.clone(), receiver));
+                Route { id, connections, exclusive_access: Arc::new(Semaphore::new(1)) }
+            });
+        }
     }
 
     pub async fn accept_connection(&self, mut socket: Socket) -> AcceptResult<()> {
@@ -53,23 +77,27 @@ impl Acceptor {
         let Some(logon) = logon.map_err(|_| "no Logon arrived")?? else { return Ok(()) };
         // The specification forbids an answer if the session is unknown or already connected.
         let route = self.find_route(&logon)?;
-        if let Err(cause) = self.authenticate_logon(&logon, &route.id) {
-            socket.write_all(&encode_refusal(&route.id, cause)).await?;
-            socket.shutdown().await?;
-            return Err(cause.into());
-        }
+        let principal = match self.authenticate_logon(&logon, &route.id) {
+            Ok(principal) => principal,
+            Err(cause) => {
+                socket.write_all(&encode_refusal(&route.id, cause)).await?;
+                socket.shutdown().await?;
+                return Err(cause.into());
+            }
+        };
         let permit =
             timeout(HANDOVER_TIMEOUT, route.exclusive_access.clone().acquire_owned()).await;
         let permit =
             permit.map_err(|_| format!("client {:?} is already connected", route.id.client))??;
-        let result = route.connections.send(Connection { socket, decoder, logon, permit }).await;
+        let result =
+            route.connections.send(Connection { socket, decoder, logon, principal, permit }).await;
         Ok(result.map_err(|_| "the gateway is stopping")?)
     }
 
-    fn find_route(&self, logon: &Message) -> Result<&Route, String> {
+    fn find_route(&self, logon: &Message) -> Result<Route, String> {
         let [version, sender, target] = [BEGIN_STRING, SENDER_COMP_ID, TARGET_COMP_ID]
             .map(|tag| logon.find_text(tag).unwrap_or_default());
-        match self.routes.get(sender) {
+        match self.routes.lock().get(sender).cloned() {
             _ if version != FIX_VERSION => {
                 Err(format!("BeginString(8) {version:?} is not {FIX_VERSION}"))
             }
@@ -79,12 +107,17 @@ impl Acceptor {
         }
     }
 
-    fn authenticate_logon(&self, logon: &Message, id: &SessionId) -> Result<(), &'static str> {
+    fn authenticate_logon(
+        &self,
+        logon: &Message,
+        id: &SessionId,
+    ) -> Result<Arc<Principal>, &'static str> {
         if logon.get_type() != LOGON {
             return Err("the first message must be a Logon");
         }
-        match self.clients.authenticate_token(logon.find_bytes(PASSWORD).unwrap_or_default()) {
-            Ok(principal) if *principal.name == id.client => Ok(()),
+        let token = logon.find_bytes(PASSWORD).unwrap_or_default();
+        match self.services.clients.borrow().authenticate_token(token) {
+            Ok(principal) if *principal.name == id.client => Ok(principal),
             _ => Err("Password(554) is not the token of the client named by SenderCompID(49)"),
         }
     }

@@ -7,9 +7,11 @@ use super::message::Message;
 use super::message_store::MessageStore;
 use super::requests::decode_request;
 use super::session::{ClockReading, Phase, Session};
+use crate::clients::Principal;
 use crate::error::{GatewayError, StoreError};
 use crate::listener::Socket;
 use crate::orders::OrderEntry;
+use crate::services::Services;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,6 +31,7 @@ pub struct Connection {
     /// Holds the input that follows `logon`.
     pub decoder: Decoder,
     pub logon: Message,
+    pub principal: Arc<Principal>,
     /// Excludes other connections of the client.
     pub permit: OwnedSemaphorePermit,
 }
@@ -55,35 +58,78 @@ pub async fn read_input(socket: &mut (impl AsyncRead + Unpin), decoder: &mut Dec
 
 pub async fn serve_client(
     id: SessionId,
-    mut store: MessageStore,
-    mut application: Application,
+    services: Arc<Services>,
     mut connections: mpsc::Receiver<Connection>,
 ) -> Result<(), GatewayError> {
+    let (mut clients, mut next_connection) = (services.clients.subscribe(), None::<Connection>);
     loop {
-        // The feed position advances without a connection too, so that updates can be pruned.
-        let connection = tokio::select! {
-            connection = connections.recv() => connection,
-            Err(error) = application.wait_for_messages() => return Err(error.into()),
+        let principal = clients.borrow_and_update().find_principal(&id.client);
+        let is_current = |connection: &Connection| {
+            principal.as_ref().is_some_and(|current| Arc::ptr_eq(current, &connection.principal))
         };
-        let Some(Connection { socket, decoder, logon, permit }) = connection else { return Ok(()) };
-        let (mut reader, writer) = tokio::io::split(socket);
-        let (output, receiver) = mpsc::channel(OUTPUT_QUEUE_CAPACITY);
-        let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
-        application.activate_account();
-        let session = Session::new(&id, &mut store, read_clock());
-        let driver = Driver { session, application: &mut application, decoder, output };
-        tracing::info!(client = id.client, "a FIX client connected");
-        let cause = driver.run_session(logon, &mut reader).await?;
-        tracing::info!(client = id.client, cause, "a FIX client disconnected");
-        drop(permit);
-        tokio::spawn(async move {
-            // Closing a socket with unread input would reset it and could discard the Logout.
-            if let Ok(Ok(())) = writer.await {
-                let mut sink = tokio::io::sink();
-                let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut reader, &mut sink)).await;
+        let connection = next_connection.filter(is_current);
+        next_connection = match principal {
+            Some(principal) => {
+                serve_principal(&id, &services, principal, connection, &mut connections).await?
             }
-        });
+            None => tokio::select! {
+                connection = connections.recv() => connection,
+                _ = clients.changed() => None,
+            },
+        };
     }
+}
+
+/// Returns once `principal` is revoked, or with a connection that has another principal.
+async fn serve_principal(
+    id: &SessionId,
+    Services { sdk, orders, .. }: &Services,
+    principal: Arc<Principal>,
+    mut next_connection: Option<Connection>,
+    connections: &mut mpsc::Receiver<Connection>,
+) -> Result<Option<Connection>, StoreError> {
+    let mut store = MessageStore::open(orders.clone(), principal.clone())?;
+    let mut application = Application::new(sdk.clone(), orders.clone(), principal.clone())?;
+    loop {
+        if let Some(connection) = next_connection {
+            if !Arc::ptr_eq(&connection.principal, &principal) {
+                return Ok(Some(connection));
+            }
+            serve_connection(id, &mut store, &mut application, connection).await?;
+        }
+        // The feed position advances without a connection too, so that updates can be pruned.
+        next_connection = tokio::select! {
+            Some(connection) = connections.recv() => Some(connection),
+            Err(error) = application.wait_for_messages() => return Err(error),
+            () = principal.wait_for_revocation() => return Ok(None),
+        };
+    }
+}
+
+async fn serve_connection(
+    id: &SessionId,
+    store: &mut MessageStore,
+    application: &mut Application,
+    Connection { socket, decoder, logon, permit, .. }: Connection,
+) -> Result<(), StoreError> {
+    let (mut reader, writer) = tokio::io::split(socket);
+    let (output, receiver) = mpsc::channel(OUTPUT_QUEUE_CAPACITY);
+    let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
+    application.activate_account();
+    let session = Session::new(id, store, read_clock());
+    let driver = Driver { session, application, decoder, output };
+    tracing::info!(client = id.client, "a FIX client connected");
+    let cause = driver.run_session(logon, &mut reader).await?;
+    tracing::info!(client = id.client, cause, "a FIX client disconnected");
+    drop(permit);
+    tokio::spawn(async move {
+        // Closing a socket with unread input would reset it and could discard the Logout.
+        if let Ok(Ok(())) = writer.await {
+            let mut sink = tokio::io::sink();
+            let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut reader, &mut sink)).await;
+        }
+    });
+    Ok(())
 }
 
 struct Driver<'a> {
@@ -102,6 +148,8 @@ impl Driver<'_> {
     ) -> Result<String, StoreError> {
         let mut ticks = tokio::time::interval(TIMEOUT_CHECK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let principal = self.application.principal.clone();
+        let mut revocation = std::pin::pin!(principal.wait_for_revocation());
         self.process_message(logon).await?;
         self.process_input().await?;
         loop {
@@ -121,6 +169,7 @@ impl Driver<'_> {
                 }
                 () = tokio::task::yield_now(), if is_resending => Event::ResendStep,
                 _ = ticks.tick() => Event::Tick,
+                () = &mut revocation => return Ok("the client was removed or changed".into()),
                 () = self.output.closed() => return Ok("a write failed or timed out".into()),
             };
             self.session.now = read_clock();

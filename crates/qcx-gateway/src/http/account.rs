@@ -193,9 +193,5 @@ pub async fn get_receipt(
 ) -> ApiResult<Json<Receipt>> {
     let id = ReceiptId::parse(&text)
         .ok_or_else(|| to_invalid_request(format!("{text:?} is not a receipt_id such as 0-17")))?;
-    services
-        .receipts
-        .get_receipt(&services.orders, &services.clients, principal.account, id)
-        .await
-        .map(Json)
+    services.receipts.get_receipt(&services.orders, principal.account, id).await.map(Json)
 }

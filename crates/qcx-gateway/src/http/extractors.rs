@@ -100,7 +100,7 @@ pub fn authenticate_headers(services: &Services, headers: &HeaderMap) -> ApiResu
     let value = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     match value.and_then(|value| value.split_at_checked("Bearer ".len())) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => {
-            services.clients.authenticate_token(token.trim_ascii())
+            services.clients.borrow().authenticate_token(token.trim_ascii())
         }
         _ => Err(ErrorCode::Unauthenticated
             .with_message("the header `Authorization: Bearer <token>` is required")),

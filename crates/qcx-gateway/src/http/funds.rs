@@ -100,7 +100,7 @@ async fn check_withdraw_scope(
     account: AccountId,
     shard: ShardId,
 ) -> ApiResult<()> {
-    let key = services.clients.account_keys[&account].public_key();
+    let key = services.orders.get_key(account).public_key();
     let is_authorized = match services
         .orders
         .get_account(account)
@@ -129,10 +129,7 @@ async fn credit_transfer(
     account: AccountId,
     debit_id: ReceiptId,
 ) -> ApiResult<Option<ReceiptId>> {
-    let receipt = services
-        .receipts
-        .get_receipt(&services.orders, &services.clients, account, debit_id)
-        .await?;
+    let receipt = services.receipts.get_receipt(&services.orders, account, debit_id).await?;
     let credit = services.orders.get_account(account).credit_transfer(&receipt).await?;
     let update = &credit.update().update;
     let feed_index =

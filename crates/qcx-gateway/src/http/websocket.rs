@@ -24,7 +24,7 @@ use serde_json::value::RawValue;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_tungstenite::WebSocketStream;
@@ -108,7 +108,7 @@ enum Step {
 
 struct Connection {
     services: Arc<Services>,
-    principal: Option<Arc<Principal>>,
+    principal: watch::Sender<Option<Arc<Principal>>>,
     responses: ResponseQueue,
     stream_queue: mpsc::Sender<Output>,
     quota: ConnectionQuota,
@@ -142,6 +142,12 @@ pub async fn accept_connection(
         let (responses, response_receiver) = mpsc::unbounded_channel();
         let (stream_queue, stream_receiver) = mpsc::channel(STREAM_QUEUE_CAPACITY);
         let subscriptions = HashMap::new();
+        let (principal, mut authentication) = watch::channel(principal);
+        let revocation = async {
+            let principal = authentication.wait_for(Option::is_some).await.ok()?.clone()?;
+            principal.wait_for_revocation().await;
+            Some(())
+        };
         let connection = Connection {
             services,
             principal,
@@ -154,6 +160,7 @@ pub async fn accept_connection(
         tokio::select! {
             _ = connection.read_messages(source) => writer.await.unwrap_or_default(),
             _ = &mut writer => {}
+            Some(()) = revocation => {}
         }
     });
     Ok(response)
@@ -215,9 +222,10 @@ impl Connection {
         while !self.quota.is_exceeded() {
             let permit = permits.clone().acquire_owned().await.ok()?;
             let responder = Responder { id: None, queue: self.responses.clone(), permit };
-            let message = match self.principal {
-                Some(_) => source.next().await?,
-                None => timeout_at(authentication_deadline, source.next()).await.ok()??,
+            let is_admitted = self.principal.borrow().is_some();
+            let message = match is_admitted {
+                true => source.next().await?,
+                false => timeout_at(authentication_deadline, source.next()).await.ok()??,
             };
             match message {
                 Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
@@ -263,7 +271,7 @@ impl Connection {
     fn interpret_call(&mut self, call: &Call) -> ApiResult<Step> {
         let method =
             call.method.as_ref().ok_or_else(|| to_invalid_request("missing field `method`"))?;
-        let principal = self.principal.clone().ok_or_else(|| {
+        let principal = self.principal.borrow().clone().ok_or_else(|| {
             ErrorCode::Unauthenticated.with_message("call the method `authenticate` first")
         });
         let request = match decode_json(method.get().as_bytes())? {
@@ -272,8 +280,9 @@ impl Connection {
             }
             Operation::Authenticate => {
                 let Credentials { token } = call.decode_params()?;
-                let principal = self.services.clients.authenticate_token(token.as_bytes())?;
-                self.principal = Some(self.quota.admit_client(principal)?);
+                let principal =
+                    self.services.clients.borrow().authenticate_token(token.as_bytes())?;
+                self.principal.send_replace(Some(self.quota.admit_client(principal)?));
                 return Ok(Step::Acknowledge);
             }
             Operation::Subscribe => {

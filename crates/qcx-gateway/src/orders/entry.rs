@@ -1,5 +1,6 @@
 //! The state that the parts of order entry share.
 
+use super::accounts::AccountTable;
 use super::database::Database;
 use super::keys::Key;
 use super::report::FeedUpdate;
@@ -12,7 +13,7 @@ use qcx_protocol::{AccountId, SecretKey, ShardId};
 use qcx_storage::DirectoryDisk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -66,9 +67,9 @@ impl ShardFeed {
 }
 
 pub(super) struct AccountEntry {
-    pub key: SecretKey,
+    pub key: watch::Sender<SecretKey>,
     /// Set at the first use. Until then, the account has no login, subscription or task.
-    pub account: OnceLock<Account>,
+    pub account: Mutex<Option<Account>>,
     /// Whether the feeds of the reachable shards have been read once.
     pub is_started: watch::Sender<bool>,
     pub state: Mutex<State>,
@@ -88,7 +89,7 @@ pub(super) struct CommitRounds {
 
 pub struct OrderEntry {
     pub(super) sdk: Client,
-    pub(super) accounts: BTreeMap<AccountId, AccountEntry>,
+    pub(super) accounts: AccountTable,
     /// Receives each account at its first use.
     pub(super) activations: mpsc::UnboundedSender<AccountId>,
     pub(super) database: Arc<Database>,
@@ -107,18 +108,25 @@ impl OrderEntry {
         &self.accounts[&account].shards[usize::from(shard.0)]
     }
 
-    pub fn get_account(&self, id: AccountId) -> &Account {
-        let entry = &self.accounts[&id];
-        entry.account.get_or_init(|| {
+    pub fn get_key(&self, id: AccountId) -> SecretKey {
+        self.accounts[&id].key.borrow().clone()
+    }
+
+    pub fn get_account(&self, id: AccountId) -> Account {
+        self.use_account(id, Account::clone)
+    }
+
+    pub(super) fn use_account<T>(&self, id: AccountId, convert: impl FnOnce(&Account) -> T) -> T {
+        convert(self.accounts[&id].account.lock().get_or_insert_with(|| {
             // This fails only while the gateway stops.
             let _ = self.activations.send(id);
-            self.sdk.open_account(id, entry.key.clone())
-        })
+            self.sdk.open_account(id, self.get_key(id))
+        }))
     }
 
     /// Starts to follow the account's feeds, unless that has happened.
     pub fn activate_account(&self, id: AccountId) {
-        self.get_account(id);
+        self.use_account(id, |_| ());
     }
 
     /// Returns once the gateway has read the account's feeds in the reachable shards, or times out.

@@ -37,7 +37,7 @@ fn find_pair(record: &Record) -> Option<PairId> {
 
 impl OrderEntry {
     pub(super) async fn follow_feed(
-        self: Arc<Self>,
+        &self,
         account: AccountId,
         shard: ShardId,
     ) -> Result<(), GatewayError> {
@@ -49,9 +49,9 @@ impl OrderEntry {
                     let index = feed.get_index();
                     feed.set_start_index(index);
                     if index == 0 && !has_update {
-                        let registration = self.get_account(account).wait_for_registration(shard);
+                        let reader = self.get_account(account);
                         tokio::select! {
-                            _ = registration => has_update = true,
+                            _ = reader.wait_for_registration(shard) => has_update = true,
                             () = feed.activity.notified() => {}
                         }
                         continue;

@@ -8,6 +8,7 @@
 //!
 //! The store caches what `tracker` derives. Only the state of FIX sessions exists nowhere else.
 
+mod accounts;
 mod admission;
 mod cache;
 mod changes;

@@ -5,11 +5,12 @@ use super::database::{compute_age_s, split_value};
 use super::entry::OrderEntry;
 use super::keys::Key;
 use super::state::{Binding, State};
+use crate::clients::ClientRegistry;
 use crate::config::GatewayConfig;
 use crate::error::{GatewayError, StoreError};
 use crate::values::ReceiptId;
 use fjall::{Keyspace, Slice};
-use qcx_protocol::{AccountId, codec};
+use qcx_protocol::codec;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,17 +26,20 @@ pub struct Pruner {
     history_s: u32,
     expired_id_s: Option<u32>,
     /// An update is kept until it has been reported to these clients' FIX sessions.
-    fix_clients: Vec<(AccountId, String)>,
+    fix_clients: Option<ClientRegistry>,
 }
 
 impl Pruner {
-    pub fn new(entry: Arc<OrderEntry>, config: &GatewayConfig) -> Arc<Self> {
-        let fix_clients = config.clients.iter().filter(|_| config.fix.is_some());
+    pub fn new(
+        entry: Arc<OrderEntry>,
+        config: &GatewayConfig,
+        clients: &ClientRegistry,
+    ) -> Arc<Self> {
         Arc::new(Self {
             entry,
             history_s: config.history_retention_s,
             expired_id_s: config.expired_id_retention_s,
-            fix_clients: fix_clients.map(|client| (client.account, client.name.clone())).collect(),
+            fix_clients: config.fix.is_some().then(|| clients.clone()),
         })
     }
 
@@ -77,7 +81,7 @@ impl Pruner {
                 return Ok(Some(encoded_key));
             }
             if let Some((account, key)) = Key::decode_prunable(&encoded_key)
-                && self.entry.accounts.contains_key(&account)
+                && self.entry.accounts.get(account).is_some()
                 && let (commit_time, value) = split_value(&value)?
                 && compute_age_s(commit_time) > self.find_period_s(key, value)?
             {
@@ -126,7 +130,9 @@ impl Pruner {
 
     fn is_reported(&self, state: &mut State, id: ReceiptId) -> Result<bool, StoreError> {
         let account = state.account;
-        for (_, client) in self.fix_clients.iter().filter(|(owner, _)| *owner == account) {
+        let Some(clients) = &self.fix_clients else { return Ok(true) };
+        let names = clients.borrow().list_client_names(account);
+        for client in &names {
             if state.store.get(Key::FixFeedIndex(account, client, id.shard))? < Some(id.feed_index)
             {
                 return Ok(false);

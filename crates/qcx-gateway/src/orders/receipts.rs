@@ -1,7 +1,6 @@
 //! Serves receipts: recent ones from memory, and older ones from the venue's history.
 
 use super::entry::OrderEntry;
-use crate::clients::Clients;
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::ReceiptId;
 use qcx_client::{CertifiedUpdate, Client, ClientConfig};
@@ -28,7 +27,6 @@ impl Receipts {
     pub async fn get_receipt(
         &self,
         orders: &OrderEntry,
-        clients: &Clients,
         account: AccountId,
         id: ReceiptId,
     ) -> ApiResult<Receipt> {
@@ -44,7 +42,7 @@ impl Receipts {
             let topology = orders.sdk.get_topology().await?;
             // A subscription on the shared client would rewind the account's live feed.
             let sdk = Client::new(orders.sdk.genesis(), &topology, self.sdk_config.clone())?;
-            let key = clients.account_keys[&account].clone();
+            let key = orders.get_key(account);
             let account = sdk.with_timeout(self.timeout).open_account(account, key);
             let mut feed = account.subscribe_feed(id.shard, Some(id.feed_index)).await?;
             Ok(feed.next_update().await?.to_receipt())

@@ -5,19 +5,19 @@ use super::entry::{AccountEntry, OrderEntry, ShardFeed};
 use super::keys::Key;
 use super::pruning::Pruner;
 use super::state::State;
-use crate::clients::Clients;
+use crate::clients::ClientRegistry;
 use crate::config::GatewayConfig;
-use crate::error::GatewayError;
+use crate::error::{GatewayError, StoreError};
 use crate::tasks::Tasks;
 use crate::values::iter_shards;
 use futures_util::future::{join_all, select_all};
 use qcx_client::Client;
-use qcx_protocol::AccountId;
+use qcx_protocol::{AccountId, SecretKey, ShardId};
 use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{broadcast, mpsc, watch};
 
 const UPDATE_QUEUE_CAPACITY: usize = 256;
 /// How long an account's first requests wait for the other shards once one shard has answered.
@@ -27,7 +27,7 @@ impl OrderEntry {
     pub fn start(
         config: &GatewayConfig,
         sdk: &Client,
-        clients: &Clients,
+        clients: &ClientRegistry,
         tasks: &mut Tasks,
     ) -> Result<Arc<Self>, GatewayError> {
         let path = config.data_directory.clone();
@@ -35,44 +35,76 @@ impl OrderEntry {
         let disk = Arc::new(DirectoryDisk::open(&path)?);
         let database = open_cache(disk.clone(), &path, sdk.cluster_id())
             .map_err(|cause| GatewayError::OpenStore { path, cause })?;
-        let mut accounts = BTreeMap::new();
-        for (&id, key) in &clients.account_keys {
-            let mut state = State::load(&database, id)?;
-            let mut shards = Vec::new();
-            for shard in iter_shards(sdk) {
-                let index = state.store.get(Key::FeedIndex(id, shard))?.unwrap_or(0);
-                shards.push_mut(ShardFeed::default()).set_index(index);
-            }
-            let entry = AccountEntry {
-                key: key.clone(),
-                account: Default::default(),
-                is_started: Default::default(),
-                state: state.into(),
-                updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
-                shards,
-            };
-            accounts.insert(id, entry);
-        }
         let (activations, activation_receiver) = mpsc::unbounded_channel();
         let entry = Arc::new(Self {
             sdk: sdk.clone(),
-            accounts,
+            accounts: Default::default(),
             activations,
             database,
             commits: Default::default(),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
             _disk: disk,
         });
-        for &account in entry.accounts.keys() {
-            if !entry.list_unpublished_labels(account)?.is_empty() {
-                entry.activate_account(account);
-            }
-        }
+        entry.set_account_keys(&clients.borrow().account_keys)?;
         tasks.spawn(entry.clone().follow_active_accounts(activation_receiver));
         tasks.spawn(entry.clone().expire_requests());
         tasks.spawn(entry.clone().commit_store());
-        tasks.spawn(Pruner::new(entry.clone(), config).prune_store());
+        tasks.spawn(Pruner::new(entry.clone(), config, clients).prune_store());
         Ok(entry)
+    }
+
+    /// Adds the new accounts, and applies the changed keys. Calls must not be concurrent.
+    pub fn set_account_keys(
+        &self,
+        keys: &BTreeMap<AccountId, SecretKey>,
+    ) -> Result<(), StoreError> {
+        for (&id, key) in keys {
+            let Some(entry) = self.accounts.get(id) else {
+                self.add_account(id, key.clone())?;
+                continue;
+            };
+            if self.get_key(id).public_key() != key.public_key() {
+                let mut account = entry.account.lock();
+                *account = account.take().map(|_| self.sdk.open_account(id, key.clone()));
+                entry.key.send_replace(key.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn add_account(&self, id: AccountId, key: SecretKey) -> Result<(), StoreError> {
+        let (mut state, mut shards) = (State::load(&self.database, id)?, Vec::new());
+        for shard in iter_shards(&self.sdk) {
+            let index = state.store.get(Key::FeedIndex(id, shard))?.unwrap_or(0);
+            shards.push_mut(ShardFeed::default()).set_index(index);
+        }
+        let entry = AccountEntry {
+            key: watch::Sender::new(key),
+            account: Default::default(),
+            is_started: Default::default(),
+            state: state.into(),
+            updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
+            shards,
+        };
+        self.accounts.insert(id, entry);
+        if !self.list_unpublished_labels(id)?.is_empty() {
+            self.activate_account(id);
+        }
+        Ok(())
+    }
+
+    async fn follow_feed_across_keys(
+        self: Arc<Self>,
+        account: AccountId,
+        shard: ShardId,
+    ) -> Result<(), GatewayError> {
+        let mut key = self.accounts[&account].key.subscribe();
+        loop {
+            tokio::select! {
+                result = self.follow_feed(account, shard) => return result,
+                _ = key.changed() => {}
+            }
+        }
     }
 
     async fn follow_active_accounts(
@@ -85,7 +117,7 @@ impl OrderEntry {
                 Some(result) = feeds.join_next() => return result?,
                 Some(account) = activations.recv() => {
                     for shard in iter_shards(&self.sdk) {
-                        feeds.spawn(self.clone().follow_feed(account, shard));
+                        feeds.spawn(self.clone().follow_feed_across_keys(account, shard));
                     }
                     tokio::spawn(self.clone().start_account(account));
                 }

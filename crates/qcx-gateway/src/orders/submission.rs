@@ -189,8 +189,10 @@ impl OrderEntry {
     /// Outcomes reach clients through the feed. The SDK's result matters only if none does.
     fn send_event(self: &Arc<Self>, account: AccountId, id: OrderId, pending: &PendingEvent) {
         let timeout = pending.call.deadline.saturating_duration_since(Instant::now());
-        let (mut sender, attempt) =
-            (self.get_account(account).with_timeout(timeout), pending.attempt_index);
+        let (mut sender, attempt) = (
+            self.use_account(account, |sender| sender.with_timeout(timeout)),
+            pending.attempt_index,
+        );
         if attempt > 0 {
             sender = sender.without_chaining();
         }
@@ -260,8 +262,8 @@ impl OrderEntry {
         loop {
             tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
             let now = Instant::now();
-            for (&account, _) in
-                self.accounts.iter().filter(|(_, entry)| entry.account.get().is_some())
+            for (account, _) in
+                self.accounts.iter().filter(|(_, entry)| entry.account.lock().is_some())
             {
                 self.update_state(account, |state, answers| self.expire_calls(state, now, answers));
             }

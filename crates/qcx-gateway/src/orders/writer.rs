@@ -40,7 +40,7 @@ impl OrderEntry {
     fn commit_changes(&self) -> Result<(), StoreError> {
         self.database.check_not_damaged()?;
         let mut batch = Vec::new();
-        for entry in self.accounts.values() {
+        for (_, entry) in self.accounts.iter() {
             let mut state = entry.state.lock();
             if state.is_poisoned {
                 return Err(StoreError::Poisoned);

@@ -1,9 +1,10 @@
+use super::add_client::{create_client, describe_clients};
 use crate::arguments::AccountArguments;
 use crate::context::Context;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Result, ensure};
-use qcx_gateway::{ClientSection, FixSection, GatewayConfig, TlsSection, create_token_file};
+use qcx_gateway::{FixSection, GatewayConfig, TlsSection};
 use qcx_protocol::AccountId;
 use serde_json::json;
 use std::net::SocketAddr;
@@ -52,7 +53,7 @@ pub struct ListenAddresses {
 pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Result<Report> {
     let Arguments { accounts, key_path, addresses, tls } = arguments;
     ensure!(!config_path.exists(), "{} already exists; edit it instead", config_path.display());
-    let (session, directory) = (Session::open(context)?, config_path.with_file_name(""));
+    let session = Session::open(context)?;
     let mut config = GatewayConfig {
         listen_address: addresses.listen,
         fix: Some(FixSection { listen_address: addresses.fix_listen, ..FixSection::default() }),
@@ -62,37 +63,13 @@ pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Resul
         let certificate_file = std::path::absolute(tls_certificate)?;
         config.tls = Some(TlsSection { certificate_file, key_file: std::path::absolute(tls_key)? });
     }
-    let mut rows = Vec::new();
     for account in accounts {
-        let name = format!("account-{account}");
-        let key = AccountArguments { account, key_path: key_path.clone() }.load_key(&session)?;
-        let key_file = match &key_path {
-            Some(path) => std::path::absolute(path)?,
-            None => format!("{name}.key").into(),
-        };
-        let token_file = PathBuf::from(format!("{name}.token"));
-        let (key_path, token_path) = (directory.join(&key_file), directory.join(&token_file));
-        if !key_path.exists() {
-            key.save(&key_path)?;
-        }
-        if !token_path.exists() {
-            create_token_file(&token_path)?;
-        }
-        let token_path = token_path.to_string_lossy();
-        rows.push(json!({"name": name, "account": account, "token_file": token_path}));
-        config.clients.push(ClientSection {
-            name,
-            account,
-            key_file,
-            token_file,
-            read_only: false,
-            can_withdraw: false,
-            max_requests_per_second: ClientSection::get_default_rate_limit(),
-        });
+        let arguments = AccountArguments { account, key_path: key_path.clone() };
+        config.clients.push(create_client(&session, config_path, None, &arguments)?);
     }
     config.save(config_path)?;
     let path = config_path.to_string_lossy();
     let report =
         Report::new(format!("Wrote {path}. Next: `qcx gateway`."), json!({"config": path}));
-    Ok(Report::from_rows("clients", &["name", "account", "token_file"], rows).merge("\n\n", report))
+    Ok(describe_clients(config_path, &config.clients).merge("\n\n", report))
 }

@@ -1,3 +1,4 @@
+mod add_client;
 mod demo;
 mod init;
 mod traffic;
@@ -34,6 +35,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     Init(init::Arguments),
+    AddClient(add_client::Arguments),
     Demo(demo::Arguments),
 }
 
@@ -41,6 +43,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let path = arguments.config_path.unwrap_or(context.cluster_directory.join(DEFAULT_CONFIG_PATH));
     match arguments.command {
         Some(Command::Init(arguments)) => init::run(context, &path, arguments),
+        Some(Command::AddClient(arguments)) => add_client::run(context, &path, arguments),
         Some(Command::Demo(arguments)) => demo::run(context, arguments),
         None => {
             let gateway = start_gateway(context, &path)?;
@@ -67,6 +70,7 @@ fn start_gateway(context: &Context, config_path: &Path) -> Result<Gateway> {
         (GatewayConfig::load(config_path)?, context.load_committees(&genesis)?);
     let mut gateway = Gateway::start(&config, &genesis, &committees, &topology)?;
     gateway.watch_topology(context.get_topology_path());
+    gateway.watch_clients(config_path.into(), config);
     Ok(gateway)
 }
 
