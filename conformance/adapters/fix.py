@@ -17,6 +17,8 @@ Fields: TypeAlias = dict[int, str]
 
 class Tag(IntEnum):
     BEGIN_STRING = 8
+    BODY_LENGTH = 9
+    CHECK_SUM = 10
     CL_ORD_ID = 11
     EXEC_ID = 17
     LAST_PX = 31
@@ -34,6 +36,7 @@ class Tag(IntEnum):
     SYMBOL = 55
     TARGET_COMP_ID = 56
     TIME_IN_FORCE = 59
+    TRANSACT_TIME = 60
     POSS_RESEND = 97
     ENCRYPT_METHOD = 98
     CXL_REJ_REASON = 102
@@ -53,6 +56,13 @@ class Tag(IntEnum):
 
 DUPLICATE_ID_REASON = "6"
 PENDING_STATES = ("A", "6", "E")
+TRANSMISSION_TAGS = (
+    Tag.BODY_LENGTH,
+    Tag.CHECK_SUM,
+    Tag.MSG_SEQ_NUM,
+    Tag.SENDING_TIME,
+    Tag.POSS_RESEND,
+)
 
 
 def create_message(request: Request) -> tuple[str, Fields]:
@@ -109,7 +119,7 @@ class FixAdapter(Adapter):
 
     async def open_resources(self, stack: AsyncExitStack) -> None:
         self._calls, self._is_logged_on = PendingCalls(), False
-        self._exec_ids: set[str] = set()
+        self._report_bodies: dict[str, Fields] = {}
         self._final_order_ids: set[str] = set()
         task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
         stack.push_async_callback(stop_task, task)
@@ -153,6 +163,8 @@ class FixAdapter(Adapter):
         await self._writer.drain()
 
     async def _handle_message(self, fields: Fields) -> None:
+        if self._check_repetition(fields):
+            return
         match fields[Tag.MSG_TYPE]:
             case "A":
                 self._is_logged_on = True
@@ -173,10 +185,21 @@ class FixAdapter(Adapter):
                     self._final_order_ids.add(order_id)
                 self._calls.set_answer((order_id, is_read), answer)
 
+    def _check_repetition(self, fields: Fields) -> bool:
+        """Returns whether `fields` repeats a certified report, which must have an equal body."""
+        if Tag.TRANSACT_TIME not in fields:
+            return False
+        # An OrderCancelReject has no ExecID.
+        key = fields.get(Tag.EXEC_ID) or fields[Tag.CL_ORD_ID]
+        body = {tag: value for tag, value in fields.items() if tag not in TRANSMISSION_TAGS}
+        original = self._report_bodies.setdefault(key, body)
+        if original is body:
+            return False
+        if body != original or fields.get(Tag.POSS_RESEND) != "Y":
+            self.protocol_errors.append(f"{fields} is not a PossResend copy of {original}")
+        return True
+
     def _record_fill(self, fields: Fields) -> None:
-        if fields.get(Tag.POSS_RESEND) == "Y" and fields[Tag.EXEC_ID] in self._exec_ids:
-            return
-        self._exec_ids.add(fields[Tag.EXEC_ID])
         price, quantity = (format_decimal(fields[tag]) for tag in (Tag.LAST_PX, Tag.LAST_QTY))
         self.streamed_fills.append(StreamedFill(fields[Tag.SECONDARY_EXEC_ID], price, quantity))
 
