@@ -8,6 +8,7 @@ use qcx_config::{ConfigError, KeyFile};
 use qcx_protocol::{AccountId, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::sync::watch;
@@ -18,10 +19,10 @@ pub struct Principal {
     pub name: Arc<str>,
     pub account: AccountId,
     pub is_read_only: bool,
-    pub quota: Quota,
+    pub bot: Option<NonZeroU8>,
+    pub quota: Arc<Quota>,
     section: ClientSection,
     is_revoked: watch::Sender<bool>,
-    request_limiter: RateLimiter,
     cancellation_limiter: RateLimiter,
 }
 
@@ -31,10 +32,10 @@ impl Principal {
             name: section.name[..].into(),
             account: section.account,
             is_read_only: section.read_only,
-            quota: Quota::new(listener_capacity),
+            bot: section.bot,
+            quota: Arc::new(Quota::new(listener_capacity, section.max_requests_per_second)),
             section: section.clone(),
             is_revoked: Default::default(),
-            request_limiter: RateLimiter::new(section.max_requests_per_second),
             cancellation_limiter: RateLimiter::new(section.max_requests_per_second),
         }
     }
@@ -45,15 +46,13 @@ impl Principal {
         let _ = self.is_revoked.subscribe().wait_for(|&is_revoked| is_revoked).await;
     }
 
-    pub fn admit_read(&self) -> ApiResult<()> {
-        self.request_limiter.admit_request(Instant::now())
-    }
-
     /// A client that exceeds its limit with other requests can still lower its exposure.
     pub fn admit_command(&self, is_cancellation: bool) -> ApiResult<()> {
-        let limiter =
-            if is_cancellation { &self.cancellation_limiter } else { &self.request_limiter };
-        limiter.admit_request(Instant::now())
+        if is_cancellation {
+            self.cancellation_limiter.admit_request(Instant::now())
+        } else {
+            self.quota.admit_request()
+        }
     }
 
     pub fn check_withdrawal_permission(&self) -> ApiResult<()> {
@@ -71,6 +70,23 @@ pub enum Protocol {
     Rest,
     WebSocket,
     Fix,
+}
+
+impl Protocol {
+    pub const ALL: [Self; 3] = [Self::Rest, Self::WebSocket, Self::Fix];
+}
+
+/// A client that reads market data, or all readers of the public listener.
+#[derive(Clone)]
+pub struct Reader {
+    pub quota: Arc<Quota>,
+    pub is_anonymous: bool,
+}
+
+impl From<&Principal> for Reader {
+    fn from(principal: &Principal) -> Self {
+        Self { quota: principal.quota.clone(), is_anonymous: false }
+    }
 }
 
 /// The current clients, which a change of the configuration file replaces.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU8, NonZeroU32};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -30,6 +30,7 @@ pub struct GatewayConfig {
     pub expired_id_retention_s: Option<u32>,
     pub tls: Option<TlsSection>,
     pub fix: Option<FixSection>,
+    pub public: Option<PublicSection>,
     pub clients: Vec<ClientSection>,
 }
 
@@ -41,7 +42,16 @@ pub struct FixSection {
     pub comp_id: String,
 }
 
-/// PEM files for both listeners.
+/// The listener for market data without a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PublicSection {
+    pub listen_address: SocketAddr,
+    /// For all anonymous readers together.
+    pub max_requests_per_second: NonZeroU32,
+}
+
+/// PEM files for all listeners.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsSection {
@@ -63,6 +73,8 @@ pub struct ClientSection {
     /// Permits withdrawals and transfers.
     #[serde(default)]
     pub can_withdraw: bool,
+    /// The client's dead-man switch then cancels only the orders of clients with this number.
+    pub bot: Option<NonZeroU8>,
     /// Applies to cancellations, and separately to all other requests.
     #[serde(default = "ClientSection::get_default_rate_limit")]
     pub max_requests_per_second: NonZeroU32,
@@ -79,6 +91,7 @@ impl ClientSection {
             account,
             read_only: false,
             can_withdraw: false,
+            bot: None,
             max_requests_per_second: Self::get_default_rate_limit(),
         })
     }
@@ -105,6 +118,7 @@ impl Default for GatewayConfig {
             expired_id_retention_s: None,
             tls: None,
             fix: None,
+            public: None,
             clients: Vec::new(),
         }
     }
@@ -113,6 +127,13 @@ impl Default for GatewayConfig {
 impl Default for FixSection {
     fn default() -> Self {
         Self { listen_address: (Ipv4Addr::LOCALHOST, 9878).into(), comp_id: "QCX".to_owned() }
+    }
+}
+
+impl Default for PublicSection {
+    fn default() -> Self {
+        let max_requests_per_second = const { NonZeroU32::new(500).unwrap() };
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 8081).into(), max_requests_per_second }
     }
 }
 
@@ -157,7 +178,8 @@ impl GatewayConfig {
 
     fn validate(&self) -> Result<(), String> {
         let fix_address = self.fix.as_ref().map(|fix| fix.listen_address);
-        for address in fix_address.into_iter().chain([self.listen_address]) {
+        let public_address = self.public.as_ref().map(|public| public.listen_address);
+        for address in fix_address.into_iter().chain(public_address).chain([self.listen_address]) {
             if !address.ip().is_loopback() && self.tls.is_none() && !self.allow_remote_plaintext {
                 return Err(format!(
                     "listen_address {address} is not a loopback address, so it needs a [tls] \

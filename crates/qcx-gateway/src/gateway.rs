@@ -1,12 +1,13 @@
 //! Starts the gateway's tasks and stops when one of them fails.
 
 use crate::clients::{ClientRegistry, Clients};
-use crate::config::GatewayConfig;
+use crate::config::{GatewayConfig, PublicSection};
 use crate::error::GatewayError;
 use crate::health::HealthMonitor;
 use crate::listener::{Listener, load_tls_acceptor, reserve_descriptors};
-use crate::market_data::MarketData;
+use crate::market_data::{FeedReader, MarketData};
 use crate::orders::{OrderEntry, Receipts};
+use crate::quota::Quota;
 use crate::services::Services;
 use crate::tasks::Tasks;
 use crate::{fix, http, reload};
@@ -20,11 +21,15 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_rustls::TlsAcceptor;
+
+const MAX_PUBLIC_CONNECTIONS: usize = 4096;
 
 /// A running gateway. Dropping it closes all connections.
 pub struct Gateway {
     pub http_address: SocketAddr,
     pub fix_address: Option<SocketAddr>,
+    pub public_address: Option<SocketAddr>,
     pub has_tls: bool,
     services: Arc<Services>,
     tasks: Tasks,
@@ -32,6 +37,8 @@ pub struct Gateway {
     runtime: Runtime,
     /// A batch's book changes arrive with its receipts, and would delay them on a shared thread.
     _market_runtime: Runtime,
+    /// Anonymous readers get one thread, whatever they send.
+    _public_runtime: Option<Runtime>,
 }
 
 impl Gateway {
@@ -44,15 +51,15 @@ impl Gateway {
     ) -> Result<Self, GatewayError> {
         // fjall creates its files with the default mode.
         rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-        let clients = ClientRegistry::new(
-            Clients::default().load_successor(&config.clients, reserve_descriptors()?)?,
-        );
+        let capacity = reserve_descriptors()?;
+        let clients =
+            ClientRegistry::new(Clients::default().load_successor(&config.clients, capacity)?);
         let runtime = create_runtime("gateway", config.thread_count)?;
         let market_runtime = create_runtime("market-data", 1)?;
         let _runtime_guard = runtime.enter();
         let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
         let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
-        let http_listener = Listener::bind(config.listen_address, tls.clone())?;
+        let http_listener = Listener::bind("http", config.listen_address, tls.clone(), capacity)?;
         let timeout = Duration::from_millis(config.request_timeout_ms.into());
         let sdk_config = ClientConfig {
             seed: rand::random(),
@@ -62,46 +69,59 @@ impl Gateway {
         let sdk = Client::new(genesis, topology, sdk_config.clone())?.with_timeout(timeout);
         let mut tasks = Tasks::new();
         let orders = OrderEntry::start(config, &sdk, &clients, &mut tasks)?;
+        let health = HealthMonitor::start(&sdk, &mut tasks);
+        let feed_reader = FeedReader::new(
+            sdk.clone(),
+            topology,
+            sdk_config.clone(),
+            &config.data_directory,
+            timeout,
+        )?;
         let services = Arc::new(Services {
             orders,
-            receipts: Receipts::new(sdk_config.clone(), timeout),
+            receipts: Receipts::new(sdk_config, timeout),
             market_data: MarketData::start(
-                &sdk,
-                sdk_config,
+                feed_reader,
+                health.clone(),
                 market_runtime.handle().clone(),
-                timeout,
             ),
-            health: HealthMonitor::start(&sdk, &mut tasks),
+            health,
             sdk: sdk.clone(),
             clients,
         });
         let mut fix_address = None;
         if let Some(section) = &config.fix {
-            let listener = Listener::bind(section.listen_address, tls)?;
+            let listener = Listener::bind("fix", section.listen_address, tls.clone(), capacity)?;
             fix_address = Some(listener.address);
             fix::start_acceptor(services.clone(), section, listener, &mut tasks);
         }
+        let start_public =
+            |section| start_public_listener(section, &services, tls, capacity, &mut tasks);
+        let (public_address, public_runtime) =
+            config.public.as_ref().map(start_public).transpose()?.unzip();
         let http_address = http_listener.address;
         tasks.spawn(http::serve_requests(services.clone(), http_listener));
         Ok(Self {
             http_address,
             fix_address,
+            public_address,
             has_tls: config.tls.is_some(),
             services,
             tasks,
             signals,
             runtime,
             _market_runtime: market_runtime,
+            _public_runtime: public_runtime,
         })
     }
 
     /// Applies every later change of the file. An invalid file is logged and ignored.
     pub fn watch_topology(&mut self, path: PathBuf) {
-        let (sdk, mut watcher) = (self.services.sdk.clone(), FileWatcher::new(path));
+        let (services, mut watcher) = (self.services.clone(), FileWatcher::new(path));
         let task = async move {
             loop {
                 if let Some(path) = watcher.poll_change()
-                    && let Err(error) = apply_topology(&sdk, path).await
+                    && let Err(error) = apply_topology(&services, path).await
                 {
                     tracing::error!(%error, "keeping the previous topology");
                 }
@@ -130,12 +150,33 @@ impl Gateway {
     }
 }
 
+fn start_public_listener(
+    section: &PublicSection,
+    services: &Arc<Services>,
+    tls: Option<TlsAcceptor>,
+    capacity: usize,
+    tasks: &mut Tasks,
+) -> Result<(SocketAddr, Runtime), GatewayError> {
+    let (runtime, capacity) = (create_runtime("public", 1)?, capacity.min(MAX_PUBLIC_CONNECTIONS));
+    let runtime_guard = runtime.enter();
+    let listener = Listener::bind("public", section.listen_address, tls, capacity)?;
+    let (address, quota) =
+        (listener.address, Quota::new(capacity, section.max_requests_per_second));
+    tasks.spawn(http::serve_public_requests(services.clone(), listener, quota));
+    drop(runtime_guard);
+    Ok((address, runtime))
+}
+
 fn create_runtime(name: &str, thread_count: u16) -> std::io::Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.enable_all().worker_threads(thread_count.into()).thread_name(name).build()
 }
 
-async fn apply_topology(sdk: &Client, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
+async fn apply_topology(
+    services: &Services,
+    path: &Path,
+) -> Result<(), Box<dyn std::error::Error>> {
     let topology = qcx_config::load_topology(path)?;
-    Ok(sdk.set_topology(topology).await?)
+    services.sdk.set_topology(topology.clone()).await?;
+    Ok(services.market_data.reader.set_topology(topology).await?)
 }

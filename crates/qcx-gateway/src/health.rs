@@ -1,14 +1,17 @@
 //! Probes every shard with a verified read, which also keeps the list of pairs current.
 
 use crate::error::{ApiResult, GatewayError};
+use crate::listings::{ListedMarket, read_listings};
+use crate::metrics::METRICS;
 use crate::tasks::Tasks;
 use crate::values::{Time, iter_shards};
-use parking_lot::Mutex;
 use qcx_client::Client;
 use qcx_protocol::*;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::watch;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -57,9 +60,28 @@ pub struct Health {
     shards: Vec<ShardHealth>,
 }
 
+impl Health {
+    pub fn update_metrics(&self) {
+        for ShardHealth { shard, status, connected_operators, .. } in &self.shards {
+            let (labels, is_available) = ([shard.to_string()], *status != Status::Unavailable);
+            METRICS.shard_availability.with_label_values(&labels).set(is_available.into());
+            let operator_count = connected_operators.len() as i64;
+            METRICS.connected_operator_counts.with_label_values(&labels).set(operator_count);
+        }
+    }
+}
+
+pub struct Probe {
+    health: ShardHealth,
+    /// `None` unless the last probe has succeeded.
+    pub listings: Option<Vec<ListedMarket>>,
+}
+
 pub struct HealthMonitor {
     sdk: Client,
-    shards: Mutex<Vec<ShardHealth>>,
+    probes: Vec<watch::Sender<Probe>>,
+    /// The shards whose last probe has failed.
+    pub unavailable_shards: watch::Sender<BTreeSet<ShardId>>,
 }
 
 impl HealthMonitor {
@@ -68,7 +90,10 @@ impl HealthMonitor {
             .map(|(shard, &group)| ShardHealth { shard, group, ..ShardHealth::default() });
         let monitor = Arc::new(Self {
             sdk: sdk.with_timeout(PROBE_TIMEOUT),
-            shards: Mutex::new(shards.collect()),
+            probes: shards
+                .map(|health| watch::Sender::new(Probe { health, listings: None }))
+                .collect(),
+            unavailable_shards: Default::default(),
         });
         for shard in iter_shards(sdk) {
             tasks.spawn(monitor.clone().probe_shard(shard));
@@ -76,19 +101,27 @@ impl HealthMonitor {
         monitor
     }
 
+    pub fn get_probe(&self, shard: ShardId) -> &watch::Sender<Probe> {
+        &self.probes[usize::from(shard.0)]
+    }
+
     async fn probe_shard(self: Arc<Self>, shard: ShardId) -> Result<(), GatewayError> {
         loop {
             let started_at = Instant::now();
-            let result = self.sdk.get_markets(shard).await;
-            {
-                let health = &mut self.shards.lock()[usize::from(shard.0)];
-                health.status = if result.is_ok() { Status::Healthy } else { Status::Unavailable };
+            let result = read_listings(&self.sdk, shard).await;
+            self.unavailable_shards.send_if_modified(|shards| match result {
+                Ok(_) => shards.remove(&shard),
+                Err(_) => shards.insert(shard),
+            });
+            self.get_probe(shard).send_modify(|Probe { health, listings }| {
+                (health.status, *listings) = (Status::Unavailable, None);
                 if let Ok(answer) = result {
+                    (health.status, *listings) = (Status::Healthy, Some(answer.value));
                     (health.height, health.sequence) = (answer.height, answer.sequence);
                     health.time = Time(answer.time);
                     health.read_latency_us = started_at.elapsed().as_micros();
                 }
-            }
+            });
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
     }
@@ -96,7 +129,8 @@ impl HealthMonitor {
     pub async fn get_health(&self) -> ApiResult<Health> {
         let (status, topology) = (self.sdk.get_status().await?, self.sdk.get_topology().await?);
         let (committee, disconnected) = (status.committee, status.disconnected_nodes);
-        let mut shards = self.shards.lock().clone();
+        let mut shards: Vec<_> =
+            self.probes.iter().map(|probe| probe.borrow().health.clone()).collect();
         for (shard, group) in shards.iter_mut().zip(status.shard_groups) {
             shard.group = group;
             let is_connected = |&operator: &OperatorId| {

@@ -12,7 +12,9 @@ mod gateway;
 mod health;
 mod http;
 mod listener;
+mod listings;
 mod market_data;
+mod metrics;
 mod orders;
 mod quota;
 mod rate_limiter;
@@ -22,7 +24,8 @@ mod tasks;
 mod values;
 
 pub use config::{
-    ClientSection, FixSection, GatewayConfig, TlsSection, create_token_file, read_token_file,
+    ClientSection, FixSection, GatewayConfig, PublicSection, TlsSection, create_token_file,
+    read_token_file,
 };
 pub use error::GatewayError;
 pub use gateway::Gateway;

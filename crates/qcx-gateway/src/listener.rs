@@ -2,6 +2,8 @@
 
 use crate::config::TlsSection;
 use crate::error::GatewayError;
+use crate::metrics::METRICS;
+use prometheus::IntGauge;
 use qcx_config::ConfigError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
@@ -29,6 +31,13 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 pub struct Socket {
     stream: Box<dyn ByteStream>,
     _permit: OwnedSemaphorePermit,
+    connection_count: IntGauge,
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.connection_count.dec();
+    }
 }
 
 impl AsyncRead for Socket {
@@ -93,10 +102,11 @@ pub struct Listener {
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     connection_permits: Arc<Semaphore>,
+    connection_count: IntGauge,
 }
 
 /// Raises the open file limit to its hard limit, and returns one listener's share. The store must
-/// never lack a descriptor, so the two listeners get half of them.
+/// never lack a descriptor, so each of the three listeners gets a quarter of them.
 pub fn reserve_descriptors() -> io::Result<usize> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
@@ -104,7 +114,13 @@ pub fn reserve_descriptors() -> io::Result<usize> {
 }
 
 impl Listener {
-    pub fn bind(address: SocketAddr, tls: Option<TlsAcceptor>) -> Result<Self, GatewayError> {
+    /// `name` labels the listener's metrics.
+    pub fn bind(
+        name: &str,
+        address: SocketAddr,
+        tls: Option<TlsAcceptor>,
+        capacity: usize,
+    ) -> Result<Self, GatewayError> {
         let listen = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
@@ -114,8 +130,15 @@ impl Listener {
             socket.listen(LISTEN_BACKLOG)
         };
         let listener = listen().map_err(|cause| GatewayError::Listen { address, cause })?;
-        let connection_permits = Arc::new(Semaphore::new(reserve_descriptors()?));
-        Ok(Self { address: listener.local_addr()?, listener, tls, connection_permits })
+        let connection_permits = Arc::new(Semaphore::new(capacity));
+        let connection_count = METRICS.connection_counts.with_label_values(&[name]);
+        Ok(Self {
+            address: listener.local_addr()?,
+            listener,
+            tls,
+            connection_permits,
+            connection_count,
+        })
     }
 
     /// Runs the TLS handshake and `serve` in a task for each connection.
@@ -129,9 +152,13 @@ impl Listener {
             // This method retries after errors such as an aborted connection.
             let (socket, address) = axum::serve::Listener::accept(&mut self.listener).await;
             let (tls, serve) = (self.tls.clone(), serve.clone());
+            let connection_count = self.connection_count.clone();
             tokio::spawn(async move {
                 match complete_handshake(tls, socket).await {
-                    Ok(stream) => serve(Socket { stream, _permit: permit }, address).await,
+                    Ok(stream) => {
+                        connection_count.inc();
+                        serve(Socket { stream, _permit: permit, connection_count }, address).await;
+                    }
                     Err(error) => tracing::info!(%address, %error, "a TLS handshake failed"),
                 }
             });

@@ -1,7 +1,10 @@
-//! One client's share of the gateway's connections, subscriptions, CPU time and output memory.
+//! One client's share of requests, connections, subscriptions, CPU time and output memory.
 
 use crate::error::{ApiResult, ErrorCode};
+use crate::rate_limiter::RateLimiter;
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Instant;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 const MAX_CONNECTION_COUNT: usize = 4096;
@@ -27,6 +30,7 @@ impl AsRef<[u8]> for Output {
 
 #[derive(Debug)]
 pub struct Quota {
+    request_limiter: RateLimiter,
     max_connection_count: usize,
     connections: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
@@ -49,9 +53,10 @@ fn take_permit(
 
 impl Quota {
     /// `listener_capacity` is the limit on the connections of all clients.
-    pub fn new(listener_capacity: usize) -> Self {
+    pub fn new(listener_capacity: usize, max_requests_per_second: NonZeroU32) -> Self {
         let max_connection_count = listener_capacity.div_ceil(2).min(MAX_CONNECTION_COUNT);
         Self {
+            request_limiter: RateLimiter::new(max_requests_per_second),
             max_connection_count,
             connections: Semaphore::new(max_connection_count).into(),
             subscriptions: Semaphore::new(MAX_SUBSCRIPTION_COUNT).into(),
@@ -60,6 +65,10 @@ impl Quota {
             update_lock: Mutex::default(),
             replay_lock: Mutex::default(),
         }
+    }
+
+    pub fn admit_request(&self) -> ApiResult<()> {
+        self.request_limiter.admit_request(Instant::now())
     }
 
     pub fn admit_connection(&self) -> ApiResult<OwnedSemaphorePermit> {
@@ -109,7 +118,8 @@ mod tests {
 
     #[tokio::test]
     async fn unread_output_blocks_only_its_own_client() {
-        let (stalled, other) = (Arc::new(Quota::new(2)), Quota::new(2));
+        let (stalled, other) =
+            (Arc::new(Quota::new(2, NonZeroU32::MAX)), Quota::new(2, NonZeroU32::MAX));
         let unread = stalled.reserve_output("\0".repeat(MAX_OUTPUT_BYTES)).await;
         let (sender, mut started) = tokio::sync::mpsc::unbounded_channel();
         let mut jobs = tokio::task::JoinSet::new();

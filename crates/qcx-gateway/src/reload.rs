@@ -3,6 +3,7 @@
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
 use crate::listener::reserve_descriptors;
+use crate::metrics::METRICS;
 use crate::services::Services;
 use qcx_config::FileWatcher;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ pub async fn watch_clients(
 ) -> Result<(), GatewayError> {
     let settings = GatewayConfig { clients: Vec::new(), ..initial_config };
     let (mut watcher, mut is_changed) = (FileWatcher::new(path.clone()), false);
+    METRICS.is_config_applied.set(1);
     loop {
         tokio::time::sleep(FileWatcher::POLL_INTERVAL).await;
         // A file that is still being written may lack clients, so it must be stable for one interval.
@@ -24,7 +26,9 @@ pub async fn watch_clients(
             continue;
         }
         let (services, path) = (services.clone(), path.clone());
-        match tokio::task::spawn_blocking(move || reload_clients(&services, &path)).await? {
+        let result = tokio::task::spawn_blocking(move || reload_clients(&services, &path)).await?;
+        METRICS.is_config_applied.set(result.is_ok().into());
+        match result {
             Ok(loaded) if loaded == settings => tracing::info!("applied the configured clients"),
             Ok(_) => tracing::warn!("applied the configured clients; other changes need a restart"),
             Err(error) => tracing::error!(%error, "keeping the previous clients"),

@@ -56,7 +56,7 @@ define_shard_scoped_id!(
 );
 
 /// Consensus time, in RFC 3339 form.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Time(pub Timestamp);
 
 serialize_as_text!(Time, 0);
@@ -80,6 +80,11 @@ impl fmt::Display for Time {
 /// Converts ticks or lots to a decimal.
 pub fn scale_step(step: Amount, count: impl Into<u128>) -> Amount {
     Amount(step.0.saturating_mul(count.into()))
+}
+
+/// Returns the JSON name of an enum variant without fields.
+pub fn format_variant(value: impl Serialize) -> String {
+    serde_json::json!(value).as_str().unwrap_or_default().to_owned()
 }
 
 pub fn add_amounts(left: Amount, right: Amount) -> Amount {

@@ -111,10 +111,11 @@ export class AccountView {
     const pairFilter = this.#allPairsInput.checked ? "" : pair;
     this.#isDirty = false;
     try {
-      /** @type {[{orders: Order[], next?: string}, {account: string, balances: Record<string, string>[]}]} */
-      const [{ orders, next }, { account, balances }] = await Promise.all([
+      /** @type {[{orders: Order[], next?: string}, {account: string, balances: Record<string, string>[]}, {shards: {is_frozen: boolean}[]}]} */
+      const [{ orders, next }, { account, balances }, { shards }] = await Promise.all([
         fetchOrderPage(pairFilter, PAGE_SIZE, cursors.at(-1)),
         fetchJson(`balances?${new URLSearchParams({ pair })}`),
+        fetchJson(`account?${new URLSearchParams({ pair })}`),
       ]);
       const pairOrders =
         next || cursors.length > 0
@@ -146,7 +147,7 @@ export class AccountView {
       this.#showOrders(`No open orders in ${pairFilter || "any pair"}.`, ...orderRows);
       this.#showPageButtons(next);
       setContent("balances", ...balanceRows);
-      setContent("identity", `Account ${account}`);
+      setContent("identity", `Account ${account}${shards[0]?.is_frozen ? " (frozen)" : ""}`);
     } catch (error) {
       this.#isDirty = true;
       if (cursors !== this.#cursors) return;

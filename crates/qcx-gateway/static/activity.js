@@ -1,7 +1,13 @@
 /** The account's feed. */
 
 import { createButton, createRow, createSpan, getElement, getTypedElement } from "./dom.js";
-import { describeOrder, formatLabel, formatTime, subtractDecimals } from "./format.js";
+import {
+  describeDetail,
+  describeOrder,
+  formatLabel,
+  formatTime,
+  subtractDecimals,
+} from "./format.js";
 import { showReceipt } from "./receipt.js";
 import { resolveFromReports } from "./requests.js";
 
@@ -84,6 +90,7 @@ export class ActivityView {
       }
       const button = createButton("Receipt", () => showReceipt(receipt_id));
       const row = createOrderRow(time, kind, { ...order, quantity, ...fill }, button);
+      row.title = `${row.title}\n${describeDetail(kind, order, fill)}`.trim();
       row.id = `activity-${receipt_id}-${index}`;
       document.getElementById(row.id)?.remove();
       const older = [...list.querySelectorAll("div")].find(

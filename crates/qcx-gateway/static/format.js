@@ -54,3 +54,13 @@ export function describeOrder({ side, quantity, pair, price }) {
     `at ${price ? formatDecimal(price) : "market"}`,
   ];
 }
+
+/**
+ * Returns the trade of a fill, or the reason for which the venue closed an order.
+ * @type {(kind: string, order: Order, fill: OrderReport["fill"]) => string}
+ */
+export function describeDetail(kind, { removal_cause, reject_reason }, fill) {
+  if (fill) return `Trade ${fill.trade_id} at ${fill.time}`;
+  const reason = ["cancelled", "rejected"].includes(kind) && (removal_cause ?? reject_reason);
+  return reason ? formatLabel(reason) : "";
+}

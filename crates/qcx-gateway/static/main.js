@@ -20,11 +20,12 @@ import {
   refreshUnknownOrders,
   restoreRequests,
 } from "./requests.js";
-import { prepareTicket, renderEstimate } from "./ticket.js";
+import { prepareTicket, renderEstimate, renderRules } from "./ticket.js";
 
 const PAIR_KEY = "qcx-pair";
 const RENDER_INTERVAL_MS = 100;
 const REFRESH_INTERVAL_MS = 500;
+const RULES_INTERVAL_MS = 2000;
 
 const stream = new Stream();
 const accountView = new AccountView();
@@ -76,6 +77,14 @@ async function refreshChart() {
   );
 }
 
+async function refreshRules() {
+  const { market } = marketView;
+  const query = new URLSearchParams({ pair: market.pair });
+  const response = await fetchJson(`markets?${query}`).catch(() => undefined);
+  Object.assign(market, response?.markets[0]);
+  renderRules(marketView.market);
+}
+
 /** Repeats until every shard has listed its pairs. */
 async function loadMarkets() {
   /** @type {{markets: Market[], unavailable_shards: number[]} | undefined} */
@@ -114,12 +123,13 @@ function startTrading() {
       if (message.channel === "account") {
         activityView.applyUpdate(message);
         accountView.invalidateData();
-      } else marketView.applyMessage(message);
+      } else if (message.channel) marketView.applyMessage(message);
     },
   });
   setInterval(renderMarket, RENDER_INTERVAL_MS);
   repeatTask(() => accountView.refreshChanges(), RENDER_INTERVAL_MS);
   repeatTask(refreshChart, REFRESH_INTERVAL_MS);
+  repeatTask(refreshRules, RULES_INTERVAL_MS);
 }
 
 async function signIn() {

@@ -8,7 +8,7 @@ import {
   getTypedElement,
   setContent,
 } from "./dom.js";
-import { describeOrder, formatDecimal, formatLabel } from "./format.js";
+import { describeDetail, describeOrder, formatDecimal, formatLabel } from "./format.js";
 
 const CLUSTER_DIRECTORY_KEY = "qcx-cluster-directory";
 const MAX_REPORT_COUNT = 200;
@@ -56,7 +56,9 @@ function describeReport({ kind, order, fill }) {
   const state = ["accepted", "fill", "rejected"].includes(kind)
     ? ""
     : ` (${order.filled_quantity} traded, ${order.open_quantity} open)`;
-  return [`${formatLabel(kind)}: ${terms}${state}`];
+  const line = `${formatLabel(kind)}: ${terms}${state}`;
+  const detail = describeDetail(kind, order, fill);
+  return [detail ? `${line}. ${detail}` : line];
 }
 
 /**
@@ -90,7 +92,9 @@ function describeReceipt({ update, certificate: { header, signatures } }, { epoc
       createElement("code", "", signature ?? ""),
     );
   });
-  const records = update.records.filter((record) => !("tagged" in record)).map(describeRecord);
+  const records = update.records
+    .filter((record) => !("tagged" in record || "bot" in record))
+    .map(describeRecord);
   const definitions = createDefinitions({
     Block: `${formatDecimal(`${header.height}`)} of group ${header.group}, epoch ${header.epoch}`,
     "Consensus time": new Date(header.time / 1e6).toISOString(),

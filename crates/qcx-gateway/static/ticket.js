@@ -16,17 +16,21 @@ const price = getTypedElement("price", HTMLInputElement);
 const quantity = getTypedElement("quantity", HTMLInputElement);
 const submitButton = getTypedElement("submit-order", HTMLButtonElement);
 
+/** @param {Market} market */
+export function renderRules({ status, is_delisted, tick_size, lot_size, taker_fee_ppm }) {
+  price.placeholder = `multiple of ${tick_size}`;
+  quantity.placeholder = `multiple of ${lot_size}`;
+  const label = is_delisted ? "Delisted" : formatLabel(status);
+  setContent("market-rules", `${label} · taker fee ${taker_fee_ppm / 10_000}%`);
+}
+
 /** @type {(marketView: MarketView, accountView: AccountView) => void} */
 export function prepareTicket(marketView, accountView) {
   const { market } = marketView;
-  Object.assign(price, { value: "", placeholder: `multiple of ${market.tick_size}` });
-  Object.assign(quantity, { value: "", placeholder: `multiple of ${market.lot_size}` });
+  price.value = quantity.value = "";
   setContent("price-unit", market.quote);
   setContent("quantity-unit", market.base);
-  setContent(
-    "market-rules",
-    `${formatLabel(market.status)} · taker fee ${market.taker_fee_ppm / 10_000}%`,
-  );
+  renderRules(market);
   const updatePriceInput = () => {
     price.disabled = orderType.value === "market";
   };

@@ -11,10 +11,12 @@ interface Market {
   tick_size: string;
   lot_size: string;
   status: string;
+  is_delisted: boolean;
   taker_fee_ppm: number;
 }
 
 interface Trade {
+  trade_id: string;
   price: string;
   quantity: string;
   taker_side: Side;
@@ -32,6 +34,8 @@ interface Order {
   open_quantity: string;
   filled_quantity: string;
   status: string;
+  removal_cause: string | null;
+  reject_reason: string | null;
   time_in_force: string;
   created_at: string;
 }
@@ -47,7 +51,7 @@ interface Outcome {
 interface OrderReport extends Outcome {
   kind: string;
   request: { client_order_id: string | null } | null;
-  fill: { price: string; quantity: string } | null;
+  fill: { trade_id: string; time: string; price: string; quantity: string } | null;
 }
 
 interface TradingRequest {
@@ -105,4 +109,7 @@ type MarketMessage = { type: "snapshot" | "update"; pair: string; sequence: numb
   { channel: "depth"; bids: Level[]; asks: Level[] } | { channel: "trades"; trades: Trade[] }
 );
 
-type StreamMessage = MarketMessage | (AccountUpdate & { channel: "account" });
+type StreamMessage =
+  | MarketMessage
+  | (AccountUpdate & { channel: "account" })
+  | { type: "status"; channel?: undefined };

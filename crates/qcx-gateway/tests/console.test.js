@@ -512,3 +512,24 @@ test("the console during and after a stall", async (context) => {
     assert.match(await page.textContent(".notice"), isOpen ? /Open/ : /Not found/);
   });
 });
+
+test("the console shows trade IDs and the venue's controls", async (context) => {
+  const venue = await Venue.start(context);
+  const { page, errors, waitForText } = await openPage(context);
+  await page.goto(`http://${venue.addresses.http_address}/#token=${venue.getToken(SELLER)}`);
+  const openReceipt = (hasText) =>
+    page.locator("#activity > *", { hasText }).getByText("Receipt").click();
+  await venue.placeOrder("ask", "sell", "100", "2");
+  const { fills } = await venue.placeOrder("bid", "buy", "100", "1");
+  await openReceipt("Fill");
+  await waitForText("#receipt", `Trade ${fills[0].trade_id} at ${fills[0].time}`);
+  venue.runCommand(`account freeze -a ${SELLER}`);
+  await waitForText("#identity", "frozen");
+  await openReceipt("Cancelled");
+  await waitForText("#receipt", "Account frozen");
+  venue.runCommand("admin set-tick-size BTC-USD 5");
+  await page.getByPlaceholder("multiple of 5").waitFor();
+  venue.runCommand("admin delist BTC-USD");
+  await waitForText("#market-rules", "Delisted");
+  assert.deepEqual(errors, []);
+});

@@ -33,8 +33,12 @@ export class FixClient {
     this.socket.write(encodeFixMessage(type, fields, this.account));
   }
 
-  async assertExchange(type, fields, ...expectedAnswers) {
+  assertExchange(type, fields, ...expectedAnswers) {
     this.sendMessage(type, fields);
+    return this.assertAnswers(...expectedAnswers);
+  }
+
+  async assertAnswers(...expectedAnswers) {
     const listAnswers = () =>
       this.#received
         .split(/(?<=\|10=\d{3}\|)/)

@@ -236,9 +236,8 @@ test("the OpenAPI document lists every reject reason of the protocol", () => {
   const [, variants] = readFile("../../../docs/protocol.md").match(
     /enum RejectReason\n((?: .*\n)+)/,
   );
-  const { error } = JSON.parse(readFile("../static/openapi.json")).components.schemas.Error
-    .properties;
-  assert.deepEqual(error.properties.reason.enum.sort(), variants.match(/\w+/g).sort());
+  const { RejectReason } = JSON.parse(readFile("../static/openapi.json")).components.schemas;
+  assert.deepEqual(RejectReason.enum.sort(), variants.match(/\w+/g).sort());
 });
 
 test("a second gateway stops before it opens the first one's log", async (context) => {

@@ -90,7 +90,7 @@ impl Application {
                     Err(error) => queue_reply(echo, Err(error)),
                 }
             }
-            Instruction::ReportStatus if let Err(error) = self.principal.admit_read() => {
+            Instruction::ReportStatus if let Err(error) = self.principal.quota.admit_request() => {
                 queue_reply(echo, Err(error));
             }
             Instruction::ReportStatus => {

@@ -132,7 +132,9 @@ pub fn find_body_fields(message_type: &str) -> Option<&'static [FieldList]> {
         RESEND_REQUEST => &[&[(BEGIN_SEQ_NO, Number), (END_SEQ_NO, Number)]],
         SEQUENCE_RESET => &[&[(NEW_SEQ_NO, Number), (GAP_FILL_FLAG, FLAG)]],
         LOGON => &[LOGON_FIELDS],
-        NEW_ORDER_SINGLE => &[ORDER_FIELDS, REQUEST_FIELDS, PLACEMENT_FIELDS],
+        NEW_ORDER_SINGLE => {
+            &[ORDER_FIELDS, REQUEST_FIELDS, PLACEMENT_FIELDS, &[(CASH_ORDER_QTY, Decimal)]]
+        }
         ORDER_CANCEL_REQUEST => &[ORDER_FIELDS, TARGET_FIELDS, REQUEST_FIELDS],
         ORDER_CANCEL_REPLACE_REQUEST => {
             &[ORDER_FIELDS, TARGET_FIELDS, REQUEST_FIELDS, PLACEMENT_FIELDS]

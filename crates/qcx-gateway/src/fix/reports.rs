@@ -5,7 +5,7 @@ use super::requests::{Echo, NO_ORDER_ID, RequestType};
 use super::tags::*;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::orders::*;
-use crate::values::add_amounts;
+use crate::values::{add_amounts, format_variant};
 use qcx_protocol::Amount;
 use qcx_protocol::event::Side;
 use qcx_protocol::outcome::RejectReason;
@@ -51,7 +51,8 @@ fn encode_status(order: &OrderState) -> char {
 fn encode_reasons(error: &ApiError, has_order: bool) -> (u8, u8) {
     use RejectReason::*;
     match (error.code, error.reason) {
-        (ErrorCode::UnknownPair, _) => (1, OTHER_REASON),
+        (ErrorCode::UnknownPair, _) | (_, Some(PairDelisted)) => (1, OTHER_REASON),
+        (_, Some(AccountFrozen)) => (0, 2),
         (_, Some(MarketHalted | CancelOnly)) => (2, 2),
         (_, Some(InsufficientEscrow | TooManyOpenOrders)) => (3, OTHER_REASON),
         (_, Some(UnknownTarget)) if has_order => (5, 0),
@@ -92,6 +93,7 @@ fn describe_order(exec_type: char, order: &OrderState) -> Builder {
         .add_field(ORD_TYPE, if order.price.is_some() { '2' } else { '1' })
         .add_optional(PRICE, order.price)
         .add_field(ORDER_QTY, quantity)
+        .add_optional(CASH_ORDER_QTY, order.quote_amount)
         .add_field(LEAVES_QTY, order.open_quantity)
         .add_field(CUM_QTY, filled_quantity)
         .add_field(AVG_PX, compute_average_price(filled_value, filled_quantity))
@@ -165,7 +167,8 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
         ReportKind::Fill => return Some(describe_fill(order?, &report.fill?)),
         ReportKind::Replaced if request.is_some() => return None,
         ReportKind::Cancelled | ReportKind::Replaced => {
-            return Some(describe_order(CANCELED, order?));
+            let cause = order?.removal_cause.map(format_variant);
+            return Some(describe_order(CANCELED, order?).add_optional(TEXT, cause));
         }
         ReportKind::Expired => return Some(describe_order(EXPIRED, order?)),
         ReportKind::Reduced => {
@@ -180,6 +183,8 @@ fn translate_report(report: &Report, source: &Source) -> Option<Builder> {
 
 fn describe_fill(order: &OrderState, fill: &Fill) -> Builder {
     describe_order(TRADE, order)
+        // FIX 4.4 has no TrdMatchID in this message, and a validating client would reject it.
+        .add_field(COMPLIANCE_ID, fill.trade_id)
         .add_field(LAST_PX, fill.price)
         .add_field(LAST_QTY, fill.quantity)
         .add_field(COMMISSION, fill.fee)

@@ -105,7 +105,18 @@ impl Fields<'_> {
         }
     }
 
-    fn decode_terms(&self) -> DecodeResult<OrderTerms> {
+    fn decode_new_order(&self) -> DecodeResult<Command> {
+        if self.0.find_bytes(CASH_ORDER_QTY).is_none() {
+            return self.decode_terms(ORDER_QTY).map(Command::Place);
+        }
+        let terms @ OrderTerms { quantity: amount, .. } = self.decode_terms(CASH_ORDER_QTY)?;
+        let command =
+            terms.into_quote_buy(amount).filter(|_| self.0.find_bytes(ORDER_QTY).is_none());
+        let cause = "requires an immediate-or-cancel market buy without OrderQty(38)";
+        command.ok_or_else(|| Reason::IncorrectValue.with_tag(CASH_ORDER_QTY, cause))
+    }
+
+    fn decode_terms(&self, quantity_tag: Tag) -> DecodeResult<OrderTerms> {
         use {SelfTradePrevention::*, TimeInForce::*};
         let order_types = [("1", OrderType::Market), ("2", OrderType::Limit)];
         let durations = [("1", Gtc), ("3", Ioc), ("4", Fok), ("6", Gtt)];
@@ -124,7 +135,7 @@ impl Fields<'_> {
             side: self.get_side()?,
             order_type: require_value(ORD_TYPE, self.find_choice(ORD_TYPE, &order_types)?)?,
             price: self.find_amount(PRICE)?,
-            quantity: require_value(ORDER_QTY, self.find_amount(ORDER_QTY)?)?,
+            quantity: require_value(quantity_tag, self.find_amount(quantity_tag)?)?,
             time_in_force: post_only.or(duration),
             expire_time: self.find_value(EXPIRE_TIME, parse_expiry)?,
             self_trade_prevention: self_trade_mode.unwrap_or_default(),
@@ -171,13 +182,13 @@ fn decode_fields(fields: &Fields) -> DecodeResult<(Echo, Instruction)> {
         side,
     };
     let command = match (request_type, &echo.symbol) {
-        (NewOrder, _) => Command::Place(fields.decode_terms()?),
+        (NewOrder, _) => fields.decode_new_order()?,
         (Cancel, Some(pair)) if let Some(side) = side => {
             Command::CancelMatching { target: echo.to_reference(), pair: pair.clone(), side }
         }
         (Cancel, _) => Command::Cancel(echo.to_reference()),
         (Replace, _) => {
-            Command::Amend { target: echo.to_reference(), terms: fields.decode_terms()? }
+            Command::Amend { target: echo.to_reference(), terms: fields.decode_terms(ORDER_QTY)? }
         }
         (MassCancel, Some(pair)) => Command::CancelAll { pair: pair.clone() },
         (MassCancel, None) => {

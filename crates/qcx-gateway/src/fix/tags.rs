@@ -62,6 +62,7 @@ pub const ON_BEHALF_OF_LOCATION_ID: Tag = 144;
 pub const DELIVER_TO_LOCATION_ID: Tag = 145;
 pub const EXEC_TYPE: Tag = 150;
 pub const LEAVES_QTY: Tag = 151;
+pub const CASH_ORDER_QTY: Tag = 152;
 pub const SECURITY_TYPE: Tag = 167;
 pub const EFFECTIVE_TIME: Tag = 168;
 pub const XML_DATA_LEN: Tag = 212;

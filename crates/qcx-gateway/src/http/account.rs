@@ -6,17 +6,18 @@ use crate::clients::{Principal, Protocol};
 use crate::error::ApiResult;
 use crate::orders::{Completion, OrderReference, OrderState, Request};
 use crate::services::Services;
-use crate::values::{OrderId, ReceiptId, iter_shards};
+use crate::values::{OrderId, ReceiptId, Time, iter_shards};
 use axum::body::Bytes;
 use axum::response::Response;
 use futures_util::future::try_join_all;
+use qcx_protocol::controls::AccountControls;
 use qcx_protocol::query::{AccountSummary, Balance};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-const MAX_PAGE_ORDER_COUNT: usize = 10_000;
+const MAX_PAGE_SIZE: usize = 10_000;
 
 type CompletionResponse = ApiResult<Json<Completion>>;
 
@@ -91,7 +92,7 @@ pub async fn get_order(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PairFilter {
-    pair: Option<String>,
+    pub pair: Option<String>,
 }
 
 impl PairFilter {
@@ -106,7 +107,7 @@ impl PairFilter {
         self.pair.as_ref().is_none_or(|pair| pair.eq_ignore_ascii_case(name))
     }
 
-    async fn read_summaries(
+    pub async fn read_summaries(
         &self,
         services: &Services,
         account: AccountId,
@@ -135,16 +136,17 @@ struct OrderPage {
     next: Option<OrderId>,
 }
 
+pub fn check_page_size(limit: usize) -> ApiResult<usize> {
+    let describe = || to_invalid_request(format!("limit {limit} is not from 1 to {MAX_PAGE_SIZE}"));
+    (1..=MAX_PAGE_SIZE).contains(&limit).then_some(limit).ok_or_else(describe)
+}
+
 pub async fn list_orders(
     services: SharedServices,
     Authenticated(principal): Authenticated,
     Query(OrderQuery { pair, limit, after }): Query<OrderQuery>,
 ) -> ApiResult<Response> {
-    let max_count = limit.unwrap_or(MAX_PAGE_ORDER_COUNT);
-    if !(1..=MAX_PAGE_ORDER_COUNT).contains(&max_count) {
-        let message = format!("limit {max_count} is not from 1 to {MAX_PAGE_ORDER_COUNT}");
-        return Err(to_invalid_request(message));
-    }
+    let max_count = check_page_size(limit.unwrap_or(MAX_PAGE_SIZE))?;
     let parse_cursor = |text: String| {
         let message = format!("after: {text:?} is not an order_id such as 0-17");
         OrderId::parse(&text).ok_or_else(|| to_invalid_request(message))
@@ -164,7 +166,7 @@ pub async fn list_orders(
     let (output, is_refused) = principal.quota.run_bulk_job(encode_page).await;
     if is_refused {
         return Err(to_invalid_request(format!(
-            "more than {MAX_PAGE_ORDER_COUNT} orders are open; read them in pages with limit and after"
+            "more than {MAX_PAGE_SIZE} orders are open; read them in pages with limit and after"
         )));
     }
     Ok(create_json_response(Bytes::from_owner(output)))
@@ -184,6 +186,32 @@ pub async fn list_balances(
         }));
     }
     Ok(Json(json!({"account": principal.account.to_string(), "balances": balances})))
+}
+
+pub async fn get_account(
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Query(filter): Query<PairFilter>,
+) -> ApiResult<Json<Value>> {
+    let summaries = filter.read_summaries(&services, principal.account).await?;
+    let (account, bot) = (&services.orders.get_account(principal.account), principal.bot);
+    let read_shard = |shard| async move {
+        let (settings, controls) =
+            tokio::try_join!(account.get_settings(shard), account.get_controls(shard))?;
+        let AccountControls { is_frozen, bot_deadlines, .. } = controls.value;
+        let deadline = match bot {
+            Some(bot) => bot_deadlines
+                .iter()
+                .find(|entry| entry.bot == bot.get())
+                .map(|entry| Time(entry.deadline)),
+            None => settings.value.dead_man_deadline.map(Time),
+        };
+        ApiResult::Ok(
+            json!({"shard": shard, "is_frozen": is_frozen, "dead_man_deadline": deadline}),
+        )
+    };
+    let shards = try_join_all(summaries.into_iter().map(|(shard, _)| read_shard(shard))).await?;
+    Ok(Json(json!({"account": principal.account.to_string(), "bot": bot, "shards": shards})))
 }
 
 pub async fn get_receipt(

@@ -9,6 +9,12 @@ use qcx_protocol::{Amount, ShardId};
 use serde::Deserialize;
 use std::sync::Arc;
 
+pub fn convert_time(field: &str, time: jiff::Timestamp) -> ApiResult<Time> {
+    Time::from_utc(time).ok_or_else(|| {
+        to_invalid_request(format!("{field} is not between the years 1970 and 2554"))
+    })
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PlaceOrder {
@@ -18,7 +24,8 @@ pub struct PlaceOrder {
     #[serde(default, rename = "type")]
     order_type: OrderType,
     price: Option<Amount>,
-    quantity: Amount,
+    quantity: Option<Amount>,
+    quote_amount: Option<Amount>,
     time_in_force: Option<TimeInForce>,
     expire_time: Option<jiff::Timestamp>,
     #[serde(default)]
@@ -27,20 +34,28 @@ pub struct PlaceOrder {
 
 impl PlaceOrder {
     pub fn into_request(self) -> ApiResult<Request> {
-        let convert_time = |time| {
-            let message = "expire_time is not between the years 1970 and 2554";
-            Time::from_utc(time).ok_or_else(|| to_invalid_request(message))
-        };
-        let command = Command::Place(OrderTerms {
+        let convert_expiry = |time| convert_time("expire_time", time);
+        let terms = OrderTerms {
             pair: self.pair,
             side: self.side,
             order_type: self.order_type,
             price: self.price,
-            quantity: self.quantity,
+            quantity: self.quantity.unwrap_or_default(),
             time_in_force: self.time_in_force,
-            expire_time: self.expire_time.map(convert_time).transpose()?,
+            expire_time: self.expire_time.map(convert_expiry).transpose()?,
             self_trade_prevention: self.self_trade_prevention,
-        });
+        };
+        let command = match (self.quantity, self.quote_amount) {
+            (Some(_), None) => Command::Place(terms),
+            (None, Some(amount)) => terms.into_quote_buy(amount).ok_or_else(|| {
+                to_invalid_request("quote_amount requires a market buy with time_in_force ioc")
+            })?,
+            _ => {
+                return Err(to_invalid_request(
+                    "exactly one of `quantity` and `quote_amount` is required",
+                ));
+            }
+        };
         Ok(Request { client_order_id: Some(self.client_order_id), command })
     }
 }
@@ -51,12 +66,18 @@ pub struct ReplaceOrder {
     client_order_id: Arc<str>,
     price: Amount,
     quantity: Amount,
+    expected_open_quantity: Option<Amount>,
 }
 
 impl ReplaceOrder {
     pub fn into_request(self, target: OrderReference) -> Request {
-        let Self { client_order_id, price, quantity } = self;
-        let command = Command::Replace { target, price, quantity };
+        let Self { client_order_id, price, quantity, expected_open_quantity } = self;
+        let command = match expected_open_quantity {
+            Some(open_quantity) => {
+                Command::ConditionalReplace { target, price, quantity, open_quantity }
+            }
+            None => Command::Replace { target, price, quantity },
+        };
         Request { client_order_id: Some(client_order_id), command }
     }
 }

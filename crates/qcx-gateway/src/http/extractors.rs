@@ -1,6 +1,6 @@
 //! Authentication, and JSON bodies with typed errors.
 
-use crate::clients::Principal;
+use crate::clients::{Principal, Reader};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::services::Services;
 use axum::body::Bytes;
@@ -119,9 +119,21 @@ impl FromRequestParts<Arc<Services>> for Authenticated {
             ApiError { code, ..error }
         })?;
         if parts.method.is_safe() {
-            principal.admit_read()?;
+            principal.quota.admit_request()?;
         }
         Ok(Self(principal))
+    }
+}
+
+impl FromRequestParts<Arc<Services>> for Reader {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, services: &Arc<Services>) -> ApiResult<Self> {
+        // The public listener inserts its reader.
+        match parts.extensions.get::<Self>() {
+            Some(reader) => reader.quota.admit_request().map(|()| reader.clone()),
+            None => Ok(Self::from(&*Authenticated::from_request_parts(parts, services).await?.0)),
+        }
     }
 }
 

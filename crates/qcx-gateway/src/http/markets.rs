@@ -1,59 +1,79 @@
 //! REST endpoints for the venue's public data.
 
 use super::account::PairFilter;
-use super::extractors::{
-    Authenticated, Json, Path, Query, SharedServices, create_json_response, encode_json,
-};
+use super::extractors::*;
+use crate::clients::Reader;
 use crate::error::ApiResult;
-use crate::health::Health;
+use crate::listings::read_listings;
+use crate::market_data::{Freshness, SECONDS_PER_DAY};
 use crate::quota::Quota;
-use crate::values::scale_step;
 use axum::body::Bytes;
 use axum::response::Response;
 use futures_util::future::join_all;
-use qcx_protocol::rules::Listing;
+use qcx_protocol::ShardId;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::num::NonZeroU16;
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 const DEFAULT_LIMIT: usize = 100;
-const DEFAULT_CANDLE_INTERVAL: NonZeroU16 = NonZeroU16::new(60).unwrap();
+const DEFAULT_CANDLE_INTERVAL: NonZeroU32 = NonZeroU32::new(60).unwrap();
 
-pub async fn get_health(services: SharedServices, _: Authenticated) -> ApiResult<Json<Health>> {
-    services.health.get_health().await.map(Json)
+/// Returns the values, and the shards that gave none.
+fn partition_results<T>(results: Vec<(ShardId, Option<T>)>) -> (Vec<T>, BTreeSet<ShardId>) {
+    let failures = results.iter().filter(|(_, value)| value.is_none());
+    let unavailable_shards = failures.map(|(shard, _)| *shard).collect();
+    (results.into_iter().filter_map(|(_, value)| value).collect(), unavailable_shards)
 }
 
 pub async fn list_markets(
     services: SharedServices,
-    _: Authenticated,
+    reader: Reader,
     Query(filter): Query<PairFilter>,
-) -> ApiResult<Json<Value>> {
-    let shards = filter.list_shards(&services)?;
-    let answers = join_all(shards.iter().map(|&shard| services.sdk.get_markets(shard))).await;
-    let failures = shards.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
-    let unavailable_shards: Vec<_> = failures.map(|(shard, _)| shard).collect();
-    let directory = services.sdk.get_directory();
-    let listings = answers.into_iter().flatten().flat_map(|answer| answer.value.listings);
-    let describe_listing = |Listing { market, rules }| {
-        let band = rules.price_band.map(|band| [band.min, band.max]);
-        json!({
-            "pair": market.name,
-            "base": directory.format_asset(market.shard, market.base),
-            "quote": directory.format_asset(market.shard, market.quote),
-            "shard": market.shard,
-            "tick_size": market.tick_size,
-            "lot_size": market.lot_size,
-            "status": rules.status,
-            "maker_fee_ppm": rules.maker_fee_ppm,
-            "taker_fee_ppm": rules.taker_fee_ppm,
-            "min_notional": rules.min_notional,
-            "max_open_orders": rules.max_open_orders,
-            "price_band": band.map(|band| band.map(|price| scale_step(market.tick_size, price.0))),
-        })
+) -> ApiResult<Response> {
+    let (services, freshness) = (&services, Freshness::from(&reader));
+    let read_shard = |shard| async move {
+        let listings = match freshness {
+            Freshness::Cached => services.health.get_probe(shard).borrow().listings.clone(),
+            Freshness::Current => {
+                read_listings(&services.sdk, shard).await.ok().map(|answer| answer.value)
+            }
+        };
+        (shard, listings)
     };
-    let listings = listings.filter(|listing| filter.matches_name(&listing.market.name));
-    let markets: Vec<_> = listings.map(describe_listing).collect();
-    Ok(Json(json!({"markets": markets, "unavailable_shards": unavailable_shards})))
+    let results = join_all(filter.list_shards(services)?.into_iter().map(read_shard)).await;
+    let create_list = move || {
+        let (listings, unavailable_shards) = partition_results(results);
+        let markets: Vec<_> =
+            listings.iter().flatten().filter(|market| filter.matches_name(&market.pair)).collect();
+        json!({"markets": markets, "unavailable_shards": unavailable_shards})
+    };
+    encode_list(&reader.quota, create_list).await
+}
+
+pub async fn list_tickers(
+    services: SharedServices,
+    reader: Reader,
+    Query(filter): Query<PairFilter>,
+) -> ApiResult<Response> {
+    filter.list_shards(&services)?;
+    let (directory, market_data) = (services.sdk.get_directory(), &services.market_data);
+    let mut reads = Vec::new();
+    for pair in directory.iter_pairs().filter(|pair| filter.matches_name(&pair.name)) {
+        reads.push(async move {
+            let market = market_data.get_market(&pair.name, Freshness::Cached).await.ok();
+            if let Some(market) = &market {
+                market.history.wait_for_statistics().await;
+            }
+            (pair.shard, market)
+        });
+    }
+    let (markets, unavailable_shards) = partition_results(join_all(reads).await);
+    let create_list = move || {
+        let tickers: Vec<_> = markets.iter().map(|market| market.get_ticker()).collect();
+        json!({"tickers": tickers, "unavailable_shards": unavailable_shards})
+    };
+    encode_list(&reader.quota, create_list).await
 }
 
 #[derive(Deserialize)]
@@ -73,51 +93,55 @@ async fn encode_list(
 
 pub async fn get_book(
     services: SharedServices,
-    Authenticated(principal): Authenticated,
+    reader: Reader,
     Path(pair): Path<String>,
     Query(query): Query<LimitQuery>,
 ) -> ApiResult<Response> {
-    let market = services.market_data.get_market(&pair).await?;
+    let market = services.market_data.get_market(&pair, Freshness::from(&reader)).await?;
     let list_levels = move || {
         let book = market.lock_book();
         let [bids, asks] = book.list_levels(query.limit.unwrap_or(DEFAULT_LIMIT));
         let sequence = book.sequence;
         drop(book);
-        json!({"pair": market.pair.name, "sequence": sequence, "bids": bids, "asks": asks})
+        json!({"pair": market.name, "sequence": sequence, "bids": bids, "asks": asks})
     };
-    encode_list(&principal.quota, list_levels).await
+    encode_list(&reader.quota, list_levels).await
 }
 
 pub async fn list_trades(
     services: SharedServices,
-    Authenticated(principal): Authenticated,
+    reader: Reader,
     Path(pair): Path<String>,
     Query(query): Query<LimitQuery>,
 ) -> ApiResult<Response> {
-    let market = services.market_data.get_market(&pair).await?;
+    let market = services.market_data.get_market(&pair, Freshness::from(&reader)).await?;
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    market.history.wait_for_trades(&market.pair, limit).await;
+    market.history.wait_for_trades(&market.name, limit).await;
     let last_index = market.lock_book().sequence;
-    let trades = market.history.list_trades(&market.pair, last_index, limit).await;
-    encode_list(&principal.quota, move || json!({"trades": trades})).await
+    let trades = market.history.list_trades(&market.name, last_index, limit).await;
+    encode_list(&reader.quota, move || json!({"trades": trades})).await
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CandleQuery {
-    interval_seconds: Option<NonZeroU16>,
+    interval_seconds: Option<NonZeroU32>,
     limit: Option<usize>,
 }
 
 pub async fn list_candles(
     services: SharedServices,
-    Authenticated(principal): Authenticated,
+    reader: Reader,
     Path(pair): Path<String>,
     Query(query): Query<CandleQuery>,
 ) -> ApiResult<Response> {
-    let market = services.market_data.get_market(&pair).await?;
+    let market = services.market_data.get_market(&pair, Freshness::from(&reader)).await?;
     let interval_seconds = query.interval_seconds.unwrap_or(DEFAULT_CANDLE_INTERVAL);
+    if u64::from(interval_seconds.get()) > SECONDS_PER_DAY {
+        let message = format!("interval_seconds {interval_seconds} exceeds {SECONDS_PER_DAY}");
+        return Err(to_invalid_request(message));
+    }
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    let candles = market.history.list_candles(&market.pair, interval_seconds, limit).await;
-    encode_list(&principal.quota, move || json!(candles)).await
+    let candles = market.history.list_candles(&market.name, interval_seconds, limit).await;
+    encode_list(&reader.quota, move || json!(candles)).await
 }

@@ -5,18 +5,25 @@ mod bodies;
 mod console;
 mod extractors;
 mod funds;
+mod history;
 mod markets;
+mod monitoring;
 mod responder;
 mod streams;
 mod websocket;
 
+use crate::clients::Reader;
 use crate::error::{ApiError, ErrorCode, GatewayError};
 use crate::listener::Listener;
+use crate::orders::HistoryKind;
+use crate::quota::Quota;
 use crate::services::Services;
-use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderValue, Method, Request, StatusCode, Uri, header};
+use axum::middleware::map_response;
+use axum::response::Response;
 use axum::routing::{get, post, put};
+use axum::{Extension, Router};
 use extractors::{ConnectionQuota, MAX_REQUEST_BYTES};
 use futures_util::TryFutureExt;
 use hyper::body::Incoming;
@@ -29,28 +36,69 @@ use std::time::Duration;
 /// Also closes an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub async fn serve_requests(
-    services: Arc<Services>,
-    listener: Listener,
-) -> Result<(), GatewayError> {
-    use {account::*, markets::*};
-    let router = Router::new()
-        .route("/v1/health", get(get_health))
+fn create_market_router() -> Router<Arc<Services>> {
+    use markets::*;
+    Router::new()
         .route("/v1/markets", get(list_markets))
         .route("/v1/markets/{pair}/book", get(get_book))
         .route("/v1/markets/{pair}/trades", get(list_trades))
         .route("/v1/markets/{pair}/candles", get(list_candles))
+        .route("/v1/tickers", get(list_tickers))
+        .route("/v1/ws", get(websocket::accept_connection))
+}
+
+/// Serves market data without a token. All readers share `quota`.
+pub async fn serve_public_requests(
+    services: Arc<Services>,
+    listener: Listener,
+    quota: Quota,
+) -> Result<(), GatewayError> {
+    let reader = Reader { quota: Arc::new(quota), is_anonymous: true };
+    let allow_origins =
+        async |response: Response| ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response);
+    let router = create_market_router().layer(Extension(reader)).layer(map_response(allow_origins));
+    serve_router(router, services, listener).await
+}
+
+pub async fn serve_requests(
+    services: Arc<Services>,
+    listener: Listener,
+) -> Result<(), GatewayError> {
+    use {HistoryKind::*, account::*};
+    let route_history = |kind, field| {
+        get(move |services, client, query| {
+            history::list_history((kind, field), services, client, query)
+        })
+    };
+    let router = create_market_router()
+        .route("/metrics", get(monitoring::get_metrics))
+        .route("/v1/health", get(monitoring::get_health))
+        .route("/v1/account", get(get_account))
         .route("/v1/balances", get(list_balances))
         .route("/v1/orders", get(list_orders).post(place_order).delete(cancel_all_orders))
         .route("/v1/orders/{order}", get(get_order).delete(cancel_order))
         .route("/v1/orders/{order}/replace", post(replace_order))
         .route("/v1/orders/{order}/reduce", post(reduce_order))
         .route("/v1/dead-man-switch", put(set_dead_man_switch))
-        .route("/v1/withdrawals", post(funds::withdraw_funds))
-        .route("/v1/transfers", post(funds::transfer_escrow))
+        .route("/v1/closed-orders", route_history(ClosedOrders, "orders"))
+        .route("/v1/fills", route_history(Fills, "fills"))
+        .route("/v1/deposits", route_history(Deposits, "deposits"))
+        .route(
+            "/v1/withdrawals",
+            route_history(Withdrawals, "withdrawals").post(funds::withdraw_funds),
+        )
+        .route("/v1/transfers", route_history(Transfers, "transfers").post(funds::transfer_escrow))
         .route("/v1/receipts/{receipt_id}", get(get_receipt))
-        .route("/v1/ws", get(websocket::accept_connection))
-        .merge(console::create_router())
+        .merge(console::create_router());
+    serve_router(router, services, listener).await
+}
+
+async fn serve_router(
+    router: Router<Arc<Services>>,
+    services: Arc<Services>,
+    listener: Listener,
+) -> ! {
+    let router = router
         .fallback(describe_unknown_route)
         .method_not_allowed_fallback(async |method, uri| {
             (StatusCode::METHOD_NOT_ALLOWED, describe_unknown_route(method, uri).await)

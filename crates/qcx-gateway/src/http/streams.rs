@@ -2,19 +2,19 @@
 
 use super::extractors::encode_json;
 use super::responder::Responder;
-use crate::clients::Principal;
+use crate::clients::Reader;
 use crate::error::ApiError;
 use crate::market_data::{Book, BookUpdate, Level, Market};
 use crate::orders::FeedUpdate;
 use crate::quota::Output;
 use crate::services::Services;
 use crate::values::Time;
-use qcx_protocol::ShardId;
+use qcx_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, watch};
 
 const SNAPSHOT_TRADE_COUNT: usize = 100;
 
@@ -56,27 +56,35 @@ enum MessageKind {
     Update { previous_sequence: u64, time: Time },
 }
 
+#[derive(Default, PartialEq, Serialize)]
+#[serde(tag = "type", rename = "status")]
+struct StatusMessage {
+    unavailable_shards: BTreeSet<ShardId>,
+    forbidden_shards: BTreeSet<ShardId>,
+}
+
 pub struct Subscriber {
     pub services: Arc<Services>,
-    pub principal: Arc<Principal>,
+    pub reader: Reader,
     pub queue: mpsc::Sender<Output>,
     pub _permit: OwnedSemaphorePermit,
 }
 
 impl Subscriber {
     async fn send_update(&self, encode: impl FnOnce() -> String) -> Option<()> {
-        self.queue.reserve().await.ok()?.send(self.principal.quota.encode_update(encode).await);
+        self.queue.reserve().await.ok()?.send(self.reader.quota.encode_update(encode).await);
         Some(())
     }
 
     pub async fn stream_account(
         self,
+        account: AccountId,
         after: BTreeMap<ShardId, u64>,
         skip_pruned: bool,
         responder: Responder,
     ) -> Option<()> {
-        self.services.orders.wait_until_started(self.principal.account).await;
-        let mut stream = self.services.orders.subscribe_reports(self.principal.account);
+        self.services.orders.wait_until_started(account).await;
+        let mut stream = self.services.orders.subscribe_reports(account);
         for (shard, index) in after {
             if let Err(error) = stream.resume_after(shard, index, skip_pruned) {
                 responder.send_error(error.into());
@@ -85,7 +93,7 @@ impl Subscriber {
         }
         let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
         responder.send_result(Ok(json!({"after": positions})));
-        let quota = &self.principal.quota;
+        let quota = &self.reader.quota;
         loop {
             let slot = self.queue.reserve().await.ok()?;
             let _guard =
@@ -112,17 +120,17 @@ impl Subscriber {
         pair: String,
         responder: Responder,
     ) -> Option<()> {
-        let result = self.services.market_data.get_market(&pair).await;
+        let result = self.services.market_data.get_market(&pair, (&self.reader).into()).await;
         responder.send_result(result.clone().map(drop));
         let market = result.ok()?;
         if channel == Channel::Trades {
-            market.history.wait_for_trades(&market.pair, SNAPSHOT_TRADE_COUNT).await;
+            market.history.wait_for_trades(&market.name, SNAPSHOT_TRADE_COUNT).await;
         }
         loop {
             let mut cursor = self.send_snapshot(market.clone(), channel).await?;
             let mut sent_sequence = cursor.sequence;
             // A subscriber that falls behind starts again from a snapshot.
-            while let Ok(update) = cursor.updates.recv().await
+            while let Ok(Some(update)) = cursor.updates.recv().await
                 && update.previous_sequence == cursor.sequence
             {
                 if cursor.apply_update(&update) {
@@ -135,7 +143,7 @@ impl Subscriber {
 
     /// Returns the cursor that continues the snapshot.
     async fn send_snapshot(&self, market: Arc<Market>, channel: Channel) -> Option<MarketCursor> {
-        let (slot, quota) = (self.queue.reserve().await.ok()?, &self.principal.quota);
+        let (slot, quota) = (self.queue.reserve().await.ok()?, &self.reader.quota);
         let kind = MessageKind::Snapshot;
         let (output, cursor) = match channel {
             Channel::Depth => {
@@ -148,9 +156,9 @@ impl Subscriber {
             _ => {
                 let (cursor, ()) = MarketCursor::open(&market, channel, |_| ());
                 let text = if channel == Channel::Trades {
-                    let Market { history, pair, .. } = &*market;
+                    let Market { history, name, .. } = &*market;
                     let trades =
-                        history.list_trades(pair, cursor.sequence, SNAPSHOT_TRADE_COUNT).await;
+                        history.list_trades(name, cursor.sequence, SNAPSHOT_TRADE_COUNT).await;
                     cursor.encode_message(kind, [("trades", trades)])
                 } else {
                     cursor.encode_message(kind, ["bid", "ask"].into_iter().zip(cursor.best_levels))
@@ -160,6 +168,34 @@ impl Subscriber {
         };
         slot.send(output);
         Some(cursor)
+    }
+}
+
+/// Tells a connection each time that the set of shards that deliver no updates changes.
+pub async fn stream_outages(
+    services: Arc<Services>,
+    reader: Reader,
+    account: Option<AccountId>,
+    queue: mpsc::Sender<Output>,
+) -> Option<()> {
+    let (mut unavailable, no_shards) =
+        (services.health.unavailable_shards.subscribe(), watch::Sender::default());
+    let mut forbidden =
+        account.map_or(no_shards.subscribe(), |id| services.orders.watch_forbidden_shards(id));
+    let mut sent_status = StatusMessage::default();
+    loop {
+        let status = StatusMessage {
+            unavailable_shards: unavailable.borrow_and_update().clone(),
+            forbidden_shards: forbidden.borrow_and_update().clone(),
+        };
+        if status != sent_status {
+            queue.send(reader.quota.encode_update(|| encode_json(&status)).await).await.ok()?;
+            sent_status = status;
+        }
+        tokio::select! {
+            result = unavailable.changed() => result.ok()?,
+            result = forbidden.changed() => result.ok()?,
+        }
     }
 }
 
@@ -175,7 +211,7 @@ fn encode_book<T: Serialize>(
 struct MarketCursor {
     market: Arc<Market>,
     channel: Channel,
-    updates: broadcast::Receiver<Arc<BookUpdate>>,
+    updates: broadcast::Receiver<Option<Arc<BookUpdate>>>,
     sequence: u64,
     best_levels: [Option<Level>; 2],
 }
@@ -222,7 +258,7 @@ impl MarketCursor {
         fields: impl IntoIterator<Item = (&'static str, impl Serialize)>,
     ) -> String {
         let Self { channel, sequence, ref market, .. } = *self;
-        let (pair, fields) = (&market.pair.name, fields.into_iter().collect());
+        let (pair, fields) = (&market.name, fields.into_iter().collect());
         encode_json(&MarketMessage { kind, channel, pair, sequence, fields })
     }
 }

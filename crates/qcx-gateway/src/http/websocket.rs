@@ -3,8 +3,8 @@
 use super::bodies::*;
 use super::extractors::*;
 use super::responder::{Responder, ResponseQueue};
-use super::streams::{Channel, Subscriber};
-use crate::clients::{Principal, Protocol};
+use super::streams::{Channel, Subscriber, stream_outages};
+use crate::clients::{Principal, Protocol, Reader};
 use crate::error::{ApiResult, ErrorCode};
 use crate::orders::{OrderReference, Request};
 use crate::quota::Output;
@@ -17,7 +17,7 @@ use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use qcx_protocol::ShardId;
+use qcx_protocol::{AccountId, ShardId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -103,17 +103,22 @@ struct Subscription {
 enum Step {
     Acknowledge,
     Submit(Arc<Principal>, Box<Request>),
-    Subscribe(Subscriber, Subscription),
+    SubscribeMarket(Subscriber, Channel, String),
+    SubscribeAccount(Subscriber, AccountId, Subscription),
 }
 
 struct Connection {
     services: Arc<Services>,
     principal: watch::Sender<Option<Arc<Principal>>>,
+    /// Set on the public listener, which accepts no token.
+    public_reader: Option<Reader>,
     responses: ResponseQueue,
     stream_queue: mpsc::Sender<Output>,
     quota: ConnectionQuota,
     /// Dropping a `JoinSet` aborts the subscription's task.
     subscriptions: HashMap<(Channel, Option<String>), JoinSet<Option<()>>>,
+    /// Starts with the first subscription.
+    outage_notices: JoinSet<Option<()>>,
 }
 
 type WebSocket = WebSocketStream<TokioIo<Upgraded>>;
@@ -124,8 +129,9 @@ pub async fn accept_connection(
     headers: HeaderMap,
     mut request: extract::Request,
 ) -> ApiResult<Response> {
+    let public_reader = request.extensions().get::<Reader>().cloned();
     // Browsers cannot set the header, so they call `authenticate` instead.
-    let has_header = headers.contains_key(header::AUTHORIZATION);
+    let has_header = public_reader.is_none() && headers.contains_key(header::AUTHORIZATION);
     let principal = has_header
         .then(|| quota.admit_client(authenticate_headers(&services, &headers)?))
         .transpose()?;
@@ -155,6 +161,8 @@ pub async fn accept_connection(
             stream_queue,
             quota: quota.clone(),
             subscriptions,
+            public_reader,
+            outage_notices: JoinSet::new(),
         };
         let mut writer = std::pin::pin!(write_messages(sink, response_receiver, stream_receiver));
         tokio::select! {
@@ -222,7 +230,7 @@ impl Connection {
         while !self.quota.is_exceeded() {
             let permit = permits.clone().acquire_owned().await.ok()?;
             let responder = Responder { id: None, queue: self.responses.clone(), permit };
-            let is_admitted = self.principal.borrow().is_some();
+            let is_admitted = self.public_reader.is_some() || self.principal.borrow().is_some();
             let message = match is_admitted {
                 true => source.next().await?,
                 false => timeout_at(authentication_deadline, source.next()).await.ok()??,
@@ -256,27 +264,74 @@ impl Connection {
                     (&self.services.orders, |result| responder.send_result(result));
                 orders.submit_request(&principal, Protocol::WebSocket, *request, reply);
             }
-            Ok(Step::Subscribe(subscriber, Subscription { channel, pair, after, skip_pruned })) => {
-                let mut task = JoinSet::new();
-                match pair.clone() {
-                    Some(pair) => task.spawn(subscriber.stream_market(channel, pair, responder)),
-                    None => task.spawn(subscriber.stream_account(after, skip_pruned, responder)),
-                };
-                self.subscriptions.insert((channel, pair), task);
+            Ok(Step::SubscribeMarket(subscriber, channel, pair)) => {
+                let key = (channel, Some(pair.clone()));
+                self.start_subscription(key, subscriber.stream_market(channel, pair, responder));
+            }
+            Ok(Step::SubscribeAccount(
+                subscriber,
+                account,
+                Subscription { after, skip_pruned, .. },
+            )) => {
+                let stream = subscriber.stream_account(account, after, skip_pruned, responder);
+                self.start_subscription((Channel::Account, None), stream);
             }
             Err(error) => responder.send_error(error),
         }
+    }
+
+    fn start_subscription(
+        &mut self,
+        key: (Channel, Option<String>),
+        stream: impl Future<Output = Option<()>> + Send + 'static,
+    ) {
+        self.subscriptions.insert(key, JoinSet::from_iter([stream]));
+    }
+
+    fn admit_subscription(
+        &mut self,
+        call: &Call,
+        principal: ApiResult<Arc<Principal>>,
+    ) -> ApiResult<Step> {
+        let reader = match &self.public_reader {
+            Some(reader) => reader.clone(),
+            None => Reader::from(&*principal.clone()?),
+        };
+        reader.quota.admit_request()?;
+        let _permit = reader.quota.admit_subscription()?;
+        let subscription = self.decode_subscription(call)?;
+        // A snapshot of all orders holds the book's lock for too long to offer it to anyone.
+        if subscription.channel == Channel::Orders {
+            principal.clone()?;
+        }
+        let (services, queue) = (self.services.clone(), self.stream_queue.clone());
+        if self.outage_notices.is_empty() {
+            let account = principal.as_ref().ok().map(|principal| principal.account);
+            let notices = stream_outages(services.clone(), reader.clone(), account, queue.clone());
+            self.outage_notices.spawn(notices);
+        }
+        let subscriber = Subscriber { services, reader, queue, _permit };
+        Ok(match subscription.pair {
+            Some(pair) => Step::SubscribeMarket(subscriber, subscription.channel, pair),
+            None => Step::SubscribeAccount(subscriber, principal?.account, subscription),
+        })
     }
 
     fn interpret_call(&mut self, call: &Call) -> ApiResult<Step> {
         let method =
             call.method.as_ref().ok_or_else(|| to_invalid_request("missing field `method`"))?;
         let principal = self.principal.borrow().clone().ok_or_else(|| {
-            ErrorCode::Unauthenticated.with_message("call the method `authenticate` first")
+            ErrorCode::Unauthenticated.with_message(match self.public_reader {
+                Some(_) => "the public listener serves only the channels trades, bbo and depth",
+                None => "call the method `authenticate` first",
+            })
         });
         let request = match decode_json(method.get().as_bytes())? {
             Operation::Authenticate if principal.is_ok() => {
                 return Err(to_invalid_request("the connection is already authenticated"));
+            }
+            Operation::Authenticate if self.public_reader.is_some() => {
+                return principal.map(|_| Step::Acknowledge);
             }
             Operation::Authenticate => {
                 let Credentials { token } = call.decode_params()?;
@@ -285,17 +340,12 @@ impl Connection {
                 self.principal.send_replace(Some(self.quota.admit_client(principal)?));
                 return Ok(Step::Acknowledge);
             }
-            Operation::Subscribe => {
-                let principal = principal?;
-                principal.admit_read()?;
-                let _permit = principal.quota.admit_subscription()?;
-                let (services, queue) = (self.services.clone(), self.stream_queue.clone());
-                let subscriber = Subscriber { services, principal, queue, _permit };
-                return Ok(Step::Subscribe(subscriber, self.decode_subscription(call)?));
-            }
+            Operation::Subscribe => return self.admit_subscription(call, principal),
             Operation::Unsubscribe => {
-                let Subscription { channel, pair, .. } =
-                    principal.and(self.decode_subscription(call))?;
+                if self.public_reader.is_none() {
+                    principal?;
+                }
+                let Subscription { channel, pair, .. } = self.decode_subscription(call)?;
                 self.subscriptions.remove(&(channel, pair));
                 return Ok(Step::Acknowledge);
             }

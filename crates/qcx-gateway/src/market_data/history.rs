@@ -1,69 +1,32 @@
 //! Derives a shard's trades and candles from its certified market feed: live updates extend the
 //! range forwards, and the backfill extends it backwards from the nodes' history.
 
-use super::trades::{CandleList, MAX_TRADE_COUNT, Trade, TradeHistory};
-use crate::error::{ApiResult, ErrorCode};
+use super::candles::{CandleList, SECONDS_PER_DAY, Statistics};
+use super::feed_reader::FeedReader;
+use super::trades::{MAX_TRADE_COUNT, PairView, Trade, TradeHistory};
 use parking_lot::Mutex;
-use qcx_client::{Client, ClientConfig, ClientError, Pair};
+use qcx_client::{ClientError, Pair};
 use qcx_protocol::ShardId;
-use std::num::NonZeroU16;
-use std::ops::Range;
+use std::io::ErrorKind;
+use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use tokio::sync::{Notify, OnceCell, Semaphore, watch};
+use std::time::{Duration, UNIX_EPOCH};
+use tokio::sync::{Notify, watch};
+use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The number of updates per shard that the backfill reads.
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// The number of updates per shard that the backfill reads, unless a file's range ends earlier.
 const MAX_BACKFILL_UPDATES: u64 = 100_000;
 const UPDATES_PER_RANGE: u64 = 2048;
-const MAX_CONCURRENT_RANGES: usize = 2;
 
-/// Reads market feeds for all shards' histories.
-pub struct FeedReader {
-    pub sdk: Client,
-    pub timeout: Duration,
-    sdk_config: ClientConfig,
-    /// On `sdk`, a backfill would rewind the live feed and delay the verification of receipts.
-    backfill_sdk: OnceCell<Client>,
-    range_permits: Semaphore,
-}
-
-impl FeedReader {
-    pub fn new(sdk: Client, sdk_config: ClientConfig, timeout: Duration) -> Self {
-        let sdk_config = ClientConfig { connects_on_demand: true, ..sdk_config };
-        let range_permits = Semaphore::new(MAX_CONCURRENT_RANGES);
-        Self { sdk, timeout, sdk_config, backfill_sdk: OnceCell::new(), range_permits }
-    }
-
-    async fn read_range(&self, shard: ShardId, indexes: Range<u64>) -> ApiResult<TradeHistory> {
-        let _permit = self.range_permits.acquire().await;
-        let topology = self.sdk.get_topology().await?;
-        let create_sdk =
-            async || Client::new(self.sdk.genesis(), &topology, self.sdk_config.clone());
-        let sdk = self.backfill_sdk.get_or_try_init(create_sdk).await?;
-        sdk.set_topology(topology).await?;
-        let started_at = Instant::now();
-        let mut feed = sdk.subscribe_market(shard, indexes.start);
-        let mut history = None;
-        while feed.next_index() < indexes.end {
-            let update = timeout(self.timeout, feed.next_update()).await.map_err(|_| {
-                let message = format!("no node delivered market update {}", feed.next_index());
-                ErrorCode::Unavailable.with_message(message)
-            })??;
-            let create_history = || TradeHistory::new(indexes.start, feed.time());
-            history.get_or_insert_with(create_history).append_update(&update, feed.time());
-        }
-        drop(feed);
-        if indexes.start > 1 {
-            // A duty cycle of 50% leaves the nodes' history threads time for other lookups.
-            sleep(started_at.elapsed()).await;
-        }
-        Ok(history.expect("indexes is not empty"))
-    }
+fn compute_statistics_start_s() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(SECONDS_PER_DAY)
 }
 
 pub struct ShardHistory {
+    shard: ShardId,
     reader: Arc<FeedReader>,
     trades: Mutex<TradeHistory>,
     /// The last update that `trades` covers.
@@ -77,8 +40,14 @@ impl ShardHistory {
     /// Follows the shard of `pair` on the current runtime.
     pub fn start(reader: Arc<FeedReader>, pair: Pair) -> Arc<Self> {
         let (trades, feed_index, backfill_request, is_backfilled) = Default::default();
-        let history =
-            Arc::new(Self { reader, trades, feed_index, backfill_request, is_backfilled });
+        let history = Arc::new(Self {
+            shard: pair.shard,
+            reader,
+            trades,
+            feed_index,
+            backfill_request,
+            is_backfilled,
+        });
         tokio::spawn(history.clone().follow_feed(pair));
         history
     }
@@ -86,15 +55,15 @@ impl ShardHistory {
     /// Returns only if the SDK has stopped.
     async fn follow_feed(self: Arc<Self>, pair: Pair) -> Result<(), ClientError> {
         let depth = loop {
-            match self.reader.sdk.get_depth(&pair, 0).await {
+            match self.reader.live_sdk.get_depth(&pair, 0).await {
                 Ok(depth) => break depth,
                 Err(_) => sleep(RETRY_INTERVAL).await,
             }
         };
         let first_index = depth.value.feed_index + 1;
         *self.trades.lock() = TradeHistory::new(first_index, depth.time);
-        tokio::spawn(self.clone().run_backfill(pair.shard, first_index));
-        let mut feed = self.reader.sdk.subscribe_market(pair.shard, first_index);
+        tokio::spawn(self.clone().maintain_history(first_index));
+        let mut feed = self.reader.live_sdk.subscribe_market(pair.shard, first_index);
         loop {
             self.feed_index.send_replace(Some(feed.next_index() - 1));
             tokio::task::coop::consume_budget().await;
@@ -103,9 +72,47 @@ impl ShardHistory {
         }
     }
 
-    async fn run_backfill(self: Arc<Self>, shard: ShardId, mut end_index: u64) {
-        self.backfill_request.notified().await;
-        let min_index = end_index.saturating_sub(MAX_BACKFILL_UPDATES).max(1);
+    async fn maintain_history(self: Arc<Self>, first_live_index: u64) -> Result<(), JoinError> {
+        let (reader, shard) = (self.reader.clone(), self.shard);
+        match spawn_blocking(move || reader.files.load_history(shard)).await? {
+            Ok(stored) if stored.indexes.end <= first_live_index => {
+                self.read_earlier_updates(stored.indexes.end).await;
+                self.trades.lock().prepend_range(stored);
+                self.is_backfilled.send_replace(false);
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                tracing::warn!(%shard, %error, "ignoring the stored trades and candles");
+            }
+            _ => {}
+        }
+        let backfill = async {
+            self.backfill_request.notified().await;
+            self.read_earlier_updates(first_live_index.saturating_sub(MAX_BACKFILL_UPDATES).max(1))
+                .await;
+            self.is_backfilled.send_replace(true);
+        };
+        tokio::join!(self.save_changes(), backfill).0
+    }
+
+    async fn save_changes(&self) -> Result<(), JoinError> {
+        let (mut backfill, mut saved_indexes) = (self.is_backfilled.subscribe(), None);
+        loop {
+            if saved_indexes.as_ref() != Some(&self.trades.lock().indexes) {
+                let (reader, shard, trades) =
+                    (self.reader.clone(), self.shard, self.trades.lock().clone());
+                let save =
+                    move || reader.files.save_history(shard, &trades).map(|()| trades.indexes);
+                match spawn_blocking(save).await? {
+                    Ok(indexes) => saved_indexes = Some(indexes),
+                    Err(error) => tracing::warn!(%shard, %error, "cannot store trades and candles"),
+                }
+            }
+            let _ = timeout(SAVE_INTERVAL, backfill.changed()).await;
+        }
+    }
+
+    async fn read_earlier_updates(&self, min_index: u64) {
+        let (shard, mut end_index) = (self.shard, self.trades.lock().indexes.start);
         while end_index > min_index {
             let start_index = end_index.saturating_sub(UPDATES_PER_RANGE).max(min_index);
             match self.reader.read_range(shard, start_index..end_index).await {
@@ -120,7 +127,6 @@ impl ShardHistory {
                 }
             }
         }
-        self.is_backfilled.send_replace(true);
     }
 
     pub async fn wait_for_update(&self, feed_index: u64) {
@@ -129,33 +135,48 @@ impl ShardHistory {
     }
 
     /// Returns when `is_sufficient` holds, the backfill has ended, or the timeout has passed.
-    async fn wait_for_backfill(&self, is_sufficient: impl Fn(&TradeHistory) -> bool) {
+    async fn wait_for_backfill(&self, is_sufficient: impl Fn() -> bool) {
         self.backfill_request.notify_one();
         let mut receiver = self.is_backfilled.subscribe();
-        let is_ready = |&is_backfilled: &bool| is_backfilled || is_sufficient(&self.trades.lock());
+        let is_ready = |&is_backfilled: &bool| is_backfilled || is_sufficient();
         let _ = timeout(self.reader.timeout, receiver.wait_for(is_ready)).await;
     }
 
-    pub async fn wait_for_trades(&self, pair: &Pair, trade_count: usize) {
+    fn read_pair<T>(&self, name: &str, read: impl FnOnce(PairView) -> T) -> T {
+        let directory = self.reader.sdk.get_directory();
+        let find_listing = |id| directory.get_pair(self.shard, id).filter(|pair| pair.name == name);
+        read(self.trades.lock().select_pair(find_listing))
+    }
+
+    pub async fn wait_for_trades(&self, name: &str, trade_count: usize) {
         let count = trade_count.min(MAX_TRADE_COUNT);
-        self.wait_for_backfill(|trades| trades.list_trades(pair, u64::MAX, count).len() == count)
-            .await;
+        self.wait_for_backfill(|| self.read_pair(name, |pair| pair.count_trades() >= count)).await;
     }
 
     /// Returns the latest known trades up to the update `last_index`, newest first.
-    pub async fn list_trades(&self, pair: &Pair, last_index: u64, max_count: usize) -> Vec<Trade> {
+    pub async fn list_trades(&self, name: &str, last_index: u64, max_count: usize) -> Vec<Trade> {
         self.wait_for_update(last_index).await;
-        self.trades.lock().list_trades(pair, last_index, max_count)
+        self.read_pair(name, |pair| pair.list_trades(last_index, max_count))
     }
 
     pub async fn list_candles(
         &self,
-        pair: &Pair,
-        interval_s: NonZeroU16,
+        name: &str,
+        interval_s: NonZeroU32,
         max_count: usize,
     ) -> CandleList {
-        let list_candles = |trades: &TradeHistory| trades.list_candles(pair, interval_s, max_count);
-        self.wait_for_backfill(|trades| list_candles(trades).candles.len() == max_count).await;
-        list_candles(&self.trades.lock())
+        let list_candles = || self.read_pair(name, |pair| pair.list_candles(interval_s, max_count));
+        self.wait_for_backfill(|| list_candles().candles.len() == max_count).await;
+        list_candles()
+    }
+
+    pub async fn wait_for_statistics(&self) {
+        let start_s = Some(compute_statistics_start_s());
+        self.wait_for_backfill(|| self.trades.lock().complete_since_s <= start_s).await;
+    }
+
+    /// Covers the last 24 hours, as far as they are known.
+    pub fn compute_statistics(&self, name: &str) -> Statistics {
+        self.read_pair(name, |pair| pair.compute_statistics(compute_statistics_start_s()))
     }
 }

@@ -1,57 +1,64 @@
 //! Follows the certified market feed of each pair that clients use.
 
 mod book;
+mod candles;
+mod feed_reader;
 mod history;
+mod history_files;
+mod market;
 mod trades;
 
 pub use book::{Book, BookUpdate, Level};
+pub use candles::SECONDS_PER_DAY;
+pub use feed_reader::FeedReader;
+pub use market::Market;
 
+use crate::clients::Reader;
 use crate::error::{ApiResult, ErrorCode};
-use crate::values::Time;
-use history::{FeedReader, RETRY_INTERVAL, ShardHistory};
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use qcx_client::{Client, ClientConfig, ClientError, Pair};
-use qcx_protocol::ShardId;
+use crate::health::HealthMonitor;
+use history::ShardHistory;
+use parking_lot::Mutex;
+use qcx_client::Pair;
+use qcx_protocol::{PairId, ShardId};
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::runtime::Handle;
-use tokio::sync::{broadcast, watch};
 
 /// Pairs that are followed from the start, so that their candles do not depend on the backfill.
 const PRELOADED_PAIR_COUNT: usize = 16;
-const UPDATE_QUEUE_CAPACITY: usize = 1024;
 
-pub struct Market {
-    pub pair: Pair,
-    /// Sent while `book` is locked, so a receiver created under that lock continues a snapshot.
-    pub updates: broadcast::Sender<Arc<BookUpdate>>,
-    pub history: Arc<ShardHistory>,
-    book: Mutex<Option<Book>>,
-    /// The shard's feed index that `book` has reached.
-    feed_index: watch::Sender<Option<u64>>,
+#[derive(Clone, Copy)]
+pub enum Freshness {
+    /// No older than the request, which costs a read at the venue.
+    Current,
+    /// What the gateway has received, unless the shard is unavailable.
+    Cached,
+}
+
+impl From<&Reader> for Freshness {
+    fn from(reader: &Reader) -> Self {
+        if reader.is_anonymous { Self::Cached } else { Self::Current }
+    }
 }
 
 pub struct MarketData {
-    reader: Arc<FeedReader>,
+    pub reader: Arc<FeedReader>,
+    health: Arc<HealthMonitor>,
     runtime: Handle,
     histories: Mutex<HashMap<ShardId, Arc<ShardHistory>>>,
     markets: Mutex<HashMap<String, Arc<Market>>>,
 }
 
 impl MarketData {
-    pub fn start(
-        sdk: &Client,
-        sdk_config: ClientConfig,
-        runtime: Handle,
-        timeout: Duration,
-    ) -> Self {
-        let reader = Arc::new(FeedReader::new(sdk.clone(), sdk_config, timeout));
-        let (histories, markets) = Default::default();
-        let market_data = Self { reader, runtime, histories, markets };
-        for pair in sdk.get_directory().iter_pairs().take(PRELOADED_PAIR_COUNT) {
-            market_data.follow_pair(pair);
+    pub fn start(reader: FeedReader, health: Arc<HealthMonitor>, runtime: Handle) -> Self {
+        let (directory, (histories, markets)) = (reader.sdk.get_directory(), Default::default());
+        let market_data = Self { reader: Arc::new(reader), health, runtime, histories, markets };
+        for (index, pair) in directory.iter_pairs().enumerate() {
+            if index < PRELOADED_PAIR_COUNT {
+                market_data.follow_pair(pair);
+            } else if market_data.reader.files.get_path(pair.shard).exists() {
+                market_data.follow_history(pair);
+            }
         }
         market_data
     }
@@ -64,61 +71,49 @@ impl MarketData {
 
     fn follow_pair(&self, pair: &Pair) -> Arc<Market> {
         let create_market = || {
-            let (book, feed_index) = Default::default();
-            let updates = broadcast::Sender::new(UPDATE_QUEUE_CAPACITY);
-            let history = self.follow_history(pair);
-            let market =
-                Arc::new(Market { pair: pair.clone(), updates, history, book, feed_index });
-            let (sdk, follower) = (self.reader.sdk.clone(), market.clone());
-            self.runtime.spawn(async move {
-                loop {
-                    let Err(error) = follower.apply_updates(&sdk).await;
-                    tracing::warn!(pair = follower.pair.name, %error, "cannot follow the book");
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
-            });
+            let market = Arc::new(Market::new(pair.name.clone(), self.follow_history(pair)));
+            let probes = self.health.get_probe(pair.shard).subscribe();
+            self.runtime.spawn(market.clone().follow_book(self.reader.clone(), probes));
             market
         };
         self.markets.lock().entry(pair.name.clone()).or_insert_with(create_market).clone()
     }
 
-    /// Returns the market once its book and history are no older than the call.
-    pub async fn get_market(&self, name: &str) -> ApiResult<Arc<Market>> {
-        let market = self.follow_pair(self.reader.sdk.get_directory().find_pair(name)?);
-        let min_index = self.reader.sdk.get_depth(&market.pair, 0).await?.value.feed_index;
-        let mut feed_index = market.feed_index.subscribe();
+    /// Returns the feed index that an answer must include.
+    async fn find_min_index(&self, pair: &Pair, freshness: Freshness) -> ApiResult<u64> {
+        if let Freshness::Cached = freshness {
+            if self.health.unavailable_shards.borrow().contains(&pair.shard) {
+                let message = format!("shard {} does not answer", pair.shard);
+                return Err(ErrorCode::Unavailable.with_message(message));
+            }
+            return Ok(0);
+        }
+        let depth = self.reader.sdk.get_depth(pair, 1).await?.value;
+        // The book of a listing that has been replaced is empty.
+        if depth.bids.is_empty() && depth.asks.is_empty() {
+            self.reader.sdk.get_markets(pair.shard).await?;
+        }
+        Ok(depth.feed_index)
+    }
+
+    pub async fn get_market(&self, name: &str, freshness: Freshness) -> ApiResult<Arc<Market>> {
+        let directory = self.reader.sdk.get_directory();
+        let pair = directory.find_pair(name)?;
+        let market = self.follow_pair(pair);
+        let min_index = self.find_min_index(pair, freshness).await?;
+        let is_reached = |(id, index): (PairId, u64)| {
+            index >= min_index
+                && self.reader.sdk.get_directory().find_pair(name).is_ok_and(|pair| pair.pair == id)
+        };
+        let mut position = market.position.subscribe();
         let catch_up = async {
             market.history.wait_for_update(min_index).await;
-            feed_index.wait_for(|&index| index >= Some(min_index)).await.map(drop)
+            position.wait_for(|position| position.is_some_and(is_reached)).await.map(drop)
         };
         if tokio::time::timeout(self.reader.timeout, catch_up).await.is_err() {
             let message = format!("the gateway is still reading the book of {name}");
             return Err(ErrorCode::Unavailable.with_message(message));
         }
         Ok(market)
-    }
-}
-
-impl Market {
-    pub fn lock_book(&self) -> MappedMutexGuard<'_, Book> {
-        MutexGuard::map(self.book.lock(), |book| {
-            book.as_mut().expect("get_market returns only a market with a book")
-        })
-    }
-
-    async fn apply_updates(&self, sdk: &Client) -> Result<Infallible, ClientError> {
-        let orders = sdk.subscribe_book(&self.pair).await?.book().clone();
-        let mut feed = sdk.subscribe_market(self.pair.shard, orders.feed_index() + 1);
-        *self.book.lock() = Some(Book::new(self.pair.clone(), orders));
-        loop {
-            self.feed_index.send_replace(Some(feed.next_index() - 1));
-            tokio::task::coop::consume_budget().await;
-            let update = feed.next_update().await?;
-            let mut book = self.lock_book();
-            if let Some(update) = book.apply_update(&update, Time(feed.time()))? {
-                // This fails only if the market has no subscriber.
-                let _ = self.updates.send(Arc::new(update));
-            }
-        }
     }
 }

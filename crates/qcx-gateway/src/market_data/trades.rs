@@ -1,20 +1,21 @@
 //! The trades and candles of a contiguous range of one shard's market feed.
 
+use super::candles::*;
 use crate::values::{Time, scale_step};
 use qcx_client::Pair;
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::trade::TradeId;
-use qcx_protocol::{Amount, PairId, Price, Timestamp};
-use serde::Serialize;
+use qcx_protocol::{Amount, PairId, Timestamp};
+use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, VecDeque};
-use std::num::NonZeroU16;
+use std::num::NonZeroU32;
+use std::ops::Range;
 
 pub const MAX_TRADE_COUNT: usize = 1000;
-const MAX_CANDLE_COUNT: usize = 3600;
 /// The stored intervals, in descending order. Every other interval is merged from one of them.
-const STORED_INTERVALS_S: [u64; 2] = [60, 1];
-const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+const STORED_INTERVALS_S: [u64; 4] = [SECONDS_PER_DAY, 3600, STATISTICS_INTERVAL_S, 1];
+const STATISTICS_INTERVAL_S: u64 = 60;
 
 #[derive(Serialize)]
 pub struct Trade {
@@ -25,25 +26,8 @@ pub struct Trade {
     time: Time,
 }
 
-#[derive(Serialize)]
-pub struct Candle {
-    time: Time,
-    open: Amount,
-    high: Amount,
-    low: Amount,
-    close: Amount,
-    volume: Amount,
-}
-
-#[derive(Serialize)]
-pub struct CandleList {
-    pub candles: Vec<Candle>,
-    /// Candles that start earlier are omitted. `None` if the pair's first trade is covered.
-    complete_since: Option<Time>,
-}
-
 /// A trade in ticks and lots.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct TradeRecord {
     /// `None` under rules version 1, where the position in the feed serves as the ID.
     id: Option<TradeId>,
@@ -81,70 +65,7 @@ impl TradeRecord {
     }
 }
 
-/// A candle in ticks and lots.
-#[derive(Clone, Copy)]
-struct CandleRecord {
-    start_s: u64,
-    open: Price,
-    high: Price,
-    low: Price,
-    close: Price,
-    lot_count: u128,
-}
-
-impl CandleRecord {
-    fn from_trade(TradeRecord { time, change, .. }: TradeRecord) -> Self {
-        let (start_s, price) = (time.0 / NANOSECONDS_PER_SECOND, change.price);
-        let lot_count = change.quantity.0.into();
-        Self { start_s, open: price, high: price, low: price, close: price, lot_count }
-    }
-
-    fn to_candle(self, pair: &Pair) -> Candle {
-        let prices = [self.open, self.high, self.low, self.close];
-        let [open, high, low, close] = prices.map(|price| scale_step(pair.tick_size, price.0));
-        let volume = scale_step(pair.lot_size, self.lot_count);
-        Candle { time: convert_seconds(self.start_s), open, high, low, close, volume }
-    }
-}
-
-fn convert_seconds(time_s: u64) -> Time {
-    Time(Timestamp(time_s.saturating_mul(NANOSECONDS_PER_SECOND)))
-}
-
-struct CandleSeries {
-    interval_s: u64,
-    /// One for each interval with a trade, oldest first.
-    candles: VecDeque<CandleRecord>,
-    /// The end of the newest candle that was evicted.
-    evicted_until_s: Option<u64>,
-}
-
-impl CandleSeries {
-    fn new(interval_s: u64) -> Self {
-        Self { interval_s, candles: VecDeque::new(), evicted_until_s: None }
-    }
-
-    fn append_candle(&mut self, next: CandleRecord) {
-        let start_s = next.start_s / self.interval_s * self.interval_s;
-        match self.candles.back_mut() {
-            Some(last) if last.start_s == start_s => {
-                (last.high, last.low) = (last.high.max(next.high), last.low.min(next.low));
-                (last.close, last.lot_count) = (next.close, last.lot_count + next.lot_count);
-            }
-            _ => self.candles.push_back(CandleRecord { start_s, ..next }),
-        }
-        if self.candles.len() > MAX_CANDLE_COUNT {
-            let evicted = self.candles.pop_front();
-            self.evicted_until_s = evicted.map(|candle| candle.start_s + self.interval_s);
-        }
-    }
-
-    fn append_series(&mut self, newer: &Self) {
-        newer.candles.iter().for_each(|&candle| self.append_candle(candle));
-        self.evicted_until_s = self.evicted_until_s.max(newer.evicted_until_s);
-    }
-}
-
+#[derive(Clone, Serialize, Deserialize)]
 struct PairHistory {
     /// Oldest first.
     trades: VecDeque<TradeRecord>,
@@ -158,6 +79,12 @@ impl Default for PairHistory {
 }
 
 impl PairHistory {
+    /// Returns the coarsest series from which candles of `interval_s` can be merged.
+    fn get_series(&self, interval_s: u64) -> &CandleSeries {
+        let series = self.series.iter().find(|series| interval_s.is_multiple_of(series.interval_s));
+        series.expect("the last stored interval is 1 s")
+    }
+
     fn append_trade(&mut self, trade: TradeRecord) {
         if self.trades.len() == MAX_TRADE_COUNT {
             self.trades.pop_front();
@@ -166,66 +93,102 @@ impl PairHistory {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TradeHistory {
+    pub indexes: Range<u64>,
     pairs: HashMap<PairId, PairHistory>,
     /// No update before the range has this or a later time. `None` if no update precedes it.
-    complete_since_s: Option<u64>,
+    pub complete_since_s: Option<u64>,
 }
 
 impl TradeHistory {
     /// Starts a range at `first_index`. No earlier update has a time after `max_earlier_time`.
     pub fn new(first_index: u64, max_earlier_time: Timestamp) -> Self {
         let next_second = max_earlier_time.0 / NANOSECONDS_PER_SECOND + 1;
-        Self { pairs: HashMap::new(), complete_since_s: (first_index > 1).then_some(next_second) }
+        Self {
+            indexes: first_index..first_index,
+            pairs: HashMap::new(),
+            complete_since_s: (first_index > 1).then_some(next_second),
+        }
     }
 
     pub fn append_update(&mut self, update: &MarketUpdate, time: Timestamp) {
+        self.indexes.end = update.feed_index + 1;
         for trade in iter_trades(update, time) {
             let history = self.pairs.entry(trade.change.pair).or_default();
             history.append_trade(trade);
-            let candle = CandleRecord::from_trade(trade);
+            let candle = CandleRecord::from_trade(time, trade.change);
             history.series.iter_mut().for_each(|series| series.append_candle(candle));
         }
     }
 
     /// The range of `older` must end where this range starts.
     pub fn prepend_range(&mut self, older: Self) {
+        let older = Self { indexes: older.indexes.start..self.indexes.end, ..older };
         for (pair, newer) in std::mem::replace(self, older).pairs {
             let history = self.pairs.entry(pair).or_default();
             newer.trades.into_iter().for_each(|trade| history.append_trade(trade));
             for (series, newer_series) in history.series.iter_mut().zip(&newer.series) {
-                series.append_series(newer_series);
+                series.append_series(newer_series, std::convert::identity);
             }
         }
     }
 
+    /// Selects the listings that `find_listing` returns.
+    pub fn select_pair<'a, 'p: 'a>(
+        &'a self,
+        find_listing: impl Fn(PairId) -> Option<&'p Pair>,
+    ) -> PairView<'a> {
+        let listings =
+            self.pairs.iter().filter_map(|(&id, history)| Some((find_listing(id)?, history)));
+        let mut listings: Vec<_> = listings.collect();
+        listings.sort_by_key(|(_, history)| {
+            history.trades.back().map(|trade| (trade.feed_index, trade.change_index))
+        });
+        PairView { listings, complete_since_s: self.complete_since_s }
+    }
+}
+
+/// The history of one pair. Each change of its tick size starts another listing.
+pub struct PairView<'a> {
+    /// Oldest first.
+    listings: Vec<(&'a Pair, &'a PairHistory)>,
+    complete_since_s: Option<u64>,
+}
+
+impl PairView<'_> {
+    pub fn count_trades(&self) -> usize {
+        self.listings.iter().map(|(_, history)| history.trades.len()).sum()
+    }
+
     /// Returns the latest trades up to the update `last_index`, newest first.
-    pub fn list_trades(&self, pair: &Pair, last_index: u64, max_count: usize) -> Vec<Trade> {
-        let trades = self.pairs.get(&pair.pair).into_iter().flat_map(|history| &history.trades);
-        let trades = trades.rev().skip_while(|trade| trade.feed_index > last_index);
-        trades.take(max_count).map(|trade| trade.to_trade(pair)).collect()
+    pub fn list_trades(&self, last_index: u64, max_count: usize) -> Vec<Trade> {
+        let trades = (self.listings.iter())
+            .flat_map(|(pair, history)| history.trades.iter().map(move |trade| (pair, trade)));
+        let trades = trades.rev().skip_while(|(_, trade)| trade.feed_index > last_index);
+        trades.take(max_count).map(|(pair, trade)| trade.to_trade(pair)).collect()
     }
 
     /// Returns the latest candles that lack no trade, oldest first.
-    pub fn list_candles(
-        &self,
-        pair: &Pair,
-        interval_s: NonZeroU16,
-        max_count: usize,
-    ) -> CandleList {
-        let interval_s = u64::from(interval_s.get());
-        let mut merged = CandleSeries::new(interval_s);
-        let mut stored = self.pairs.get(&pair.pair).into_iter().flat_map(|history| &history.series);
-        if let Some(series) = stored.find(|series| interval_s.is_multiple_of(series.interval_s)) {
-            merged.append_series(series);
+    pub fn list_candles(&self, interval_s: NonZeroU32, max_count: usize) -> CandleList {
+        let mut merged = CandleSeries::new(interval_s.get().into());
+        for (pair, history) in &self.listings {
+            merged.append_series(history.get_series(merged.interval_s), |candle| {
+                candle.to_decimals(pair)
+            });
         }
-        let since_s = self.complete_since_s.max(merged.evicted_until_s);
-        let since_s = since_s.map(|time_s| time_s.next_multiple_of(interval_s));
-        merged.candles.retain(|candle| Some(candle.start_s) >= since_s);
-        let latest = merged.candles.range(merged.candles.len().saturating_sub(max_count)..);
-        let candles = latest.map(|candle| candle.to_candle(pair)).collect();
-        CandleList { candles, complete_since: since_s.map(convert_seconds) }
+        merged.into_list(self.complete_since_s, max_count)
+    }
+
+    /// Covers the minutes from `start_s` on that lack no trade.
+    pub fn compute_statistics(&self, start_s: u64) -> Statistics {
+        let since_s =
+            start_s.max(self.complete_since_s.unwrap_or(0)).next_multiple_of(STATISTICS_INTERVAL_S);
+        let totals = self.listings.iter().filter_map(|(pair, history)| {
+            Some(history.get_series(STATISTICS_INTERVAL_S).merge_since(since_s)?.to_decimals(pair))
+        });
+        let last_price = self.list_trades(u64::MAX, 1).pop().map(|trade| trade.price);
+        Statistics::new(last_price, since_s, totals.reduce(CandleRecord::merge_next))
     }
 }
 
@@ -233,10 +196,9 @@ impl TradeHistory {
 mod tests {
     use super::*;
     use qcx_client::MarketDirectory;
-    use qcx_protocol::Quantity;
     use qcx_protocol::testing::create_test_genesis;
+    use qcx_protocol::{Price, Quantity};
     use serde_json::json;
-    use std::ops::Range;
 
     const UPDATES_PER_SECOND: u64 = 2;
 
@@ -273,9 +235,11 @@ mod tests {
             actual.prepend_range(create_history(&pair, indexes));
         }
         let describe_history = |history: TradeHistory| {
-            let intervals = [1, 7, 60, 3600].map(|seconds| NonZeroU16::new(seconds).unwrap());
-            let candles = intervals.map(|seconds| history.list_candles(&pair, seconds, usize::MAX));
-            json!([candles, history.list_trades(&pair, u64::MAX, usize::MAX)])
+            let view = history.select_pair(|_| Some(&pair));
+            let intervals =
+                [1, 7, 60, 3600, 86_400].map(|seconds| NonZeroU32::new(seconds).unwrap());
+            let candles = intervals.map(|seconds| view.list_candles(seconds, usize::MAX));
+            json!([history.indexes, candles, view.list_trades(u64::MAX, usize::MAX)])
         };
         assert_eq!(describe_history(actual), describe_history(expected));
     }
@@ -284,17 +248,33 @@ mod tests {
     fn candles_with_unread_or_evicted_trades_are_omitted() {
         let pair = create_pair();
         for (indexes, interval_s, since_s, candle_count) in [
-            (121..600, 60_u16, 120, 3),
+            (121..600, 60_u32, 120, 3),
             (121..600, 1, 61, 239),
             (1..14_000, 7, 3402, 514),
-            (1..518_400, 7200, 43_200, 30),
+            (1..518_400, 1800, 43_200, 120),
+            (121..518_400, 86_400, 86_400, 2),
         ] {
             let history = create_history(&pair, indexes);
-            let list = history.list_candles(&pair, interval_s.try_into().unwrap(), usize::MAX);
+            let list = history
+                .select_pair(|_| Some(&pair))
+                .list_candles(interval_s.try_into().unwrap(), usize::MAX);
             let volume = scale_step(pair.lot_size, u64::from(interval_s) * UPDATES_PER_SECOND);
-            assert_eq!(list.complete_since, Some(convert_seconds(since_s)));
+            assert_eq!(json!(list)["complete_since"], json!(convert_seconds(since_s)));
             assert_eq!(list.candles.len(), candle_count);
-            assert!(list.candles.iter().all(|candle| candle.volume == volume));
+            assert!(list.candles.iter().all(|candle| json!(candle)["volume"] == json!(volume)));
+        }
+    }
+
+    #[test]
+    fn statistics_cover_the_complete_minutes_of_the_window() {
+        let pair = create_pair();
+        let history = create_history(&pair, 121..600);
+        for (start_s, since_s) in [(0, 120), (130, 180)] {
+            let actual = json!(history.select_pair(|_| Some(&pair)).compute_statistics(start_s));
+            let first_index = since_s * UPDATES_PER_SECOND;
+            assert_eq!(actual["since"], json!(convert_seconds(since_s)));
+            assert_eq!(actual["open"], json!(scale_step(pair.tick_size, first_index)));
+            assert_eq!(actual["volume"], json!(scale_step(pair.lot_size, 600 - first_index)));
         }
     }
 }

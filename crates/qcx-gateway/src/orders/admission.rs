@@ -7,10 +7,10 @@ use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::*;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, scale_step};
-use qcx_client::Client;
+use qcx_client::{Client, MarketDirectory, Pair};
 use qcx_protocol::event::{Action, Event, MAX_TEXT_BYTES, Order};
 use qcx_protocol::tag::TaggedAction;
-use qcx_protocol::{Amount, ShardId};
+use qcx_protocol::{Amount, PairId, Quantity, ShardId};
 
 pub enum Admission {
     New,
@@ -21,6 +21,11 @@ pub enum Admission {
 fn describe_conflict(id: &str) -> ApiError {
     let message = format!("client_order_id {id:?} was used for a different request");
     ErrorCode::ClientOrderIdConflict.with_message(message)
+}
+
+fn get_listed_pair(directory: &MarketDirectory, shard: ShardId, pair: PairId) -> ApiResult<&Pair> {
+    let message = "the listing of the order's pair has not been read yet";
+    directory.get_pair(shard, pair).ok_or_else(|| ErrorCode::Unavailable.with_message(message))
 }
 
 impl State {
@@ -79,6 +84,9 @@ impl State {
     pub fn create_event(&mut self, sdk: &Client, call: &Call) -> ApiResult<(OrderId, Event)> {
         let Request { client_order_id, command } = &call.request;
         let (shard, mut action) = self.create_action(sdk, command)?;
+        if let Some(bot) = call.bot {
+            action = action.with_bot(bot);
+        }
         if let Some(id) = client_order_id {
             let label = Label::new(id.clone(), call.source.clone(), command);
             action = self.add_tag(shard, label, action)?;
@@ -104,6 +112,7 @@ impl State {
         match command {
             Command::Place(OrderTerms { pair, .. })
             | Command::Amend { terms: OrderTerms { pair, .. }, .. }
+            | Command::BuyWithQuote { pair, .. }
             | Command::MassCancelPart { pair, .. }
             | Command::CancelAll { pair } => Some(sdk.get_directory().find_pair(pair).ok()?.shard),
             Command::SetDeadManSwitch { shard, .. }
@@ -118,10 +127,7 @@ impl State {
         let directory = sdk.get_directory();
         let mut find_target = |reference| -> ApiResult<_> {
             let (id, order) = self.find_target(&directory, reference)?;
-            let message = "the listing of the order's pair has not been read yet";
-            let pair = (directory.get_pair(id.shard, order.pair))
-                .ok_or_else(|| ErrorCode::Unavailable.with_message(message))?;
-            Ok((pair, id.number, order))
+            Ok((get_listed_pair(&directory, id.shard, order.pair)?, id.number, order))
         };
         let check_shard = |shard| match sdk.genesis().get_group(shard) {
             Some(_) => Ok(shard),
@@ -134,11 +140,21 @@ impl State {
                 let pair = directory.find_pair(&terms.pair)?;
                 (pair.shard, Action::Place(terms.to_order(pair)?))
             }
-            Command::Replace { target, price, quantity } => {
+            &Command::BuyWithQuote { ref pair, amount, self_trade } => {
+                let pair = directory.find_pair(pair)?;
+                (pair.shard, Action::BuyWithQuote { pair: pair.pair, amount, self_trade })
+            }
+            Command::Replace { target, price, quantity }
+            | Command::ConditionalReplace { target, price, quantity, .. } => {
                 let (pair, target, order) = find_target(target)?;
                 let (price, quantity) = (count_ticks(pair, *price)?, count_lots(pair, *quantity)?);
                 let order = Order { price: Some(price), quantity, ..order };
-                (pair.shard, Action::Replace { target, order })
+                let Command::ConditionalReplace { open_quantity, .. } = *command else {
+                    return Ok((pair.shard, Action::Replace { target, order }));
+                };
+                let open_quantity =
+                    Quantity(count_steps("expected_open_quantity", open_quantity, pair.lot_size)?);
+                (pair.shard, Action::ConditionalReplace { target, order, open_quantity })
             }
             Command::Amend { target, terms } => {
                 let (pair, target, order) = find_target(target)?;
@@ -212,7 +228,7 @@ impl State {
     /// Returns the order that `reference` names, which may still be in flight.
     pub fn find_target(
         &mut self,
-        directory: &qcx_client::MarketDirectory,
+        directory: &MarketDirectory,
         reference: &OrderReference,
     ) -> ApiResult<(OrderId, Order)> {
         let (id, submitted) = self.resolve_reference(reference)?;
@@ -222,16 +238,18 @@ impl State {
             }
             return Ok((id, submitted.ok_or_else(|| describe_unknown_order(id))?));
         };
+        let pair = get_listed_pair(directory, id.shard, order.pair_id)?;
         let terms = OrderTerms {
-            pair: order.pair.to_string(),
+            pair: String::new(),
             side: order.side,
             order_type: order.order_type,
             price: order.price,
-            quantity: order.quantity,
+            // A buy with a `quote_amount` can have no quantity.
+            quantity: order.quantity.max(pair.lot_size),
             time_in_force: Some(order.time_in_force),
             expire_time: order.expire_time,
             self_trade_prevention: order.self_trade_prevention,
         };
-        Ok((id, terms.to_order(directory.find_pair(&order.pair)?)?))
+        Ok((id, terms.to_order(pair)?))
     }
 }

@@ -75,6 +75,19 @@ pub enum Command {
     MassCancelEnd {
         shard: ShardId,
     },
+    /// A market buy that spends at most `amount` of the quote asset.
+    BuyWithQuote {
+        pair: String,
+        amount: Amount,
+        self_trade: SelfTradePrevention,
+    },
+    /// A `Replace` that is rejected unless the target has `open_quantity` open.
+    ConditionalReplace {
+        target: OrderReference,
+        price: Amount,
+        quantity: Amount,
+        open_quantity: Amount,
+    },
 }
 
 impl Command {
@@ -108,6 +121,7 @@ impl Command {
             Self::Cancel(target)
             | Self::CancelMatching { target, .. }
             | Self::Replace { target, .. }
+            | Self::ConditionalReplace { target, .. }
             | Self::Amend { target, .. }
             | Self::Reduce { target, .. } => Some(target),
             _ => None,
@@ -178,6 +192,15 @@ pub struct Source {
 }
 
 impl OrderTerms {
+    /// Returns the order that is sized by `amount` instead of `quantity`, if the terms permit that.
+    pub fn into_quote_buy(self, amount: Amount) -> Option<Command> {
+        let is_valid = (self.side, self.order_type) == (Side::Buy, OrderType::Market)
+            && (self.price, self.expire_time) == (None, None)
+            && self.time_in_force.is_none_or(|value| value == TimeInForce::Ioc);
+        let self_trade = self.self_trade_prevention;
+        is_valid.then_some(Command::BuyWithQuote { pair: self.pair, amount, self_trade })
+    }
+
     /// Returns the order that amends one of `pair` and `side`.
     pub fn to_remainder(&self, pair: &Pair, side: Side, filled: Amount) -> ApiResult<Order> {
         let message = if side != self.side || !pair.name.eq_ignore_ascii_case(&self.pair) {
@@ -219,7 +242,7 @@ impl OrderTerms {
     }
 }
 
-fn count_steps(field: &str, value: Amount, step: Amount) -> ApiResult<u64> {
+pub fn count_steps(field: &str, value: Amount, step: Amount) -> ApiResult<u64> {
     (value.count_steps(step))
         .map_err(|cause| ErrorCode::InvalidRequest.with_message(format!("{field}: {cause}")))
 }

@@ -6,6 +6,7 @@ use super::keys::Key;
 use super::report::FeedUpdate;
 use super::state::State;
 use crate::error::{ApiResult, StoreError};
+use crate::metrics::METRICS;
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
 use qcx_protocol::query::AccountSummary;
@@ -13,7 +14,7 @@ use qcx_protocol::{AccountId, SecretKey, ShardId};
 use qcx_storage::DirectoryDisk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -72,6 +73,8 @@ pub(super) struct AccountEntry {
     pub account: Mutex<Option<Account>>,
     /// Whether the feeds of the reachable shards have been read once.
     pub is_started: watch::Sender<bool>,
+    /// The shards that have revoked or replaced `key`.
+    pub forbidden_shards: watch::Sender<BTreeSet<ShardId>>,
     pub state: Mutex<State>,
     pub updates: broadcast::Sender<Arc<FeedUpdate>>,
     pub shards: Vec<ShardFeed>,
@@ -134,6 +137,24 @@ impl OrderEntry {
         self.activate_account(id);
         let mut is_started = self.accounts[&id].is_started.subscribe();
         let _ = tokio::time::timeout(self.timeout, is_started.wait_for(|&value| value)).await;
+    }
+
+    pub(super) fn iter_active_accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.accounts.iter().filter_map(|(id, entry)| entry.account.lock().is_some().then_some(id))
+    }
+
+    pub fn update_metrics(&self) {
+        let count_pending = |account| {
+            let state = self.lock_state(account);
+            let queued_count = state.startup_queue.as_ref().map_or(0, Vec::len);
+            (state.pending.len() + state.deferred_count + queued_count) as i64
+        };
+        METRICS.followed_account_count.set(self.iter_active_accounts().count() as i64);
+        METRICS.pending_request_count.set(self.iter_active_accounts().map(count_pending).sum());
+    }
+
+    pub fn watch_forbidden_shards(&self, id: AccountId) -> watch::Receiver<BTreeSet<ShardId>> {
+        self.accounts[&id].forbidden_shards.subscribe()
     }
 
     pub fn is_registered(&self, account: AccountId, shard: ShardId) -> bool {

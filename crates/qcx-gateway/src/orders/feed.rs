@@ -3,15 +3,16 @@
 use super::entry::OrderEntry;
 use super::keys::Key;
 use super::report::{FeedUpdate, iter_event_reports, summarize_reports};
+use super::state::find_terms;
 use super::tracker::Tracker;
 use crate::clients::Principal;
 use crate::error::{GatewayError, StoreError};
 use crate::values::{ReceiptId, Time, iter_shards};
-use qcx_client::{CertifiedUpdate, ClientError};
-use qcx_protocol::event::{Action, Order};
-use qcx_protocol::outcome::Record;
+use qcx_client::{CertifiedUpdate, ClientError, MarketDirectory};
+use qcx_protocol::event::Action;
+use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::query::QueryError;
-use qcx_protocol::{AccountId, PairId, ShardId};
+use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
@@ -20,19 +21,24 @@ use tokio::sync::broadcast;
 const SUBSCRIBE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECENT_RECEIPTS: usize = 256;
 
-fn find_pair(record: &Record) -> Option<PairId> {
-    match record {
+/// Whether `record` names a pair or an asset that `directory` lacks, or a replaced listing.
+fn needs_listings(record: &Record, shard: ShardId, directory: &MarketDirectory) -> bool {
+    let pair = match record {
+        Record::Executed { outcome: Outcome::Rejected(RejectReason::PairDelisted), .. }
+        | Record::OrderRemoved { cause: RemovalCause::PairDelisted, .. } => return true,
         Record::Executed { event, .. } => match event.action {
-            Action::Place(Order { pair, .. })
-            | Action::Replace { order: Order { pair, .. }, .. }
-            | Action::ConditionalReplace { order: Order { pair, .. }, .. }
-            | Action::Reduce { pair, .. }
-            | Action::CancelAll { pair } => Some(pair),
-            _ => None,
+            Action::Reduce { pair, .. } | Action::CancelAll { pair } => Some(pair),
+            Action::Deposit { asset, .. }
+            | Action::Withdraw { asset, .. }
+            | Action::TransferOut { asset, .. } => {
+                return directory.find_asset(shard, &directory.format_asset(shard, asset)).is_err();
+            }
+            ref action => find_terms(action).map(|order| order.pair),
         },
         Record::MakerFill { pair, .. } => Some(*pair),
         _ => None,
-    }
+    };
+    pair.is_some_and(|pair| directory.get_pair(shard, pair).is_none())
 }
 
 impl OrderEntry {
@@ -56,6 +62,10 @@ impl OrderEntry {
                         }
                         continue;
                     }
+                    let forbidden_shards = &self.accounts[&account].forbidden_shards;
+                    if forbidden_shards.send_if_modified(|shards| shards.insert(shard)) {
+                        tracing::warn!(%account, %shard, "the key may not read the account feed");
+                    }
                 }
                 Err(GatewayError::Client(error)) => {
                     tracing::warn!(%account, %shard, %error, "cannot read the account feed");
@@ -73,14 +83,15 @@ impl OrderEntry {
         let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
         let latest_index = account.get_summary(shard).await?.value.feed_index;
         feed.set_start_index(latest_index);
+        self.accounts[&id].forbidden_shards.send_if_modified(|shards| shards.remove(&shard));
         let first_index = feed.get_index() + 1;
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
         loop {
             let feed_index = subscription.next_index();
             let certified = subscription.next_update().await?;
             let directory = self.sdk.get_directory();
-            let mut pairs = certified.update.records.iter().filter_map(find_pair);
-            if pairs.any(|pair| directory.get_pair(shard, pair).is_none()) {
+            let mut records = certified.update.records.iter();
+            if records.any(|record| needs_listings(record, shard, &directory)) {
                 self.sdk.get_markets(shard).await?;
             }
             self.apply_update(id, ReceiptId { shard, feed_index }, certified)?;
@@ -109,6 +120,7 @@ impl OrderEntry {
         state.is_poisoned |= result.is_err();
         result?;
         state.store.insert(Key::Update(account, id), &update);
+        state.index_update(&update);
         state.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
         // Under the lock, so that no order state is visible before the reports that led to it.
         feed.set_index(id.feed_index);

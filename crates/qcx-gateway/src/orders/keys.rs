@@ -1,13 +1,32 @@
 //! The keys of the order store.
 
-use crate::values::{OrderId, ReceiptId};
-use qcx_protocol::{AccountId, OrderNumber, ShardId};
+use crate::values::{OrderId, ReceiptId, Time};
+use qcx_protocol::{AccountId, OrderNumber, ShardId, Timestamp};
 
 /// A flush or compaction briefly blocks the reads of its keyspace. The keyspaces that requests
 /// read are therefore kept apart from the larger history.
 pub const KEYSPACE_NAMES: [&str; 3] = ["requests", "orders", "history"];
 pub const OPEN_ORDER_TAG: u8 = 0x10;
 pub const UNPUBLISHED_ID_TAG: u8 = 0x13;
+
+/// A list that a client can page through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistoryKind {
+    ClosedOrders,
+    Fills,
+    Deposits,
+    Withdrawals,
+    Transfers,
+}
+
+impl HistoryKind {
+    pub const ALL: [Self; 5] =
+        [Self::ClosedOrders, Self::Fills, Self::Deposits, Self::Withdrawals, Self::Transfers];
+
+    pub fn is_prunable(self) -> bool {
+        matches!(self, Self::ClosedOrders | Self::Fills)
+    }
+}
 
 /// Each variant names the type of its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +63,10 @@ pub enum Key<'a> {
     Update(AccountId, ReceiptId),
     /// A FIX message to a client, by an index that a sequence reset does not lower.
     FixMessage(AccountId, &'a str, u64),
+    /// `IndexEntry`: an update that has rows of the list.
+    HistoryIndex(AccountId, HistoryKind, Time, ReceiptId),
+    /// The latest `Time` of a pruned `HistoryIndex`.
+    PrunedHistoryTime(AccountId, HistoryKind),
 }
 
 /// The high four bits of a key's first byte index `KEYSPACE_NAMES`.
@@ -85,12 +108,20 @@ impl<'a> Key<'a> {
             Self::PrunedOrderNumber(account, shard) => (0x1b, account, shard, 0, ""),
             Self::Update(account, id) => (0x20, account, id.shard, id.feed_index, ""),
             Self::FixMessage(account, client, index) => (0x21, account, no_shard, index, client),
+            Self::HistoryIndex(account, kind, time, _) => {
+                (0x22, account, ShardId(kind as u16), time.0.0, "")
+            }
+            Self::PrunedHistoryTime(account, kind) => (0x1c, account, no_shard, kind as u64, ""),
         };
         buffer.push(tag);
         buffer.extend(account.0.to_be_bytes());
         buffer.extend(shard.0.to_be_bytes());
         buffer.extend(number.to_be_bytes());
         buffer.extend(text.as_bytes());
+        if let Self::HistoryIndex(.., id) = self {
+            buffer.extend(id.shard.0.to_be_bytes());
+            buffer.extend(id.feed_index.to_be_bytes());
+        }
     }
 
     /// Decodes the variants that are subject to pruning.
@@ -98,15 +129,24 @@ impl<'a> Key<'a> {
         let (tag, bytes) = bytes.split_first()?;
         let (account, bytes) = bytes.split_first_chunk()?;
         let (shard, bytes) = bytes.split_first_chunk()?;
-        let (number, text) = bytes.split_first_chunk()?;
+        let (number, suffix) = bytes.split_first_chunk()?;
         let account = AccountId(u64::from_be_bytes(*account));
         let shard = ShardId(u16::from_be_bytes(*shard));
-        let (number, text) = (u64::from_be_bytes(*number), str::from_utf8(text).ok()?);
+        let (number, text) = (u64::from_be_bytes(*number), str::from_utf8(suffix).ok());
         let key = match tag {
-            0x00 => Self::Request(account, text),
+            0x00 => Self::Request(account, text?),
             0x15 => Self::Order(account, OrderId { shard, number: OrderNumber(number) }),
             0x20 => Self::Update(account, ReceiptId { shard, feed_index: number }),
-            0x21 => Self::FixMessage(account, text, number),
+            0x21 => Self::FixMessage(account, text?, number),
+            0x22 => {
+                let kind =
+                    HistoryKind::ALL.get(usize::from(shard.0)).filter(|kind| kind.is_prunable())?;
+                let id = ReceiptId {
+                    shard: ShardId(u16::from_be_bytes(*suffix.first_chunk()?)),
+                    feed_index: u64::from_be_bytes(*suffix.last_chunk()?),
+                };
+                Self::HistoryIndex(account, *kind, Time(Timestamp(number)), id)
+            }
             _ => return None,
         };
         Some((account, key))
@@ -121,10 +161,13 @@ mod tests {
     fn only_prunable_keys_are_decoded() {
         let (account, shard) = (AccountId(7), ShardId(3));
         let order_id = OrderId { shard, number: OrderNumber(9) };
+        let (time, receipt_id) = (Time(Timestamp(1 << 60)), ReceiptId { shard, feed_index: 255 });
         for (key, is_prunable) in [
             (Key::Request(account, "a"), true),
             (Key::Order(account, order_id), true),
-            (Key::Update(account, ReceiptId { shard, feed_index: 5 }), true),
+            (Key::Update(account, receipt_id), true),
+            (Key::HistoryIndex(account, HistoryKind::Fills, time, receipt_id), true),
+            (Key::HistoryIndex(account, HistoryKind::Deposits, time, receipt_id), false),
             (Key::FixMessage(account, "desk", 4), true),
             (Key::OpenOrder(account, order_id), false),
         ] {

@@ -13,6 +13,7 @@ use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use qcx_client::Pair;
 use qcx_protocol::AccountId;
+use qcx_protocol::outcome::RejectReason;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
@@ -84,6 +85,8 @@ impl OrderEntry {
             };
             match result.map_err(add_pair) {
                 Ok(completion) => cancelled_count += completion.cancelled_count.unwrap_or(0),
+                // Delisting has removed the pair's orders.
+                Err(ApiError { reason: Some(RejectReason::PairDelisted), .. }) => {}
                 Err(error) if error.code == ErrorCode::Rejected => rejection = Some(error),
                 Err(error) if error.code == ErrorCode::Unknown => return Err(error),
                 Err(error) => {

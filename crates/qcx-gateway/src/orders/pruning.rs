@@ -106,6 +106,9 @@ impl Pruner {
             Key::Update(account, id) if self.is_reported(state, id)? => {
                 prune_indexed(state, key, Key::PrunedFeedIndex(account, id.shard), id.feed_index)?;
             }
+            Key::HistoryIndex(account, kind, time, _) => {
+                prune_indexed(state, key, Key::PrunedHistoryTime(account, kind), time.0.0)?;
+            }
             Key::FixMessage(account, client, index) => {
                 prune_indexed(state, key, Key::PrunedFixIndex(account, client), index)?;
             }

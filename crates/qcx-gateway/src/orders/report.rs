@@ -4,10 +4,11 @@
 use super::command::{OrderType, Source, TimeInForce};
 use crate::error::{ApiError, ApiResult};
 use crate::values::*;
-use qcx_client::Pair;
-use qcx_protocol::Amount;
-use qcx_protocol::event::{self, Order, SelfTradePrevention, Side};
-use qcx_protocol::outcome::{self, RejectReason};
+use qcx_client::{MarketDirectory, Pair};
+use qcx_protocol::event::{self, Action, Order, SelfTradePrevention, Side};
+use qcx_protocol::outcome::{self, RejectReason, RemovalCause};
+use qcx_protocol::trade::TradeId;
+use qcx_protocol::{Amount, PairId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -31,16 +32,23 @@ pub struct OrderState {
     pub client_order_id: Option<Arc<str>>,
     pub source: Option<Source>,
     pub pair: Arc<str>,
+    /// A change of the tick size gives the pair a new ID.
+    pub pair_id: PairId,
     pub side: Side,
     #[serde(rename = "type")]
     pub order_type: OrderType,
     pub price: Option<Amount>,
     /// The placed quantity less its reductions.
     pub quantity: Amount,
+    /// The most that the order spends, if it is sized in the quote asset.
+    pub quote_amount: Option<Amount>,
     pub time_in_force: TimeInForce,
     pub expire_time: Option<Time>,
     pub self_trade_prevention: SelfTradePrevention,
     pub status: OrderStatus,
+    /// Why the venue removed or rejected the order.
+    pub removal_cause: Option<RemovalCause>,
+    pub reject_reason: Option<RejectReason>,
     pub open_quantity: Amount,
     pub filled_quantity: Amount,
     /// In the quote asset, without fees.
@@ -69,14 +77,18 @@ impl OrderState {
             client_order_id: None,
             source: None,
             pair: pair.name[..].into(),
+            pair_id: pair.pair,
             side: order.side,
             order_type: order.price.map_or(OrderType::Market, |_| OrderType::Limit),
             price: order.price.map(|price| scale_step(pair.tick_size, price.0)),
             quantity,
+            quote_amount: None,
             time_in_force,
             expire_time,
             self_trade_prevention: order.self_trade,
             status: OrderStatus::Open,
+            removal_cause: None,
+            reject_reason: None,
             open_quantity: quantity,
             filled_quantity: Amount::ZERO,
             filled_value: Amount::ZERO,
@@ -131,6 +143,8 @@ pub enum Liquidity {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fill {
+    pub trade_id: TradeId,
+    pub time: Time,
     pub price: Amount,
     pub quantity: Amount,
     pub value: Amount,
@@ -139,9 +153,16 @@ pub struct Fill {
 }
 
 impl Fill {
-    pub fn new(fill: &outcome::Fill, pair: &Pair, liquidity: Liquidity) -> Self {
+    pub fn new(
+        (trade_id, fill): (TradeId, outcome::Fill),
+        time: Time,
+        pair: &Pair,
+        liquidity: Liquidity,
+    ) -> Self {
         let tick_lot_count = u128::from(fill.price.0) * u128::from(fill.quantity.0);
         Self {
+            trade_id,
+            time,
             price: scale_step(pair.tick_size, fill.price.0),
             quantity: scale_step(pair.lot_size, fill.quantity.0),
             value: scale_step(pair.tick_lot_value().unwrap_or_default(), tick_lot_count),
@@ -180,6 +201,65 @@ pub struct Report {
     pub fill: Option<Fill>,
     pub cancelled_count: Option<u64>,
     pub reject_reason: Option<RejectReason>,
+    pub funds: Option<Box<FundsChange>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FundsKind {
+    Deposit,
+    DepositReversal,
+    Withdrawal,
+    TransferOut,
+    TransferIn,
+}
+
+/// A change of the account's escrow that is not a trade.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FundsChange {
+    pub kind: FundsKind,
+    pub asset: String,
+    pub amount: Amount,
+    /// The destination of a withdrawal.
+    pub address: Option<String>,
+    /// The other end of a transfer.
+    pub other_shard: Option<ShardId>,
+}
+
+impl FundsChange {
+    /// `action` has succeeded in `shard`.
+    pub fn from_action(
+        action: &Action,
+        shard: ShardId,
+        directory: &MarketDirectory,
+    ) -> Option<Self> {
+        let create_change = |kind, asset, amount| {
+            let asset = directory.format_asset(shard, asset);
+            Self { kind, asset, amount, address: None, other_shard: None }
+        };
+        Some(match *action {
+            Action::Deposit { asset, amount } => create_change(FundsKind::Deposit, asset, amount),
+            Action::ReverseDeposit { asset, amount } => {
+                create_change(FundsKind::DepositReversal, asset, amount)
+            }
+            Action::Withdraw { asset, amount, ref address } => Self {
+                address: Some(address.clone()),
+                ..create_change(FundsKind::Withdrawal, asset, amount)
+            },
+            Action::TransferOut { destination, asset, amount } => Self {
+                other_shard: Some(destination),
+                ..create_change(FundsKind::TransferOut, asset, amount)
+            },
+            Action::TransferIn(ref proof) | Action::ApprovedTransferIn(ref proof) => Self {
+                kind: FundsKind::TransferIn,
+                asset: proof.asset_name.clone(),
+                amount: proof.amount,
+                address: None,
+                other_shard: Some(proof.source),
+            },
+            _ => return None,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -82,6 +82,7 @@ impl OrderEntry {
             key: watch::Sender::new(key),
             account: Default::default(),
             is_started: Default::default(),
+            forbidden_shards: Default::default(),
             state: state.into(),
             updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
             shards,

@@ -9,9 +9,10 @@ use super::store::Store;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::{AccountId, OrderNumber, ShardId};
+use qcx_protocol::{AccountId, OrderNumber, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -52,10 +53,18 @@ pub fn find_event_order(shard: ShardId, event: &Event) -> Option<(OrderId, Optio
         Action::Cancel { target, .. } | Action::Reduce { target, .. } => {
             Some((OrderId { shard, number: target }, None))
         }
+        ref action => Some((OrderId { shard, number: event.number }, Some(find_terms(action)?))),
+    }
+}
+
+/// Returns the order that `action` places. Only its outcome gives a `BuyWithQuote` a quantity.
+pub fn find_terms(action: &Action) -> Option<Order> {
+    match *action {
         Action::Place(order)
         | Action::Replace { order, .. }
-        | Action::ConditionalReplace { order, .. } => {
-            Some((OrderId { shard, number: event.number }, Some(order)))
+        | Action::ConditionalReplace { order, .. } => Some(order),
+        Action::BuyWithQuote { pair, self_trade, .. } => {
+            Some(Order::new_market_buy(pair, Quantity(0), self_trade))
         }
         _ => None,
     }
@@ -67,6 +76,7 @@ pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
 pub struct Call {
     pub request: Request,
     pub source: Source,
+    pub bot: Option<NonZeroU8>,
     pub replies: Vec<Reply>,
     /// The request's event expires at this time.
     pub deadline: Instant,
@@ -144,22 +154,27 @@ pub struct State {
 
 impl State {
     pub fn load(database: &Arc<Database>, account: AccountId) -> Result<Self, StoreError> {
-        let (mut store, mut open_orders) = (Store::new(database, account), BTreeMap::new());
-        for id in store.list_open_orders()? {
-            let order = store.get(Key::Order(account, id))?.ok_or(StoreError::MissingRecord)?;
-            open_orders.insert(id, order);
+        let mut state = Self::open_committed(database, account);
+        for id in state.store.list_open_orders()? {
+            let order = state.find_order(id)?.ok_or(StoreError::MissingRecord)?;
+            state.open_orders.insert(id, Box::new(order));
         }
-        Ok(Self {
+        Ok(state)
+    }
+
+    /// Returns a state that reads committed orders and updates without the account's lock.
+    pub fn open_committed(database: &Arc<Database>, account: AccountId) -> Self {
+        Self {
             account,
-            store,
-            open_orders,
+            store: Store::new(database, account),
+            open_orders: BTreeMap::new(),
             pending: Default::default(),
             pending_ids: Default::default(),
             mass_cancel_counts: Default::default(),
             startup_queue: Some(Vec::new()),
             deferred_count: 0,
             is_poisoned: false,
-        })
+        }
     }
 
     pub fn insert_pending(&mut self, id: OrderId, pending: PendingEvent) {

@@ -10,6 +10,7 @@ use super::report::Completion;
 use super::state::{Call, EventPhase, PendingEvent, State, describe_unknown_outcome};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError};
+use crate::metrics::METRICS;
 use crate::values::OrderId;
 use qcx_client::{ClientError, SubmissionFailure};
 use qcx_protocol::outcome::SkipCause;
@@ -38,6 +39,12 @@ impl OrderEntry {
         request: Request,
         reply: impl FnOnce(ApiResult<Completion>) + Send + 'static,
     ) {
+        let started_at = Instant::now();
+        let reply = move |result: ApiResult<Completion>| {
+            let code = result.as_ref().err().map(|error| error.code);
+            METRICS.record_request(protocol, code, started_at.elapsed());
+            reply(result);
+        };
         if principal.is_read_only {
             let message = format!("client {:?} is read_only", principal.name);
             return reply(Err(ErrorCode::Forbidden.with_message(message)));
@@ -52,8 +59,9 @@ impl OrderEntry {
             denial: principal.admit_command(request.command.is_cancellation()).err(),
             request,
             source: Source { client: principal.name.clone(), protocol },
+            bot: principal.bot,
             replies: vec![Box::new(reply)],
-            deadline: Instant::now() + self.timeout,
+            deadline: started_at + self.timeout,
             is_feed_current: false,
         };
         self.update_state(principal.account, |state, answers| match &mut state.startup_queue {
@@ -262,9 +270,7 @@ impl OrderEntry {
         loop {
             tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
             let now = Instant::now();
-            for (account, _) in
-                self.accounts.iter().filter(|(_, entry)| entry.account.lock().is_some())
-            {
+            for account in self.iter_active_accounts() {
                 self.update_state(account, |state, answers| self.expire_calls(state, now, answers));
             }
         }

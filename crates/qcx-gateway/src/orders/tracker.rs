@@ -5,13 +5,13 @@
 use super::keys::Key;
 use super::label::{CARRIER_ACTION, ImportedEvent, Label, is_part_id};
 use super::report::*;
-use super::state::{Binding, Call, EventLabel, State, StoredRequest, find_event_order};
+use super::state::{Binding, Call, EventLabel, State, StoredRequest, find_event_order, find_terms};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time, scale_step};
 use qcx_client::MarketDirectory;
-use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::outcome::{Outcome, Record, RemovalCause};
-use qcx_protocol::{OrderNumber, PairId};
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::outcome::{Outcome, Record, RejectReason, RemovalCause};
+use qcx_protocol::{Amount, OrderNumber, PairId};
 use std::collections::VecDeque;
 
 pub struct Tracker<'a> {
@@ -52,6 +52,17 @@ impl<'a> Tracker<'a> {
 
     fn find_pair(&self, pair: PairId) -> Option<&'a qcx_client::Pair> {
         self.directory.get_pair(self.update.receipt_id.shard, pair)
+    }
+
+    fn iter_fills<'r>(
+        &self,
+        record: &'r Record,
+        pair: PairId,
+        liquidity: Liquidity,
+    ) -> impl Iterator<Item = Fill> + use<'a, 'r> {
+        let (pair, time) = (self.find_pair(pair), self.update.time);
+        let fills = record.iter_fills(self.update.receipt_id.shard);
+        fills.filter_map(move |fill| Some(Fill::new(fill, time, pair?, liquidity)))
     }
 
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
@@ -98,20 +109,24 @@ impl<'a> Tracker<'a> {
                         return Ok(());
                     }
                 }
-                self.apply_outcome(event, outcome)?;
+                self.apply_outcome(record, event, outcome)?;
             }
-            Record::MakerFill { pair, order, fill, .. } => {
-                if let Some(pair) = self.find_pair(*pair) {
-                    let fill = Fill::new(fill, pair, Liquidity::Maker);
+            Record::MakerFill { pair, order, .. } => {
+                for fill in self.iter_fills(record, *pair, Liquidity::Maker) {
                     let order = self.change_order(*order, |order| order.add_fill(&fill))?;
                     self.add_report(ReportKind::Fill, Some(order)).fill = Some(fill);
                 }
             }
-            Record::OrderRemoved { order, cause: RemovalCause::Expired, .. } => {
-                self.close_order(*order, OrderStatus::Expired, ReportKind::Expired)?;
-            }
-            Record::OrderRemoved { order, .. } => {
-                self.close_order(*order, OrderStatus::Cancelled, ReportKind::Cancelled)?;
+            &Record::OrderRemoved { order, cause, .. } => {
+                let (status, kind) = match cause {
+                    RemovalCause::Expired => (OrderStatus::Expired, ReportKind::Expired),
+                    _ => (OrderStatus::Cancelled, ReportKind::Cancelled),
+                };
+                let order = self.change_order(order, |order| {
+                    order.close(status);
+                    order.removal_cause = Some(cause);
+                })?;
+                self.add_report(kind, Some(order));
             }
             Record::Skipped { .. } | Record::Bot { .. } => {}
         }
@@ -207,21 +222,22 @@ impl<'a> Tracker<'a> {
         Ok(())
     }
 
-    fn apply_outcome(&mut self, event: &Event, outcome: &Outcome) -> Result<(), StoreError> {
+    fn apply_outcome(
+        &mut self,
+        record: &Record,
+        event: &Event,
+        outcome: &Outcome,
+    ) -> Result<(), StoreError> {
         match (&event.action, outcome) {
             (_, Outcome::Rejected(reason)) => {
-                let (kind, order) = self.describe_rejection(event)?;
+                let (kind, order) = self.describe_rejection(event, *reason)?;
                 self.add_report(kind, order).reject_reason = Some(*reason);
             }
-            (Action::Place(order), _) => self.place_order(event.number, order, None, outcome),
-            (
-                Action::Replace { target, order }
-                | Action::ConditionalReplace { target, order, .. },
-                _,
-            ) => {
+            (Action::Place(_) | Action::BuyWithQuote { .. }, _) => self.place_order(record, None),
+            (Action::Replace { target, .. } | Action::ConditionalReplace { target, .. }, _) => {
                 let target =
                     self.close_order(*target, OrderStatus::Replaced, ReportKind::Replaced)?;
-                self.place_order(event.number, order, Some(&target), outcome);
+                self.place_order(record, Some(&target));
             }
             (Action::Reduce { pair, target, .. }, Outcome::Reduced { open_quantity, .. })
                 if open_quantity.0 > 0 =>
@@ -238,14 +254,17 @@ impl<'a> Tracker<'a> {
             (Action::CancelAll { pair }, Outcome::CancelledAll { order_count }) => {
                 self.add_report(ReportKind::CancelledAll, None).cancelled_count =
                     Some(*order_count);
-                let pair = self.find_pair(*pair).ok_or(StoreError::MissingRecord)?;
-                let orders = self.state.iter_open_orders(pair.shard);
-                let orders = orders.filter(|order| *order.pair == pair.name);
+                let orders = self.state.iter_open_orders(self.update.receipt_id.shard);
+                let orders = orders.filter(|order| order.pair_id == *pair);
                 for number in orders.map(|order| order.order_id.number).collect::<Vec<_>>() {
                     self.close_order(number, OrderStatus::Cancelled, ReportKind::Cancelled)?;
                 }
             }
-            _ => _ = self.add_report(ReportKind::Other, None),
+            (action, _) => {
+                let funds =
+                    FundsChange::from_action(action, self.update.receipt_id.shard, self.directory);
+                self.add_report(ReportKind::Other, None).funds = funds.map(Box::new);
+            }
         }
         Ok(())
     }
@@ -253,12 +272,14 @@ impl<'a> Tracker<'a> {
     fn describe_rejection(
         &mut self,
         event: &Event,
+        reason: RejectReason,
     ) -> Result<(ReportKind, Option<OrderState>), StoreError> {
         let (kind, target) = match event.action {
-            Action::Place(order) => {
-                let mut order = self.create_order(event.number, &order);
+            Action::Place(_) | Action::BuyWithQuote { .. } => {
+                let mut order = self.create_order(event);
                 if let Some(order) = &mut order {
                     order.close(OrderStatus::Rejected);
+                    order.reject_reason = Some(reason);
                     self.state.save_order(order);
                 }
                 return Ok((ReportKind::Rejected, order));
@@ -277,34 +298,43 @@ impl<'a> Tracker<'a> {
     }
 
     /// Returns `None` if the pair is not listed, in which case the venue rejected the order.
-    fn create_order(&self, number: OrderNumber, order: &Order) -> Option<OrderState> {
+    fn create_order(&self, event: &Event) -> Option<OrderState> {
         let FeedUpdate { time, receipt_id, .. } = self.update;
         let RequestInfo { client_order_id, source, .. } = self.request.clone()?;
+        let order = find_terms(&event.action)?;
         let pair = self.find_pair(order.pair)?;
-        let order = OrderState::new(self.to_id(number), order, pair, time, receipt_id);
-        Some(OrderState { client_order_id, source, ..order })
+        let order = OrderState::new(self.to_id(event.number), &order, pair, time, receipt_id);
+        let quote_amount = match event.action {
+            Action::BuyWithQuote { amount, .. } => Some(amount),
+            _ => None,
+        };
+        Some(OrderState { client_order_id, source, quote_amount, ..order })
     }
 
-    fn place_order(
-        &mut self,
-        number: OrderNumber,
-        order: &Order,
-        replaced: Option<&OrderState>,
-        outcome: &Outcome,
-    ) {
-        let (Some(pair), Some(mut order), Outcome::Placed { fills, cancelled_quantity, .. }) =
-            (self.find_pair(order.pair), self.create_order(number, order), outcome)
+    fn place_order(&mut self, record: &Record, replaced: Option<&OrderState>) {
+        let Record::Executed {
+            event,
+            outcome: Outcome::Placed { fills, cancelled_quantity, .. },
+            ..
+        } = record
         else {
             return;
         };
+        let Some(mut order) = self.create_order(event) else { return };
+        if order.quote_amount.is_some()
+            && let Some(pair) = self.find_pair(order.pair_id)
+        {
+            let filled_lots: u64 = fills.iter().map(|fill| fill.quantity.0).sum();
+            order.set_open_quantity(scale_step(pair.lot_size, filled_lots + cancelled_quantity.0));
+        }
         (order.prior_filled_quantity, order.prior_filled_value) =
             replaced.map(OrderState::sum_chain_fills).unwrap_or_default();
         self.add_report(ReportKind::Accepted, Some(order.clone()));
-        for fill in fills.iter().map(|fill| Fill::new(fill, pair, Liquidity::Taker)) {
+        for fill in self.iter_fills(record, order.pair_id, Liquidity::Taker) {
             order.add_fill(&fill);
             self.add_report(ReportKind::Fill, Some(order.clone())).fill = Some(fill);
         }
-        if cancelled_quantity.0 > 0 {
+        if cancelled_quantity.0 > 0 || order.quantity == Amount::ZERO {
             order.close(OrderStatus::Cancelled);
             self.add_report(ReportKind::Cancelled, Some(order.clone()));
         }
@@ -336,9 +366,9 @@ impl<'a> Tracker<'a> {
     }
 
     fn add_report(&mut self, kind: ReportKind, order: Option<OrderState>) -> &mut Report {
-        let (fill, cancelled_count, reject_reason) = Default::default();
+        let (fill, cancelled_count, reject_reason, funds) = Default::default();
         let request = self.request.clone();
-        let report = Report { kind, request, order, fill, cancelled_count, reject_reason };
+        let report = Report { kind, request, order, fill, cancelled_count, reject_reason, funds };
         self.update.reports.push_mut(report)
     }
 }

@@ -18,6 +18,11 @@ impl OrderEntry {
         self.commits.started_count.load(SeqCst) + 1
     }
 
+    /// Returns once all earlier writes are committed.
+    pub async fn flush_store(&self) {
+        self.wait_until_logged(self.commits.started_count.load(SeqCst) + 1).await;
+    }
+
     /// Starts commit round `round` without delay, and returns once it is durable.
     pub async fn wait_until_logged(&self, round: u64) {
         if self.commits.started_count.load(SeqCst) < round {

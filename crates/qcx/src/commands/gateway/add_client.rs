@@ -5,6 +5,7 @@ use crate::session::Session;
 use anyhow::Result;
 use qcx_gateway::{ClientSection, GatewayConfig, create_token_file};
 use serde_json::json;
+use std::num::NonZeroU8;
 use std::path::Path;
 
 /// Append a client with a random token to gateway.toml; a running gateway applies it
@@ -16,11 +17,16 @@ pub struct Arguments {
     /// The client's name and FIX SenderCompID [default: account-<ACCOUNT>]
     #[arg(long)]
     name: Option<String>,
+
+    /// Gives the client's orders their own dead-man switch; 1 to 255
+    #[arg(long)]
+    bot: Option<NonZeroU8>,
 }
 
 pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Result<Report> {
     let session = Session::open(context)?;
     let client = create_client(&session, config_path, arguments.name, &arguments.account)?;
+    let client = ClientSection { bot: arguments.bot, ..client };
     GatewayConfig::append_client(config_path, &client)?;
     Ok(describe_clients(config_path, &[client]))
 }

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Result, ensure};
-use qcx_gateway::{FixSection, GatewayConfig, TlsSection};
+use qcx_gateway::{FixSection, GatewayConfig, PublicSection, TlsSection};
 use qcx_protocol::AccountId;
 use serde_json::json;
 use std::net::SocketAddr;
@@ -48,6 +48,10 @@ pub struct ListenAddresses {
     /// Address for FIX
     #[arg(long, value_name = "ADDRESS", default_value_t = FixSection::default().listen_address)]
     fix_listen: SocketAddr,
+
+    /// Address for market data without a token [default: none]
+    #[arg(long, value_name = "ADDRESS")]
+    public_listen: Option<SocketAddr>,
 }
 
 pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Result<Report> {
@@ -57,6 +61,8 @@ pub fn run(context: &Context, config_path: &Path, arguments: Arguments) -> Resul
     let mut config = GatewayConfig {
         listen_address: addresses.listen,
         fix: Some(FixSection { listen_address: addresses.fix_listen, ..FixSection::default() }),
+        public: (addresses.public_listen)
+            .map(|listen_address| PublicSection { listen_address, ..PublicSection::default() }),
         ..GatewayConfig::default()
     };
     if let Some(TlsFiles { tls_certificate, tls_key }) = tls {

@@ -74,7 +74,8 @@ fn start_gateway(context: &Context, config_path: &Path) -> Result<Gateway> {
     Ok(gateway)
 }
 
-fn describe_gateway(Gateway { http_address, fix_address, has_tls, .. }: &Gateway) -> Report {
+fn describe_gateway(gateway: &Gateway) -> Report {
+    let Gateway { http_address, fix_address, public_address, has_tls, .. } = gateway;
     let (http, ws, fix_suffix) =
         if *has_tls { ("https", "wss", " with TLS") } else { ("http", "ws", "") };
     let mut text = format!(
@@ -83,5 +84,11 @@ fn describe_gateway(Gateway { http_address, fix_address, has_tls, .. }: &Gateway
          WebSocket  {ws}://{http_address}/v1/ws"
     );
     text.extend(fix_address.map(|address| format!("\nFIX 4.4    {address}{fix_suffix}")));
-    Report::new(text, json!({"http_address": http_address, "fix_address": fix_address}))
+    text.extend(public_address.map(|address| format!("\nPublic     {http}://{address}/v1/")));
+    let addresses = json!({
+        "http_address": http_address,
+        "fix_address": fix_address,
+        "public_address": public_address,
+    });
+    Report::new(text, addresses)
 }

@@ -1,0 +1,145 @@
+//! REST endpoints that page through the account's history.
+
+use super::account::{PairFilter, check_page_size};
+use super::bodies::convert_time;
+use super::extractors::*;
+use crate::error::{ApiResult, ErrorCode};
+use crate::orders::*;
+use crate::values::{OrderId, ReceiptId, Time};
+use axum::body::Bytes;
+use axum::response::Response;
+use qcx_protocol::event::Side;
+use qcx_protocol::{ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+const DEFAULT_PAGE_SIZE: usize = 100;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PageQuery {
+    pair: Option<String>,
+    start_time: Option<jiff::Timestamp>,
+    end_time: Option<jiff::Timestamp>,
+    limit: Option<usize>,
+    after: Option<String>,
+}
+
+impl PageQuery {
+    fn to_positions(&self) -> ApiResult<std::ops::Range<HistoryPosition>> {
+        let to_position = |field, time: Option<_>, default| {
+            let time = time.map_or(Ok(Time(default)), |time| convert_time(field, time));
+            time.map(HistoryPosition::from_time)
+        };
+        let start = to_position("start_time", self.start_time, Timestamp::ZERO)?;
+        let end = to_position("end_time", self.end_time, Timestamp::MAX)?;
+        if start > end {
+            return Err(to_invalid_request("start_time is after end_time"));
+        }
+        let Some(text) = &self.after else { return Ok(start..end) };
+        let message = format!("after: {text:?} is not the `next` value of a page");
+        Ok(start..end.min(HistoryPosition::parse(text).ok_or_else(|| to_invalid_request(message))?))
+    }
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Row<'a> {
+    Order(&'a OrderState),
+    Fill {
+        #[serde(flatten)]
+        fill: &'a Fill,
+        pair: &'a str,
+        side: Side,
+        order_id: OrderId,
+        client_order_id: &'a Option<Arc<str>>,
+        receipt_id: ReceiptId,
+    },
+    Funds {
+        #[serde(flatten)]
+        funds: &'a FundsChange,
+        time: Time,
+        shard: ShardId,
+        client_order_id: Option<&'a str>,
+        receipt_id: ReceiptId,
+    },
+}
+
+impl<'a> Row<'a> {
+    fn from_report(
+        kind: HistoryKind,
+        position: HistoryPosition,
+        report: &'a Report,
+    ) -> Option<Self> {
+        let HistoryPosition { time, receipt_id, .. } = position;
+        let Some(order) = &report.order else {
+            let client_order_id =
+                report.request.as_ref().and_then(|request| request.client_order_id.as_deref());
+            let (funds, shard) = (report.funds.as_deref()?, receipt_id.shard);
+            return Some(Self::Funds { funds, time, shard, client_order_id, receipt_id });
+        };
+        let OrderState { ref pair, side, order_id, ref client_order_id, .. } = *order;
+        Some(match kind {
+            HistoryKind::Fills => Self::Fill {
+                fill: report.fill.as_ref()?,
+                pair,
+                side,
+                order_id,
+                client_order_id,
+                receipt_id,
+            },
+            _ => Self::Order(order),
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct Page<'a> {
+    #[serde(flatten)]
+    rows: BTreeMap<&'a str, Vec<Row<'a>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<String>,
+    complete_since: Option<Time>,
+}
+
+/// `field` names the answer's list.
+pub async fn list_history(
+    (kind, field): (HistoryKind, &'static str),
+    services: SharedServices,
+    Authenticated(principal): Authenticated,
+    Query(parameters): Query<PageQuery>,
+) -> ApiResult<Response> {
+    if parameters.pair.is_some() && !matches!(kind, HistoryKind::ClosedOrders | HistoryKind::Fills)
+    {
+        return Err(to_invalid_request(format!("{field} cannot be filtered by pair")));
+    }
+    let directory = services.sdk.get_directory();
+    let query = HistoryQuery {
+        kind,
+        pair: parameters
+            .pair
+            .as_ref()
+            .map(|name| directory.find_pair(name).cloned())
+            .transpose()?,
+        positions: parameters.to_positions()?,
+        max_count: check_page_size(parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE))?,
+    };
+    let account = principal.account;
+    PairFilter { pair: parameters.pair }.read_summaries(&services, account).await?;
+    services.orders.flush_store().await;
+    let encode_page = move || match services.orders.list_history(account, &query) {
+        Ok(page) => {
+            let rows = page
+                .rows
+                .iter()
+                .filter_map(|(position, report)| Row::from_report(kind, *position, report));
+            let (rows, next) =
+                ([(field, rows.collect())].into(), page.next.map(|next| next.to_string()));
+            (encode_json(&Page { rows, next, complete_since: page.complete_since }) + "\n", Ok(()))
+        }
+        Err(error) => (String::new(), Err(ErrorCode::Unavailable.with_message(error))),
+    };
+    let (output, result) = principal.quota.run_bulk_job(encode_page).await;
+    result.map(|()| create_json_response(Bytes::from_owner(output)))
+}

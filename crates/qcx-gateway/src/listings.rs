@@ -1,0 +1,62 @@
+//! A shard's pairs and their rules, in names and decimals.
+
+use crate::values::scale_step;
+use qcx_client::{Client, ClientError, Verified};
+use qcx_protocol::rules::{Listing, MarketStatus};
+use qcx_protocol::{Amount, ShardId};
+use serde::Serialize;
+use std::collections::HashMap;
+
+#[derive(Clone, Serialize)]
+pub struct ListedMarket {
+    pub pair: String,
+    base: String,
+    quote: String,
+    shard: ShardId,
+    tick_size: Amount,
+    lot_size: Amount,
+    status: MarketStatus,
+    is_delisted: bool,
+    maker_fee_ppm: u32,
+    taker_fee_ppm: u32,
+    min_notional: Amount,
+    max_open_orders: Option<u32>,
+    price_band: Option<[Amount; 2]>,
+}
+
+pub async fn read_listings(
+    sdk: &Client,
+    shard: ShardId,
+) -> Result<Verified<Vec<ListedMarket>>, ClientError> {
+    let Verified { value: markets, height, time, sequence } = sdk.get_markets(shard).await?;
+    let mut controls = Vec::new();
+    // A delisted pair appears as halted.
+    if markets.listings.iter().any(|listing| listing.rules.status == MarketStatus::Halted) {
+        controls = sdk.get_controls(shard).await?.value.pairs;
+    }
+    let latest_ids: HashMap<_, _> = markets
+        .listings
+        .iter()
+        .map(|Listing { market, .. }| (market.name.clone(), market.pair))
+        .collect();
+    let is_latest = |Listing { market, .. }: &Listing| latest_ids[&market.name] == market.pair;
+    let directory = sdk.get_directory();
+    let describe_listing = |Listing { market, rules }| ListedMarket {
+        base: directory.format_asset(shard, market.base),
+        quote: directory.format_asset(shard, market.quote),
+        shard,
+        tick_size: market.tick_size,
+        lot_size: market.lot_size,
+        status: rules.status,
+        is_delisted: controls.iter().any(|pair| pair.pair == market.pair && pair.is_delisted),
+        maker_fee_ppm: rules.maker_fee_ppm,
+        taker_fee_ppm: rules.taker_fee_ppm,
+        min_notional: rules.min_notional,
+        max_open_orders: rules.max_open_orders,
+        price_band: (rules.price_band)
+            .map(|band| [band.min, band.max].map(|price| scale_step(market.tick_size, price.0))),
+        pair: market.name,
+    };
+    let value = markets.listings.into_iter().filter(is_latest).map(describe_listing).collect();
+    Ok(Verified { value, height, time, sequence })
+}

@@ -1,0 +1,193 @@
+//! Lists an account's closed orders, fills and funds changes by time, through an index of updates.
+
+use super::database::split_value;
+use super::entry::OrderEntry;
+use super::keys::{HistoryKind, Key, get_keyspace_index};
+use super::report::{FeedUpdate, FundsKind, Report, ReportKind};
+use super::state::State;
+use crate::error::StoreError;
+use crate::values::{ReceiptId, Time};
+use qcx_client::Pair;
+use qcx_protocol::{AccountId, ShardId, Timestamp, codec};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// A page ends early after this many index entries and reports, which bounds a filter's cost.
+const MAX_SCANNED_COUNT: usize = 100_000;
+/// The precision with which times are shown.
+const TIME_STEP_NS: u64 = 1000;
+
+#[derive(Serialize, Deserialize)]
+struct IndexEntry {
+    time: Time,
+    receipt_id: ReceiptId,
+    /// A copy of the rows of a list that is never pruned. Empty for the other lists.
+    reports: Vec<Report>,
+}
+
+/// The order of a list's rows. It is the same on every gateway.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HistoryPosition {
+    pub time: Time,
+    pub receipt_id: ReceiptId,
+    /// Counts the list's rows in the update.
+    row_index: usize,
+}
+
+impl HistoryPosition {
+    /// Precedes all rows of `time`.
+    pub fn from_time(time: Time) -> Self {
+        Self { time, receipt_id: ReceiptId { shard: ShardId(0), feed_index: 0 }, row_index: 0 }
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let (time, rest) = text.split_once('_')?;
+        let (receipt_id, row_index) = rest.split_once('_')?;
+        Some(Self {
+            time: Time(Timestamp(time.parse().ok()?)),
+            receipt_id: ReceiptId::parse(receipt_id)?,
+            row_index: row_index.parse().ok()?,
+        })
+    }
+}
+
+impl fmt::Display for HistoryPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}_{}_{}", self.time.0.0, self.receipt_id, self.row_index)
+    }
+}
+
+pub struct HistoryQuery {
+    pub kind: HistoryKind,
+    pub pair: Option<Pair>,
+    pub positions: std::ops::Range<HistoryPosition>,
+    pub max_count: usize,
+}
+
+#[derive(Default)]
+pub struct HistoryPage {
+    /// Newest first.
+    pub rows: Vec<(HistoryPosition, Report)>,
+    /// The end of the next page's `positions`.
+    pub next: Option<HistoryPosition>,
+    /// Earlier rows may have been pruned.
+    pub complete_since: Option<Time>,
+}
+
+impl HistoryPage {
+    fn record_pruned_time(&mut self, Time(time): Time) {
+        let next_time = Time(Timestamp((time.0 + 1).next_multiple_of(TIME_STEP_NS)));
+        self.complete_since = self.complete_since.max(Some(next_time));
+    }
+}
+
+fn is_row(kind: HistoryKind, report: &Report) -> bool {
+    use {FundsKind::*, ReportKind::*};
+    let funds_kind = report.funds.as_ref().map(|funds| funds.kind);
+    match kind {
+        HistoryKind::ClosedOrders => {
+            matches!(report.kind, Fill | Cancelled | Expired | Replaced | Rejected)
+                && report.order.as_ref().is_some_and(|order| !order.is_open())
+        }
+        HistoryKind::Fills => report.fill.is_some(),
+        HistoryKind::Deposits => matches!(funds_kind, Some(Deposit | DepositReversal)),
+        HistoryKind::Withdrawals => funds_kind == Some(Withdrawal),
+        HistoryKind::Transfers => matches!(funds_kind, Some(TransferOut | TransferIn)),
+    }
+}
+
+impl State {
+    pub fn index_update(&mut self, update: &FeedUpdate) {
+        let FeedUpdate { time, receipt_id, .. } = *update;
+        for kind in HistoryKind::ALL {
+            let mut rows = update.reports.iter().filter(|report| is_row(kind, report)).peekable();
+            if rows.peek().is_some() {
+                let reports = if kind.is_prunable() { Vec::new() } else { rows.cloned().collect() };
+                let key = Key::HistoryIndex(self.account, kind, time, receipt_id);
+                self.store.insert(key, &IndexEntry { time, receipt_id, reports });
+            }
+        }
+    }
+
+    /// Returns `None` if the rows have been pruned.
+    fn load_rows(
+        &mut self,
+        kind: HistoryKind,
+        entry: IndexEntry,
+    ) -> Result<Option<Vec<Report>>, StoreError> {
+        let mut reports = match self.load_update(entry.receipt_id) {
+            Err(StoreError::Pruned(_)) if kind.is_prunable() => return Ok(None),
+            Err(StoreError::Pruned(_)) => entry.reports,
+            update => update?.reports,
+        };
+        reports.retain(|report| is_row(kind, report));
+        Ok(Some(reports))
+    }
+}
+
+impl OrderEntry {
+    /// Blocks, and reads committed data only. Call `synchronize_shard` and `flush_store` first.
+    pub fn list_history(
+        &self,
+        account: AccountId,
+        query: &HistoryQuery,
+    ) -> Result<HistoryPage, StoreError> {
+        let mut state = State::open_committed(&self.database, account);
+        let mut page = HistoryPage::default();
+        if !query.positions.is_empty() {
+            page.next = self.collect_rows(&mut state, query, &mut page)?;
+        }
+        if let Some(time) = state.store.get(Key::PrunedHistoryTime(account, query.kind))? {
+            page.record_pruned_time(time);
+        }
+        Ok(page)
+    }
+
+    /// Returns `HistoryPage::next`.
+    fn collect_rows(
+        &self,
+        state: &mut State,
+        HistoryQuery { kind, pair, positions, max_count }: &HistoryQuery,
+        page: &mut HistoryPage,
+    ) -> Result<Option<HistoryPosition>, StoreError> {
+        let [first_key, last_key] = [positions.start, positions.end].map(|position| {
+            let mut key = Vec::new();
+            Key::HistoryIndex(state.account, *kind, position.time, position.receipt_id)
+                .encode_into(&mut key);
+            key
+        });
+        let keyspace = &self.database.keyspaces[get_keyspace_index(&first_key)];
+        let mut scanned_count = 0;
+        for entry in keyspace.range(first_key..=last_key).rev() {
+            let value = self.database.check_read(entry.value())?;
+            let entry @ IndexEntry { time, receipt_id, .. } =
+                codec::decode(split_value(&value)?.1)?;
+            let mut reports = Vec::new();
+            if pair.as_ref().is_none_or(|pair| pair.shard == receipt_id.shard) {
+                match state.load_rows(*kind, entry)? {
+                    Some(rows) => reports = rows,
+                    None => page.record_pruned_time(time),
+                }
+            }
+            scanned_count += 1 + reports.len();
+            for (row_index, report) in reports.into_iter().enumerate().rev() {
+                let position = HistoryPosition { time, receipt_id, row_index };
+                let pairs = pair.as_ref().zip(report.order.as_ref());
+                if position >= positions.end
+                    || pairs.is_some_and(|(pair, order)| pair.name != *order.pair)
+                {
+                    continue;
+                }
+                if page.rows.len() == *max_count {
+                    return Ok(page.rows.last().map(|(position, _)| *position));
+                }
+                page.rows.push((position, report));
+            }
+            let position = HistoryPosition { time, receipt_id, row_index: 0 };
+            if scanned_count >= MAX_SCANNED_COUNT && position < positions.end {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
+    }
+}
