@@ -35,13 +35,18 @@ impl AccountPlan {
         self.costs.values().sum()
     }
 
-    fn split_by_shard(self) -> impl Iterator<Item = Self> {
+    /// Divides the shards among at most `part_count` plans of similar cost.
+    fn split_by_shard(self, part_count: usize) -> Vec<Self> {
+        if part_count < 2 {
+            return vec![self];
+        }
         let Self { account, deposits, costs } = self;
-        deposits.into_iter().map(move |(shard, deposits)| Self {
+        let shard_plans = deposits.into_iter().map(|(shard, deposits)| Self {
             account,
             deposits: [(shard, deposits)].into(),
             costs: costs.get(&shard).map(|&count| (shard, count)).into_iter().collect(),
-        })
+        });
+        distribute_plans(shard_plans.collect(), part_count).concat()
     }
 }
 
@@ -101,13 +106,21 @@ fn merge_accounts(mut plans: Vec<AccountPlan>) -> Vec<AccountPlan> {
     plans
 }
 
-/// Adds each of `accounts`, busiest first, to the least loaded of `part_count` parts. An account
-/// with a higher cost than the mean part is divided by shard.
+/// Divides `accounts` into `part_count` parts of similar cost. Every client of an account receives
+/// and verifies its results from all shards, so an account is split only into the number of mean
+/// parts that its cost rounds to.
 fn balance_accounts(accounts: Vec<AccountPlan>, part_count: usize) -> Vec<Vec<AccountPlan>> {
-    let mean_cost = accounts.iter().map(AccountPlan::sum_costs).sum::<u64>() / part_count as u64;
-    let (busy_accounts, mut plans): (Vec<_>, Vec<_>) =
-        accounts.into_iter().partition(|plan| plan.sum_costs() > mean_cost);
-    plans.extend(busy_accounts.into_iter().flat_map(AccountPlan::split_by_shard));
+    let total_cost: u64 = accounts.iter().map(AccountPlan::sum_costs).sum();
+    let mean_cost = (total_cost / part_count as u64).max(1);
+    let plans = accounts.into_iter().flat_map(|plan| {
+        let split_count = (plan.sum_costs() + mean_cost / 2) / mean_cost;
+        plan.split_by_shard(split_count as usize)
+    });
+    distribute_plans(plans.collect(), part_count)
+}
+
+/// Adds each of `plans`, busiest first, to the least loaded of `part_count` parts.
+fn distribute_plans(mut plans: Vec<AccountPlan>, part_count: usize) -> Vec<Vec<AccountPlan>> {
     plans.sort_by_cached_key(|plan| Reverse(plan.sum_costs()));
     let mut parts = vec![Vec::new(); part_count];
     let mut loads: BinaryHeap<_> = (0..part_count).map(|index| Reverse((0, index))).collect();
@@ -194,16 +207,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_account_above_the_mean_is_divided() {
+    fn a_busy_account_is_divided_among_the_fewest_parts() {
         let create_plan = |account, cost| AccountPlan {
             account: AccountId(account),
             deposits: (0..4).map(|shard| (ShardId(shard), Vec::new())).collect(),
             costs: (0..4).map(|shard| (ShardId(shard), cost)).collect(),
         };
-        let parts = balance_accounts(vec![create_plan(1, 100), create_plan(2, 50)], 2);
+        let accounts = vec![create_plan(1, 210), create_plan(2, 120), create_plan(3, 70)];
+        let parts = balance_accounts(accounts, 4);
         let describe = |plan: &AccountPlan| (plan.account.0, plan.deposits.len(), plan.sum_costs());
         let parts: Vec<Vec<_>> =
             parts.iter().map(|part| part.iter().map(describe).collect()).collect();
-        assert_eq!(parts, [vec![(2, 4, 200), (1, 1, 100)], vec![(1, 3, 300)]]);
+        assert_eq!(parts, [[(2, 4, 480)], [(1, 2, 420)], [(1, 2, 420)], [(3, 4, 280)]]);
     }
 }
