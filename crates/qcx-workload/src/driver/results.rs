@@ -101,9 +101,12 @@ impl Worker<'_> {
         Ok(())
     }
 
-    pub fn complete_row(&mut self, PendingRow { sample, origin, is_preload, .. }: PendingRow) {
+    pub fn complete_row(
+        &mut self,
+        PendingRow { sample, origin_index, is_preload, .. }: PendingRow,
+    ) {
         let now = self.last_completion_at;
-        let state = self.get_origin_mut(origin);
+        let state = &mut self.origins.states[origin_index as usize];
         state.last_progress_at = now;
         let was_delayed = state.was_refused;
         state.pending_row_count -= 1;
@@ -134,8 +137,7 @@ impl Worker<'_> {
         // A single refusal may come from a faulty operator and delays nothing.
         if pending.refusers.len() == WEAK_QUORUM {
             pending.sample.is_refused = true;
-            let origin = pending.origin;
-            self.get_origin_mut(origin).was_refused = true;
+            self.origins.states[pending.origin_index as usize].was_refused = true;
         }
     }
 

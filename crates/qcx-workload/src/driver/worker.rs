@@ -1,5 +1,6 @@
 //! One load thread: its clients, its event loop and the submission of rows.
 
+use super::origins::{OriginId, OriginIndex, OriginState, OriginTable};
 use super::pending::PendingTable;
 use super::phases::{self, TaskSource};
 use super::plan::ThreadPlan;
@@ -15,48 +16,12 @@ use rustix::time::{ClockId, clock_gettime};
 /// The longest wait of the event loop, which bounds the delay at the end of a phase.
 const MAX_WAIT: Duration = Duration::from_millis(10);
 
-/// An account in one shard.
-pub type OriginId = (ShardId, AccountId);
-
-pub struct OriginState {
-    pub client: CoreIndex,
-    pub origin: Origin,
-    pub public_key: PublicKey,
-    pub highest_number: Option<OrderNumber>,
-    pub pending_row_count: usize,
-    /// Whether a row was refused since `pending_row_count` was last 0. Later rows wait for it.
-    pub was_refused: bool,
-    /// When a row last completed, or became the only pending one.
-    pub last_progress_at: Timestamp,
-    may_be_queueing: bool,
-}
-
-impl OriginState {
-    /// Returns whether the SDK is certain to send the row at its next flush. It queues rows at its
-    /// limit of requests in flight, and during the backoff after a refusal or an expiry.
-    fn add_pending_row(
-        &mut self,
-        number: OrderNumber,
-        max_requests_in_flight: usize,
-        now: Timestamp,
-    ) -> bool {
-        if self.pending_row_count == 0 {
-            (self.last_progress_at, self.may_be_queueing) = (now, false);
-        }
-        self.may_be_queueing |= self.was_refused
-            || now - self.last_progress_at > ClientConfig::DEFAULT_REQUEST_LIFETIME / 2;
-        self.highest_number = self.highest_number.max(Some(number));
-        self.pending_row_count += 1;
-        !self.may_be_queueing && self.pending_row_count <= max_requests_in_flight
-    }
-}
-
 pub struct PendingRow {
     pub sample: EventSample,
     pub scheduled_at: Timestamp,
     /// The first flush after the submission.
     pub flush_index: u32,
-    pub origin: OriginId,
+    pub origin_index: OriginIndex,
     pub is_preload: bool,
     pub refusers: OperatorSet,
 }
@@ -80,7 +45,9 @@ pub struct Worker<'a> {
     pub plan: ThreadPlan,
     pub driver: Driver,
     topology_watcher: Option<FileWatcher>,
-    pub origins: HashMap<OriginId, OriginState>,
+    pub origins: OriginTable,
+    /// The origin of each of `ThreadPlan::timed_rows`.
+    pub timed_origins: Vec<OriginIndex>,
     pub submissions: PendingTable<PendingSubmission>,
     /// The rows that the SDK did not accept.
     unsent_rows: foldhash::HashSet<(OriginId, OrderNumber)>,
@@ -112,7 +79,8 @@ impl<'a> Worker<'a> {
             context,
             driver: Driver::with_clock(context.clock)?,
             topology_watcher: context.options.topology_file.clone().map(FileWatcher::new),
-            origins: HashMap::default(),
+            origins: OriginTable::default(),
+            timed_origins: Vec::new(),
             submissions: PendingTable::new(plan.client_count),
             unsent_rows: Default::default(),
             reads: HashMap::default(),
@@ -162,19 +130,13 @@ impl<'a> Worker<'a> {
             let key = self.driver.core_mut(client).add_key(secret_key);
             for &shard in plan.deposits.keys() {
                 self.driver.core_mut(client).log_in(key, shard)?;
-                let state = OriginState {
-                    client,
-                    origin: Origin { shard, account: plan.account, key },
-                    public_key,
-                    highest_number: None,
-                    pending_row_count: 0,
-                    was_refused: false,
-                    last_progress_at: Timestamp::ZERO,
-                    may_be_queueing: false,
-                };
-                self.origins.insert((shard, plan.account), state);
+                let origin = Origin { shard, account: plan.account, key };
+                self.origins.insert(OriginState::new(client, origin, public_key));
             }
         }
+        let timed_rows = self.plan.timed_rows.iter();
+        self.timed_origins =
+            timed_rows.map(|&row_index| self.find_origin_index(row_index)).collect();
         Ok(())
     }
 
@@ -285,20 +247,29 @@ impl<'a> Worker<'a> {
         (self.context.shards[&row.pair], row.account)
     }
 
-    pub fn get_origin_mut(&mut self, origin: OriginId) -> &mut OriginState {
-        self.origins.get_mut(&origin).expect("the plan lists every origin of its rows")
+    fn find_origin_index(&self, row_index: u32) -> OriginIndex {
+        self.origins.indexes[&self.get_row_origin(row_index)]
     }
 
-    pub fn submit_row(&mut self, row_index: u32, scheduled_at: Timestamp, now: Timestamp) {
+    pub fn submit_unscheduled_row(&mut self, row_index: u32, now: Timestamp) {
+        self.submit_row(row_index, self.find_origin_index(row_index), now, now);
+    }
+
+    pub fn submit_row(
+        &mut self,
+        row_index: u32,
+        origin_index: OriginIndex,
+        scheduled_at: Timestamp,
+        now: Timestamp,
+    ) {
         let row = &self.context.workload.rows[row_index as usize];
         let event = row.to_event();
         let max_requests_in_flight = self.context.options.max_requests_in_flight;
-        let origin_id = self.get_row_origin(row_index);
-        let state = self.get_origin_mut(origin_id);
+        let state = &mut self.origins.states[origin_index as usize];
         let is_repeated = state.highest_number >= Some(event.number);
         let is_sent_at_once = state.add_pending_row(event.number, max_requests_in_flight, now);
         let OriginState { client, origin, .. } = *state;
-        let number = event.number;
+        let (origin_id, number) = ((origin.shard, origin.account), event.number);
         let has_unsent_target = matches!(event.action, Action::Cancel { target, .. } if self.unsent_rows.remove(&(origin_id, target)));
         let is_sent_at_once = is_sent_at_once
             && self.driver.core(client).list_connected_operators(origin.shard).len() >= QUORUM;
@@ -308,7 +279,7 @@ impl<'a> Worker<'a> {
             sample,
             scheduled_at,
             flush_index: self.flushes.len() as u32,
-            origin: origin_id,
+            origin_index,
             is_preload: row.is_preload(),
             refusers: OperatorSet::EMPTY,
         };

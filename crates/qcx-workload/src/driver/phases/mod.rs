@@ -55,7 +55,7 @@ impl Worker<'_> {
             Phase::Preload => self.plan.preload_rows.len(),
             Phase::Timed => self.plan.timed_rows.len(),
             Phase::Settle => 0,
-            Phase::Verify => self.origins.len(),
+            Phase::Verify => self.origins.states.len(),
         }
     }
 }

@@ -4,7 +4,8 @@
 //! after a resubmission, waits until the shard has no row in flight.
 
 use super::{AFTER_NEXT_EVENT, TaskSource, WakeResult};
-use crate::driver::worker::{OriginId, Worker};
+use crate::driver::origins::OriginId;
+use crate::driver::worker::Worker;
 use qcx_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -47,7 +48,7 @@ impl ShardQueue {
             }
             self.latest = Some((origin, is_chained));
             self.rows.pop_front();
-            worker.submit_row(row_index, now, now);
+            worker.submit_unscheduled_row(row_index, now);
         }
     }
 }

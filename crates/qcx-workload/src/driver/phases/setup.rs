@@ -3,7 +3,8 @@
 use super::{AFTER_NEXT_EVENT, TaskSource, WakeResult};
 use crate::Deposit;
 use crate::driver::LoadError;
-use crate::driver::worker::{OriginId, OriginState, PendingSubmission, Worker};
+use crate::driver::origins::{OriginId, OriginState};
+use crate::driver::worker::{PendingSubmission, Worker};
 use qcx_client::{FeedStart, SubmitOptions};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::request::{ApprovalStatement, MAX_EVENTS_PER_REQUEST};
@@ -122,7 +123,7 @@ impl TaskSource for Preload {
                 return Ok(AFTER_NEXT_EVENT);
             }
             self.rows.next();
-            worker.submit_row(row_index, now, now);
+            worker.submit_unscheduled_row(row_index, now);
         }
         Ok(None)
     }

@@ -2,9 +2,11 @@
 
 use super::{TaskSource, WakeResult};
 use crate::driver::LoadError;
-use crate::driver::worker::{OriginState, PendingSubmission, Worker};
+use crate::driver::origins::OriginState;
+use crate::driver::worker::{PendingSubmission, Worker};
 use qcx_client::{InputError, SubmitOptions};
 use qcx_protocol::event::{Action, Authorizer};
+use qcx_protocol::prefetch::prefetch;
 use qcx_protocol::query::{AccountQuery, Query};
 use qcx_protocol::*;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +14,8 @@ use std::time::Duration;
 
 /// A thread that is behind its schedule still reads its sockets after this many rows.
 const MAX_ROWS_PER_ITERATION: usize = 4096;
+/// How many rows ahead of its submission a row and its origin are prefetched.
+const PREFETCH_DISTANCE: usize = 4;
 
 pub struct ScheduledRows {
     started_at: Timestamp,
@@ -55,7 +59,9 @@ impl TaskSource for ScheduledRows {
                 self.next_send_at = scheduled_at;
                 break;
             }
-            worker.submit_row(row_index, scheduled_at, now);
+            prefetch_row(worker, self.next_position + PREFETCH_DISTANCE);
+            let origin_index = worker.timed_origins[self.next_position];
+            worker.submit_row(row_index, origin_index, scheduled_at, now);
             self.next_position += 1;
         }
         while self.next_probe_at <= now {
@@ -67,6 +73,13 @@ impl TaskSource for ScheduledRows {
             }
         }
         Ok(Some(self.next_send_at))
+    }
+}
+
+fn prefetch_row(worker: &Worker, position: usize) {
+    if let Some(&row_index) = worker.plan.timed_rows.get(position) {
+        prefetch(&worker.context.workload.rows[row_index as usize]);
+        prefetch(&worker.origins.states[worker.timed_origins[position] as usize]);
     }
 }
 

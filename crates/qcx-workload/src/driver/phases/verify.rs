@@ -1,7 +1,8 @@
 //! The reads after the run, which complete the record for the checker.
 
 use super::{AFTER_NEXT_EVENT, TaskSource, WakeResult};
-use crate::driver::worker::{OriginId, Worker};
+use crate::driver::origins::OriginId;
+use crate::driver::worker::Worker;
 use crate::driver::{LoadError, RunContext};
 use qcx_client::FeedId;
 use qcx_protocol::query::{AccountQuery, Query};
@@ -66,7 +67,7 @@ impl FinalReads {
     pub fn start(worker: &mut Worker) -> Result<Self, LoadError> {
         read_books(worker)?;
         Ok(Self {
-            unread_origins: worker.origins.keys().copied().collect(),
+            unread_origins: worker.origins.indexes.keys().copied().collect(),
             is_synchronizing: false,
         })
     }
