@@ -110,6 +110,8 @@ struct Quota {
 #[derive(Default)]
 pub(super) struct Assembler {
     candidates: HashMap<HeaderId, Box<Candidate>>,
+    /// The latest delivered candidate, emptied and kept for its buffers.
+    spare_candidate: Option<Box<Candidate>>,
     certified: HashMap<HeaderId, CertifiedHeader>,
     /// With the time of certification.
     certification_order: VecDeque<(Timestamp, HeaderId)>,
@@ -172,7 +174,8 @@ impl Assembler {
         }
         quota.byte_count += batch.count_bytes();
         quota.arrivals.push_back((context.now, batch_id, id));
-        let candidate = self.candidates.entry(id).or_default();
+        let candidate = (self.candidates.entry(id))
+            .or_insert_with(|| self.spare_candidate.take().unwrap_or_default());
         candidate.header = header.or(candidate.header);
         let batches = &mut candidate.batches[operator.index()];
         batches.push_back(batch);
@@ -201,7 +204,7 @@ impl Assembler {
             let signed_header = SignedHeader { header, signatures };
             match context.verifier.certify_header(signed_header, &mut context.statistics) {
                 Ok(certificate) => {
-                    return self.deliver_candidate(context, id, &candidate, certificate, output);
+                    return self.deliver_candidate(context, id, candidate, certificate, output);
                 }
                 Err(CertificateError::InvalidSignature(operator)) => {
                     for batch in candidate.batches[operator.index()].drain(..) {
@@ -224,7 +227,7 @@ impl Assembler {
     ) {
         let id = (certificate.header().group, certificate.header().compute_digest());
         if let Some(candidate) = self.candidates.remove(&id) {
-            self.deliver_candidate(context, id, &candidate, certificate, output);
+            self.deliver_candidate(context, id, candidate, certificate, output);
         }
     }
 
@@ -232,7 +235,7 @@ impl Assembler {
         &mut self,
         context: &mut Context,
         id: HeaderId,
-        candidate: &Candidate,
+        mut candidate: Box<Candidate>,
         certificate: Arc<Certificate>,
         output: &mut Vec<VerifiedLeaf>,
     ) {
@@ -241,6 +244,12 @@ impl Assembler {
             self.quotas[batch.node].byte_count -= batch.count_bytes();
             certified.verify_new_leaves(context, batch.node, batch.format, &batch.leaves, output);
         }
+        candidate.header = None;
+        for batches in &mut candidate.batches {
+            batches.clear();
+            batches.shrink_to(1);
+        }
+        self.spare_candidate = Some(candidate);
         if !certified.has_missing_leaves() {
             self.stall_deadlines.pop_front_if(|(_, stalled)| *stalled == id);
             self.loss_deadlines.remove(&id);

@@ -388,11 +388,11 @@ impl ClientCore {
     }
 
     pub fn pop_output(&mut self) -> Option<ClientOutput> {
-        self.context.sessions.outputs.pop_front()
+        pop_or_rewind(&mut self.context.sessions.outputs)
     }
 
     pub fn pop_event(&mut self) -> Option<ClientEvent> {
-        self.context.events.pop_front()
+        pop_or_rewind(&mut self.context.events)
     }
 
     /// The committee of the latest known epoch.
@@ -456,6 +456,15 @@ impl ClientCore {
 fn measure_encoding(value: &impl serde::Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("protocol types always encode")
+}
+
+/// An empty queue restarts at the beginning of its buffer. It would otherwise cycle through the
+/// capacity of its largest burst, and evict that much from the cache.
+fn pop_or_rewind<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    if queue.is_empty() {
+        queue.clear();
+    }
+    queue.pop_front()
 }
 
 /// Frees what a burst allocated, because each access to a sparse table misses the cache.

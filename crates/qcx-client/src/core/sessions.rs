@@ -64,6 +64,10 @@ struct Node {
 struct Group {
     /// Indexed by operator.
     nodes: [Option<NodeIndex>; OPERATOR_COUNT],
+    /// The operators that have a session.
+    connected: OperatorSet,
+    /// The median of the nodes' offsets, if three are known.
+    clock_offset: Option<i128>,
     /// Keys log in only at the groups that they use.
     keys: HashSet<KeyId>,
     /// A member of `keys`, which saves consecutive events the search.
@@ -163,7 +167,7 @@ impl Sessions {
         for (id, group) in self.groups.iter_mut() {
             group.nodes = routes.remove(&id).unwrap_or_default();
         }
-        self.count_sessions();
+        self.update_groups();
         Ok(())
     }
 
@@ -272,8 +276,7 @@ impl Sessions {
     }
 
     pub fn list_connected(&self, shard: ShardId) -> OperatorSet {
-        let nodes = self.iter_nodes(shard).filter(|node| node.session.is_some());
-        nodes.map(|node| node.operator).collect()
+        self.groups[self.get_group(shard)].connected
     }
 
     pub fn allocate_call(&mut self) -> CallId {
@@ -318,16 +321,20 @@ impl Sessions {
         keys
     }
 
-    fn count_sessions(&mut self) {
-        for node in 0..self.nodes.len() {
-            let counts = self.nodes[node].groups.iter().map(|group| {
-                let nodes = self.groups[*group].nodes.into_iter().flatten();
-                nodes.filter(|&index| self.has_session(index)).count()
-            });
-            self.nodes[node].min_session_count = counts.min().unwrap_or(OPERATOR_COUNT);
-            if let Node { session: Some(session), min_session_count: QUORUM.., .. } =
-                &mut self.nodes[node]
-            {
+    /// Must follow each change of a route, a session or a clock offset.
+    fn update_groups(&mut self) {
+        for (_, group) in self.groups.iter_mut() {
+            let nodes = group.nodes.into_iter().flatten().map(|index| &self.nodes[index]);
+            let connected = nodes.clone().filter(|node| node.session.is_some());
+            group.connected = connected.clone().map(|node| node.operator).collect();
+            // A disconnected node's sample is never corrected, so it counts only when it is needed.
+            group.clock_offset = find_median(connected.filter_map(|node| node.clock_offset))
+                .or_else(|| find_median(nodes.filter_map(|node| node.clock_offset)));
+        }
+        for node in &mut self.nodes {
+            let counts = node.groups.iter().map(|&group| self.groups[group].connected.len());
+            node.min_session_count = counts.min().unwrap_or(OPERATOR_COUNT);
+            if let Node { session: Some(session), min_session_count: QUORUM.., .. } = node {
                 session.usable_at = Timestamp::ZERO;
             }
         }
@@ -404,7 +411,7 @@ impl Sessions {
         entry.first_welcome_at.get_or_insert(now);
         entry.has_reported_fault = false;
         entry.clock_offset = Some(i128::from(node_time.0) - i128::from(now.0));
-        self.count_sessions();
+        self.update_groups();
         self.send_ping(now, node);
         self.list_keys(node).into_iter().for_each(|key| self.send_login(node, key));
     }
@@ -414,7 +421,7 @@ impl Sessions {
         if session.take().is_some() || paced_logins.take().is_some() {
             self.outputs
                 .retain(|output| !matches!(output, ClientOutput::Send(to, _) if *to == node));
-            self.count_sessions();
+            self.update_groups();
         }
     }
 
@@ -510,6 +517,7 @@ impl Sessions {
             node.round_trip = now - sent_at;
             if node.round_trip <= MAX_SAMPLE_ROUND_TRIP || offset > node.clock_offset {
                 node.clock_offset = offset;
+                self.update_groups();
             }
         }
     }
@@ -519,6 +527,7 @@ impl Sessions {
         for node in self.nodes.iter_mut().filter(|node| node.operator == seat) {
             node.clock_offset = None;
         }
+        self.update_groups();
     }
 
     /// The median of at least three replicas' clocks, which lies between two honest clocks. Of
@@ -528,10 +537,7 @@ impl Sessions {
         if self.is_route_uncertain(now, shard) {
             return None;
         }
-        // A disconnected node's sample is never corrected, so it counts only when it is needed.
-        let connected = self.iter_nodes(shard).filter(|node| node.session.is_some());
-        let offset = find_median(connected.filter_map(|node| node.clock_offset))
-            .or_else(|| find_median(self.iter_nodes(shard).filter_map(|node| node.clock_offset)))
+        let offset = (self.groups[self.get_group(shard)].clock_offset)
             .or_else(|| self.find_agreed_offset(now, shard))?;
         Some(Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64))
     }

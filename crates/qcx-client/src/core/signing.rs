@@ -2,11 +2,12 @@
 
 use super::context::Context;
 use super::pipeline::{REQUEST_OVERHEAD_BYTES, Submission, count_event_bytes};
-use super::types::NumberSpace;
+use super::types::{KeyId, NumberSpace, OperatorSet};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::request::{MAX_REQUEST_BYTES, Request};
 use qcx_protocol::{GroupId, SignedRequest};
 use std::collections::VecDeque;
+use std::mem::take;
 use std::time::Duration;
 
 /// Upper bound on the shard, `after` and event count of a part.
@@ -25,6 +26,14 @@ pub(super) struct Draft {
     pub space: NumberSpace,
     pub request: Request,
     pub submissions: VecDeque<Submission>,
+}
+
+impl Draft {
+    /// Leaves `request` without its events and approvals.
+    pub fn take_request(&mut self) -> Request {
+        let Request { events, approvals, .. } = &mut self.request;
+        Request { events: take(events), approvals: take(approvals), ..self.request }
+    }
 }
 
 /// The number of leading drafts that become one request.
@@ -49,22 +58,23 @@ pub(super) fn count_joinable_drafts(context: &Context, drafts: &[Draft]) -> usiz
     1 + joinable.count()
 }
 
-/// Moves `parts` into one request, and sends it with the key and the recipients of `submission`.
+/// Signs `parts`, which have the same expiry, as one request and sends it to `recipients`.
 pub(super) fn send_request(
     context: &mut Context,
-    parts: &mut Vec<Request>,
-    submission: &Submission,
+    parts: impl IntoIterator<Item = Request>,
+    key: KeyId,
+    recipients: OperatorSet,
 ) -> SignedRequest {
     // Replicas ignore a digest that they have ordered, so equal requests must differ in their expiry.
     let nonce = Duration::from_nanos(context.statistics.signed_request_count % 1_000_000);
-    let expires_at = parts[0].expires_at - nonce;
-    let parts = parts.drain(..).map(|part| Request { expires_at, ..part });
-    let key = context.sessions.get_key(submission.key);
+    let parts =
+        parts.into_iter().map(|part| Request { expires_at: part.expires_at - nonce, ..part });
+    let key = context.sessions.get_key(key);
     let signed = SignedRequest::sign_parts(parts, &context.sessions.cluster_id, key)
         .expect("the event count and the size were checked at submission");
     context.statistics.signed_request_count += 1;
     context.statistics.signed_event_count += signed.event_count() as u64;
     let (shard, message) = (signed.first_shard(), ClientMessage::Submit(signed.clone()));
-    context.sessions.send_message(shard, submission.options.recipients, &message);
+    context.sessions.send_message(shard, recipients, &message);
     signed
 }

@@ -1,9 +1,7 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
-use super::pipeline::{
-    DigestIndex, PartLocations, Pipeline, SentSubmission, SignedPart, Submission,
-};
+use super::pipeline::{DigestIndex, Pipeline, SentSubmission, SignedPart, Submission};
 use super::retry_budget::RetryBudget;
 use super::sessions::THIRD_SESSION_TIMEOUT;
 use super::shrink_table;
@@ -19,11 +17,15 @@ use std::time::Duration;
 
 /// How long after a refused request the client expects further refusals.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
+const MAX_SPARE_PIPELINES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Submissions {
     /// Holds no empty pipeline.
     pipelines: HashMap<NumberSpace, Box<Pipeline>>,
+    /// Empty pipelines. The last one is the most likely to be in the cache.
+    #[expect(clippy::vec_box, reason = "the boxes are the allocations that are reused")]
+    spare_pipelines: Vec<Box<Pipeline>>,
     digests: DigestIndex,
     flush_queue: Vec<NumberSpace>,
     retry_budgets: BTreeMap<GroupId, RetryBudget>,
@@ -46,7 +48,11 @@ impl Submissions {
         space: NumberSpace,
         submission: Submission,
     ) {
-        let pipeline = self.pipelines.entry(space).or_insert_with(|| Box::new(Pipeline::new(now)));
+        let pipeline = self.pipelines.entry(space).or_insert_with(|| {
+            let mut pipeline = self.spare_pipelines.pop().unwrap_or_default();
+            pipeline.reset(now);
+            pipeline
+        });
         pipeline.push(submission);
         if !std::mem::replace(&mut pipeline.is_flush_scheduled, true) {
             self.flush_queue.push(space);
@@ -60,24 +66,22 @@ impl Submissions {
     }
 
     pub fn send_queued(&mut self, context: &mut Context) {
-        let (mut parts, mut owners) = (Vec::new(), Vec::new());
         // A request's `after` depends on its predecessor, so each round drafts one per pipeline.
         while !self.flush_queue.is_empty() {
             let mut drafts = self.draft_requests(context).into_iter();
             while let count @ 1.. = count_joinable_drafts(context, drafts.as_slice()) {
+                let joined = &mut drafts.as_mut_slice()[..count];
+                let Submission { key, options, .. } = joined[0].submissions[0];
+                let parts = joined.iter_mut().map(Draft::take_request);
+                let signed = send_request(context, parts, key, options.recipients);
                 for Draft { space, request, submissions, .. } in drafts.by_ref().take(count) {
-                    owners.push((space, submissions, request.after));
-                    parts.push(request);
+                    let (shard, after) = (request.shard, request.after);
+                    let part = SignedPart { request: signed.clone(), shard, after };
+                    self.update_pipeline(space, |pipeline, digests| {
+                        let serial = pipeline.add_sent_request(part, submissions, context.now);
+                        digests.insert(signed.digest(), space, serial);
+                    });
                 }
-                let request = send_request(context, &mut parts, &owners[0].1[0]);
-                let mut locations = PartLocations::with_capacity(count);
-                for (space, submissions, after) in owners.drain(..) {
-                    let signed = SignedPart { request: request.clone(), shard: space.shard, after };
-                    locations.extend(self.update_pipeline(space, |pipeline, _| {
-                        (space, pipeline.add_sent_request(signed, submissions, context.now))
-                    }));
-                }
-                self.digests.insert(request.digest(), locations);
             }
         }
     }
@@ -113,13 +117,23 @@ impl Submissions {
         let pipeline = entry.get_mut();
         let result = update(pipeline, &mut self.digests);
         if pipeline.is_empty() {
-            entry.remove();
+            let pipeline = entry.remove();
+            if self.spare_pipelines.len() < MAX_SPARE_PIPELINES {
+                self.spare_pipelines.push(pipeline);
+            }
         } else if pipeline.has_queued_events()
             && !std::mem::replace(&mut pipeline.is_flush_scheduled, true)
         {
             self.flush_queue.push(space);
         }
         Some(result)
+    }
+
+    fn activate_digest_index(&mut self, now: Timestamp) {
+        let parts = self.pipelines.iter().flat_map(|(&space, pipeline)| {
+            pipeline.iter_digests().map(move |(serial, digest)| (digest, space, serial))
+        });
+        self.digests.activate(now, parts);
     }
 
     fn list_spaces(&self, is_match: impl Fn(&Pipeline) -> bool) -> Vec<NumberSpace> {
@@ -141,6 +155,7 @@ impl Submissions {
         event: EventId,
         digest: Digest,
     ) -> Option<SentSubmission> {
+        self.activate_digest_index(context.now);
         let sent = self.take_submission(context, event, Some(digest))?;
         self.update_pipeline(event.space, |pipeline, _| {
             pipeline.schedule_successor_retries(event.number)
@@ -164,6 +179,7 @@ impl Submissions {
     }
 
     pub fn schedule_retry(&mut self, context: &Context, space: NumberSpace, digest: Digest) {
+        self.activate_digest_index(context.now);
         if let Some(serial) = self.digests.find_serial(digest, space)
             && let Some(pipeline) = self.pipelines.get_mut(&space)
         {
@@ -179,6 +195,7 @@ impl Submissions {
         cause: RefusalCause,
     ) {
         let operator = context.sessions.get_operator(node);
+        self.activate_digest_index(context.now);
         for &(space, serial) in self.digests.list_parts(digest) {
             let Some(pipeline) = self.pipelines.get_mut(&space) else { continue };
             if pipeline.on_refusal(context, operator, serial, cause, self.digests.count_requests())
@@ -266,7 +283,7 @@ impl Submissions {
         }
         self.resume_throttled_requests(context);
         shrink_table(&mut self.pipelines);
-        self.digests.shrink();
+        self.digests.on_tick(context.now);
         overdue
     }
 

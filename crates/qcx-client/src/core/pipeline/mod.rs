@@ -10,7 +10,7 @@ mod window;
 use super::context::Context;
 use super::signing::send_request;
 use super::types::*;
-pub(super) use digests::{DigestIndex, PartLocations};
+pub(super) use digests::DigestIndex;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, Request};
@@ -27,6 +27,8 @@ use table::RequestTable;
 pub(super) const REQUEST_OVERHEAD_BYTES: usize = 160;
 /// The longest time between two searches of a pipeline for expired requests.
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
+/// The largest buffer that is kept for reuse, in submissions or requests.
+const MAX_RECYCLED_CAPACITY: usize = 16;
 
 pub(super) struct Submission {
     pub id: SubmissionId,
@@ -174,8 +176,18 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(now: Timestamp) -> Self {
-        Self { next_scan_at: now + SCAN_INTERVAL, ..Self::default() }
+    /// Makes this empty pipeline a new one that keeps its buffers.
+    pub fn reset(&mut self, now: Timestamp) {
+        *self = Self {
+            chained_queue: std::mem::take(&mut self.chained_queue),
+            requests: self.requests.recycle(),
+            next_scan_at: now + SCAN_INTERVAL,
+            ..Self::default()
+        };
+    }
+
+    pub fn iter_digests(&self) -> impl Iterator<Item = (RequestSerial, Digest)> {
+        self.requests.range(..).map(|(serial, request)| (serial, request.signed.digest()))
     }
 
     pub fn has_queued_events(&self) -> bool {
@@ -312,6 +324,7 @@ impl Pipeline {
             if !request.was_retried && self.requests.get_first_blocking().is_none() {
                 self.window.record_completion();
             }
+            self.chained_queue.reuse_buffer(request.submissions);
         }
         self.overtaking.record_removal(&sent.submission);
         sent

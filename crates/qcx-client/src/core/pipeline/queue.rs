@@ -1,6 +1,6 @@
 //! Submissions that have not been sent.
 
-use super::{REQUEST_OVERHEAD_BYTES, Submission, SubmissionId};
+use super::{MAX_RECYCLED_CAPACITY, REQUEST_OVERHEAD_BYTES, Submission, SubmissionId};
 use qcx_protocol::Timestamp;
 use qcx_protocol::request::MAX_REQUEST_BYTES;
 use std::collections::VecDeque;
@@ -13,6 +13,14 @@ pub(super) struct SubmissionQueue {
 }
 
 impl SubmissionQueue {
+    /// Takes the empty `buffer` of a completed request if `take_batch` has left this queue none.
+    pub fn reuse_buffer(&mut self, mut buffer: VecDeque<Submission>) {
+        if self.submissions.capacity() == 0 && buffer.capacity() <= MAX_RECYCLED_CAPACITY {
+            buffer.clear();
+            self.submissions = buffer;
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.submissions.is_empty()
     }

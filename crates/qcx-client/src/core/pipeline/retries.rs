@@ -219,10 +219,11 @@ impl Pipeline {
         let after = self.find_predecessor(&self.requests[serial].submissions[0], serial);
         let request = &mut self.requests[serial];
         let draft = create_request(context, space, shard_time, &request.submissions, after);
-        let signed = send_request(context, &mut vec![draft], &request.submissions[0]);
+        let Submission { key, options, .. } = request.submissions[0];
+        let signed = send_request(context, [draft], key, options.recipients);
         let signed = SignedPart { request: signed, shard: space.shard, after };
         digests.remove(request.signed.digest(), space.shard);
-        digests.insert(signed.digest(), [(space, serial)].into());
+        digests.insert(signed.digest(), space, serial);
         *request = InFlightRequest {
             max_expires_at: request.max_expires_at.max(signed.expires_at),
             last_refusal: request.last_refusal,

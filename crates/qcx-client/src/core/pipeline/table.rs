@@ -1,7 +1,7 @@
 //! A pipeline's requests in flight. Every search takes amortized logarithmic time. A removal moves
 //! the requests between it and the nearer end, and is nearly always at the front.
 
-use super::{InFlightRequest, RequestState, SentSubmission, Submission};
+use super::{InFlightRequest, MAX_RECYCLED_CAPACITY, RequestState, SentSubmission, Submission};
 use crate::core::types::SubmissionId;
 use qcx_protocol::OrderNumber;
 use std::collections::{BTreeSet, VecDeque};
@@ -27,6 +27,13 @@ pub(super) struct RequestTable {
 }
 
 impl RequestTable {
+    /// Returns a new table with the buffer of this empty one, unless a burst has enlarged that.
+    pub fn recycle(&mut self) -> Self {
+        self.requests.clear();
+        self.requests.shrink_to(MAX_RECYCLED_CAPACITY);
+        Self { requests: std::mem::take(&mut self.requests), ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.requests.len()
     }
@@ -80,6 +87,8 @@ impl RequestTable {
     }
 
     pub fn push(&mut self, request: InFlightRequest) -> RequestSerial {
+        // Most pipelines never have a second request.
+        self.requests.reserve_exact(self.is_empty().into());
         self.requests.push_back((self.next_serial, request));
         self.next_serial += 1;
         self.next_serial - 1
