@@ -64,6 +64,10 @@ impl Feeds {
         self.feeds.get(&id)?.next_index
     }
 
+    pub fn prefetch_feed(&self, id: FeedId) {
+        self.feeds.get(&id).into_iter().for_each(prefetch::prefetch);
+    }
+
     pub fn delivered_count(&self) -> u64 {
         self.delivered_count
     }

@@ -6,9 +6,11 @@ use super::leaves::LeafFormat;
 use super::lookup_replies::LookupReply;
 use super::lookups::{LookupMiss, LookupTarget};
 use super::reads::ReadPurpose;
+use super::submissions::PREFETCH_COUNT;
 use super::types::*;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
+use qcx_protocol::event::Authorizer;
 use qcx_protocol::header::Header;
 use qcx_protocol::message::{CallId, NodeMessage, PROTOCOL_VERSION, RefusalCause};
 use qcx_protocol::outcome::Leaf;
@@ -214,7 +216,12 @@ impl ClientCore {
 
     pub(super) fn dispatch_leaves(&mut self, is_outcome_lookup: bool) {
         let mut leaves = std::mem::take(&mut self.leaf_buffer);
-        for leaf in leaves.drain(..) {
+        let mut remaining = leaves.drain(..);
+        for position in 0usize.. {
+            if position.is_multiple_of(PREFETCH_COUNT) {
+                self.prefetch_state(remaining.as_slice());
+            }
+            let Some(leaf) = remaining.next() else { break };
             let (feed, index, event) = match leaf {
                 VerifiedLeaf::Account(certified) => {
                     let (header, update) = (certified.header(), &certified.update);
@@ -233,7 +240,22 @@ impl ClientCore {
             };
             self.feeds.on_update(&mut self.context, &mut self.lookups, feed, index, Some(event));
         }
+        drop(remaining);
         self.leaf_buffer = leaves;
+    }
+
+    /// Overlaps the cache misses that the first of `leaves` would take one after another.
+    fn prefetch_state(&self, leaves: &[VerifiedLeaf]) {
+        let updates = leaves.iter().take(PREFETCH_COUNT).filter_map(|leaf| match leaf {
+            VerifiedLeaf::Account(leaf) => Some((leaf.update.shard, leaf.update.account)),
+            VerifiedLeaf::Market(..) => None,
+        });
+        for (shard, account) in updates.clone() {
+            self.feeds.prefetch_feed(FeedId::Account(shard, account));
+        }
+        let authorizer = Authorizer::Account;
+        let spaces = updates.map(|(shard, account)| NumberSpace { shard, account, authorizer });
+        self.submissions.prefetch_pipelines(spaces);
     }
 
     pub(super) fn on_stalled_leaf(&mut self, leaf: &Leaf) {

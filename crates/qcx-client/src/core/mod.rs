@@ -227,6 +227,7 @@ impl ClientCore {
         options: SubmitOptions,
         approved: Option<Arc<ApprovedEvents>>,
     ) -> SubmissionId {
+        prefetch::prefetch(self.context.sessions.get_key(key));
         let id = self.allocate_submission();
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
         let submission = Submission { id, key, event, event_byte_count, options, approved };

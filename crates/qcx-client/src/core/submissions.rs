@@ -10,6 +10,7 @@ use super::types::*;
 use foldhash::HashMap;
 use qcx_protocol::message::RefusalCause;
 use qcx_protocol::*;
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
@@ -17,6 +18,8 @@ use std::time::Duration;
 
 /// How long after a refused request the client expects further refusals.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
+/// The number of pipelines that are prefetched together.
+pub(super) const PREFETCH_COUNT: usize = 16;
 const MAX_SPARE_PIPELINES: usize = 256;
 
 #[derive(Default)]
@@ -141,6 +144,16 @@ impl Submissions {
         let mut spaces: Vec<_> = matches.map(|(&space, _)| space).collect();
         spaces.sort_unstable();
         spaces
+    }
+
+    /// Prefetches what `take_used` reads. Each pass follows one pointer of every pipeline.
+    pub fn prefetch_pipelines(&self, spaces: impl Iterator<Item = NumberSpace>) {
+        let pipelines: SmallVec<[&Pipeline; PREFETCH_COUNT]> = spaces
+            .filter_map(|space| self.pipelines.get(&space).map(Box::as_ref))
+            .inspect(|&pipeline| prefetch::prefetch(pipeline))
+            .collect();
+        pipelines.iter().for_each(|pipeline| pipeline.prefetch_first_request());
+        pipelines.iter().for_each(|pipeline| pipeline.prefetch_first_submission());
     }
 
     /// Removes the oldest sent submission of a number that is used.

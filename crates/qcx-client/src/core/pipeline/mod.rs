@@ -190,6 +190,17 @@ impl Pipeline {
         self.requests.range(..).map(|(serial, request)| (serial, request.signed.digest()))
     }
 
+    pub fn prefetch_first_request(&self) {
+        self.requests.first().into_iter().for_each(prefetch::prefetch);
+    }
+
+    pub fn prefetch_first_submission(&self) {
+        if let Some(request) = self.requests.first() {
+            prefetch::prefetch(&request.submissions[0]);
+            request.signed.prefetch();
+        }
+    }
+
     pub fn has_queued_events(&self) -> bool {
         !self.chained_queue.is_empty() || !self.unchained_queue.is_empty()
     }

@@ -42,6 +42,10 @@ impl RequestTable {
         self.requests.is_empty()
     }
 
+    pub fn first(&self) -> Option<&InFlightRequest> {
+        self.requests.front().map(|(_, request)| request)
+    }
+
     pub fn range(
         &self,
         serials: impl RangeBounds<RequestSerial>,
