@@ -12,15 +12,18 @@ use qcx_protocol::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, PoisonError, RwLock};
 
 const BATCH_SEED_DOMAIN: HashDomain = HashDomain::new("qcx/1/certificate-batch");
-const CACHE_SLOT_COUNT: u64 = 4096;
+/// About a minute of one busy group's headers, whose certificates take 16 MB.
+const CACHE_SLOT_COUNT: u64 = 1 << 15;
 /// Twice the headers that the lookups in flight can return.
 const MAX_REPORTED_HEADERS: usize = 1 << 16;
 
 /// A header with a verified quorum of signatures.
 #[derive(Debug)]
+// Keeps the fields out of the cache line of the `Arc`'s counters, which all threads write.
+#[repr(align(64))]
 pub struct Certificate {
     cluster_id: Digest,
     signed_header: SignedHeader,
@@ -30,6 +33,10 @@ pub struct Certificate {
 impl Certificate {
     pub fn header(&self) -> &Header {
         &self.signed_header.header
+    }
+
+    fn certifies_header(&self, cluster_id: Digest, header: &Header) -> bool {
+        (self.cluster_id, self.header()) == (cluster_id, header)
     }
 }
 
@@ -63,24 +70,41 @@ impl CertifiedUpdate {
 /// Each client still waits for its own three copies of the header and verifies its own leaves.
 #[derive(Clone, Debug)]
 pub struct VerificationCache {
-    slots: Arc<[Mutex<Option<Arc<Certificate>>>]>,
+    slots: Arc<[RwLock<Option<Arc<Certificate>>>]>,
 }
 
 impl Default for VerificationCache {
     fn default() -> Self {
-        Self { slots: (0..CACHE_SLOT_COUNT).map(|_| Mutex::default()).collect() }
+        Self { slots: (0..CACHE_SLOT_COUNT).map(|_| RwLock::default()).collect() }
     }
 }
 
 impl VerificationCache {
-    fn lock_slot(&self, header: &Header) -> MutexGuard<'_, Option<Arc<Certificate>>> {
+    fn get_slot(&self, header: &Header) -> &RwLock<Option<Arc<Certificate>>> {
         let hash = header.height.wrapping_add(u64::from(header.group.0) * 2531);
-        let slot = &self.slots[(hash % CACHE_SLOT_COUNT) as usize];
-        slot.lock().unwrap_or_else(PoisonError::into_inner)
+        &self.slots[(hash % CACHE_SLOT_COUNT) as usize]
     }
 
-    fn contains_header(&self, header: &Header) -> bool {
-        self.lock_slot(header).as_ref().is_some_and(|cached| cached.header() == header)
+    fn find_certificate(&self, cluster_id: Digest, header: &Header) -> Option<Arc<Certificate>> {
+        let slot = self.get_slot(header).read().unwrap_or_else(PoisonError::into_inner);
+        slot.as_ref().filter(|cached| cached.certifies_header(cluster_id, header)).cloned()
+    }
+
+    fn find_or_verify_certificate(
+        &self,
+        cluster_id: Digest,
+        header: &Header,
+        verify_header: impl FnOnce() -> Result<Arc<Certificate>, CertificateError>,
+    ) -> Result<Arc<Certificate>, CertificateError> {
+        if let Some(cached) = self.find_certificate(cluster_id, header) {
+            return Ok(cached);
+        }
+        // The slot stays locked during verification, so that no other thread repeats it.
+        let mut slot = self.get_slot(header).write().unwrap_or_else(PoisonError::into_inner);
+        match &*slot {
+            Some(cached) if cached.certifies_header(cluster_id, header) => Ok(cached.clone()),
+            _ => Ok(slot.insert(verify_header()?).clone()),
+        }
     }
 }
 
@@ -151,11 +175,14 @@ impl Verifier {
     /// is invalid, `certify_header` verifies each of them.
     pub fn verify_together<'a>(&mut self, headers: impl Iterator<Item = &'a SignedHeader>) {
         self.verified_batch.clear();
+        let cluster_id = self.committees.latest().cluster_id;
         let candidates = Vec::from_iter(headers.filter_map(|signed| {
             check_quorum(signed.signatures.iter().map(|share| share.operator)).ok()?;
             let committee = self.committees.get_committee(signed.header.epoch).ok()?;
-            let is_new =
-                self.cache.as_ref().is_none_or(|cache| !cache.contains_header(&signed.header));
+            let is_new = self
+                .cache
+                .as_ref()
+                .is_none_or(|cache| cache.find_certificate(cluster_id, &signed.header).is_none());
             is_new.then(|| (signed, committee, codec::encode(&signed.header)))
         }));
         if candidates.len() < 2 {
@@ -169,7 +196,6 @@ impl Verifier {
         }));
         // The core has no secret randomness. A hash of the whole input serves as well, because no
         // signature can be chosen after the coefficients are known.
-        let cluster_id = self.committees.latest().cluster_id;
         let input =
             Vec::from_iter(items.iter().map(|item| (item.key, item.message, item.signature)));
         let mut rng = ChaCha20Rng::from_seed(BATCH_SEED_DOMAIN.hash_value(&(cluster_id, input)).0);
@@ -186,26 +212,24 @@ impl Verifier {
         statistics: &mut ClientStatistics,
     ) -> Result<Arc<Certificate>, CertificateError> {
         let (header, cluster_id) = (signed_header.header, self.committees.latest().cluster_id);
-        // The slot stays locked during verification, so that no other thread repeats it.
-        let mut slot = self.cache.as_ref().map(|cache| cache.lock_slot(&header));
-        if let Some(Some(cached)) = slot.as_deref()
-            && (cached.cluster_id, cached.header()) == (cluster_id, &header)
-        {
-            statistics.cached_header_count += 1;
-            return Ok(cached.clone());
-        }
-        let is_verified =
-            self.verified_batch.get(&(header.group, header.height)) == Some(&signed_header);
-        let signers = self.committees.find_signers(header.epoch, |committee| {
-            if is_verified { Ok(()) } else { signed_header.verify_quorum(committee) }
-        })?;
-        statistics.verified_header_count += 1;
-        let committee_changes = self.committees.changes()[..signers.epoch as usize].to_vec();
-        let certificate = Arc::new(Certificate { cluster_id, signed_header, committee_changes });
-        if let Some(slot) = &mut slot {
-            **slot = Some(certificate.clone());
-        }
-        Ok(certificate)
+        let mut is_cached = true;
+        let verify_header = || {
+            is_cached = false;
+            let is_verified =
+                self.verified_batch.get(&(header.group, header.height)) == Some(&signed_header);
+            let signers = self.committees.find_signers(header.epoch, |committee| {
+                if is_verified { Ok(()) } else { signed_header.verify_quorum(committee) }
+            })?;
+            statistics.verified_header_count += 1;
+            let committee_changes = self.committees.changes()[..signers.epoch as usize].to_vec();
+            Ok(Arc::new(Certificate { cluster_id, signed_header, committee_changes }))
+        };
+        let result = match &self.cache {
+            Some(cache) => cache.find_or_verify_certificate(cluster_id, &header, verify_header),
+            None => verify_header(),
+        };
+        statistics.cached_header_count += u64::from(is_cached);
+        result
     }
 }
 
