@@ -75,7 +75,7 @@ impl<'a> MultiProof<'a> {
         let mut nodes: InlineVec<_> = self.leaves.iter().map(|leaf| hash_leaf(leaf.1).0).collect();
         let mut siblings = self.siblings.iter();
         // Nodes are numbered level by level. Each has its sibling and the number of its parent.
-        let mut links: Vec<(Digest, usize)> = Vec::with_capacity(4 * nodes.len() + 16);
+        let mut links: Vec<(Digest, usize)> = Vec::with_capacity(2 * nodes.len() + siblings.len());
         let mut pairs = InlineVec::<[[u8; 32]; 2]>::new();
         for _ in 0..self.depth {
             let (first_parent, mut position) = (links.len() + nodes.len(), 0);
