@@ -5,11 +5,13 @@
 
 use crate::Digest;
 use crate::codec::{self, define_byte_array};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as ed25519;
 use rand::CryptoRng;
 use serde::Serialize;
+use std::sync::Arc;
 
 define_byte_array!(
     /// An Ed25519 public key.
@@ -56,8 +58,23 @@ pub trait Statement: Serialize {
 /// An Ed25519 private key, zeroized on drop.
 #[derive(Clone)]
 pub struct SecretKey {
-    signing_key: ed25519::SigningKey,
+    signing_key: SigningKey,
     public_key: PublicKey,
+}
+
+/// Signing is deterministic, so both libraries produce the same signatures.
+#[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "a process uses one variant, and prefetches it")]
+enum SigningKey {
+    Commonware(ed25519::SigningKey),
+    /// Twice as fast as the portable code of the other.
+    AwsLc(Arc<Ed25519KeyPair>),
+}
+
+impl SigningKey {
+    fn create_aws_lc_key(seed: &[u8; 32]) -> Self {
+        Self::AwsLc(Ed25519KeyPair::from_seed_unchecked(seed).expect("any seed is a key").into())
+    }
 }
 
 fn convert_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
@@ -66,8 +83,17 @@ fn convert_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
 
 impl SecretKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let signing_key: ed25519::SigningKey = convert_bytes(seed);
-        let public_key = signing_key.verifying_key().as_ref().try_into();
+        Self::from_signing_key(match is_avx2_fastest() {
+            true => SigningKey::create_aws_lc_key(seed),
+            false => SigningKey::Commonware(convert_bytes(seed)),
+        })
+    }
+
+    fn from_signing_key(signing_key: SigningKey) -> Self {
+        let public_key = match &signing_key {
+            SigningKey::Commonware(key) => key.verifying_key().as_ref().try_into(),
+            SigningKey::AwsLc(key) => key.public_key().as_ref().try_into(),
+        };
         Self { public_key: PublicKey(public_key.expect("public keys have 32 bytes")), signing_key }
     }
 
@@ -85,8 +111,15 @@ impl SecretKey {
         cluster_id: &Digest,
         message: &[u8],
     ) -> Signature {
-        let signature = self.signing_key.sign(&domain.to_namespace(cluster_id), message);
-        Signature(signature.as_ref().try_into().expect("signatures have 64 bytes"))
+        let namespace = domain.to_namespace(cluster_id);
+        let signature = match &self.signing_key {
+            SigningKey::Commonware(key) => key.sign(&namespace, message).as_ref().try_into(),
+            SigningKey::AwsLc(key) => {
+                let signed_bytes = [&[namespace.len() as u8], &namespace[..], message].concat();
+                key.sign(&signed_bytes).as_ref().try_into()
+            }
+        };
+        Signature(signature.expect("signatures have 64 bytes"))
     }
 }
 
@@ -169,7 +202,9 @@ fn is_avx2_fastest() -> bool {
 }
 
 /// Below this size, the fixed cost of batch verification exceeds its gain.
-const MIN_BATCH_SIZE: usize = 4;
+fn get_min_batch_size() -> usize {
+    if is_avx2_fastest() { 2 } else { 5 }
+}
 
 /// Returns whether every signature is valid. Signers must not be able to predict `rng`.
 #[must_use]
@@ -179,7 +214,7 @@ pub fn verify_batch(
     items: &[SignedBytes<'_>],
     rng: &mut impl CryptoRng,
 ) -> bool {
-    if items.len() < MIN_BATCH_SIZE {
+    if items.len() < get_min_batch_size() {
         return items.iter().all(|item| item.verify(domain, cluster_id));
     }
     let namespace = domain.to_namespace(cluster_id);
@@ -220,4 +255,27 @@ pub fn verify_each(
 ) -> Vec<bool> {
     let is_batch_valid = verify_batch(domain, cluster_id, items, rng);
     items.iter().map(|item| is_batch_valid || item.verify(domain, cluster_id)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_libraries_produce_the_same_keys_and_signatures() {
+        for byte in 0..=u8::MAX {
+            let (seed, message) = ([byte; 32], vec![byte; 3 * usize::from(byte)]);
+            let keys = [
+                SigningKey::Commonware(convert_bytes(&seed)),
+                SigningKey::create_aws_lc_key(&seed),
+            ];
+            let [expected, actual] = keys.map(SecretKey::from_signing_key).map(|key| {
+                (
+                    key.public_key(),
+                    key.sign_bytes(SignatureDomain::Request, &Digest(seed), &message),
+                )
+            });
+            assert_eq!(actual, expected);
+        }
+    }
 }
