@@ -187,3 +187,18 @@ fn refused_account_leaves_pending_capacity_for_cancellations_and_other_accounts(
     let origin = Origin { account: COUNTERPARTY, ..venue.origin };
     venue.core.submit_event(origin, create_buy(1), Default::default()).unwrap();
 }
+
+#[test]
+fn refusal_after_a_long_healthy_period_is_retried_before_the_request_expires() {
+    let mut venue = Venue::new();
+    for number in 1..=2 {
+        set_refusal(&mut venue, Some(RefusalCause::Overloaded));
+        let id = venue.submit_event(create_buy(number));
+        venue.run_milliseconds(5);
+        set_refusal(&mut venue, None);
+        venue.run_milliseconds(200);
+        assert_eq!(venue.get_execution(id).event().number, OrderNumber(number));
+        assert_eq!(venue.core.statistics().retry_count, number);
+        venue.run_milliseconds(8000);
+    }
+}
