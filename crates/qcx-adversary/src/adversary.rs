@@ -92,6 +92,7 @@ impl StageWrapper for Adversary {
             replica.verification = self.edit_effects(replica.verification, edit_effect.clone());
             replica.execution = self.edit_effects(replica.execution, edit_effect.clone());
             replica.history = self.edit_effects(replica.history, edit_effect.clone());
+            replica.lookups = self.edit_effects(replica.lookups, edit_effect.clone());
             replica.checkpoints = self.edit_effects(replica.checkpoints, edit_effect);
         }
         replica

@@ -29,7 +29,7 @@ fn main() -> std::io::Result<()> {
             let disk = Arc::new(ArchivedDisk::start(local, archive, config, || {})?);
             CheckpointStore::open(disk.clone())?;
             HistoryStore::open(disk.clone(), 1 << 28)?;
-            HistoryIndex::open(disk.clone(), 1 << 18)?;
+            HistoryIndex::open(disk.clone(), 1 << 18, 0)?;
             println!("{segment_count} segments, {label}: {:.1?}", started_at.elapsed());
         }
     }

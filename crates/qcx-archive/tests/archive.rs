@@ -1,6 +1,7 @@
 //! Tests of archives and backups in a temporary directory.
 
 use qcx_archive::*;
+use qcx_storage::index::Direction;
 use qcx_storage::listing::{Listing, ListingKind};
 use qcx_storage::{CheckpointStore, Disk, HistoryIndex, HistoryStore, MemoryDisk, WriteAheadLog};
 use std::io::ErrorKind;
@@ -81,7 +82,7 @@ fn old_history_moves_to_the_archive_and_stays_readable() {
     let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
     write_replica(&local, 1..201);
     let auditor = ArchivedDisk::open_read_only(local.clone(), open_objects(&directory)).unwrap();
-    let mut audited_history = HistoryStore::open_read_only(Arc::new(auditor)).unwrap();
+    let audited_history = HistoryStore::open_read_only(Arc::new(auditor)).unwrap();
     // The ten segments above the checkpoint stay local whatever the limit is.
     for (retained_bytes, expected_count) in [(16_500_000, 14), (0, 10)] {
         let mut history = start_archive(&local, &directory, retained_bytes);
@@ -113,7 +114,7 @@ fn an_unavailable_archive_loses_nothing() {
 fn a_deleted_object_becomes_a_gap() {
     let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
     write_replica(&local, 1..21);
-    let mut history = start_archive(&local, &directory, 0);
+    let history = start_archive(&local, &directory, 0);
     wait_until(|| count_local_segments(&local) == 1);
     std::fs::remove_dir_all(directory.path().join("group")).unwrap();
     wait_until(|| matches!(history.read_record(5), Ok(None)));
@@ -191,7 +192,7 @@ fn listings_replace_old_markers_and_a_damaged_one_becomes_a_gap() {
     drop(history);
     for disk in [local, Arc::new(MemoryDisk::new())] {
         drop(start_archive(&disk, &directory, 0));
-        let mut history = start_archive(&disk, &directory, 0);
+        let history = start_archive(&disk, &directory, 0);
         assert!(disk.list_files().unwrap().len() < 100);
         assert_eq!(history.stored_heights().gaps(&(1..1101)).next(), None);
         disk.remove_file("00000000000513-00000000001025.history-listing").unwrap();
@@ -213,7 +214,7 @@ fn listings_replace_old_markers_and_a_damaged_one_becomes_a_gap() {
 #[test]
 fn index_searches_a_listed_run() {
     let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
-    let mut index = HistoryIndex::open(local.clone(), 1).unwrap();
+    let mut index = HistoryIndex::open(local.clone(), 1, 0).unwrap();
     (1..4).for_each(|height| index.insert_keys(height, &[height << 60]).unwrap());
     std::fs::create_dir(directory.path().join("group")).unwrap();
     let files = local.list_files().unwrap().into_iter().map(|name| {
@@ -225,10 +226,13 @@ fn index_searches_a_listed_run() {
     let listing = Listing { kind: ListingKind::IndexRuns, heights: 1..4 };
     listing.write_entries(&*local, &Vec::from_iter(files)).unwrap();
     local.open_writer("archive.imported").unwrap();
-    let mut index = HistoryIndex::open(start_disk(&local, &directory, 0), 1).unwrap();
+    let index = HistoryIndex::open(start_disk(&local, &directory, 0), 1, 0).unwrap();
     assert_eq!((index.indexed_heights().first(), index.run_count()), (Some(&(1..4)), 0));
     wait_until(|| {
-        index.search_key(2 << 60, 2).is_ok_and(|result| result.unwrap().candidates == [2])
+        index
+            .create_reader()
+            .search_key(2 << 60, 2, Direction::Ascending)
+            .is_ok_and(|result| result.unwrap().candidates == [2])
     });
     assert_eq!((index.indexed_heights().first(), index.run_count()), (Some(&(1..4)), 3));
 }
@@ -237,7 +241,7 @@ fn index_searches_a_listed_run() {
 fn objects_that_were_temporarily_missing_are_found_by_the_next_start() {
     let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
     write_replica(&local, 1..21);
-    let mut history = start_archive(&local, &directory, 0);
+    let history = start_archive(&local, &directory, 0);
     wait_until(|| count_local_segments(&local) == 1);
     let [mounted_path, unmounted_path] = ["group", "other"].map(|name| directory.path().join(name));
     std::fs::rename(&mounted_path, &unmounted_path).unwrap();

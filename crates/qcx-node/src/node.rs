@@ -105,8 +105,6 @@ impl Node {
         let node = Self { shared: Arc::new(shared), _directory_lock: directory_lock };
         node.apply_topology(topology);
         node.spawn_replicas(replicas, channel_inboxes, wal_inbox)?;
-        let threads = ("lookup", qcx_replica::history::MAX_LOOKUP_JOB_COUNT, CommitPath);
-        node.shared.readers.start_threads(&node.shared, threads, Vec::new())?;
         let context = node.shared.identity.create_frontend_context();
         for (inbox, index) in frontend_inboxes.into_iter().zip(0..) {
             let config = node.shared.config.frontend.clone();
@@ -148,10 +146,11 @@ impl Node {
         let shared = &self.shared;
         let mut ordering_stages = Vec::from_iter(shared.channels.iter().map(|_| Vec::new()));
         let mut wal_writers = Vec::new();
-        let [mut worker_stages, mut history_stages, mut checkpoint_stages] =
-            [const { Vec::new() }; 3];
+        let [mut worker_stages, mut history_stages, mut lookup_stages, mut checkpoint_stages] =
+            [const { Vec::new() }; 4];
         for (replica, handle) in replicas.into_iter().zip(&shared.groups) {
-            let Replica { ordering, log, verification, execution, history, checkpoints } = replica;
+            let Replica { ordering, log, verification, execution, history, lookups, checkpoints } =
+                replica;
             ordering_stages[handle.channel_index].push(ordering);
             wal_writers.push(log);
             worker_stages.extend([
@@ -159,6 +158,7 @@ impl Node {
                 StageRunner::create_boxed(execution, &handle.execution, Lane::Consensus),
             ]);
             history_stages.push(StageRunner::create_boxed(history, &handle.history, Lane::Bulk));
+            lookup_stages.push(StageRunner::create_boxed(lookups, &handle.lookups, Lane::Bulk));
             checkpoint_stages.push(StageRunner::create_boxed(
                 checkpoints,
                 &handle.checkpoints,
@@ -170,6 +170,8 @@ impl Node {
         // At a lower priority, history falls behind on a saturated machine.
         let threads = ("history", shared.groups.len().min(MAX_HISTORY_THREAD_COUNT), Batch);
         shared.history_pool.start_threads(shared, threads, history_stages)?;
+        let threads = ("lookup", qcx_replica::history::MAX_LOOKUP_JOB_COUNT, CommitPath);
+        shared.readers.start_threads(shared, threads, lookup_stages)?;
         let threads =
             ("checkpoint", shared.groups.len().min(MAX_CHECKPOINT_THREAD_COUNT), Background);
         shared.checkpoint_pool.start_threads(shared, threads, checkpoint_stages)?;

@@ -113,6 +113,9 @@ impl<'a> Router<'a> {
             ReplicaInput::History(input) => {
                 handle.history.push_with_deadline(Delivery { input, permit }, deadline, wake_list);
             }
+            ReplicaInput::Lookup(input) => {
+                handle.lookups.push(Delivery { input, permit }, wake_list)
+            }
             ReplicaInput::Checkpoint(input) => {
                 handle.checkpoints.push(Delivery { input, permit }, wake_list);
             }

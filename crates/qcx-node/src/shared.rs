@@ -18,7 +18,7 @@ use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId};
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendStatus;
-use qcx_replica::history::HistoryInput;
+use qcx_replica::history::{HistoryInput, LookupInput};
 use qcx_replica::verification::VerificationInput;
 use qcx_replica::wal_writer::WalInput;
 use qcx_transport::Clock;
@@ -37,7 +37,7 @@ pub(crate) struct Shared {
     pub clock: Clock,
     pub lifecycle: Arc<Lifecycle>,
     pub workers: Arc<Pool>,
-    /// Runs the jobs that wait for the disk.
+    /// Runs the lookup stages, and the jobs that wait for the disk.
     pub readers: Arc<Pool>,
     pub history_pool: Arc<Pool>,
     pub checkpoint_pool: Arc<Pool>,
@@ -61,6 +61,7 @@ pub(crate) struct GroupHandle {
     pub verification: Arc<Mailbox<Delivery<VerificationInput>>>,
     pub execution: Arc<Mailbox<Delivery<ExecutionInput>>>,
     pub history: Arc<Mailbox<Delivery<HistoryInput>>>,
+    pub lookups: Arc<Mailbox<Delivery<LookupInput>>>,
     pub checkpoints: Arc<Mailbox<Delivery<CheckpointInput>>>,
     pub reports: GroupReports,
     pub committed_batch_age: Histogram,
@@ -168,6 +169,7 @@ impl Shared {
             verification: Mailbox::new(register_stage("verification")),
             execution: Mailbox::new(register_stage("execution")),
             history: Mailbox::new(register_stage("history")),
+            lookups: Mailbox::new(register_stage("lookup")),
             checkpoints: Mailbox::new(register_stage("checkpoint")),
             reports: GroupReports::default(),
             committed_batch_age: self.metrics.register_batch_age("ordering", group.0.into()),

@@ -51,7 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let genesis: Genesis = toml::from_str(&std::fs::read_to_string(get_path(1)?)?)?;
     let disk = Arc::new(DirectoryDisk::open_unlocked(get_path(2)?)?);
-    let mut source = HistoryStore::open_read_only(disk)?;
+    let source = HistoryStore::open_read_only(disk)?;
     let mut batches = Vec::new();
     for height in 1..=source.get_last_height() {
         batches.push(decode_batch(&source.read_record(height)?.ok_or("the history has a gap")?)?);

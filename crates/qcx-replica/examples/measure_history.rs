@@ -26,7 +26,7 @@ fn open_stage(disk: Arc<dyn Disk>) -> std::io::Result<HistoryStage> {
 fn main() -> Result<(), Box<dyn Error>> {
     let source_path =
         std::env::args().nth(1).ok_or("expected a group directory as the argument")?;
-    let mut source =
+    let source =
         HistoryStore::open_read_only(Arc::new(DirectoryDisk::open_unlocked(source_path)?))?;
     let output_directory = tempfile::tempdir()?;
     let disk = Arc::new(DirectoryDisk::open(&output_directory)?);

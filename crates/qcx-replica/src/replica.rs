@@ -3,7 +3,7 @@
 use crate::checkpoints::{CheckpointConfig, CheckpointInput, CheckpointStage};
 use crate::committees::read_stored_changes;
 use crate::execution::{Execution, ExecutionConfig, ExecutionError, ExecutionInput};
-use crate::history::{HistoryConfig, HistoryInput, HistoryStage};
+use crate::history::{HistoryConfig, HistoryInput, HistoryStage, LookupInput};
 use crate::ordering::{Ordering, OrderingConfig, OrderingInput};
 use crate::shard_move::DedicatedExecution;
 use crate::verification::{Verification, VerificationInput};
@@ -47,6 +47,7 @@ pub struct Replica {
     pub verification: Box<dyn Stage<Input = VerificationInput>>,
     pub execution: Box<dyn Stage<Input = ExecutionInput>>,
     pub history: Box<dyn Stage<Input = HistoryInput>>,
+    pub lookups: Box<dyn Stage<Input = LookupInput>>,
     pub checkpoints: Box<dyn Stage<Input = CheckpointInput>>,
 }
 
@@ -139,6 +140,7 @@ impl Replica {
             log: Box::new(log),
             verification: Box::new(verification),
             execution,
+            lookups: Box::new(history.create_lookup_stage()),
             history: Box::new(history),
             checkpoints: Box::new(checkpoints),
         })

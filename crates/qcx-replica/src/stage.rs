@@ -9,7 +9,7 @@
 use crate::checkpoints::{CheckpointInput, CheckpointMessage};
 use crate::execution::{ExecutionInput, ExecutionMessage};
 use crate::frontend::FrontendNotice;
-use crate::history::{HistoryInput, HistoryMessage};
+use crate::history::{HistoryInput, HistoryMessage, LookupInput};
 use crate::ordering::{OrderingInput, OrderingMessage};
 use crate::verification::VerificationInput;
 use crate::wal_writer::WalInput;
@@ -138,6 +138,7 @@ pub enum ReplicaInput {
     Verification(VerificationInput),
     Execution(ExecutionInput),
     History(HistoryInput),
+    Lookup(LookupInput),
     Checkpoint(CheckpointInput),
 }
 

@@ -34,12 +34,13 @@ pub enum StageKind {
     History,
     Checkpoints,
     Verification,
+    Lookups,
     /// Not a stage: the threads that run the stages' jobs.
     Jobs,
 }
 
 impl StageKind {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Frontend,
         Self::Ordering,
         Self::Log,
@@ -47,6 +48,7 @@ impl StageKind {
         Self::History,
         Self::Checkpoints,
         Self::Verification,
+        Self::Lookups,
         Self::Jobs,
     ];
 
@@ -82,6 +84,7 @@ impl Input {
             Self::Replica(ReplicaInput::Verification(_)) => StageKind::Verification,
             Self::Replica(ReplicaInput::Execution(_)) => StageKind::Execution,
             Self::Replica(ReplicaInput::History(_)) => StageKind::History,
+            Self::Replica(ReplicaInput::Lookup(_)) => StageKind::Lookups,
             Self::Replica(ReplicaInput::Checkpoint(_)) => StageKind::Checkpoints,
         }
     }
@@ -132,6 +135,7 @@ impl Process {
             StageKind::Log => replica.log.poll(now, outbox),
             StageKind::Execution => replica.execution.poll(now, outbox),
             StageKind::History => replica.history.poll(now, outbox),
+            StageKind::Lookups => replica.lookups.poll(now, outbox),
             StageKind::Checkpoints => replica.checkpoints.poll(now, outbox),
             StageKind::Jobs => unreachable!("jobs run in run_jobs"),
         }
@@ -168,6 +172,7 @@ impl Process {
                 ReplicaInput::Wal(input) => replica.log.handle(input, now, outbox),
                 ReplicaInput::Execution(input) => replica.execution.handle(input, now, outbox),
                 ReplicaInput::History(input) => replica.history.handle(input, now, outbox),
+                ReplicaInput::Lookup(input) => replica.lookups.handle(input, now, outbox),
                 ReplicaInput::Checkpoint(input) => replica.checkpoints.handle(input, now, outbox),
             },
         }

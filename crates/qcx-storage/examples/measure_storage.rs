@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p qcx-storage --example measure_storage`
 
+use qcx_storage::index::Direction;
 use qcx_storage::{DirectoryDisk, Disk, HistoryIndex, WriteAheadLog};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -48,13 +49,13 @@ fn create_hashes(height: u64) -> Vec<u64> {
 }
 
 fn measure_index(disk: Arc<dyn Disk>) -> Result<(), Box<dyn Error>> {
-    let (mut index, mut elapsed) = (HistoryIndex::open(disk, 1 << 18)?, Duration::ZERO);
+    let (mut index, mut elapsed) = (HistoryIndex::open(disk, 1 << 18, 32 << 20)?, Duration::ZERO);
     for heights in [1..20_000, 20_000..200_000] {
         for height in heights.clone() {
             let (hashes, start) = (create_hashes(height), Instant::now());
             index.insert_keys(height, &hashes)?;
-            if index.has_merge_work() {
-                index.merge_runs(0)?;
+            if index.has_pending_writes() {
+                index.write_step(0)?;
             }
             elapsed += start.elapsed();
         }
@@ -62,9 +63,11 @@ fn measure_index(disk: Arc<dyn Disk>) -> Result<(), Box<dyn Error>> {
         for expected in (1..heights.end).step_by(heights.end as usize / 200) {
             let (hash, start) = (create_hashes(expected)[0], Instant::now());
             let (mut height, mut is_found) = (1, false);
-            while let Some(result) = index.search_key(hash, height)? {
+            while let Some(result) =
+                index.create_reader().search_key(hash, height, Direction::Ascending)?
+            {
                 is_found |= result.candidates.contains(&expected);
-                height = result.searched_heights.end;
+                height = result.next_height;
             }
             assert!(is_found);
             durations.push(start.elapsed());

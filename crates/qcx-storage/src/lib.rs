@@ -12,6 +12,7 @@ pub mod index;
 pub mod listing;
 pub mod names;
 mod open_files;
+mod record_catalog;
 mod record_file;
 pub mod wal;
 
@@ -20,5 +21,6 @@ pub use disk::{DirectoryDisk, Disk, MemoryDisk};
 pub use frame::is_data_loss;
 pub use history::HistoryStore;
 pub use index::HistoryIndex;
+pub use record_catalog::RecordCatalog;
 pub use record_file::RecordParts;
 pub use wal::{LogError, WriteAheadLog};

@@ -206,14 +206,9 @@ impl RecordWriter {
         if self.buffer.len() >= WRITE_SIZE / 2 { self.write_buffer() } else { Ok(()) }
     }
 
-    /// `number` must be in `numbers`.
-    pub fn open_record(&self, number: u64) -> io::Result<RecordParts> {
-        let location = self.reader.scanned_locations[(number - self.numbers().start) as usize];
-        match location.offset.get().checked_sub(self.buffer_offset) {
-            Some(start) => frame::parse_frame(&self.buffer[start as usize..], number)
-                .map(|record| Bytes::copy_from_slice(record).into()),
-            None => self.reader.open_record(number),
-        }
+    /// Returns `None` while a record is only in the buffer.
+    pub fn get_reader(&self) -> Option<&RecordReader> {
+        self.buffer.is_empty().then_some(&self.reader)
     }
 
     pub fn sync_data(&mut self) -> io::Result<()> {

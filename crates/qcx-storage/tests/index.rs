@@ -1,5 +1,6 @@
 //! Compares the index with an in-memory map.
 
+use qcx_storage::index::Direction::{Ascending, Descending};
 use qcx_storage::names::FileName;
 use qcx_storage::{Disk, HistoryIndex, MemoryDisk};
 use rand::{RngExt, SeedableRng};
@@ -23,7 +24,7 @@ fn insert_heights(
 ) -> std::io::Result<()> {
     heights.into_iter().try_for_each(|height| {
         index.insert_keys(height, &create_hashes(height))?;
-        index.merge_runs(0)
+        index.write_step(0)
     })
 }
 
@@ -36,12 +37,18 @@ fn assert_matches_model(index: &mut HistoryIndex) {
     }
     for (hash, expected) in model.into_iter().filter(|(hash, set)| set.len() != 1 || hash % 97 == 0)
     {
-        let (mut actual, mut height) = (BTreeSet::new(), 1);
-        while let Some(result) = index.search_key(hash, height).unwrap() {
-            actual.extend(result.candidates);
-            height = result.searched_heights.end;
+        for (direction, mut height, end_height) in
+            [(Ascending, 1, END_HEIGHT), (Descending, END_HEIGHT - 1, 0)]
+        {
+            let mut actual = BTreeSet::new();
+            while let Some(result) =
+                index.create_reader().search_key(hash, height, direction).unwrap()
+            {
+                actual.extend(result.candidates);
+                height = result.next_height;
+            }
+            assert_eq!((&actual, height), (&expected, end_height), "hash {hash}");
         }
-        assert_eq!((actual, height), (expected, END_HEIGHT), "hash {hash}");
     }
 }
 
@@ -49,7 +56,7 @@ fn assert_matches_model(index: &mut HistoryIndex) {
 fn merges_keep_every_key_and_bound_the_run_count() {
     let disk = Arc::new(MemoryDisk::new());
     disk.replace_file("0.index-spare", vec![1]);
-    let mut index = HistoryIndex::open(disk.clone(), 100).unwrap();
+    let mut index = HistoryIndex::open(disk.clone(), 100, 1 << 20).unwrap();
     let interleaved_heights = (1..1500).flat_map(|height| [height + 1500, height]);
     insert_heights(&mut index, interleaved_heights.chain([1500])).unwrap();
     assert_matches_model(&mut index);
@@ -62,7 +69,7 @@ fn power_loss_and_corruption_only_shrink_the_indexed_heights() {
     for seed in 0..10 {
         let (disk, mut rng) = (Arc::new(MemoryDisk::new()), ChaCha8Rng::seed_from_u64(seed));
         let mut index = loop {
-            let mut index = HistoryIndex::open(disk.clone(), 200).unwrap();
+            let mut index = HistoryIndex::open(disk.clone(), 200, 2000).unwrap();
             disk.fail_syncs_after(rng.random_range(0..100));
             if insert_heights(&mut index, 1..END_HEIGHT).is_ok() {
                 break index;
@@ -72,8 +79,35 @@ fn power_loss_and_corruption_only_shrink_the_indexed_heights() {
         disk.clear_faults();
         assert_matches_model(&mut index);
         disk.corrupt_byte(&FileName::list_files(&*disk).unwrap()[0].to_string(), 20);
-        assert_eq!(index.search_key(0, 1).unwrap(), None);
+        assert_eq!(index.create_reader().search_key(0, 1, Ascending).unwrap(), None);
         insert_heights(&mut index, 1..END_HEIGHT).unwrap();
         assert_matches_model(&mut index);
     }
+}
+
+#[test]
+fn a_key_is_found_during_a_flush_and_then_in_one_read() {
+    let (disk, mut rng) = (Arc::new(MemoryDisk::new()), ChaCha8Rng::seed_from_u64(1));
+    let mut index = HistoryIndex::open(disk.clone(), 100_000, 1 << 20).unwrap();
+    let (reader, mut samples) = (index.create_reader(), Vec::new());
+    let find_height = |hash, mut height| loop {
+        let result = reader.search_key(hash, height, Descending).unwrap().unwrap();
+        match result.candidates[..] {
+            [] => height = result.next_height,
+            [candidate, ..] => break candidate,
+        }
+    };
+    for height in 1..=40 {
+        let hashes = Vec::from_iter((0..10_000).map(|_| rng.random::<u64>()));
+        index.insert_keys(height, &hashes).unwrap();
+        samples.push((hashes[0], height));
+        assert!(samples.iter().all(|&(hash, expected)| find_height(hash, height) == expected));
+    }
+    assert_eq!(index.run_count(), 3);
+    while index.has_pending_writes() {
+        index.write_step(0).unwrap();
+    }
+    let initial_bytes = disk.get_read_bytes();
+    assert!(samples.iter().all(|&(hash, expected)| find_height(hash, 40) == expected));
+    assert!((40..48).contains(&((disk.get_read_bytes() - initial_bytes) / 4096)));
 }

@@ -2,7 +2,7 @@
 
 use super::GroupState;
 use super::reads::Caller;
-use crate::history::HistoryInput;
+use crate::history::LookupInput;
 use crate::{ConnectionId, Effect, Outbox, ReplicaInput};
 use qcx_engine::ShardEngine;
 use qcx_protocol::message::{FeedRange, Lookup, MAX_FEED_RANGES, NodeMessage, RefusalCause};
@@ -70,7 +70,7 @@ impl LookupAuthorizer {
         for lookups in self.waiting.values_mut() {
             lookups.retain(|waiting| waiting.caller.connection != connection);
         }
-        let input = ReplicaInput::History(HistoryInput::Disconnected(connection));
+        let input = ReplicaInput::Lookup(LookupInput::Disconnected(connection));
         outbox.push(Effect::Deliver(self.group, input));
     }
 
@@ -93,8 +93,8 @@ impl LookupAuthorizer {
         match waiting.authorize_lookup(state) {
             Decision::Forward => {
                 let (lookup, executed_height) = (waiting.lookup, state.height());
-                let input = HistoryInput::Lookup { connection, call, lookup, executed_height };
-                outbox.push(Effect::Deliver(self.group, ReplicaInput::History(input)));
+                let input = LookupInput::Lookup { connection, call, lookup, executed_height };
+                outbox.push(Effect::Deliver(self.group, ReplicaInput::Lookup(input)));
             }
             Decision::AnswerEmpty => {
                 let reply = NodeMessage::LookupReply { call, batches: Vec::new() };

@@ -1,4 +1,4 @@
-//! What the history stage receives and reports.
+//! What the history and lookup stages receive and report.
 
 use crate::ConnectionId;
 use crate::execution::CertifiedBatch;
@@ -14,17 +14,11 @@ use std::num::NonZeroU64;
 pub enum HistoryInput {
     /// From execution, in height order. Heights repeat after a restart and skip after an install.
     Append(Box<CertifiedBatch>),
-    /// From execution, authorized. The answer covers the batches up to `executed_height`.
-    Lookup {
-        connection: ConnectionId,
-        call: CallId,
-        lookup: Lookup,
-        executed_height: Height,
+    /// From the lookup stage, for `HistoryStatus`.
+    LookupCounts {
+        received_count: u64,
+        queued_count: u64,
     },
-    /// From a frontend, through execution: a connection that sent lookups has closed.
-    Disconnected(ConnectionId),
-    /// From this stage's job.
-    Searched(super::SearchedLookups),
     /// From ordering. The answer, a few MiB at most, is `OrderingMessage::Chain` to a peer or
     /// `OrderingInput::LocalChain` if `requester` is this replica.
     ReadChain {
@@ -46,6 +40,18 @@ pub enum HistoryInput {
     Peer(OperatorId, HistoryMessage),
 }
 
+#[derive(Debug)]
+pub enum LookupInput {
+    /// From execution, authorized. The answer covers the batches up to `executed_height`.
+    Lookup { connection: ConnectionId, call: CallId, lookup: Lookup, executed_height: Height },
+    /// From a frontend, through execution: a connection that sent lookups has closed.
+    Disconnected(ConnectionId),
+    /// From this stage's job.
+    Searched(super::SearchedLookups),
+    /// From history, while a lookup waits for a batch: it has appended another one.
+    Appended,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HistoryMessage {
     /// Asks for the batches from `first_height` up to, but excluding, `end_height`.
@@ -65,7 +71,8 @@ pub struct HistoryConfig {
     pub segment_bytes: u64,
     /// Index entries are written in runs of this many. An event has about two.
     pub memtable_entry_count: usize,
-    /// Limits the version 1 records that are cached for lookups. A node divides it among its groups.
+    /// Half limits the filters of the newest index files, and half the cached records of version 1.
+    /// A node divides it among its groups.
     pub lookup_cache_bytes: usize,
     /// The replica refuses requests while the disk has less space available.
     pub min_free_bytes: u64,

@@ -9,6 +9,7 @@ use qcx_protocol::message::{
     Lookup, MAX_LOOKUP_REPLY_BATCHES, MAX_LOOKUP_REPLY_LEAF_BYTES, ProvenLeaves,
 };
 use qcx_protocol::{Digest, Height};
+use qcx_storage::index::Direction;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -29,7 +30,7 @@ pub enum Progress {
 struct Target {
     key: IndexKey,
     last_index: u64,
-    is_descending: bool,
+    direction: Direction,
     /// The height that selects the next index run.
     cursor: Height,
     /// Heights that may hold `key` and have not been read.
@@ -67,7 +68,7 @@ impl Search {
             search.insert_target(Target {
                 key,
                 last_index,
-                is_descending: true,
+                direction: Direction::Descending,
                 cursor,
                 candidates,
             });
@@ -158,21 +159,18 @@ impl Search {
     }
 
     fn search_index(&mut self, history: &StoredHistory, owner: LeafOwner) -> io::Result<()> {
-        let Target { key, cursor, is_descending, .. } = self.targets[&owner];
-        let result = history.search_key(key.compute_hash(), cursor)?;
+        let Target { key, cursor, direction, .. } = self.targets[&owner];
+        let result = history.index.search_key(key.compute_hash(), cursor, direction)?;
         let mut target = self.remove_target(owner);
         match result {
             Some(result) => {
-                let heights = result.searched_heights;
-                target.cursor = if is_descending { heights.start - 1 } else { heights.end };
+                target.cursor = result.next_height;
                 target.candidates = result.candidates;
                 // The client receives later batches live.
                 target.candidates.retain(|&height| height <= self.executed_height);
             }
-            None if is_descending => {
-                let index = history.index.lock();
-                let older_range = index.indexed_heights().overlapping(0..cursor).next_back();
-                target.cursor = older_range.map_or(0, |heights| heights.end.min(cursor) - 1);
+            None if direction == Direction::Descending => {
+                target.cursor = history.index.find_indexed_height_below(cursor);
                 self.has_skipped_gap = true;
             }
             None => target.cursor = 0,
@@ -191,8 +189,8 @@ impl Search {
         for (owner, next_key) in matches.next_keys {
             let Target { last_index, .. } = self.remove_target(owner);
             if let Some(key) = next_key {
-                let (is_descending, cursor, candidates) = (false, height, Vec::new());
-                self.insert_target(Target { key, last_index, is_descending, cursor, candidates });
+                let (direction, cursor, candidates) = (Direction::Ascending, height, Vec::new());
+                self.insert_target(Target { key, last_index, direction, cursor, candidates });
             }
         }
         if !matches.batch.leaves.is_empty() {

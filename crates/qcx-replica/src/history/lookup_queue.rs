@@ -1,11 +1,11 @@
-//! Hands lookups to jobs, which run beside the stage. Connections take turns.
+//! Hands lookups to jobs. Connections take turns.
 //!
 //! An answer covers every executed batch, and history lacks the newest until they are certified.
 //! A match needs no later batch, so an outcome is first sought among the certified ones.
 
-use super::HistoryInput;
+use super::LookupInput;
 use super::lookup::{Progress, Search};
-use super::store::StoredHistory;
+use super::store::{AppendProgress, StoredHistory};
 use crate::{ConnectionId, Effect, Job, Outbox, ReplicaInput};
 use qcx_protocol::message::{CallId, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::{GroupId, Height, Timestamp};
@@ -145,26 +145,34 @@ impl LookupQueue {
         }
     }
 
-    /// Returns when to call it again, besides after an append or the end of a job.
-    pub fn start_jobs(
+    /// Schedules the lookups that no longer wait for a batch. Returns when the next one expires.
+    pub fn schedule_certified(
         &mut self,
-        (group, history): (GroupId, &Arc<StoredHistory>),
-        certified_height: Height,
+        progress: &mut AppendProgress,
         now: Timestamp,
-        outbox: &mut Outbox,
     ) -> Option<Timestamp> {
         let is_ready = |lookup: &mut QueuedLookup| {
-            lookup.search.executed_height() <= certified_height || lookup.expires_at <= now
+            lookup.search.executed_height() <= progress.certified_height || lookup.expires_at <= now
         };
         for lookup in Vec::from_iter(self.uncertified.extract_if(.., is_ready)) {
             self.schedule_lookup(lookup);
         }
-        let expires_at = self.uncertified.iter().map(|lookup| lookup.expires_at).min();
+        progress.is_awaited = !self.uncertified.is_empty();
+        self.uncertified.iter().map(|lookup| lookup.expires_at).min()
+    }
+
+    /// Returns when to call it again, besides after the end of a job.
+    pub fn start_jobs(
+        &mut self,
+        group: GroupId,
+        history: &Arc<StoredHistory>,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Option<Timestamp> {
         while self.job_count < MAX_LOOKUP_JOB_COUNT {
             let lookups = self.take_job_lookups(now, outbox);
             if lookups.is_empty() {
-                let due_times = self.queues.values().filter_map(ConnectionQueue::get_due_time);
-                return due_times.chain(expires_at).min();
+                return self.queues.values().filter_map(ConnectionQueue::get_due_time).min();
             }
             let history = history.clone();
             let job = Job::new_blocking(move || {
@@ -175,12 +183,12 @@ impl LookupQueue {
                     let progress = lookup.search.run_steps(&history, step_count);
                     (lookup, progress)
                 });
-                ReplicaInput::History(HistoryInput::Searched(SearchedLookups(results.collect())))
+                ReplicaInput::Lookup(LookupInput::Searched(SearchedLookups(results.collect())))
             });
             outbox.push(Effect::Spawn(group, job));
             self.job_count += 1;
         }
-        expires_at
+        None
     }
 
     /// Also ends the lookups that have timed out.

@@ -2,7 +2,6 @@
 
 use super::backfill::Backfill;
 use super::index_maintenance::IndexMaintenance;
-use super::lookup_queue::LookupQueue;
 use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
 use super::store::{BatchStore, StoredChain, ignore_read_error};
@@ -36,7 +35,6 @@ pub struct HistoryStage {
     checkpoint_height: Height,
     /// The highest header from execution or a checkpoint.
     latest_header: Option<Header>,
-    lookups: LookupQueue,
     backfill: Backfill,
     local_chain_requests: Vec<Height>,
     replay_reader: ReplayReader,
@@ -47,6 +45,7 @@ pub struct HistoryStage {
     status: HistoryStatus,
     reporter: StatusReporter<HistoryStatus>,
     has_started: bool,
+    is_postponed: bool,
     is_halted: bool,
 }
 
@@ -59,7 +58,7 @@ impl HistoryStage {
         // Replicas then flush and merge their indexes at different times, so a quorum stays fast.
         config.memtable_entry_count -= config.memtable_entry_count / 16 * context.operator.index();
         let store = BatchStore::open(disk.clone(), &config)?;
-        let stored_height = store.lock_records().get_last_height();
+        let stored_height = store.records.get_last_height();
         Ok(Self {
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
             peer_server: PeerServer::new(context.group, &config),
@@ -72,7 +71,6 @@ impl HistoryStage {
             certified_height: stored_height,
             checkpoint_height: 0,
             latest_header: None,
-            lookups: LookupQueue::default(),
             local_chain_requests: Vec::new(),
             replay_reader: ReplayReader::default(),
             sync_at: None,
@@ -80,8 +78,13 @@ impl HistoryStage {
             status: HistoryStatus::default(),
             reporter: StatusReporter::default(),
             has_started: false,
+            is_postponed: false,
             is_halted: false,
         })
+    }
+
+    pub fn create_lookup_stage(&self) -> LookupStage {
+        LookupStage::new(self.context.group, self.store.history.clone())
     }
 
     /// `checkpoint_header` is that of the checkpoint from which the replica starts.
@@ -108,12 +111,7 @@ impl HistoryStage {
         result.ok()
     }
 
-    fn handle_input(
-        &mut self,
-        input: HistoryInput,
-        now: Timestamp,
-        outbox: &mut Outbox,
-    ) -> io::Result<()> {
+    fn handle_input(&mut self, input: HistoryInput, now: Timestamp) -> io::Result<()> {
         match input {
             HistoryInput::Free(blocks) => drop(blocks),
             HistoryInput::Append(batch) => {
@@ -127,13 +125,10 @@ impl HistoryStage {
                 self.checkpoint_height = self.checkpoint_height.max(header.height);
                 self.record_header(*header, now);
             }
-            HistoryInput::Lookup { connection, call, lookup, executed_height } => {
-                let heights = [self.certified_height, executed_height];
-                self.lookups.push_lookup((connection, call), &lookup, heights, now, outbox);
-                self.status.lookup_count += 1;
+            HistoryInput::LookupCounts { received_count, queued_count } => {
+                self.status.lookup_count = received_count;
+                self.status.queued_lookup_count = queued_count;
             }
-            HistoryInput::Disconnected(connection) => self.lookups.remove_connection(connection),
-            HistoryInput::Searched(results) => self.lookups.finish_job(results, now, outbox),
             HistoryInput::ReadChain { requester, first_height } => {
                 if requester == self.context.operator {
                     self.local_chain_requests.push(first_height);
@@ -250,7 +245,7 @@ impl HistoryStage {
     fn start_header_chain(&mut self, target_height: Height) {
         let chain = &mut self.backfill.header_chain;
         chain.target_height = target_height;
-        let next_height = (self.store.lock_records().stored_heights())
+        let next_height = (self.store.records.stored_heights())
             .overlapping(target_height..Height::MAX)
             .next()
             .map(|heights| heights.start);
@@ -265,10 +260,9 @@ impl HistoryStage {
     }
 
     fn sync_batches(&mut self, outbox: &mut Outbox) -> io::Result<()> {
-        self.store.lock_records().sync_data()?;
+        self.store.records.sync_data()?;
         let base_height = self.status.stored_height.max(self.checkpoint_height);
-        let successors =
-            self.store.lock_records().stored_heights().get(&(base_height + 1)).cloned();
+        let successors = self.store.records.stored_heights().get(&(base_height + 1)).cloned();
         let height = successors.map_or(base_height, |heights| heights.end - 1);
         if height > self.status.stored_height {
             self.status.stored_height = height;
@@ -299,8 +293,8 @@ impl HistoryStage {
     ) -> io::Result<Option<Timestamp>> {
         if now >= self.space_check_at {
             self.space_check_at = now + SPACE_CHECK_INTERVAL;
-            self.store.lock_records().close_files();
-            self.store.lock_index().close_files();
+            self.store.records.close_files();
+            self.store.index.close_files();
             let hysteresis = if self.status.is_disk_full { self.min_free_bytes / 8 } else { 0 };
             let is_full =
                 self.disk.get_available_bytes()?.saturating_sub(hysteresis) < self.min_free_bytes;
@@ -329,7 +323,7 @@ impl HistoryStage {
 
     fn request_backfill(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         let heights = 1..self.certified_height + 1;
-        let mut gaps: Vec<_> = self.store.lock_records().stored_heights().gaps(&heights).collect();
+        let mut gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
         self.status.missing_batch_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
         if gaps.is_empty() || self.status.is_disk_full {
             return None;
@@ -350,11 +344,26 @@ impl HistoryStage {
         Some(self.backfill.get_deadline())
     }
 
+    /// Returns whether it has notified the lookup stage.
+    fn publish_progress(&self, outbox: &mut Outbox) -> bool {
+        let mut progress = self.store.history.progress.lock();
+        let previous = std::mem::replace(&mut progress.certified_height, self.certified_height);
+        let is_due = previous < self.certified_height && std::mem::take(&mut progress.is_awaited);
+        let input = ReplicaInput::Lookup(LookupInput::Appended);
+        outbox.extend(is_due.then_some(Effect::Deliver(self.context.group, input)));
+        is_due
+    }
+
     fn run_due_work(
         &mut self,
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<Option<Timestamp>> {
+        // Waiting lookups start before an fsync, unless the previous poll was postponed too.
+        self.is_postponed = self.publish_progress(outbox) && !self.is_postponed;
+        if self.is_postponed {
+            return Ok(Some(now));
+        }
         if !std::mem::replace(&mut self.has_started, true) {
             self.sync_batches(outbox)?;
             self.report_replay_end(outbox);
@@ -369,12 +378,6 @@ impl HistoryStage {
             self.replay_reader.can_read_ahead().then_some(now),
             self.peer_server.serve_requests(&mut self.store, now, outbox),
             self.check_space(now, outbox)?,
-            self.lookups.start_jobs(
-                (self.context.group, &self.store.history),
-                self.certified_height,
-                now,
-                outbox,
-            ),
             self.index_maintenance.run_step(&mut self.store, now)?,
             self.request_backfill(now, outbox),
             self.report_status(now, outbox),
@@ -384,8 +387,7 @@ impl HistoryStage {
 
     fn report_status(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         self.status.appended_bytes = self.store.appended_bytes;
-        self.status.index_run_count = self.store.lock_index().run_count() as u64;
-        self.status.queued_lookup_count = self.lookups.lookup_count() as u64;
+        self.status.index_run_count = self.store.index.run_count() as u64;
         self.reporter.report_status(self.status.clone(), now, |status| {
             outbox.push(Effect::Report(self.context.group, StageReport::History(Box::new(status))));
         })
@@ -396,7 +398,7 @@ impl Stage for HistoryStage {
     type Input = HistoryInput;
 
     fn handle(&mut self, input: HistoryInput, now: Timestamp, outbox: &mut Outbox) {
-        self.run_fallible(outbox, |stage, outbox| stage.handle_input(input, now, outbox));
+        self.run_fallible(outbox, |stage, _| stage.handle_input(input, now));
     }
 
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {

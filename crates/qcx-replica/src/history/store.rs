@@ -6,11 +6,11 @@ use super::record::{self, ConversionCache, RecordReader};
 use crate::execution::{CertifiedBatch, MAX_HEADERS_PER_MESSAGE};
 use crate::ordering::CertifiedBlock;
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use qcx_protocol::Height;
 use qcx_protocol::header::SignedHeader;
-use qcx_storage::index::{KeySearch, SearchResult};
-use qcx_storage::{Disk, HistoryIndex, HistoryStore};
+use qcx_storage::index::IndexReader;
+use qcx_storage::{Disk, HistoryIndex, HistoryStore, RecordCatalog};
 use rayon::prelude::*;
 use std::io;
 use std::ops::Range;
@@ -31,25 +31,24 @@ pub struct StoredChain {
     pub byte_count: usize,
 }
 
-/// What the stage shares with its lookup jobs. A job holds no lock while it reads a record or an
-/// index page, so it does not delay an append.
+/// What the history stage shares with lookups. Neither holds a lock while it reads or writes a
+/// record or an index page, so neither delays the other.
 pub struct StoredHistory {
-    pub records: Mutex<HistoryStore>,
-    pub index: Mutex<HistoryIndex>,
+    records: Arc<Mutex<RecordCatalog>>,
+    pub index: IndexReader,
+    pub progress: Mutex<AppendProgress>,
     conversions: ConversionCache,
 }
 
-impl StoredHistory {
-    /// Like `HistoryIndex::search_key`.
-    pub fn search_key(&self, key_hash: u64, height: Height) -> io::Result<Option<SearchResult>> {
-        let search = match self.index.lock().start_search(key_hash, height)? {
-            KeySearch::Finished(result) => return Ok(result),
-            KeySearch::InRun(search) => search,
-        };
-        (search.read_result().map(Some))
-            .or_else(|error| self.index.lock().handle_search_error(search, error).map(|()| None))
-    }
+#[derive(Default)]
+pub struct AppendProgress {
+    /// Every batch up to this height is stored and indexed, or is a gap.
+    pub certified_height: Height,
+    /// Whether the lookup stage needs `LookupInput::Appended` when `certified_height` rises.
+    pub is_awaited: bool,
+}
 
+impl StoredHistory {
     /// Calls `read` with the record and its size. Returns `None` for a gap, which includes a record
     /// that this call finds damaged.
     pub fn read_parts<T>(
@@ -73,6 +72,8 @@ impl StoredHistory {
 }
 
 pub struct BatchStore {
+    pub records: HistoryStore,
+    pub index: HistoryIndex,
     pub history: Arc<StoredHistory>,
     pub appended_bytes: u64,
 }
@@ -118,29 +119,26 @@ pub fn ignore_read_error<T: Default>(result: io::Result<T>) -> T {
 impl BatchStore {
     pub fn open(disk: Arc<dyn Disk>, config: &HistoryConfig) -> io::Result<Self> {
         let records = HistoryStore::open(disk.clone(), config.segment_bytes)?;
-        let index = HistoryIndex::open(disk, config.memtable_entry_count)?;
-        let conversions = ConversionCache::new(config.lookup_cache_bytes);
-        let history = StoredHistory { records: records.into(), index: index.into(), conversions };
-        Ok(Self { history: Arc::new(history), appended_bytes: 0 })
-    }
-
-    pub fn lock_records(&self) -> MutexGuard<'_, HistoryStore> {
-        self.history.records.lock()
-    }
-
-    pub fn lock_index(&self) -> MutexGuard<'_, HistoryIndex> {
-        self.history.index.lock()
+        let summary_bytes = config.lookup_cache_bytes / 2;
+        let index = HistoryIndex::open(disk, config.memtable_entry_count, summary_bytes)?;
+        let history = Arc::new(StoredHistory {
+            records: records.catalog().clone(),
+            index: index.create_reader(),
+            progress: Mutex::default(),
+            conversions: ConversionCache::new(config.lookup_cache_bytes - summary_bytes),
+        });
+        Ok(Self { records, index, history, appended_bytes: 0 })
     }
 
     /// Stores and indexes `batch`, unless that is already done.
     pub fn append_batch(&mut self, batch: &CertifiedBatch) -> io::Result<()> {
         let height = batch.certificate.header.height;
         let (record, keys) = record::encode_batch_with_keys(batch);
-        if !self.lock_records().stored_heights().contains(&height) {
+        if !self.records.contains_height(height) {
             self.appended_bytes += record.len() as u64;
-            self.lock_records().append_record(height, &record)?;
+            self.records.append_owned_record(height, record.into())?;
         }
-        self.lock_index().insert_keys(height, keys.hashes())
+        self.index.insert_keys(height, keys.hashes())
     }
 
     /// Returns the records of a bounded prefix of `heights`; see `read_prefix`.
@@ -149,7 +147,7 @@ impl BatchStore {
     }
 
     fn read_record(&self, height: Height) -> io::Result<Option<(Bytes, usize)>> {
-        let record = self.lock_records().read_record(height)?;
+        let record = self.records.read_record(height)?;
         Ok(record.map(|record| (record.clone(), record.len())))
     }
 
@@ -178,9 +176,8 @@ impl BatchStore {
 
     /// Returns stored heights that the index lacks, as after a restart or damage to an index file.
     pub fn find_unindexed_heights(&self) -> Option<Range<Height>> {
-        let (records, index) = (self.lock_records(), self.lock_index());
-        let mut stored_ranges = records.stored_heights().iter().rev();
-        stored_ranges.find_map(|heights| index.indexed_heights().gaps(heights).last())
+        let (stored, indexed) = (self.records.stored_heights(), self.index.indexed_heights());
+        stored.iter().rev().find_map(|heights| indexed.gaps(heights).last())
     }
 
     /// Indexes `records`, which are those of consecutive heights from `first_height`.
@@ -188,7 +185,7 @@ impl BatchStore {
         (first_height..).zip(records).try_for_each(|(height, record)| {
             let leaves = record::decode_leaves(record)?;
             let keys = BatchKeys::new(&leaves, &super::list_outcomes(&leaves));
-            self.lock_index().insert_keys(height, keys.hashes())
+            self.index.insert_keys(height, keys.hashes())
         })
     }
 }

@@ -5,7 +5,7 @@ use super::source_link::{SourceLink, refuse_call};
 use super::{DedicatedInput, FinalState, FinalStateError, LoadedState};
 use crate::checkpoints::CheckpointInput;
 use crate::execution::{Execution, ExecutionConfig, ExecutionInput, ExecutionSnapshot, GroupState};
-use crate::history::HistoryInput;
+use crate::history::LookupInput;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Job, Outbox, ReplicaContext, ReplicaError, ReplicaInput, Stage};
 use qcx_engine::HistoryExtent;
@@ -167,14 +167,12 @@ impl DedicatedExecution {
     /// Redirects the authorized lookups of the source group's history, from `first_index` on.
     fn redirect_lookups(&mut self, first_index: usize, outbox: &mut Outbox) {
         let is_lookup = |effect: &mut Effect| {
-            matches!(effect, Effect::Deliver(_, ReplicaInput::History(HistoryInput::Lookup { .. })))
+            matches!(effect, Effect::Deliver(_, ReplicaInput::Lookup(LookupInput::Lookup { .. })))
         };
         for effect in Vec::from_iter(outbox.extract_if(first_index.., is_lookup)) {
             let Effect::Deliver(
                 _,
-                ReplicaInput::History(HistoryInput::Lookup {
-                    connection, call, ref lookup, ..
-                }),
+                ReplicaInput::Lookup(LookupInput::Lookup { connection, call, ref lookup, .. }),
             ) = effect
             else {
                 continue;

@@ -9,7 +9,7 @@ use qcx_protocol::query::{Query, Read};
 use qcx_protocol::*;
 use qcx_replica::execution::*;
 use qcx_replica::frontend::FrontendNotice;
-use qcx_replica::history::HistoryInput;
+use qcx_replica::history::LookupInput;
 use qcx_replica::ordering::{CommittedBlock, OrderingInput};
 use qcx_replica::verification::VerifiedBlock;
 use qcx_replica::{ConnectionId, Effect, ReplicaInput, Stage};
@@ -232,7 +232,7 @@ fn take_replies(harness: &mut ExecutionHarness) -> Vec<Result<Height, RefusalCau
             }
             Effect::Deliver(
                 _,
-                ReplicaInput::History(HistoryInput::Lookup { executed_height, .. }),
+                ReplicaInput::Lookup(LookupInput::Lookup { executed_height, .. }),
             ) => Ok(*executed_height),
             Effect::SendToClient(_, NodeMessage::CallRefused { cause, .. }) => Err(*cause),
             _ => return true,
@@ -349,7 +349,7 @@ fn lookup_needs_a_key_that_may_read_the_account() {
     harness.handle_input(0, ExecutionInput::Lookup { connection, call: 1, lookup });
     assert!(harness.replicas[0].effects.iter().any(|effect| matches!(
         effect,
-        Effect::Deliver(_, ReplicaInput::History(HistoryInput::Lookup { lookup, .. }))
+        Effect::Deliver(_, ReplicaInput::Lookup(LookupInput::Lookup { lookup, .. }))
             if *lookup == Lookup::Feeds(vec![create_range(0, 1, 1)])
     )));
     let lookup = Lookup::MarketFeed { shard, first_index: 2 };

@@ -1,7 +1,8 @@
-//! Runs one stage in simulated time.
+//! Runs a stage in simulated time.
 
 use qcx_protocol::Timestamp;
-use qcx_replica::{Effect, Job, ReplicaInput, Stage};
+use qcx_replica::history::{HistoryInput, HistoryStage, LookupInput, LookupStage};
+use qcx_replica::{Effect, Job, Outbox, ReplicaInput, Stage};
 use std::any::Any;
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ impl<S: Stage<Input: 'static>> Driver<S> {
         Self { stage, now, deadline: Some(now), outbox: Vec::new(), jobs: Vec::new() }
     }
 
-    pub fn send_input(&mut self, input: S::Input) {
-        self.stage.handle(input, self.now, &mut self.outbox);
+    pub fn send_input(&mut self, input: impl Into<S::Input>) {
+        self.stage.handle(input.into(), self.now, &mut self.outbox);
         self.deadline = Some(self.now);
     }
 
@@ -34,8 +35,9 @@ impl<S: Stage<Input: 'static>> Driver<S> {
             assert!(deadline >= self.now);
             self.now = deadline;
             for job in std::mem::take(&mut self.jobs) {
-                let ReplicaInput::History(input) = job.run() else { panic!("unexpected job") };
-                self.send_input(*(Box::new(input) as Box<dyn Any>).downcast().unwrap());
+                let ReplicaInput::Lookup(input) = job.run() else { panic!("unexpected job") };
+                let input: Box<dyn Any> = Box::new(StorageInput::Lookup(input));
+                self.send_input(*input.downcast::<S::Input>().unwrap());
             }
             self.deadline = self.stage.poll(deadline, &mut self.outbox);
             let is_job = |effect: &mut Effect| matches!(effect, Effect::Spawn(..));
@@ -52,5 +54,56 @@ impl<S: Stage<Input: 'static>> Driver<S> {
 
     pub fn is_idle(&self) -> bool {
         self.deadline.is_none()
+    }
+}
+
+/// The history stage and its lookup stage.
+pub struct HistoryStages(HistoryStage, LookupStage);
+
+pub enum StorageInput {
+    History(HistoryInput),
+    Lookup(LookupInput),
+}
+
+impl From<HistoryInput> for StorageInput {
+    fn from(input: HistoryInput) -> Self {
+        Self::History(input)
+    }
+}
+
+impl From<LookupInput> for StorageInput {
+    fn from(input: LookupInput) -> Self {
+        Self::Lookup(input)
+    }
+}
+
+impl HistoryStages {
+    pub fn new(history: HistoryStage) -> Self {
+        let lookups = history.create_lookup_stage();
+        Self(history, lookups)
+    }
+}
+
+impl Stage for HistoryStages {
+    type Input = StorageInput;
+
+    fn handle(&mut self, input: StorageInput, now: Timestamp, outbox: &mut Outbox) {
+        match input {
+            StorageInput::History(input) => self.0.handle(input, now, outbox),
+            StorageInput::Lookup(input) => self.1.handle(input, now, outbox),
+        }
+    }
+
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+        let deadlines = [self.0.poll(now, outbox), self.1.poll(now, outbox)];
+        for effect in std::mem::take(outbox) {
+            match effect {
+                Effect::Deliver(_, ReplicaInput::History(input)) => {
+                    self.0.handle(input, now, outbox)
+                }
+                _ => outbox.push(effect),
+            }
+        }
+        deadlines.into_iter().flatten().min()
     }
 }

@@ -1,5 +1,5 @@
 use crate::chain::{CONTEXTS, Chain, GROUP, SHARD, sign_by_quorum};
-use crate::driver::{Driver, JOB_DURATION, TICK};
+use crate::driver::{Driver, HistoryStages, JOB_DURATION, TICK};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::message::{FeedRange, FeedReader, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::outcome::{AccountUpdate, Leaf};
@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-type History = Driver<HistoryStage>;
+type History = Driver<HistoryStages>;
 
 const HEIGHT: Height = 300;
 const SECOND: Duration = Duration::from_secs(1);
@@ -38,7 +38,8 @@ fn open_history_with_context(disk: &MemoryDisk, context: ReplicaContext) -> Hist
         min_free_bytes: 1 << 20,
         ..HistoryConfig::default()
     };
-    Driver::new(HistoryStage::open(context, config, Arc::new(disk.clone())).unwrap())
+    let stage = HistoryStage::open(context, config, Arc::new(disk.clone())).unwrap();
+    Driver::new(HistoryStages::new(stage))
 }
 
 fn append_batches(history: &mut History, batches: &[CertifiedBatch]) -> Vec<Effect> {
@@ -63,7 +64,7 @@ fn find_stored_height(effects: &[Effect]) -> Option<Height> {
 fn send_lookup(history: &mut History, serial: u64, lookup: Lookup) {
     static NEXT_CALL: AtomicU64 = AtomicU64::new(0);
     let connection = ConnectionId { frontend_index: 0, serial };
-    history.send_input(HistoryInput::Lookup {
+    history.send_input(LookupInput::Lookup {
         connection,
         call: NEXT_CALL.fetch_add(1, Ordering::Relaxed),
         lookup,
@@ -176,7 +177,9 @@ fn a_lookup_waits_for_the_executed_batches() {
     assert_eq!(find_outcome_height(&mut history, HEIGHT), Err(RefusalCause::Unavailable));
     send_lookup(&mut history, 0, create_outcome_lookup(HEIGHT));
     history.advance_time(SECOND);
-    assert_eq!(parse_reply(append_batches(&mut history, &BATCHES[299..])).unwrap()[0].0, HEIGHT);
+    let effects = append_batches(&mut history, &BATCHES[299..]);
+    assert!(matches!(effects[0], Effect::Deliver(_, ReplicaInput::Lookup(LookupInput::Appended))));
+    assert_eq!(parse_reply(effects).unwrap()[0].0, HEIGHT);
 }
 
 #[test]
@@ -298,7 +301,7 @@ fn lookups_end_with_their_connection() {
     append_batches(&mut history, &BATCHES);
     (0..1000).for_each(|_| send_lookup(&mut history, 1, create_outcome_lookup(2)));
     history.advance_time(Duration::ZERO);
-    history.send_input(HistoryInput::Disconnected(ConnectionId { frontend_index: 0, serial: 1 }));
+    history.send_input(LookupInput::Disconnected(ConnectionId { frontend_index: 0, serial: 1 }));
     let effects = history.advance_time(SECOND);
     assert!(!effects.iter().any(|effect| matches!(effect, Effect::SendToClient(..))));
     assert_complete(&mut history);

@@ -1,7 +1,7 @@
 //! Lookups in single records: their proofs, the bytes that they read, damage and format version 1.
 
 use crate::chain::{CONTEXTS, Chain, SHARD};
-use crate::driver::Driver;
+use crate::driver::{Driver, HistoryStages};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::merkle::{MerkleTree, hash_leaf};
 use qcx_protocol::message::{Lookup, NodeMessage, ProvenLeaves};
@@ -34,17 +34,17 @@ fn create_batch(leaf_count: u64) -> CertifiedBatch {
     batch
 }
 
-fn open_history(disk: &MemoryDisk, record: &[u8]) -> Driver<HistoryStage> {
+fn open_history(disk: &MemoryDisk, record: &[u8]) -> Driver<HistoryStages> {
     HistoryStore::open(Arc::new(disk.clone()), 0).unwrap().append_record(1, record).unwrap();
     let config = HistoryConfig { memtable_entry_count: 1, ..HistoryConfig::default() };
     let stage = HistoryStage::open(CONTEXTS[0].clone(), config, Arc::new(disk.clone())).unwrap();
-    let mut history = Driver::new(stage);
+    let mut history = Driver::new(HistoryStages::new(stage));
     history.advance_time(SECOND);
     history
 }
 
 /// Returns whether the lookup was answered, and checks the answer.
-fn check_outcome(history: &mut Driver<HistoryStage>, batch: &CertifiedBatch, index: u64) -> bool {
+fn check_outcome(history: &mut Driver<HistoryStages>, batch: &CertifiedBatch, index: u64) -> bool {
     let lookup = Lookup::Outcome {
         shard: SHARD,
         account: AccountId(index),
@@ -53,7 +53,7 @@ fn check_outcome(history: &mut Driver<HistoryStage>, batch: &CertifiedBatch, ind
         number: OrderNumber(0),
     };
     let connection = ConnectionId { frontend_index: 0, serial: 0 };
-    history.send_input(HistoryInput::Lookup { connection, call: 0, lookup, executed_height: 1 });
+    history.send_input(LookupInput::Lookup { connection, call: 0, lookup, executed_height: 1 });
     history.advance_time(SECOND).into_iter().any(|effect| {
         let Effect::SendToClient(_, NodeMessage::LookupReply { batches, .. }) = effect else {
             return false;

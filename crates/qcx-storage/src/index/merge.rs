@@ -1,6 +1,7 @@
 //! Merges adjacent runs into one, in steps of bounded size.
 
 use super::run::{self, Entry, Run, RunWriter};
+use super::summary::RunSummary;
 use crate::disk::{Disk, FileReader};
 use crate::names::FINAL_RUN_PAGE_COUNT;
 use std::io;
@@ -9,7 +10,7 @@ pub const TEMPORARY_NAME: &str = "index-merge.tmp";
 pub const INPUT_COUNT: usize = 16;
 /// The output is at least this many times larger than any input, which bounds write amplification.
 const MIN_GROWTH_FACTOR: u64 = 8;
-const PAGES_PER_READ: u64 = 16;
+const PAGES_PER_READ: u64 = 8;
 
 /// Returns the cheapest sequence of runs that is due for merging. `runs` is ordered by height.
 pub fn select_inputs(runs: &[Run]) -> Option<&[Run]> {
@@ -61,7 +62,7 @@ pub struct Merge {
 }
 
 impl Merge {
-    pub fn new(disk: &dyn Disk, runs: &[Run]) -> io::Result<Self> {
+    pub fn new(disk: &dyn Disk, runs: &[Run], max_summary_bytes: usize) -> io::Result<Self> {
         let inputs = (runs.iter().cloned()).map(|run| MergeInput {
             run,
             file: None,
@@ -69,7 +70,9 @@ impl Merge {
             entries: Vec::new(),
         });
         let heights = runs[0].heights.start..runs[INPUT_COUNT - 1].heights.end;
-        let output = RunWriter::create(disk, TEMPORARY_NAME, heights)?;
+        let entry_count = count_pages(runs) as usize * run::ENTRIES_PER_PAGE;
+        let summary = RunSummary::new(entry_count, max_summary_bytes);
+        let output = RunWriter::create(disk, TEMPORARY_NAME, heights, summary)?;
         Ok(Self { inputs: inputs.collect(), output, merged_entries: Vec::new() })
     }
 
@@ -89,13 +92,11 @@ impl Merge {
             let count = entries.partition_point(|&entry| limit.is_none_or(|limit| entry <= limit));
             self.merged_entries.extend(entries.drain(..count));
         }
-        // The stable sort detects the sorted inputs and only merges them.
-        self.merged_entries.sort();
         self.output.append_entries(&self.merged_entries)?;
         Ok(limit.is_none())
     }
 
-    pub fn publish_run(self, disk: &dyn Disk) -> io::Result<Run> {
-        self.output.publish_run(disk)
+    pub fn into_output(self) -> RunWriter {
+        self.output
     }
 }

@@ -1,5 +1,6 @@
 //! A run: an immutable file of sorted entries for a range of heights, one frame to a page.
 
+use super::summary::RunSummary;
 use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
 use crate::frame::{self, FRAME_HEADER_SIZE};
 use crate::names::FileName;
@@ -34,18 +35,34 @@ impl Entry {
         Self(u128::from_le_bytes(bytes))
     }
 
-    fn height(self) -> u64 {
+    pub fn height(self) -> u64 {
         self.0 as u64 & ((1 << HEIGHT_BITS) - 1)
     }
 
-    fn fingerprint(self) -> u64 {
+    pub fn fingerprint(self) -> u64 {
         (self.0 >> HEIGHT_BITS) as u64
     }
 }
 
-pub fn filter_heights(entries: &[Entry], fingerprint: u64) -> impl Iterator<Item = u64> {
-    let matches = entries.iter().filter(move |entry| entry.fingerprint() == fingerprint);
-    matches.map(|entry| entry.height())
+/// A bucket sort. Fingerprints are uniform, so most buckets have at most one entry.
+fn sort_entries(entries: &[Entry], sorted: &mut Vec<Entry>) {
+    let (min, max) = entries.iter().fold((u64::MAX, 0), |(min, max), entry| {
+        (min.min(entry.fingerprint()), max.max(entry.fingerprint()))
+    });
+    let span = max.saturating_sub(min);
+    let shift = (span / (2 * entries.len() as u64 + 1) + 1).next_power_of_two().ilog2();
+    let get_bucket = |entry: &Entry| ((entry.fingerprint() - min) >> shift) as usize;
+    let mut offsets = vec![0_u32; (span >> shift) as usize + 1];
+    entries.iter().for_each(|entry| offsets[get_bucket(entry)] += 1);
+    offsets.iter_mut().fold(0, |start, offset| start + std::mem::replace(offset, start));
+    sorted.resize(entries.len(), Entry(0));
+    for entry in entries {
+        let offset = &mut offsets[get_bucket(entry)];
+        sorted[*offset as usize] = *entry;
+        *offset += 1;
+    }
+    let buckets = sorted.chunk_by_mut(|left, right| get_bucket(left) == get_bucket(right));
+    buckets.for_each(<[Entry]>::sort_unstable);
 }
 
 fn search_page(entries: &[[u8; ENTRY_SIZE]], fingerprint: u64) -> impl Iterator<Item = u64> {
@@ -73,10 +90,15 @@ impl Run {
             .to_string()
     }
 
-    /// Fingerprints are uniform, so interpolation finds the page without an in-memory directory.
-    pub fn find_heights(&self, file: &dyn FileReader, fingerprint: u64) -> io::Result<Vec<u64>> {
-        let (mut pages, mut bounds) = (0..self.page_count, 0..1 << FINGERPRINT_BITS);
-        let mut probe_count = 0;
+    /// Fingerprints are uniform, so interpolation finds the page if `first_page` is not known.
+    pub fn find_heights(
+        &self,
+        file: &dyn FileReader,
+        fingerprint: u64,
+        first_page: Option<u64>,
+    ) -> io::Result<Vec<u64>> {
+        let mut pages = first_page.map_or(0..self.page_count, |index| index..index);
+        let (mut bounds, mut probe_count) = (0..1 << FINGERPRINT_BITS, 0);
         while !pages.is_empty() {
             let page_count = u128::from(pages.end - pages.start);
             let distance = if probe_count < MAX_INTERPOLATION_COUNT {
@@ -140,6 +162,8 @@ pub struct RunWriter {
     temporary_name: &'static str,
     file: Box<dyn FileWriter>,
     heights: Range<u64>,
+    summary: Option<RunSummary>,
+    sorted_entries: Vec<Entry>,
     payload: Vec<u8>,
     buffer: PageBuffer,
     page_count: u64,
@@ -150,16 +174,31 @@ impl RunWriter {
         disk: &dyn Disk,
         temporary_name: &'static str,
         heights: Range<u64>,
+        summary: Option<RunSummary>,
     ) -> io::Result<Self> {
         disk.remove_file(temporary_name)?;
         let file = disk.open_caching_writer(temporary_name)?;
-        let (payload, buffer) = Default::default();
-        Ok(Self { temporary_name, file, heights, payload, buffer, page_count: 0 })
+        let (sorted_entries, payload, buffer) = Default::default();
+        Ok(Self {
+            temporary_name,
+            file,
+            heights,
+            summary,
+            sorted_entries,
+            payload,
+            buffer,
+            page_count: 0,
+        })
     }
 
-    /// The entries of all calls must be in ascending order.
+    /// `entries` may have any order, but must not precede an entry of an earlier call.
     pub fn append_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
-        for entry in entries {
+        sort_entries(entries, &mut self.sorted_entries);
+        for index in 0..entries.len() {
+            let entry = self.sorted_entries[index];
+            if let Some(summary) = &mut self.summary {
+                summary.insert_fingerprint(entry.fingerprint());
+            }
             self.payload.extend_from_slice(&entry.0.to_le_bytes()[..ENTRY_SIZE]);
             if self.payload.len() == ENTRIES_PER_PAGE * ENTRY_SIZE {
                 self.finish_page();
@@ -171,7 +210,7 @@ impl RunWriter {
         Ok(())
     }
 
-    pub fn publish_run(mut self, disk: &dyn Disk) -> io::Result<Run> {
+    pub fn publish_run(mut self, disk: &dyn Disk) -> io::Result<(Run, Option<RunSummary>)> {
         if !self.payload.is_empty() {
             self.finish_page();
         }
@@ -179,10 +218,13 @@ impl RunWriter {
         self.file.sync_data()?;
         let run = Run { heights: self.heights, page_count: self.page_count };
         disk.rename_file(self.temporary_name, &run.to_file_name())?;
-        Ok(run)
+        Ok((run, self.summary))
     }
 
     fn finish_page(&mut self) {
+        if let (Some(summary), Some(last)) = (&mut self.summary, self.payload.last_chunk()) {
+            summary.finish_page(Entry::decode(last).fingerprint());
+        }
         let number = get_frame_number(&self.heights, self.page_count);
         frame::append_frame(&mut self.buffer, number, &self.payload);
         self.buffer.pad_to_page();

@@ -1,0 +1,148 @@
+//! The location of each history record, which the appending thread shares with the reading ones.
+
+use crate::listing::{ListingKind, UnreadListings};
+use crate::names::FileName;
+use crate::open_files::OpenFiles;
+use crate::record_file::{RecordParts, RecordReader};
+use crate::{Disk, is_data_loss};
+use rangemap::{RangeMap, RangeSet};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub struct RecordCatalog {
+    disk: Arc<dyn Disk>,
+    stored_heights: RangeSet<u64>,
+    /// Maps a height to the full range of the sealed segment that holds it.
+    sealed_segments: RangeMap<u64, Range<u64>>,
+    unread_listings: UnreadListings,
+    /// The records of the segments that are being appended.
+    open_records: BTreeMap<u64, RecordParts>,
+    sealed_readers: OpenFiles<Arc<RecordReader>>,
+    /// The open segments of a read-only store.
+    pub(crate) scanned_readers: Vec<RecordReader>,
+}
+
+/// Where a record is stored. Reading it needs no access to the store.
+pub enum RecordLocation {
+    Known(RecordParts),
+    InTable(Arc<RecordReader>, u64),
+}
+
+impl RecordLocation {
+    pub fn open_record(self) -> io::Result<RecordParts> {
+        match self {
+            Self::Known(record) => Ok(record),
+            Self::InTable(reader, height) => reader.open_record(height),
+        }
+    }
+}
+
+impl RecordCatalog {
+    pub(crate) fn new(disk: Arc<dyn Disk>, scanned_readers: Vec<RecordReader>) -> io::Result<Self> {
+        let mut ranges = Vec::new();
+        for name in FileName::list_files(&*disk)? {
+            if let FileName::SealedSegment { heights } = name {
+                ranges.push(heights);
+            }
+        }
+        // A repair is shorter than the segment that it overlaps, and must replace its mapping.
+        ranges.sort_by_key(|heights| std::cmp::Reverse(heights.end - heights.start));
+        let scanned_ranges = scanned_readers.iter().map(RecordReader::numbers);
+        let unread_listings = UnreadListings::new(&*disk, ListingKind::Segments);
+        Ok(Self {
+            disk,
+            stored_heights: ranges
+                .iter()
+                .cloned()
+                .chain(scanned_ranges)
+                .chain(unread_listings.iter_heights())
+                .collect(),
+            unread_listings,
+            sealed_segments: ranges.into_iter().map(|heights| (heights.clone(), heights)).collect(),
+            open_records: BTreeMap::new(),
+            sealed_readers: OpenFiles::new(),
+            scanned_readers,
+        })
+    }
+
+    pub(crate) fn stored_heights(&self) -> &RangeSet<u64> {
+        &self.stored_heights
+    }
+
+    pub(crate) fn insert_record(&mut self, height: u64, record: RecordParts) {
+        self.stored_heights.insert(height..height + 1);
+        self.relocate_record(height, record);
+    }
+
+    pub(crate) fn relocate_record(&mut self, height: u64, record: RecordParts) {
+        self.open_records.insert(height, record);
+    }
+
+    pub(crate) fn add_sealed_segment(&mut self, heights: Range<u64>) {
+        self.close_files();
+        self.open_records.retain(|height, _| !heights.contains(height));
+        self.sealed_segments.insert(heights.clone(), heights);
+    }
+
+    /// Returns `None` for a gap, and reads no record. Errors of later reads go to `handle_read_error`.
+    pub fn locate_record(&mut self, height: u64) -> io::Result<Option<RecordLocation>> {
+        self.load_listing(height)?;
+        if !self.stored_heights.contains(&height) {
+            return Ok(None);
+        }
+        let result = self.locate_stored_record(height);
+        result.map(Some).or_else(|error| self.handle_read_error(height, error).map(|()| None))
+    }
+
+    /// Makes `height` a gap if `error` shows that its record is lost, and returns any other error.
+    pub fn handle_read_error(&mut self, height: u64, error: io::Error) -> io::Result<()> {
+        if !is_data_loss(&error) {
+            return Err(error);
+        }
+        tracing::warn!(height, %error, "history record is lost");
+        let is_file_missing = error.kind() == io::ErrorKind::NotFound;
+        self.stored_heights.remove(match self.sealed_segments.get_key_value(&height) {
+            Some((heights, _)) if is_file_missing => heights.clone(),
+            _ => height..height + 1,
+        });
+        Ok(())
+    }
+
+    pub(crate) fn close_files(&mut self) {
+        self.sealed_readers.close_all();
+    }
+
+    fn load_listing(&mut self, height: u64) -> io::Result<()> {
+        if let Some((listed_heights, files)) =
+            self.unread_listings.take_listing(&*self.disk, height)?
+        {
+            for heights in files.iter().filter_map(FileName::get_heights) {
+                // A repair keeps its precedence.
+                for gap in Vec::from_iter(self.sealed_segments.gaps(heights)) {
+                    self.sealed_segments.insert(gap, heights.clone());
+                }
+            }
+            let lost_heights = self.sealed_segments.gaps(&listed_heights);
+            lost_heights.for_each(|heights| self.stored_heights.remove(heights));
+        }
+        Ok(())
+    }
+
+    fn locate_stored_record(&mut self, height: u64) -> io::Result<RecordLocation> {
+        if let Some(record) = self.open_records.get(&height) {
+            return Ok(RecordLocation::Known(record.clone()));
+        }
+        let mut scanned_readers = self.scanned_readers.iter();
+        if let Some(reader) = scanned_readers.find(|reader| reader.numbers().contains(&height)) {
+            return reader.open_record(height).map(RecordLocation::Known);
+        }
+        let heights = self.sealed_segments.get(&height).ok_or(io::ErrorKind::NotFound)?;
+        let reader = self.sealed_readers.get_or_open(heights, || {
+            let name = FileName::SealedSegment { heights: heights.clone() };
+            RecordReader::open(&*self.disk, &name.to_string(), heights.clone()).map(Arc::new)
+        })?;
+        Ok(RecordLocation::InTable(reader, height))
+    }
+}
