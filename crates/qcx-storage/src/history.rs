@@ -122,11 +122,16 @@ impl HistoryStore {
 
     /// Does nothing if `height` is stored.
     pub fn append_record(&mut self, height: u64, record: &[u8]) -> io::Result<()> {
-        self.append_owned_record(height, Bytes::copy_from_slice(record))
+        self.append_partly_cached(height, Bytes::copy_from_slice(record), record.len())
     }
 
-    /// Like `append_record`, without a copy.
-    pub fn append_owned_record(&mut self, height: u64, record: Bytes) -> io::Result<()> {
+    /// Like `append_record`. Only the first `cached_size` bytes need to stay in the page cache.
+    pub fn append_partly_cached(
+        &mut self,
+        height: u64,
+        record: Bytes,
+        cached_size: usize,
+    ) -> io::Result<()> {
         if self.contains_height(height) {
             return Ok(());
         }
@@ -136,7 +141,7 @@ impl HistoryStore {
             None => self.create_segment(height)?,
         };
         self.catalog.lock().insert_record(height, record.clone().into());
-        writer.file.append_record(&record)?;
+        writer.file.append_partly_cached(&record, cached_size)?;
         writer.is_synced = false;
         let divisor = if writer.sync_count < EARLY_SEAL_SYNC_COUNT { 1 } else { 8 };
         if writer.file.size() >= self.segment_bytes / divisor || self.contains_height(height + 1) {

@@ -13,6 +13,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Larger writes would occupy the device long enough to delay the write-ahead log.
 pub const WRITE_SIZE: usize = 512 * 1024;
+/// Evicting less saves less than its three system calls cost.
+const MIN_EVICTED_BYTES: u64 = 3 * PAGE_SIZE as u64;
 
 /// Needs no checksum: a wrong location yields a frame that does not verify.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -173,6 +175,8 @@ pub struct RecordWriter {
     reader: RecordReader,
     buffer: PageBuffer,
     buffer_offset: u64,
+    /// The pages that leave the page cache after the next sync, in ascending order.
+    uncached_ranges: Vec<Range<u64>>,
 }
 
 impl RecordWriter {
@@ -186,7 +190,14 @@ impl RecordWriter {
         let reader = RecordReader::scan_file(disk, name, first_number)?;
         let buffer_offset = reader.file_size.next_multiple_of(PAGE_SIZE as u64);
         let buffer = PageBuffer::default();
-        Ok(Self { name: name.to_owned(), file, reader, buffer, buffer_offset })
+        Ok(Self {
+            name: name.to_owned(),
+            file,
+            reader,
+            buffer,
+            buffer_offset,
+            uncached_ranges: Vec::new(),
+        })
     }
 
     pub fn numbers(&self) -> Range<u64> {
@@ -198,11 +209,20 @@ impl RecordWriter {
     }
 
     pub fn append_record(&mut self, record: &[u8]) -> io::Result<()> {
+        self.append_partly_cached(record, record.len())
+    }
+
+    /// Only the first `cached_size` bytes of `record` need to stay in the page cache.
+    pub fn append_partly_cached(&mut self, record: &[u8], cached_size: usize) -> io::Result<()> {
         let offset = self.size();
         frame::append_frame(&mut self.buffer, self.reader.numbers.end, record);
         let location = Location { offset: offset.into(), size: (self.size() - offset).into() };
         self.reader.scanned_locations.push(location);
         self.reader.numbers.end += 1;
+        let cached_end = offset + (FRAME_HEADER_SIZE + cached_size) as u64;
+        let start = cached_end.next_multiple_of(PAGE_SIZE as u64);
+        let end = self.size() - self.size() % PAGE_SIZE as u64;
+        self.uncached_ranges.extend((start + MIN_EVICTED_BYTES <= end).then_some(start..end));
         if self.buffer.len() >= WRITE_SIZE / 2 { self.write_buffer() } else { Ok(()) }
     }
 
@@ -213,7 +233,8 @@ impl RecordWriter {
 
     pub fn sync_data(&mut self) -> io::Result<()> {
         self.write_buffer()?;
-        self.file.sync_data()
+        self.file.sync_data()?;
+        self.uncached_ranges.drain(..).try_for_each(|offsets| self.file.evict_pages(offsets))
     }
 
     /// Writes the table at the end of the file, makes the file durable and renames it.
@@ -226,10 +247,16 @@ impl RecordWriter {
 
     fn write_buffer(&mut self) -> io::Result<()> {
         self.buffer.pad_to_page();
-        for pages in self.buffer.chunks(WRITE_SIZE) {
-            self.file.write_pages(self.buffer_offset, pages)?;
-            self.buffer_offset += pages.len() as u64;
+        let (start, end) = (self.buffer_offset, self.size());
+        let boundaries = self.uncached_ranges.iter().flat_map(|range| [range.start, range.end]);
+        for boundary in boundaries.filter(|&boundary| boundary > start).chain([end]) {
+            let range = (self.buffer_offset - start) as usize..(boundary - start) as usize;
+            for pages in self.buffer[range].chunks(WRITE_SIZE) {
+                self.file.write_pages(self.buffer_offset, pages)?;
+                self.buffer_offset += pages.len() as u64;
+            }
         }
+        self.file.start_writeback();
         self.buffer.clear();
         Ok(())
     }

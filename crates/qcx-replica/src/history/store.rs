@@ -2,7 +2,7 @@
 
 use super::HistoryConfig;
 use super::keys::BatchKeys;
-use super::record::{self, ConversionCache, RecordReader};
+use super::record::{self, ConversionCache, EncodedBatch, RecordReader};
 use crate::execution::{CertifiedBatch, MAX_HEADERS_PER_MESSAGE};
 use crate::ordering::CertifiedBlock;
 use bytes::Bytes;
@@ -133,10 +133,10 @@ impl BatchStore {
     /// Stores and indexes `batch`, unless that is already done.
     pub fn append_batch(&mut self, batch: &CertifiedBatch) -> io::Result<()> {
         let height = batch.certificate.header.height;
-        let (record, keys) = record::encode_batch_with_keys(batch);
+        let EncodedBatch { record, results_size, keys } = record::encode_batch_with_keys(batch);
         if !self.records.contains_height(height) {
             self.appended_bytes += record.len() as u64;
-            self.records.append_owned_record(height, record.into())?;
+            self.records.append_partly_cached(height, record.into(), results_size)?;
         }
         self.index.insert_keys(height, keys.hashes())
     }

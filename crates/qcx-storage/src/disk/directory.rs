@@ -5,6 +5,8 @@ use super::{Disk, FileReader, FileWriter};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -176,17 +178,24 @@ impl FileWriter for OpenFile {
 struct CachingWriter(OpenFile);
 
 impl FileWriter for CachingWriter {
-    #[allow(unsafe_code)]
     fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()> {
-        self.0.write_pages(offset, pages)?;
+        self.0.write_pages(offset, pages)
+    }
+
+    #[allow(unsafe_code)]
+    fn start_writeback(&mut self) {
         let (descriptor, flags) = (self.0.file.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
         // SAFETY: The call takes no pointer, and `descriptor` is open. Its result is not needed,
         // because `sync_data` writes any remaining page and reports a failed writeback.
-        unsafe { libc::sync_file_range(descriptor, offset as i64, pages.len() as i64, flags) };
-        Ok(())
+        unsafe { libc::sync_file_range(descriptor, 0, 0, flags) };
     }
 
     fn sync_data(&mut self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    fn evict_pages(&mut self, offsets: Range<u64>) -> io::Result<()> {
+        let size = NonZeroU64::new(offsets.end - offsets.start);
+        Ok(rustix::fs::fadvise(&self.0.file, offsets.start, size, rustix::fs::Advice::DontNeed)?)
     }
 }

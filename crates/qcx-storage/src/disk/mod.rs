@@ -12,6 +12,7 @@ pub use page_buffer::PageBuffer;
 use crate::listing::Listing;
 use crate::names::FileName;
 use std::io;
+use std::ops::Range;
 
 /// The unit and the alignment of every write.
 pub const PAGE_SIZE: usize = 4096;
@@ -27,7 +28,8 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     /// Creates the file if it does not exist, and keeps its contents otherwise.
     fn open_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>>;
 
-    /// Like `open_writer`, for a file that is read soon: its pages stay in the page cache.
+    /// Like `open_writer`, for a file that is read soon: its pages stay in the page cache. The caller
+    /// follows its writes with `FileWriter::start_writeback`.
     fn open_caching_writer(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
         self.open_writer(name)
     }
@@ -73,6 +75,15 @@ pub trait FileWriter: Send {
     /// `PageBuffer`. A power loss before the next sync may keep any subset of the sectors.
     fn write_pages(&mut self, offset: u64, pages: &[u8]) -> io::Result<()>;
 
+    /// Starts to write the cached pages to the device, so that the next sync has few to wait for.
+    fn start_writeback(&mut self) {}
+
     /// After a failure, the unsynced writes are in an unknown state even if a retry succeeds.
     fn sync_data(&mut self) -> io::Result<()>;
+
+    /// Removes synced pages from the page cache. `offsets` is the range of whole writes, because the
+    /// cache can store the pages of one write as a unit.
+    fn evict_pages(&mut self, _offsets: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
 }

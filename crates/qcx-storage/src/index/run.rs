@@ -235,6 +235,7 @@ impl RunWriter {
     fn write_buffer(&mut self) -> io::Result<()> {
         let offset = self.page_count * PAGE_SIZE as u64 - self.buffer.len() as u64;
         self.file.write_pages(offset, &self.buffer)?;
+        self.file.start_writeback();
         self.buffer.clear();
         Ok(())
     }

@@ -57,11 +57,18 @@ impl Summary {
     }
 }
 
-pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
-    encode_batch_with_keys(batch).0
+pub struct EncodedBatch {
+    pub record: Vec<u8>,
+    /// The size of the parts before the block, which are all that a lookup reads.
+    pub results_size: usize,
+    pub keys: BatchKeys,
 }
 
-pub fn encode_batch_with_keys(batch: &CertifiedBatch) -> (Vec<u8>, BatchKeys) {
+pub fn encode_batch(batch: &CertifiedBatch) -> Vec<u8> {
+    encode_batch_with_keys(batch).record
+}
+
+pub fn encode_batch_with_keys(batch: &CertifiedBatch) -> EncodedBatch {
     let derived = (batch.derived.as_ref())
         .map_or_else(|| Cow::Owned(derive_from_leaves(&batch.leaves)), Cow::Borrowed);
     let keys = BatchKeys::new(&batch.leaves, &derived.outcomes);
@@ -70,8 +77,9 @@ pub fn encode_batch_with_keys(batch: &CertifiedBatch) -> (Vec<u8>, BatchKeys) {
         .map(|request| request.as_bytes().len() + TYPICAL_REQUEST_OVERHEAD_BYTES);
     let (certificate, block_size) = (batch.certificate.clone(), request_sizes.sum());
     let mut writer = write_results(certificate, &batch.leaves, &derived.tree, &keys, block_size);
+    let results_size = writer.size();
     writer.append_part(|bytes| codec::encode_into(&block, bytes));
-    (writer.into_record(), keys)
+    EncodedBatch { record: writer.into_record(), results_size, keys }
 }
 
 /// Writes all parts except the block, for which it reserves `block_size` bytes.

@@ -38,6 +38,10 @@ impl PartWriter {
         Self { offsets: vec![record.len()], record }
     }
 
+    pub fn size(&self) -> usize {
+        self.record.len()
+    }
+
     pub fn append_part(&mut self, append_payload: impl FnOnce(&mut Vec<u8>)) {
         self.record.extend([0; FIELD_SIZE]);
         append_payload(&mut self.record);
