@@ -92,6 +92,8 @@ impl Merge {
             let count = entries.partition_point(|&entry| limit.is_none_or(|limit| entry <= limit));
             self.merged_entries.extend(entries.drain(..count));
         }
+        // The stable sort detects the sorted inputs and only merges them.
+        self.merged_entries.sort();
         self.output.append_entries(&self.merged_entries)?;
         Ok(limit.is_none())
     }

@@ -159,7 +159,8 @@ impl HistoryIndex {
         let Some(mut flush) = self.flush.take() else { return Ok(()) };
         let mut entry_count = 0;
         while entry_count < ENTRIES_PER_FLUSH_STEP && flush.next_bucket < BUCKET_COUNT {
-            let bucket = self.catalog.lock().copy_bucket(flush.first_height, flush.next_bucket);
+            let mut bucket = self.catalog.lock().copy_bucket(flush.first_height, flush.next_bucket);
+            bucket.sort_unstable();
             flush.output.append_entries(&bucket)?;
             flush.next_bucket += 1;
             entry_count += bucket.len();

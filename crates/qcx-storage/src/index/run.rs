@@ -44,27 +44,6 @@ impl Entry {
     }
 }
 
-/// A bucket sort. Fingerprints are uniform, so most buckets have at most one entry.
-fn sort_entries(entries: &[Entry], sorted: &mut Vec<Entry>) {
-    let (min, max) = entries.iter().fold((u64::MAX, 0), |(min, max), entry| {
-        (min.min(entry.fingerprint()), max.max(entry.fingerprint()))
-    });
-    let span = max.saturating_sub(min);
-    let shift = (span / (2 * entries.len() as u64 + 1) + 1).next_power_of_two().ilog2();
-    let get_bucket = |entry: &Entry| ((entry.fingerprint() - min) >> shift) as usize;
-    let mut offsets = vec![0_u32; (span >> shift) as usize + 1];
-    entries.iter().for_each(|entry| offsets[get_bucket(entry)] += 1);
-    offsets.iter_mut().fold(0, |start, offset| start + std::mem::replace(offset, start));
-    sorted.resize(entries.len(), Entry(0));
-    for entry in entries {
-        let offset = &mut offsets[get_bucket(entry)];
-        sorted[*offset as usize] = *entry;
-        *offset += 1;
-    }
-    let buckets = sorted.chunk_by_mut(|left, right| get_bucket(left) == get_bucket(right));
-    buckets.for_each(<[Entry]>::sort_unstable);
-}
-
 fn search_page(entries: &[[u8; ENTRY_SIZE]], fingerprint: u64) -> impl Iterator<Item = u64> {
     let start = entries.partition_point(|entry| Entry::decode(entry).fingerprint() < fingerprint);
     let successors = entries[start..].iter().map(Entry::decode);
@@ -163,7 +142,6 @@ pub struct RunWriter {
     file: Box<dyn FileWriter>,
     heights: Range<u64>,
     summary: Option<RunSummary>,
-    sorted_entries: Vec<Entry>,
     payload: Vec<u8>,
     buffer: PageBuffer,
     page_count: u64,
@@ -178,24 +156,13 @@ impl RunWriter {
     ) -> io::Result<Self> {
         disk.remove_file(temporary_name)?;
         let file = disk.open_caching_writer(temporary_name)?;
-        let (sorted_entries, payload, buffer) = Default::default();
-        Ok(Self {
-            temporary_name,
-            file,
-            heights,
-            summary,
-            sorted_entries,
-            payload,
-            buffer,
-            page_count: 0,
-        })
+        let (payload, buffer) = Default::default();
+        Ok(Self { temporary_name, file, heights, summary, payload, buffer, page_count: 0 })
     }
 
-    /// `entries` may have any order, but must not precede an entry of an earlier call.
+    /// The entries of all calls must be in ascending order.
     pub fn append_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
-        sort_entries(entries, &mut self.sorted_entries);
-        for index in 0..entries.len() {
-            let entry = self.sorted_entries[index];
+        for entry in entries {
             if let Some(summary) = &mut self.summary {
                 summary.insert_fingerprint(entry.fingerprint());
             }
