@@ -60,7 +60,16 @@ impl Block {
         for (author, segments) in OperatorId::ALL.into_iter().zip(&self.extensions) {
             segments.iter().for_each(|segment| sequencer.apply_segment(author, segment));
         }
+        if self.is_anchor() {
+            sequencer.discard_pending_requests();
+        }
         sequencer.sequence_requests()
+    }
+
+    /// Whether a disaster recovery created the block. The pending requests were only in
+    /// write-ahead logs, so no replica may hold them any more.
+    fn is_anchor(&self) -> bool {
+        self.extensions.iter().all(|segments| matches!(&segments[..], [only] if only.is_anchor()))
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {

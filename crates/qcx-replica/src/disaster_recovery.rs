@@ -1,10 +1,11 @@
 //! Restarts a group's chain when too few replicas have their disks to form a quorum.
 //!
-//! The operators rotate their keys and, offline, vote for an empty *anchor* block on the highest
-//! certified block that any of them still holds. Epochs never decrease with the view, so a replica
+//! The operators rotate their keys and, offline, vote for an *anchor* block on the highest
+//! certified block that any of them can execute. Epochs never decrease with the view, so a replica
 //! that holds the anchor's QC refuses every certificate of the lost part of the chain.
 
 use crate::ReplicaError;
+use crate::checkpoints::read_checkpoint;
 use crate::execution::{CertifiedBatch, MAX_LAG};
 use crate::history::decode_batch;
 use crate::replica::decode_wal_records;
@@ -16,10 +17,12 @@ use qcx_consensus::{
 use qcx_protocol::event::Action;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
-use qcx_protocol::{CommitteeChain, Epoch, GroupId, Height, SignedRequest, Timestamp, codec};
-use qcx_storage::names::FileName;
+use qcx_protocol::{
+    CommitteeChain, Epoch, Genesis, GroupId, Height, SignedRequest, Timestamp, codec,
+};
+use qcx_sequencer::{RequestKey, Segment, Sequencer};
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
-use qcx_storage::{Disk, HistoryStore, WriteAheadLog};
+use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -37,7 +40,8 @@ pub struct ChainTip {
     pub certificate: QuorumCertificate,
     /// The last header in history. The blocks above it are in the write-ahead log.
     pub last_header: Option<SignedHeader>,
-    /// Whether the disk is that of a stopped node, and so holds every block that the node voted for.
+    /// Whether the disk is that of a stopped node, and the tip is the highest certified block that
+    /// the node voted for.
     pub has_log: bool,
     /// Of a dedicated group that has its shard's final state: a height that covers the move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -53,10 +57,13 @@ pub struct UnbackedCredit {
 }
 
 impl ChainTip {
-    pub fn read(group: GroupId, disk: &Arc<dyn Disk>) -> Result<Self, ReplicaError> {
+    pub fn read(
+        genesis: &Genesis,
+        group: GroupId,
+        disk: &Arc<dyn Disk>,
+    ) -> Result<Self, ReplicaError> {
         let mut store = HistoryStore::open_read_only(disk.clone())?;
-        let checkpoint_height = FileName::list_checkpoint_heights(&**disk)?.pop().unwrap_or(0);
-        let height = store.get_last_height().max(checkpoint_height);
+        let (height, sequencer) = replay_sequencer(genesis, disk, &mut store)?;
         let batch = (height > 0).then(|| read_batch(&mut store, height)).transpose()?;
         let certificate = (batch.as_ref())
             .map_or(QuorumCertificate::genesis(group), |batch| batch.block.certificate.clone());
@@ -69,30 +76,48 @@ impl ChainTip {
         let source_height =
             FinalState::read_from_disk(&**disk).ok().map(|state| state.certificate.header.height);
         let mut tip = Self { height, certificate, last_header, has_log, source_height };
-        tip.extend_from_log(&records);
+        tip.extend_from_log(sequencer, &records);
         Ok(tip)
     }
 
-    /// Only a block that the replica voted for can be the tip, because a vote follows its requests.
-    fn extend_from_log(&mut self, records: &[WalRecord]) {
+    /// A vote covers only the requests that its own block names, so the log can lack one that this
+    /// block or an ancestor sequences. Such a block cannot be the tip.
+    fn extend_from_log(&mut self, sequencer: Sequencer, records: &[WalRecord]) {
         let certificates: BTreeMap<_, _> =
             records.iter().flat_map(list_certificates).map(|qc| (qc.block(), qc)).collect();
-        let mut heights = BTreeMap::from([(self.certificate.block(), self.height)]);
+        let requests = records.iter().flat_map(|record| &record.requests);
+        let held_keys = foldhash::HashSet::from_iter(requests.map(RequestKey::from));
+        let mut states = BTreeMap::from([(self.certificate.block(), (self.height, sequencer))]);
+        let mut voted_rank = self.get_rank();
         for record in records {
             for block in &record.blocks {
-                let Some(height) = heights.get(&block.parent).map(|height| height + 1) else {
+                let id = block.compute_id();
+                let certificate = certificates.get(&id).copied();
+                let rank = certificate.map(rank_certificate).unwrap_or_default();
+                if record.voting.is_some_and(|state| state.safety.last_voted_view() == id.view) {
+                    voted_rank = voted_rank.max(rank);
+                }
+                let Some((parent_height, mut sequencer)) = states.get(&block.parent).cloned()
+                else {
                     continue;
                 };
-                let id = block.compute_id();
-                heights.insert(id, height);
-                if record.voting.is_some_and(|state| state.safety.last_voted_view() == id.view)
-                    && let Some(&certificate) = certificates.get(&id)
-                    && rank_certificate(certificate) > self.get_rank()
+                if block
+                    .apply_to_sequencer(&mut sequencer)
+                    .iter()
+                    .all(|key| held_keys.contains(key))
                 {
-                    (self.height, self.certificate) = (height, certificate.clone());
+                    states.insert(id, (parent_height + 1, sequencer));
+                    if let Some(certificate) = certificate.filter(|_| rank > self.get_rank()) {
+                        (self.height, self.certificate) = (parent_height + 1, certificate.clone());
+                        // No certified block extends an ancestor of a committed one.
+                        if let Some(committed) = certificate.statement.get_committed_block() {
+                            states.retain(|id, _| id.view >= committed.view);
+                        }
+                    }
                 }
             }
         }
+        self.has_log &= voted_rank <= self.get_rank();
     }
 
     /// The tip with the highest rank extends every committed block of the other tips.
@@ -109,7 +134,8 @@ impl ChainTip {
     fn create_anchor(&self) -> Block {
         let (parent, view) = (self.certificate.block(), self.certificate.view() + 2);
         let author = select_leader(view, &self.certificate.statement);
-        Block { view, author, parent, extensions: Default::default() }
+        let extensions = std::array::from_fn(|_| vec![Arc::new(Segment::create_anchor())]);
+        Block { view, author, parent, extensions }
     }
 
     /// What each operator signs with its key of `epoch` in order to continue from this tip.
@@ -204,6 +230,25 @@ pub fn find_unbacked_credit(
         }
     }
     Ok(first_credit)
+}
+
+/// Returns the last height on `disk` outside the write-ahead log, and the sequencer after it.
+fn replay_sequencer(
+    genesis: &Genesis,
+    disk: &Arc<dyn Disk>,
+    store: &mut HistoryStore,
+) -> io::Result<(Height, Sequencer)> {
+    let checkpoints = CheckpointStore::open(disk.clone())?;
+    let (mut height, mut sequencer) = Default::default();
+    if let Some(&newest) = checkpoints.list_heights().first() {
+        let snapshot = read_checkpoint(genesis, &checkpoints.open_checkpoint(newest)?)?;
+        (height, sequencer) = (newest, snapshot.ordering.sequencer);
+    }
+    while height < store.get_last_height() {
+        height += 1;
+        read_batch(store, height)?.block.block.apply_to_sequencer(&mut sequencer);
+    }
+    Ok((height, sequencer))
 }
 
 fn rank_certificate(certificate: &QuorumCertificate) -> (Epoch, View) {

@@ -135,6 +135,11 @@ impl Sequencer {
         self.watermarks[author.index()] = segment.watermark().min(LATEST);
     }
 
+    /// Forgets the timestamps of the unsequenced requests. Logs can hold those requests again.
+    pub fn discard_pending_requests(&mut self) {
+        self.pending.clear();
+    }
+
     /// Ends a block: advances the horizon and returns the sequenced requests in execution order.
     pub fn sequence_requests(&mut self) -> Vec<RequestKey> {
         let floor = self.previous_complete_until.take().unwrap_or(Timestamp::MAX).max(self.horizon);

@@ -16,6 +16,7 @@ pub const MAX_EXTENSION_ENTRIES: usize = 4 * MAX_SEGMENT_ENTRIES;
 /// The most uncommitted segments of an honest log, and so the most in one block.
 pub const MAX_UNCOMMITTED_SEGMENTS: usize = 2048;
 
+const ANCHOR_WATERMARK: Timestamp = Timestamp(1);
 const BYTES_PER_UNIT: usize = 256;
 const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
@@ -97,6 +98,16 @@ impl Segment {
     /// The unsigned segment that cancels the watermark and the complaint of a retired key.
     pub fn create_retirement() -> Self {
         Self::new(0, Vec::new(), Timestamp::ZERO, None)
+    }
+
+    /// The unsigned segment by which a disaster recovery extends every log. No honest author signs
+    /// one with this watermark.
+    pub fn create_anchor() -> Self {
+        Self::new(0, Vec::new(), ANCHOR_WATERMARK, None)
+    }
+
+    pub fn is_anchor(&self) -> bool {
+        self.watermark == ANCHOR_WATERMARK
     }
 
     /// Changes whenever the author abandons its uncommitted segments, as after a restart.

@@ -31,7 +31,7 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
     assert!(chain.batches[2].leaves.is_empty());
 
     let disk = chain.write_history();
-    let tip = ChainTip::read(GROUP, &disk).unwrap();
+    let tip = ChainTip::read(&CONTEXTS[0].genesis, GROUP, &disk).unwrap();
     for (height, expected) in [(4, Some(3)), (5, None)] {
         let source_tip = ChainTip { height, ..tip.clone() };
         let tips = [(GROUP, &tip), (source, &source_tip)].into();

@@ -172,13 +172,22 @@ impl Checker {
         self.signers[operator.index()] = Signer::after_rollback();
     }
 
-    /// After two lost disks, `operator` learns only the survivors' QCs. An order vote above their
-    /// locks has committed nothing, and they discard it when `operator` restarts.
+    /// After two lost disks, `operator` learns only the survivors' QCs. A lock above theirs has
+    /// committed nothing: no survivor has cast that order vote, or voted for a child of that block.
     pub fn record_recovery(&mut self, operator: OperatorId, lost_peer: OperatorId) {
         let survivors = operator.peers().into_iter().filter(|&peer| peer != lost_peer);
         let view =
             survivors.map(|peer| self.signers[peer.index()].get_locked_view()).fold(0, Ord::max);
-        self.signers[operator.index()].forget_order_votes_above(view);
+        self.signers[operator.index()].forget_locks_above(view);
+    }
+
+    /// Forgets all votes and arrival logs, and the blocks above `surviving_height`.
+    pub fn record_disaster(&mut self, surviving_height: Height) {
+        (self.signers, self.fair_order) = Default::default();
+        self.blocks.retain(|&height, _| height <= surviving_height);
+        self.headers.retain(|&height, _| height <= surviving_height);
+        self.snapshot_hashes.retain(|&height, _| height <= surviving_height);
+        self.sequences.retain(|&(_, height), _| height <= surviving_height);
     }
 
     pub fn observe_effect(&mut self, operator: OperatorId, disk: &MemoryDisk, effect: &Effect) {

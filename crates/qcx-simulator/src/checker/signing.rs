@@ -8,7 +8,7 @@ use qcx_replica::ordering::{OrderingInput, OrderingMessage};
 use qcx_replica::wal_writer::{VotingState, WalInput, WalRecord};
 use qcx_replica::{Effect, PeerMessage, ReplicaInput};
 use qcx_storage::{MemoryDisk, WriteAheadLog};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Every statement is compared with the log's acknowledgements. One in this many is also compared
@@ -22,6 +22,8 @@ pub(super) struct Signer {
     proposals: BTreeMap<View, BlockId>,
     timeout_view: View,
     order_vote_view: View,
+    /// The votes in these views no longer oblige the operator to report their parents' QCs.
+    unlocked_views: BTreeSet<View>,
     unsynced: BTreeMap<u64, Option<VotingState>>,
     durable: Option<VotingState>,
     statement_count: u64,
@@ -48,7 +50,9 @@ impl Signer {
         self.votes.values().map(|vote| vote.parent.view).fold(self.order_vote_view, View::max)
     }
 
-    pub fn forget_order_votes_above(&mut self, view: View) {
+    pub fn forget_locks_above(&mut self, view: View) {
+        let votes = self.votes.values().filter(|vote| vote.parent.view > view);
+        self.unlocked_views.extend(votes.map(|vote| vote.block.view));
         self.order_vote_view = self.order_vote_view.min(view);
     }
 
@@ -94,6 +98,7 @@ impl Signer {
                 let locked_view = self
                     .votes
                     .range(..=timeout.view)
+                    .filter(|(view, _)| !self.unlocked_views.contains(view))
                     .map(|(_, vote)| vote.parent.view)
                     .max()
                     .max(Some(self.order_vote_view));

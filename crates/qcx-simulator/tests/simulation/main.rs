@@ -4,6 +4,7 @@ mod availability;
 mod bandwidth;
 mod clocks;
 mod delays;
+mod disaster_recovery;
 mod messages;
 mod operations;
 mod pacing;

@@ -244,6 +244,52 @@ fn two_lost_disks_stall_until_one_operator_recovers_and_no_receipt_is_lost() -> 
     Ok(())
 }
 
+/// Nodes 0 and 1 form a QC and lose their disks. The survivors receive the votes and order votes
+/// for that block only during or after the recovery.
+#[test]
+fn votes_from_before_two_lost_disks_commit_no_abandoned_block() -> TestResult {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let (mut simulation, mut rng) = (start_simulation(seed)?, ChaCha8Rng::seed_from_u64(seed));
+        commit_orders(&mut simulation, rng.random_range(0..4))?;
+        let delayed = Rc::new(RefCell::new(Vec::new()));
+        let sink = delayed.clone();
+        simulation.set_message_filter(move |sender, recipient, message| {
+            let PeerMessage::Ordering(ordering) = message else { return true };
+            let mut sink = sink.borrow_mut();
+            let is_vote =
+                matches!(ordering, OrderingMessage::Vote(_) | OrderingMessage::OrderVote { .. });
+            if recipient == 2 && is_vote {
+                sink.push((sender, message.clone()));
+            }
+            recipient < 2
+                || (sink.is_empty() && !is_vote)
+                || matches!(ordering, OrderingMessage::Segment(_))
+        });
+        simulation.submit_order(0, OperatorSet::ALL);
+        simulation.run_for(Duration::from_millis(rng.random_range(5..30)))?;
+        for node in [0, 1] {
+            simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
+        }
+        simulation.set_message_filter(|_, _, _| true);
+        simulation.restart_without_peer(0, OperatorId::ALL[1]);
+        let delivery_view = get_status(&simulation, 3).ordering.view + seed % 6;
+        simulation.run_until(5 * SECOND, |simulation| {
+            simulation.get_status(0).is_some_and(|status| status.ordering.is_voting)
+                && get_status(simulation, 3).ordering.view >= delivery_view
+        })?;
+        assert!(!delayed.borrow().is_empty());
+        for (sender, message) in delayed.take() {
+            simulation.send_peer_message(sender, &[OperatorId::ALL[2]], &message);
+        }
+        let chain = CommitteeChain::from_genesis(simulation.genesis());
+        wait_for_epoch(&mut simulation, &[0, 1, 2, 3], &chain)?;
+        simulation.check_liveness()?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn replica_on_an_empty_disk_ignores_the_certificates_of_retired_keys() -> TestResult {
     let mut simulation = start_simulation(3)?;

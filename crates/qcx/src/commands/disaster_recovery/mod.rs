@@ -69,9 +69,12 @@ pub fn run(_: &Context, Arguments { step, plan_path, config_path }: Arguments) -
     Ok(recovery.plan.describe(&recovery.genesis))
 }
 
-fn read_tips(node: &StoppedNode) -> Result<BTreeMap<qcx_protocol::GroupId, ChainTip>> {
+fn read_tips(
+    genesis: &Genesis,
+    node: &StoppedNode,
+) -> Result<BTreeMap<qcx_protocol::GroupId, ChainTip>> {
     let tips = node.disks.iter().map(|(&group, disk)| {
-        Ok((group, ChainTip::read(group, disk).with_context(|| format!("group {group}"))?))
+        Ok((group, ChainTip::read(genesis, group, disk).with_context(|| format!("group {group}"))?))
     });
     tips.collect()
 }
@@ -98,7 +101,7 @@ impl Recovery {
             tls_key: prepare_key(&self.config.tls_key_file)?,
         };
         let mut tips = previous.map(|previous| previous.tips.clone()).unwrap_or_default();
-        tips.extend(read_tips(&node)?);
+        tips.extend(read_tips(&self.genesis, &node)?);
         if previous.is_some_and(|previous| previous.operator == operator && previous.tips == tips) {
             return Ok(());
         }
@@ -160,7 +163,7 @@ impl Recovery {
     /// a height, which no QC covers. Each view adds at most one block.
     fn check_own_tips(&self, node: &StoppedNode) -> Result<()> {
         let tips = self.plan.select_surviving_tips(&self.genesis)?;
-        for (group, own) in read_tips(node)? {
+        for (group, own) in read_tips(&self.genesis, node)? {
             let ((own_epoch, own_view), (epoch, view)) = (own.get_rank(), tips[&group].get_rank());
             let is_extension = own_epoch == epoch
                 && own_view <= view
