@@ -57,6 +57,10 @@ impl OwnLog {
         !self.unsealed.is_empty()
     }
 
+    pub fn count_unsealed_entries(&self) -> usize {
+        self.unsealed.len()
+    }
+
     pub fn can_seal(&self) -> bool {
         self.segments.len() < MAX_UNCOMMITTED_SEGMENTS
     }

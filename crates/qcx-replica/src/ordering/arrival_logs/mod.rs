@@ -21,6 +21,7 @@ use std::time::Duration;
 /// An uncommitted segment of this age indicates a stall.
 const STALL_AGE: Duration = Duration::from_millis(200);
 const MAX_SEGMENT_BACKOFF: Duration = Duration::from_millis(25);
+const LARGE_SEGMENT_ENTRIES: usize = MAX_SEGMENT_ENTRIES / 4;
 /// More segments hardly lower the latency, and each is a further packet that can be lost.
 const SEGMENTS_PER_ROUND_TRIP: u32 = 16;
 
@@ -255,10 +256,12 @@ impl ArrivalLogs {
         }
     }
 
-    /// Grows while nothing commits, because every proposal names all the uncommitted segments.
+    /// Grows while nothing commits, because every proposal names all the uncommitted segments. A large
+    /// segment does not wait for that, or the backoff would limit the rate of entries.
     fn get_segment_interval(&self, env: &Environment, health: &PeerHealth) -> Duration {
         let backoff = (self.get_uncommitted_age(env.now).saturating_sub(STALL_AGE) / 8)
-            .min(MAX_SEGMENT_BACKOFF);
+            .min(MAX_SEGMENT_BACKOFF)
+            * u32::from(self.own_log.count_unsealed_entries() < LARGE_SEGMENT_ENTRIES);
         let unpaced_interval = Duration::from_micros(env.config.segment_interval_us)
             .max(health.get_round_trip(env) / SEGMENTS_PER_ROUND_TRIP);
         env.pacing.get_seal_interval().unwrap_or(unpaced_interval) + backoff

@@ -30,6 +30,22 @@ fn second_segment_waits_for_the_interval_or_a_flush() {
 }
 
 #[test]
+fn backoff_of_a_stalled_log_delays_only_small_segments() {
+    for (entry_count, expected_count) in [(1, 0), (LARGE_SEGMENT_ENTRIES, 1)] {
+        let (mut components, _) = Components::start();
+        let entry = (RequestKey::from(&create_request(1, SECOND)), RequestSize::MIN);
+        let segment_counts = [(0, 1), (1000, 1), (1002, entry_count)].map(|(time_ms, count)| {
+            components.set_time(START_TIME + Duration::from_millis(time_ms));
+            let Components { env, health, chain, logs, .. } = &mut components;
+            (0..count).for_each(|_| logs.append_entry(entry, env.now));
+            logs.poll(env, health, chain);
+            take_messages(env).len()
+        });
+        assert_eq!(segment_counts, [1, 1, expected_count]);
+    }
+}
+
+#[test]
 fn two_segments_at_one_index_are_evidence() {
     let (Components { env, mut health, mut logs, .. }, _) = Components::start();
     for keys in [&[][..], &[RequestKey::from(&create_request(1, SECOND))]] {
