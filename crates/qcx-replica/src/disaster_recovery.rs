@@ -15,10 +15,10 @@ use qcx_consensus::{
     Block, Certificates, QuorumCertificate, SafetyState, View, VoteStatement, select_leader,
 };
 use qcx_protocol::event::Action;
-use qcx_protocol::header::SignedHeader;
+use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
 use qcx_protocol::{
-    CommitteeChain, Epoch, Genesis, GroupId, Height, SignedRequest, Timestamp, codec,
+    CommitteeChain, Digest, Epoch, Genesis, GroupId, Height, SignedRequest, Timestamp, codec,
 };
 use qcx_sequencer::{RequestKey, Segment, Sequencer};
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
@@ -40,6 +40,8 @@ pub struct ChainTip {
     pub certificate: QuorumCertificate,
     /// The last header in history. The blocks above it are in the write-ahead log.
     pub last_header: Option<SignedHeader>,
+    /// The digests of those blocks. The lost chain can have other blocks at their heights.
+    pub log_blocks: Vec<Digest>,
     /// Whether the disk is that of a stopped node, and the tip is the highest certified block that
     /// the node voted for.
     pub has_log: bool,
@@ -48,7 +50,7 @@ pub struct ChainTip {
     pub source_height: Option<Height>,
 }
 
-/// A credited transfer whose debit is above the tip of its source group.
+/// A credited transfer whose debit the tip of its source group does not include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnbackedCredit {
     pub height: Height,
@@ -75,7 +77,14 @@ impl ChainTip {
         let last_header = batch.map(|batch| batch.certificate);
         let source_height =
             FinalState::read_from_disk(&**disk).ok().map(|state| state.certificate.header.height);
-        let mut tip = Self { height, certificate, last_header, has_log, source_height };
+        let mut tip = Self {
+            height,
+            certificate,
+            last_header,
+            log_blocks: Vec::new(),
+            has_log,
+            source_height,
+        };
         tip.extend_from_log(sequencer, &records);
         Ok(tip)
     }
@@ -87,7 +96,8 @@ impl ChainTip {
             records.iter().flat_map(list_certificates).map(|qc| (qc.block(), qc)).collect();
         let requests = records.iter().flat_map(|record| &record.requests);
         let held_keys = foldhash::HashSet::from_iter(requests.map(RequestKey::from));
-        let mut states = BTreeMap::from([(self.certificate.block(), (self.height, sequencer))]);
+        let mut states = BTreeMap::from([(self.certificate.block(), (Vec::new(), sequencer))]);
+        let base_height = self.height;
         let mut voted_rank = self.get_rank();
         for record in records {
             for block in &record.blocks {
@@ -97,8 +107,7 @@ impl ChainTip {
                 if record.voting.is_some_and(|state| state.safety.last_voted_view() == id.view) {
                     voted_rank = voted_rank.max(rank);
                 }
-                let Some((parent_height, mut sequencer)) = states.get(&block.parent).cloned()
-                else {
+                let Some((mut path, mut sequencer)) = states.get(&block.parent).cloned() else {
                     continue;
                 };
                 if block
@@ -106,9 +115,11 @@ impl ChainTip {
                     .iter()
                     .all(|key| held_keys.contains(key))
                 {
-                    states.insert(id, (parent_height + 1, sequencer));
+                    path.push(id.digest);
+                    states.insert(id, (path.clone(), sequencer));
                     if let Some(certificate) = certificate.filter(|_| rank > self.get_rank()) {
-                        (self.height, self.certificate) = (parent_height + 1, certificate.clone());
+                        self.height = base_height + path.len() as Height;
+                        (self.certificate, self.log_blocks) = (certificate.clone(), path);
                         // No certified block extends an ancestor of a committed one.
                         if let Some(committed) = certificate.statement.get_committed_block() {
                             states.retain(|id, _| id.view >= committed.view);
@@ -118,6 +129,12 @@ impl ChainTip {
             }
         }
         self.has_log &= voted_rank <= self.get_rank();
+    }
+
+    fn includes_header(&self, header: &Header) -> bool {
+        let stored_height = self.last_header.as_ref().map_or(0, |signed| signed.header.height);
+        header.height <= stored_height
+            || (header.height <= self.height && self.log_blocks.contains(&header.block))
     }
 
     /// The tip with the highest rank extends every committed block of the other tips.
@@ -195,8 +212,9 @@ pub fn find_unbacked_credit(
         };
         let (debit, signers) = (&proof.certificate, committees.get_committee(proof.signer_epoch));
         let (source, source_height) = (debit.header.group, debit.header.height);
-        (tips.get(&source)?.height < source_height && debit.verify_quorum(signers.ok()?).is_ok())
-            .then_some(UnbackedCredit { height, source, source_height })
+        (!tips.get(&source)?.includes_header(&debit.header)
+            && debit.verify_quorum(signers.ok()?).is_ok())
+        .then_some(UnbackedCredit { height, source, source_height })
     };
     let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
     let records = read_wal_records(&*disk)?;

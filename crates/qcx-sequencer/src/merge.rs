@@ -137,7 +137,7 @@ impl Sequencer {
 
     /// Forgets the timestamps of the unsequenced requests. Logs can hold those requests again.
     pub fn discard_pending_requests(&mut self) {
-        self.pending.clear();
+        self.pending = Default::default();
     }
 
     /// Ends a block: advances the horizon and returns the sequenced requests in execution order.

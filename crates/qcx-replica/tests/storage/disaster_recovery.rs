@@ -32,8 +32,11 @@ fn credit_whose_outcome_lags_at_the_end_of_history_needs_its_debit() {
 
     let disk = chain.write_history();
     let tip = ChainTip::read(&CONTEXTS[0].genesis, GROUP, &disk).unwrap();
-    for (height, expected) in [(4, Some(3)), (5, None)] {
-        let source_tip = ChainTip { height, ..tip.clone() };
+    // In the second case, the tip is a certified block that the lost chain abandoned.
+    for (height, block, expected) in
+        [(4, Digest([1; 32]), Some(3)), (5, Digest([1; 32]), Some(3)), (5, header.block, None)]
+    {
+        let source_tip = ChainTip { height, log_blocks: vec![block], ..tip.clone() };
         let tips = [(GROUP, &tip), (source, &source_tip)].into();
         let credit = find_unbacked_credit(disk.clone(), &tips, &CONTEXTS[0].committees.get_chain());
         assert_eq!(credit.unwrap().map(|credit| credit.height), expected);
