@@ -54,3 +54,18 @@ simulated caller has no deadline, so it waits. This is not fixed: an earlier den
 In seed 8109899, a restarted replica needed a request for its vote, but its peers had committed one more block and discarded the
 request as expired. Two views timed out. Replicas now keep their latest expired requests for fetches. If no peer has the request,
 the delay can recur until the lagging replica leads. Checking expiry at the parent's horizon would remove it, but changes the voting rule.
+
+## The three open cases
+
+The account of seed 8106527 above is wrong. Its trace has no request with an expiry an hour ahead. The SDK had signed a retry while all four nodes were
+down, from their last clock samples, and sent it nowhere. Its expiry still counted. 100,000 seeds from 9000000 had one failure, 9002753, with the same symptom.
+The SDK now signs nothing that no node would receive, and both seeds pass. Forgetting only the unsent version's expiry would be unsafe, because another
+pipeline can retransmit a request that they share. The change also helps after outages: in one run each of `chaos --faults crash-all` for 120 s, at 30 ms
+and 1% loss, the longest wait fell from 1,695 to 1,068 ms.
+
+A voter now treats a request as available if it has expired at the horizon of the block's parent. If the block commits, so does its parent, and the entry
+has no effect. That horizon costs a copy of the sequencer, so it is computed only when a missing request has expired by the log clock.
+The cache of expired requests is removed, and seed 8109899 passes without it.
+
+The checker of the clients' record takes the longest shard lag as an option. The simulator passes what its own replay measured, which is 0 without lag, so
+those runs are checked as strictly as before. `qcx-lab` passes the limit of 1 s.

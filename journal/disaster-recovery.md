@@ -26,3 +26,19 @@ have replaced those of a seat that never approves. The former key now signs them
 
 The anchor first took the view right after the tip. Its QC then committed in the new epoch, so replicas with
 older backups refused the former epoch's blocks and never reached the tip. It now skips a view.
+
+## Backups that were taken under load
+
+All tests had backed up idle nodes. A review suspected that a surviving disk could lack a request of its tip's ancestor. Scripting that
+in the simulator confirmed it, and reading the merge showed a far more likely stall of the same kind.
+
+| fault | evidence | fix |
+| --- | --- | --- |
+| A replica votes for a block while it lacks a request that an ancestor sequences. That block became the tip. | No receipt within 10 s, at the first seed. | The tip is the highest certified block whose sequenced requests are all on the disk, by a replay of the sequencer. A disk whose tip is therefore lower does not count as stopped. |
+| A running node's backup has no write-ahead log, so nobody holds the requests that its last block leaves pending. The next block would sequence them. | By reading. The scripted test first failed for another reason, and was not run without the fix again. | The anchor discards all pending requests. It is marked by four segments with a watermark of 1 ns, which no honest author signs. |
+| The tip can be a certified block that the lost chain abandoned. A debit at that height then seemed to survive. | The command-line test approved such a plan once in six runs. The cause is inferred from its heights. | A debit above the last stored header must be in one of the tip's own blocks. |
+
+Making a vote wait for its ancestors' requests would also fix the first, but puts a fetch on the commit path.
+
+An operator that takes no part keeps its key, and can vote again in a view of the lost chain. A vote of the lost chain that was still
+in transit then became evidence against it in the simulator. This is not fixed. The manual tells that operator to rotate its keys.

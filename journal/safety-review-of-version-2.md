@@ -33,6 +33,11 @@ took a header's time for that of its events.
 - After `qcx recover`, a survivor that receives a vote from before the loss only after the group has resumed could commit
   an abandoned block. No receipt can exist for it, because no survivor had its QC.
 
+The first was later [reproduced and fixed](disaster-recovery.md#backups-that-were-taken-under-load). The second remains.
+The third did not occur in a scripted test that delivers the old votes at each of six views of the recovery, on 24 seeds. The group resumes only
+with both survivors' timeouts, after which neither casts that order vote. The test did trip the checker: the recovered replica's timeout omitted
+a QC that only the two lost disks held. The checker already excused that for order votes, and now does for votes, only after `qcx recover`.
+
 ## Changed fault tests
 
 | Test | Judgement |
