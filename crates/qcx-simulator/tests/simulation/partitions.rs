@@ -41,6 +41,32 @@ fn long_even_partition_commits_nothing_and_heals_within_two_seconds() -> TestRes
     Ok(())
 }
 
+/// The oldest requests expire during the partition. Each later one waits in the shard for its
+/// predecessor's retry, and would expire before that executes.
+#[test]
+fn chain_of_orders_drains_within_two_seconds_of_the_heal() -> TestResult {
+    for (seed, partition_ms) in [(0, 3200), (1, 3500), (2, 4500), (3, 7000)] {
+        let network = NetworkConditions::with_delay(Duration::from_millis(15));
+        let mut simulation =
+            Simulation::start(SimulationConfig { network, ..SimulationConfig::new(seed) }, None)?;
+        let (links, duration) =
+            (list_links_between(&[0, 1], &[2, 3]), Duration::from_millis(partition_ms));
+        simulation.inject_fault(Fault::Partition(links, LinkFailure::Buffer), duration);
+        let (healed_at, mut submissions) = (simulation.now() + duration, Vec::new());
+        while simulation.now() < healed_at {
+            let action = Action::CancelAll { pair: PairId(0) };
+            submissions.push(simulation.submit_action(0, ShardId(0), action, Default::default()));
+            simulation.run_for(Duration::from_millis(20))?;
+        }
+        for submission in submissions {
+            simulation
+                .wait_for_receipt(submission, healed_at + LIVENESS_LIMIT - simulation.now())?;
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn request_whose_deadline_passes_during_a_stall_expires() -> TestResult {
     let mut simulation = start_simulation(1)?;

@@ -143,6 +143,7 @@ impl Pipeline {
             return false;
         }
         self.retry_count += 1;
+        self.retry_old_successors(context);
         let (mut has_throttled, mut is_chain_throttled) = (false, false);
         for serial in self.requests.list_serials(|request| request.state != RequestState::Sent) {
             // A predecessor may have absorbed the request.
@@ -161,6 +162,18 @@ impl Pipeline {
             }
         }
         has_throttled
+    }
+
+    /// A successor waits in the shard until its predecessor's retry executes. If it expired
+    /// meanwhile, the chain would advance only as fast as its requests expire.
+    fn retry_old_successors(&mut self, context: &Context) {
+        let cutoff = context.now - context.config.request_lifetime / 2;
+        let chain = self.requests.range(..).filter(|(_, request)| request.get_options().is_chained);
+        let successors = chain.skip_while(|(_, request)| request.state == RequestState::Sent);
+        let old = successors.filter(|(_, request)| request.sent_at < cutoff);
+        for serial in Vec::from_iter(old.map(|(serial, _)| serial)) {
+            self.mark_for_retry(serial);
+        }
     }
 
     /// Sends the first throttled request. Returns whether another one remains.
