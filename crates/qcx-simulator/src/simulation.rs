@@ -84,8 +84,8 @@ impl Simulation {
         if let Some(shard) = config.moved_shard {
             replicas.extend(OperatorId::ALL.map(|operator| (shard.to_dedicated_group(), operator)));
         }
-        let create_checker =
-            || Checker::new(committee.cluster_id, adversary.as_ref().map(Adversary::operator));
+        let checker =
+            Checker::new(committee.cluster_id, adversary.as_ref().map(Adversary::operator));
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(config.seed),
             scheduler: Scheduler::default(),
@@ -96,8 +96,8 @@ impl Simulation {
             venue_clients: VenueClients::default(),
             connections: BTreeMap::new(),
             connection_count: 0,
-            checker: create_checker(),
-            dedicated_checker: create_checker(),
+            dedicated_checker: checker.create_for_dedicated_group(),
+            checker,
             execution_order: Vec::new(),
             client_log: ClientLog::default(),
             statistics: Statistics::default(),
@@ -152,6 +152,7 @@ impl Simulation {
         let deadline = self.now() + timeout;
         loop {
             self.checker.take_violation()?;
+            self.dedicated_checker.take_violation()?;
             if condition(self) {
                 return Ok(true);
             }

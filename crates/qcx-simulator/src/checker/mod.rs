@@ -26,9 +26,11 @@ use qcx_replica::{Effect, PeerMessage, ReplicaInput};
 use qcx_sequencer::RequestKey;
 use qcx_storage::MemoryDisk;
 use signing::Signer;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
 
 /// Separate from the product's `QUORUM`, so that the checks catch a wrong value there.
 const QUORUM_SIZE: usize = 3;
@@ -74,6 +76,8 @@ macro_rules! require {
 }
 pub(crate) use require;
 
+type SignedEvent = (ShardId, AccountId, Vec<u8>);
+
 pub(crate) struct Checker {
     pub fair_order: FairOrder,
     cluster_id: Digest,
@@ -82,8 +86,9 @@ pub(crate) struct Checker {
     /// The honest voters of each block whose view directly follows its parent's, by parent.
     /// Order votes are under a pair of equal blocks.
     commit_voters: BTreeMap<(BlockId, BlockId), BTreeSet<OperatorId>>,
-    /// The encoded events of the sequenced requests whose signatures are valid.
-    signed_events: BTreeSet<(ShardId, AccountId, Vec<u8>)>,
+    /// The encoded events of the sequenced requests whose signatures are valid. Both groups share
+    /// them, because a request that waits for its predecessor moves with its shard.
+    signed_events: Rc<RefCell<BTreeSet<SignedEvent>>>,
     invalid_requests: BTreeSet<Digest>,
     /// The ID, time and requests digest of each committed block.
     blocks: BTreeMap<Height, (BlockId, Timestamp, Digest)>,
@@ -116,7 +121,7 @@ impl Checker {
             fair_order: FairOrder::default(),
             signers: Default::default(),
             commit_voters: BTreeMap::new(),
-            signed_events: BTreeSet::new(),
+            signed_events: Rc::default(),
             invalid_requests: BTreeSet::new(),
             blocks: BTreeMap::new(),
             headers: BTreeMap::new(),
@@ -125,6 +130,13 @@ impl Checker {
             confirmed_indexes: BTreeMap::new(),
             answers: BTreeSet::new(),
             violation: None,
+        }
+    }
+
+    pub fn create_for_dedicated_group(&self) -> Self {
+        Self {
+            signed_events: self.signed_events.clone(),
+            ..Self::new(self.cluster_id, self.adversary)
         }
     }
 
@@ -294,6 +306,7 @@ impl Checker {
                         .iter()
                         .map(|event| codec::encode(&(event.number, event.action.get_untagged())));
                     self.signed_events
+                        .borrow_mut()
                         .extend(events.map(|event| (part.shard, part.account, event)));
                 }
             }
@@ -347,7 +360,7 @@ impl Checker {
             let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
             for record in update.records {
                 if let Record::Executed { sequence, event, .. } = record {
-                    let is_signed = self.signed_events.contains(&(
+                    let is_signed = self.signed_events.borrow().contains(&(
                         update.shard,
                         update.account,
                         codec::encode(&event),
