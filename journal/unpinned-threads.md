@@ -1,3 +1,5 @@
+Partly superseded: [the heap reserve returned](page-faults.md).
+
 # Removing pinning, idle polling and the heap reserve
 
 ## Problem

@@ -42,7 +42,7 @@ mod wal_thread;
 pub use config::{LogFormat, NetworkConfig, NodeConfig, ThreadConfig};
 pub use data_directory::{initialize, initialize_dedicated_groups};
 pub use error::NodeError;
-pub use heap::retain_freed_pages;
+pub use heap::start_heap_reserve;
 pub use monitoring::status::{GroupStatus, NodeStatus, ThreadStatus};
 pub use node::{BoxedFrontend, Node, StageWrapper};
 pub use process::{run, run_with_wrapper};

@@ -9,6 +9,8 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 /// Further lines are dropped, so a blocked standard error never stalls a stage.
+/// Covers a checkpoint of 2,000,000 orders, or the backlog of a market crash.
+const MAX_HEAP_RESERVE_BYTES: u64 = 384 << 20;
 const MAX_BUFFERED_LOG_LINES: usize = 8_192;
 
 /// Runs the node until SIGTERM or SIGINT. SIGHUP reloads the topology file. After an error, the
@@ -23,7 +25,7 @@ pub fn run_with_wrapper(
     wrapper: &mut dyn StageWrapper,
 ) -> Result<(), NodeError> {
     let _log_guard = install_logger(config.log_format)?;
-    crate::retain_freed_pages();
+    crate::start_heap_reserve(MAX_HEAP_RESERVE_BYTES)?;
     let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let node = Node::start_with_wrapper(config, wrapper)?;
     let (identity, config) = (&node.shared.identity, &node.shared.config);

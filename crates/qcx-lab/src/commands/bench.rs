@@ -38,7 +38,7 @@ fn choose_thread_count(workload: &Workload, options: &LoadOptions) -> NonZeroUsi
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    qcx_node::retain_freed_pages();
+    qcx_node::start_heap_reserve(super::MAX_HEAP_RESERVE_BYTES)?;
     let Arguments { ordered: is_ordered, count_system_calls, common, fault, isolation } = arguments;
     if let Some(case) = isolation.case {
         return run_case(case, isolation.scale, &common.cluster, &common.output);
@@ -67,6 +67,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 ResourceMonitor::start(testbed, fault.get_healthy_operator(), count_system_calls)?
             }
         };
+        if progress.elapsed.is_zero() {
+            monitor.restart_cpu_accounting(&mut testbed.cluster);
+        }
         if progress.is_phase_finished {
             resources = Some(monitor.finish(testbed, progress.completed_count)?);
         } else {

@@ -58,7 +58,7 @@ pub struct ShareRecord {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    qcx_node::retain_freed_pages();
+    qcx_node::start_heap_reserve(super::MAX_HEAP_RESERVE_BYTES)?;
     let Arguments { share_index, share_count, mut source, record: path, .. } = arguments;
     ensure!(
         share_index < share_count.get(),

@@ -13,6 +13,9 @@ mod overtakes;
 mod procedure;
 mod simulate;
 
+/// The clients' record grows throughout a run.
+const MAX_HEAP_RESERVE_BYTES: u64 = 768 << 20;
+
 /// Benchmarks, fault injection and checks for qcx
 #[derive(clap::Parser)]
 #[command(version)]

@@ -23,6 +23,8 @@ pub struct ResourceReport {
     pub node_cpu_cores: f64,
     /// The sum over all nodes by thread name, without the name's numeric suffix.
     pub node_cpu_cores_by_thread: BTreeMap<String, f64>,
+    /// The mean number of threads that were runnable and waited for a CPU.
+    pub node_run_queue_length_by_thread: BTreeMap<String, f64>,
     pub node_cpu_us_per_event: f64,
     pub node_cpu_us_per_event_by_thread: BTreeMap<String, f64>,
     pub node_context_switches_per_event: f64,
@@ -43,12 +45,23 @@ pub struct ResourceReport {
     pub stage_latencies: BTreeMap<String, StageLatency>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct ThreadCounters {
+    ticks: u64,
+    switch_count: u64,
+    run_queue_ns: u64,
+}
+
 struct ThreadUsage {
     name: String,
-    initial_ticks: u64,
-    ticks: u64,
-    initial_switch_count: u64,
-    switch_count: u64,
+    initial: ThreadCounters,
+    latest: ThreadCounters,
+}
+
+impl ThreadUsage {
+    fn compute_increase(&self, get_counter: fn(ThreadCounters) -> u64) -> u64 {
+        get_counter(self.latest).saturating_sub(get_counter(self.initial))
+    }
 }
 
 /// The cumulative counters of the observed operator.
@@ -95,17 +108,13 @@ fn sample_threads(process: &Process, threads: &mut BTreeMap<i32, ThreadUsage>, i
         let ticks = stat.utime + stat.stime;
         let switch_count = status.voluntary_ctxt_switches.unwrap_or(0)
             + status.nonvoluntary_ctxt_switches.unwrap_or(0);
-        let (initial_ticks, initial_switch_count) =
-            if is_initial { (ticks, switch_count) } else { (0, 0) };
-        let usage = ThreadUsage {
-            name: stat.comm,
-            initial_ticks,
-            ticks,
-            initial_switch_count,
-            switch_count,
-        };
-        let usage = threads.entry(stat.pid).or_insert(usage);
-        (usage.ticks, usage.switch_count) = (ticks, switch_count);
+        let run_queue_ns = task.schedstat().map_or(0, |statistics| statistics.run_delay);
+        let latest = ThreadCounters { ticks, switch_count, run_queue_ns };
+        let initial = if is_initial { latest } else { ThreadCounters::default() };
+        threads
+            .entry(stat.pid)
+            .or_insert(ThreadUsage { name: stat.comm, initial, latest })
+            .latest = latest;
     }
 }
 
@@ -132,6 +141,13 @@ impl ResourceMonitor {
         };
         monitor.take_sample(cluster);
         Ok(monitor)
+    }
+
+    /// Excludes the time so far, in which the load generator waits for its first send time.
+    pub fn restart_cpu_accounting(&mut self, cluster: &mut Cluster) {
+        (self.node_threads, self.own_threads, self.memory_samples) = Default::default();
+        (self.started_at, self.initial_steal_ticks) = (Instant::now(), read_steal_ticks());
+        self.take_sample(cluster);
     }
 
     pub fn take_sample_if_due(&mut self, cluster: &mut Cluster) {
@@ -163,13 +179,16 @@ impl ResourceMonitor {
         let ticks_per_core = seconds * procfs::ticks_per_second() as f64;
         self.take_sample(cluster);
         let compute_cores = |usage: &ThreadUsage| {
-            usage.ticks.saturating_sub(usage.initial_ticks) as f64 / ticks_per_core
+            usage.compute_increase(|counters| counters.ticks) as f64 / ticks_per_core
         };
         let mut cores_by_thread = BTreeMap::<String, f64>::new();
+        let mut run_queue_lengths = BTreeMap::<String, f64>::new();
         let mut busiest_node_thread = (String::new(), 0.0);
         for usage in self.node_threads.values() {
             let name = usage.name.trim_end_matches(|character: char| !character.is_alphabetic());
             *cores_by_thread.entry(name.to_owned()).or_default() += compute_cores(usage);
+            *run_queue_lengths.entry(name.to_owned()).or_default() +=
+                usage.compute_increase(|counters| counters.run_queue_ns) as f64 / 1e9 / seconds;
             if compute_cores(usage) > busiest_node_thread.1 {
                 busiest_node_thread = (usage.name.clone(), compute_cores(usage));
             }
@@ -186,7 +205,7 @@ impl ResourceMonitor {
             .map(|(name, cores)| (name.clone(), to_per_event((cores * seconds * 1e6) as u64)))
             .collect();
         let switch_counts = (self.node_threads.values())
-            .map(|usage| usage.switch_count.saturating_sub(usage.initial_switch_count));
+            .map(|usage| usage.compute_increase(|counters| counters.switch_count));
         let system_call_count =
             self.system_call_counter.map(SystemCallCounter::finish).transpose()?;
         let client_bytes = (ClientSockets::read_counters(&testbed.client_topology))
@@ -205,6 +224,7 @@ impl ResourceMonitor {
             group_count: cluster.genesis.list_groups().len(),
             node_cpu_cores: cores_by_thread.values().sum(),
             node_cpu_cores_by_thread: cores_by_thread,
+            node_run_queue_length_by_thread: run_queue_lengths,
             busiest_node_thread,
             proxy_cpu_cores: proxies.map(compute_cores).fold(0.0, |sum, cores| sum + cores),
             node_memory_bytes: self.memory_samples.iter().copied().max().unwrap_or(0),
