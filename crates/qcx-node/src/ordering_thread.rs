@@ -63,10 +63,13 @@ pub(crate) fn run_ordering_thread(
         watermark: Timestamp::ZERO,
     };
     while !shared.lifecycle.is_stopped() {
+        let started_at = shared.clock.now();
         thread.drain_mailbox();
+        let drain_duration = shared.clock.now() - started_at;
         thread.poll_stages()?;
         thread.wait_for_input()?;
-        thread.receive_peer_messages();
+        // Each peer logs as many requests as this replica, so its votes would otherwise fall behind.
+        thread.receive_peer_messages(drain_duration);
     }
     Ok(())
 }
@@ -164,9 +167,9 @@ impl OrderingThread<'_> {
             self.payload.clear();
             codec::encode_into(&(group, &message), &mut self.payload);
             if message.select_lane().select_for_size(self.payload.len()) == Lane::Consensus {
-                self.links.queue_frame(group, recipients, &self.payload);
+                self.links.queue_frame(group, recipients, &self.payload, None);
             } else {
-                router.send_to_peers(group, recipients, std::mem::take(&mut self.payload));
+                router.send_to_peers(group, recipients, std::mem::take(&mut self.payload), None);
             }
         }
         Ok(())
@@ -185,14 +188,14 @@ impl OrderingThread<'_> {
         Ok(self.inbox.wait(Some(deadline))?)
     }
 
-    fn receive_peer_messages(&mut self) {
+    fn receive_peer_messages(&mut self, time_slice: Duration) {
         let Self { shared, stages, outbox, links, .. } = self;
         let mut router = Router::new(shared, Lane::Consensus);
         let mut handle_input = |handle: &GroupHandle, input, now| {
             stages[handle.index_in_channel].handle_input(input, now, outbox);
         };
         links.handle_events(&self.inbox.poller);
-        links.receive_messages(|handle, sender, message, charge, now| match message {
+        links.receive_messages(time_slice, |handle, sender, message, charge, now| match message {
             PeerMessage::Ordering(message) => {
                 handle_input(handle, OrderingInput::Peer(sender, message), now);
             }

@@ -13,8 +13,11 @@ use qcx_replica::frontend::FrontendNotice;
 use qcx_replica::history::HistoryInput;
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::wal_writer::WalInput;
-use qcx_replica::{ConnectionId, Effect, ReplicaInput};
+use qcx_replica::{ConnectionId, Effect, PeerMessage, ReplicaInput};
 use std::time::Duration;
+
+/// Attestations and header signatures wait this long to share a packet with a vote.
+const MAX_BROADCAST_DELAY: Duration = Duration::from_millis(2);
 
 /// A stage's input. One from a peer counts against that peer's quota until it has been handled.
 pub(crate) struct Delivery<T> {
@@ -45,10 +48,22 @@ impl<'a> Router<'a> {
             Effect::Spawn(group, job) => self.shared.workers.spawn_job(group, job),
             Effect::NotifyFrontends(group, notice) => self.notify_frontends(group, &notice),
             Effect::SendToPeer(group, peer, message) => {
-                self.send_to_peers(group, Recipients::One(peer), codec::encode(&(group, message)));
+                self.send_to_peers(
+                    group,
+                    Recipients::One(peer),
+                    codec::encode(&(group, message)),
+                    None,
+                );
             }
             Effect::Broadcast(group, message) => {
-                self.send_to_peers(group, Recipients::All, codec::encode(&(group, message)));
+                let is_deferrable = matches!(message, PeerMessage::Execution(_));
+                let deadline = is_deferrable.then(|| self.shared.clock.now() + MAX_BROADCAST_DELAY);
+                self.send_to_peers(
+                    group,
+                    Recipients::All,
+                    codec::encode(&(group, message)),
+                    deadline,
+                );
             }
             Effect::SendToClient(connection, message) => {
                 let command = FrontendCommand::Send(connection, codec::encode(&message));
@@ -141,9 +156,15 @@ impl<'a> Router<'a> {
     }
 
     /// A payload that is too large for the consensus lane takes the bulk lane.
-    pub fn send_to_peers(&mut self, group: GroupId, recipients: Recipients, payload: Vec<u8>) {
+    pub fn send_to_peers(
+        &mut self,
+        group: GroupId,
+        recipients: Recipients,
+        payload: Vec<u8>,
+        deadline: Option<Timestamp>,
+    ) {
         let lane = self.lane.select_for_size(payload.len());
-        let command = LinkCommand::Send(group, recipients, payload);
+        let command = LinkCommand::Send(group, recipients, payload, deadline);
         let channel = &self.shared.channels[self.shared.get_group(group).channel_index];
         channel.send_link_command(lane, command, &mut self.wake_list);
     }

@@ -14,7 +14,7 @@ use crate::pool::Pool;
 use crate::router::Delivery;
 use crate::source_thread::SourceCommand;
 use prometheus::Histogram;
-use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId};
+use qcx_protocol::{GroupId, OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_replica::checkpoints::CheckpointInput;
 use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::FrontendStatus;
@@ -231,8 +231,17 @@ impl GroupHandle {
 
 impl ChannelHandle {
     pub fn send_link_command(&self, lane: Lane, command: LinkCommand, wake_list: &mut WakeList) {
+        let deadline = if let LinkCommand::Send(.., Some(deadline)) = command {
+            deadline
+        } else {
+            Timestamp::ZERO
+        };
         match lane {
-            Lane::Consensus => self.ordering.push(OrderingCommand::Link(command), wake_list),
+            Lane::Consensus => self.ordering.push_with_deadline(
+                OrderingCommand::Link(command),
+                deadline,
+                wake_list,
+            ),
             Lane::Bulk => self.bulk.push(command, wake_list),
         }
     }

@@ -16,7 +16,7 @@ pub(crate) fn run_bulk_thread(
         inbox.wait(Some(links.get_deadline()))?;
         links.handle_events(&inbox.poller);
         let mut router = Router::new(shared, Lane::Bulk);
-        links.receive_messages(|handle, sender, message, charge, _| {
+        links.receive_messages(std::time::Duration::ZERO, |handle, sender, message, charge, _| {
             // In the ordering thread's queue, a clock sample could outlast its sender's key.
             if !message.has_clock_sample()
                 && let Some(permit) = charge.acquire_permit()

@@ -16,8 +16,7 @@ use std::time::Duration;
 const READ_BYTES: usize = 256 * 1024;
 /// Room for a block of 500,000 single-event requests.
 const MAX_DECODED_BYTES: usize = 256 << 20;
-/// After this long on one peer's frames, the thread serves the other peers and its stage.
-const TIME_SLICE: Duration = Duration::from_micros(500);
+
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 /// Limits the log lines about a peer that stays unreachable.
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
@@ -75,6 +74,8 @@ struct Session<'a> {
     has_backlog: bool,
     expires_at: Timestamp,
     next_heartbeat_at: Timestamp,
+    /// Set while every queued frame may wait until this time.
+    flush_deadline: Option<Timestamp>,
     /// From this time on, the session has lasted long enough to reset the reconnect backoff.
     stable_at: Timestamp,
 }
@@ -176,6 +177,7 @@ impl<'a> Link<'a> {
             // A new attempt recovers from a lost SYN sooner than the kernel's 1 s retransmission.
             expires_at: now + if self.dialer.is_some() { self.timeout / 2 } else { self.timeout },
             next_heartbeat_at: now,
+            flush_deadline: None,
             stable_at: now + self.timeout,
         });
     }
@@ -241,13 +243,16 @@ impl<'a> Link<'a> {
         match &self.session {
             _ if !self.changes.is_empty() => Timestamp::ZERO,
             Some(session) if session.has_input() => Timestamp::ZERO,
-            Some(session) => session.expires_at.min(session.next_heartbeat_at),
+            Some(session) => session
+                .flush_deadline
+                .into_iter()
+                .fold(session.expires_at.min(session.next_heartbeat_at), Ord::min),
             None => self.dialer.as_ref().map_or(Timestamp::MAX, Dialer::next_attempt_at),
         }
     }
 
-    pub fn receive_messages(&mut self, handle_message: impl MessageHandler) {
-        if let Err(error) = self.receive_time_slice(handle_message) {
+    pub fn receive_messages(&mut self, time_slice: Duration, handle_message: impl MessageHandler) {
+        if let Err(error) = self.receive_time_slice(time_slice, handle_message) {
             self.close_session(error);
         }
     }
@@ -255,13 +260,14 @@ impl<'a> Link<'a> {
     /// Reads only when no complete frame is buffered, so TCP pushes back on a flooding peer.
     fn receive_time_slice(
         &mut self,
+        time_slice: Duration,
         mut handle_message: impl MessageHandler,
     ) -> Result<(), LinkError> {
         let Some(session) = self.session.as_mut().filter(|session| session.has_input()) else {
             return Ok(());
         };
         let mut now = self.shared.clock.now();
-        let slice_end = now + TIME_SLICE;
+        let slice_end = now + time_slice;
         session.expires_at = now + self.timeout;
         session.has_backlog = true;
         while session.has_backlog && now < slice_end {
@@ -300,10 +306,16 @@ impl<'a> Link<'a> {
         Ok(())
     }
 
-    /// Drops the frame unless a session carries `group`.
-    pub fn queue_frame(&mut self, group: GroupId, payload: &[u8]) {
+    /// Drops the frame unless a session carries `group`. Until `deadline`, the frame may wait to share
+    /// a packet with another one.
+    pub fn queue_frame(&mut self, group: GroupId, payload: &[u8], deadline: Option<Timestamp>) {
         let Some(session) = &mut self.session else { return };
         let Some(route) = find_route(&session.routes, group) else { return };
+        session.flush_deadline = if session.connection.is_flushed() {
+            deadline
+        } else {
+            deadline.min(session.flush_deadline)
+        };
         match session.connection.queue_frame(payload) {
             Ok(()) => route.accounting.metrics.sent_bytes.inc_by(payload.len() as u64),
             Err(error) => self.close_session(error.into()),
@@ -312,6 +324,10 @@ impl<'a> Link<'a> {
 
     pub fn flush(&mut self) {
         let Some(session) = &mut self.session else { return };
+        session.flush_deadline.take_if(|deadline| *deadline <= self.shared.clock.now());
+        if session.flush_deadline.is_some() {
+            return;
+        }
         if let Err(error) = session.connection.flush() {
             self.close_session(error.into());
         } else if let Some(route) = session.routes.first() {

@@ -9,6 +9,10 @@ use qcx_protocol::{Epoch, GroupId, OperatorId, Timestamp};
 use qcx_transport::{Connection, Poller};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// After a time slice on one peer's frames, the thread serves the other peers and its stages.
+const MIN_TIME_SLICE: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Recipients {
@@ -17,8 +21,8 @@ pub(crate) enum Recipients {
 }
 
 pub(crate) enum LinkCommand {
-    /// An encoded `(GroupId, PeerMessage)`.
-    Send(GroupId, Recipients, Vec<u8>),
+    /// An encoded `(GroupId, PeerMessage)`, and the `deadline` of `Link::queue_frame`.
+    Send(GroupId, Recipients, Vec<u8>, Option<Timestamp>),
     /// An authenticated incoming connection, for these groups of the channel, in ascending order.
     Adopt(OperatorId, Vec<GroupId>, Connection),
     SetTopology(Arc<Topology>),
@@ -56,8 +60,8 @@ impl<'a> PeerLinks<'a> {
 
     pub fn handle_command(&mut self, command: LinkCommand) {
         match command {
-            LinkCommand::Send(group, recipients, payload) => {
-                self.queue_frame(group, recipients, &payload)
+            LinkCommand::Send(group, recipients, payload, deadline) => {
+                self.queue_frame(group, recipients, &payload, deadline)
             }
             LinkCommand::Adopt(peer, groups, connection) => {
                 self.adopt_connection(peer, groups, connection)
@@ -127,14 +131,21 @@ impl<'a> PeerLinks<'a> {
     }
 
     /// Gives each peer one time slice.
-    pub fn receive_messages(&mut self, mut handle_message: impl MessageHandler) {
+    pub fn receive_messages(
+        &mut self,
+        time_slice: Duration,
+        mut handle_message: impl MessageHandler,
+    ) {
         for link in &mut self.links {
-            link.receive_messages(|handle, sender, message, charge, now| {
-                // The connection of a retired key stays open until the next `handle_events`.
-                if !self.shared.identity.committees.has_seat_changed(sender, self.epoch) {
-                    handle_message(handle, sender, message, charge, now);
-                }
-            });
+            link.receive_messages(
+                time_slice.max(MIN_TIME_SLICE),
+                |handle, sender, message, charge, now| {
+                    // The connection of a retired key stays open until the next `handle_events`.
+                    if !self.shared.identity.committees.has_seat_changed(sender, self.epoch) {
+                        handle_message(handle, sender, message, charge, now);
+                    }
+                },
+            );
         }
     }
 
@@ -151,10 +162,16 @@ impl<'a> PeerLinks<'a> {
         });
     }
 
-    pub fn queue_frame(&mut self, group: GroupId, recipients: Recipients, payload: &[u8]) {
+    pub fn queue_frame(
+        &mut self,
+        group: GroupId,
+        recipients: Recipients,
+        payload: &[u8],
+        deadline: Option<Timestamp>,
+    ) {
         for link in &mut self.links {
             if recipients == Recipients::All || recipients == Recipients::One(link.peer) {
-                link.queue_frame(group, payload);
+                link.queue_frame(group, payload, deadline);
             }
         }
     }
