@@ -13,6 +13,7 @@ A superseded entry says in its first line what replaced it.
 - [The commit path](commit-path.md)
 - [Latency between distant operators](wide-area-latency.md)
 - [The ordering stage's CPU time](ordering-cost.md)
+- [Where a receipt waits when CPU is short](ordering-under-load.md)
 - [Leader reputation](leader-reputation.md)
 - [What the adversaries broke](byzantine-defences.md) (partly superseded)
 - [Verifying signatures during consensus](deferred-verification.md)
@@ -48,6 +49,7 @@ A superseded entry says in its first line what replaced it.
 - [Connections and threads of a node](node-connections.md) (partly superseded)
 - [Pinning threads](thread-placement.md) (superseded)
 - [Removing pinning, idle polling and the heap reserve](unpinned-threads.md)
+- [The heap reserve returns](page-faults.md)
 - [Running on separate machines](separate-machines.md)
 
 ## Storage and recovery

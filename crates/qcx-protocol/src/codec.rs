@@ -73,8 +73,18 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 macro_rules! define_byte_array {
     ($(#[$doc:meta])* $name:ident, $size:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
         pub struct $name(pub [u8; $size]);
+
+        impl std::hash::Hash for $name {
+            /// Integers take a hasher's inlined path, and byte slices do not.
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+                for &chunk in self.0.as_chunks().0 {
+                    state.write_u128(u128::from_le_bytes(chunk));
+                }
+            }
+        }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -10,6 +10,9 @@ use qcx_storage::wal::RecordLog;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// Exceeds the usual size of a record without its requests and log entries.
+const FIXED_RECORD_BYTES: usize = 4096;
+
 /// The latest record's `voting`, `certificates` and `evidence` replace those of earlier records.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WalRecord {
@@ -37,6 +40,17 @@ impl WalRecord {
     pub fn new(voting: Option<VotingState>, certificates: Certificates) -> Self {
         let (evidence, blocks, parent_certificates, requests) = Default::default();
         Self { voting, certificates, evidence, blocks, parent_certificates, requests }
+    }
+
+    /// Reading every request's size in one loop also overlaps their cache misses.
+    fn estimate_size(&self) -> usize {
+        let request_sizes =
+            self.requests.iter().map(|request| request.as_bytes().len() + size_of::<u32>());
+        let entry_sizes = self
+            .blocks
+            .iter()
+            .map(|block| block.count_entries() * size_of::<qcx_sequencer::Entry>());
+        request_sizes.chain(entry_sizes).sum::<usize>() + FIXED_RECORD_BYTES
     }
 }
 
@@ -116,7 +130,9 @@ impl Stage for WalWriter {
                 if let Err(error) = self.store_committee_changes() {
                     return self.halt_node(error, outbox);
                 }
-                self.log.queue_record(sequence, codec::encode(&record));
+                let mut bytes = Vec::with_capacity(record.estimate_size());
+                codec::encode_into(&record, &mut bytes);
+                self.log.queue_record(sequence, bytes);
                 self.queued_sequence = Some(sequence);
             }
             WalInput::DiscardBefore { sequence } => self.log.discard_records(sequence),

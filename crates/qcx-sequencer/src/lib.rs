@@ -1,5 +1,6 @@
 //! Arrival logs, and the deterministic merge that turns four committed logs into one fair order.
 
+mod arrival_map;
 mod merge;
 mod own_log;
 mod packed_entries;
@@ -7,6 +8,7 @@ mod peer_log;
 mod segment;
 mod tombstones;
 
+pub use arrival_map::ArrivalMap;
 pub use merge::Sequencer;
 pub use own_log::OwnLog;
 pub use peer_log::{AvailabilityCheck, MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, PeerLog};

@@ -9,14 +9,16 @@
 //! waits one block for the fourth log, if that log can lower a fair time by `MIN_AWAITED_DECREASE`.
 
 use crate::tombstones::Tombstones;
-use crate::{RequestKey, Segment};
-use foldhash::HashMap;
+use crate::{ArrivalMap, RequestKey, Segment};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 type PerOperator = [Timestamp; OPERATOR_COUNT];
+/// Its order differs after a restore, so no result may depend on that.
+type PendingRequests = ArrivalMap<RequestKey, PerOperator>;
 
 /// Marks a log that does not hold the request. Logged times are capped below it.
 const ABSENT: Timestamp = Timestamp::MAX;
@@ -34,13 +36,23 @@ pub struct Sequencer {
     #[serde(skip)]
     previous_complete_until: Option<Timestamp>,
     next_deadline: Option<Timestamp>,
-    #[serde(serialize_with = "serialize_sorted")]
-    pending: HashMap<RequestKey, PerOperator>,
+    #[serde(serialize_with = "serialize_pending", deserialize_with = "deserialize_pending")]
+    pending: PendingRequests,
     tombstones: Tombstones,
 }
 
-fn serialize_sorted<S: Serializer>(
-    pending: &HashMap<RequestKey, PerOperator>,
+fn deserialize_pending<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<PendingRequests, D::Error> {
+    let mut pending = PendingRequests::default();
+    for (key, timestamps) in BTreeMap::deserialize(deserializer)? {
+        pending.get_or_insert_with(key, || timestamps);
+    }
+    Ok(pending)
+}
+
+fn serialize_pending<S: Serializer>(
+    pending: &PendingRequests,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     pending.iter().collect::<BTreeMap<_, _>>().serialize(serializer)
@@ -78,7 +90,7 @@ impl Sequencer {
 
     /// Whether a committed log holds the request and it is not settled.
     pub fn is_pending(&self, key: &RequestKey) -> bool {
-        self.pending.contains_key(key)
+        self.pending.get(key).is_some()
     }
 
     /// The requests that two committed logs hold, and whose fair time is above the horizon.
@@ -107,8 +119,8 @@ impl Sequencer {
         {
             return Timestamp::MAX;
         }
-        let incomplete = self.pending.values().filter(|times| times[slowest_index] == ABSENT);
-        let limits = incomplete.filter_map(|&times| {
+        let incomplete = self.pending.iter().filter(|(_, times)| times[slowest_index] == ABSENT);
+        let limits = incomplete.filter_map(|(_, &times)| {
             let min_fair_time = times.into_iter().fold(ABSENT, Ord::min).max(watermark);
             Some(min_fair_time + MIN_AWAITED_DECREASE)
                 .filter(|&limit| limit < select_second_smallest(times))
@@ -126,9 +138,8 @@ impl Sequencer {
                     timestamps[author.index()] = timestamp;
                 }
             } else if !self.is_settled(&entry.key) {
-                let mut timestamps = [ABSENT; OPERATOR_COUNT];
-                timestamps[author.index()] = timestamp;
-                self.pending.insert(entry.key, timestamps);
+                self.pending.get_or_insert_with(entry.key, || [ABSENT; _])[author.index()] =
+                    timestamp;
             }
         }
         // A watermark may decrease, so that a seat recovers from a Byzantine replica's far-future value.
@@ -164,8 +175,7 @@ impl Sequencer {
         });
         self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
         sequenced.sort_unstable();
-        // Each block scans the whole table, so it must not keep the capacity of a burst.
-        self.pending.shrink_to(4 * (self.pending.len() + sequenced.len()).max(64));
+
         let keys = sequenced.iter().map(|(_, key)| key);
         self.tombstones.remove_expired(horizon);
         self.tombstones.insert_keys(keys.clone().filter(|key| key.expires_at >= horizon));

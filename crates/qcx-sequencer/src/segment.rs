@@ -6,7 +6,7 @@ use qcx_protocol::{
     Digest, GroupId, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
 };
 use serde::{Deserialize, Serialize};
-use std::hash::{Hash, Hasher};
+
 use std::num::NonZeroU16;
 use std::sync::{Arc, OnceLock};
 
@@ -22,21 +22,10 @@ const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
 
 /// Identifies a request in the logs. A false `expires_at` makes a different key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestKey {
     pub digest: Digest,
     pub expires_at: Timestamp,
-}
-
-impl Hash for RequestKey {
-    /// Integers take a hasher's inlined path, and byte slices do not.
-    #[inline]
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        for &half in self.digest.0.as_chunks().0 {
-            state.write_u128(u128::from_le_bytes(half));
-        }
-        state.write_u64(self.expires_at.0);
-    }
 }
 
 impl From<&SignedRequest> for RequestKey {

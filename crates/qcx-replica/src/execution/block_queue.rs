@@ -5,7 +5,7 @@
 
 use crate::ordering::CommittedBlock;
 use crate::verification::{VerdictTable, Verdicts, VerifiedBlock};
-use qcx_protocol::{Height, SignedRequest, Timestamp};
+use qcx_protocol::{Digest, Height, SignedRequest, Timestamp};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ const MAX_VERIFYING_BLOCKS: usize = 4;
 struct WaitingBlock {
     block: CommittedBlock,
     queued_at: Timestamp,
+    /// One pass collects them, which overlaps the cache misses of the requests.
+    digests: Vec<Digest>,
     unknown_indexes: Vec<u32>,
     invalid_indexes: Vec<u32>,
     /// Whether this replica is verifying the requests at `unknown_indexes`.
@@ -46,6 +48,7 @@ impl BlockQueue {
         let unknown_count =
             if stored_invalid_indexes.is_some() { 0 } else { block.certified.requests.len() };
         self.blocks.push_back(WaitingBlock {
+            digests: block.certified.requests.iter().map(SignedRequest::digest).collect(),
             block,
             queued_at: now,
             unknown_indexes: (0..unknown_count as u32).collect(),
@@ -70,10 +73,10 @@ impl BlockQueue {
         let mut overdue = Vec::new();
         let unresolved = self.blocks.iter_mut().filter(|block| !block.unknown_indexes.is_empty());
         for waiting in unresolved.take(MAX_VERIFYING_BLOCKS).filter(|block| !block.is_verifying) {
-            let WaitingBlock { block, unknown_indexes, invalid_indexes, .. } = waiting;
+            let WaitingBlock { block, digests, unknown_indexes, invalid_indexes, .. } = waiting;
             let requests = &block.certified.requests;
             unknown_indexes.retain(|&index| {
-                let verdict = self.verdicts.find_verdict(&requests[index as usize].digest());
+                let verdict = self.verdicts.find_verdict(&digests[index as usize]);
                 self.attested_count += u64::from(verdict.is_some_and(|known| known.is_attested));
                 invalid_indexes.extend(verdict.filter(|known| !known.is_valid).map(|_| index));
                 verdict.is_none()
@@ -104,7 +107,7 @@ impl BlockQueue {
         let Some(waiting) = blocks.find(|waiting| waiting.block.height == height) else { return };
         let verdicts = foldhash::HashMap::from_iter(verdicts.iter());
         waiting.unknown_indexes.retain(|&index| {
-            let verdict = verdicts.get(&waiting.block.certified.requests[index as usize].digest());
+            let verdict = verdicts.get(&waiting.digests[index as usize]);
             waiting.invalid_indexes.extend((verdict == Some(&false)).then_some(index));
             verdict.is_none()
         });
@@ -112,11 +115,9 @@ impl BlockQueue {
 
     /// Returns the next block if all of its verdicts are known.
     pub fn pop_block(&mut self) -> Option<(CommittedBlock, VerifiedBlock)> {
-        let WaitingBlock { block, invalid_indexes, .. } =
+        let WaitingBlock { block, digests, invalid_indexes, .. } =
             self.blocks.pop_front_if(|waiting| waiting.unknown_indexes.is_empty())?;
-        for request in &block.certified.requests {
-            self.verdicts.remove_digest(&request.digest());
-        }
+        digests.iter().for_each(|digest| self.verdicts.remove_digest(digest));
         let verified = VerifiedBlock::from_verdicts(block.certified.clone(), invalid_indexes);
         Some((block, verified))
     }

@@ -7,10 +7,10 @@
 use super::senders::{AccountSlot, Senders, SignatureHistory};
 use crate::ConnectionId;
 use crate::verification::Verdicts;
-use foldhash::HashMap;
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
 use qcx_protocol::{Digest, Timestamp};
-use std::collections::hash_map::Entry;
+use qcx_sequencer::ArrivalMap;
+
 use std::time::Duration;
 
 const INITIAL_LIMIT: u32 = 16;
@@ -32,7 +32,7 @@ struct UnverifiedRequest {
 pub struct Deferral {
     /// By `Digest::get_prefix`. A sender that finds a collision hides one invalid signature from this
     /// table, and not from execution.
-    unverified: HashMap<u64, UnverifiedRequest>,
+    unverified: ArrivalMap<u64, UnverifiedRequest>,
     max_request_count: usize,
     scanned_at: Timestamp,
 }
@@ -63,7 +63,7 @@ impl Deferral {
             && history.unverified_count < self.compute_limit(history)
             && self.unverified.len() < self.max_request_count;
         if is_deferred {
-            let request = self.unverified.entry(digest.get_prefix()).or_insert_with(|| {
+            let request = self.unverified.get_or_insert_with(digest.get_prefix(), || {
                 history.unverified_count += 1;
                 UnverifiedRequest { connection, account, received_at }
             });
@@ -101,10 +101,11 @@ impl Deferral {
         received_at: Timestamp,
         senders: &mut Senders,
     ) {
-        if let Entry::Occupied(entry) = self.unverified.entry(digest.get_prefix())
-            && entry.get().received_at == received_at
+        if let Some(request) = self.unverified.get(&digest.get_prefix())
+            && request.received_at == received_at
         {
-            senders.get_account_mut(entry.remove().account).signatures.unverified_count -= 1;
+            senders.get_account_mut(request.account).signatures.unverified_count -= 1;
+            self.unverified.remove(&digest.get_prefix());
         }
     }
 
@@ -114,13 +115,12 @@ impl Deferral {
             return;
         }
         self.scanned_at = now;
-        let expired = self
-            .unverified
-            .extract_if(|_, request| request.received_at + MAX_REQUEST_LIFETIME < now);
-        for (_, request) in expired {
-            senders.get_account_mut(request.account).signatures.unverified_count -= 1;
-        }
-        // A table that a burst has enlarged would cost a cache miss for each request.
-        self.unverified.shrink_to(2 * self.unverified.len());
+        self.unverified.retain(|_, request| {
+            let is_expired = request.received_at + MAX_REQUEST_LIFETIME < now;
+            if is_expired {
+                senders.get_account_mut(request.account).signatures.unverified_count -= 1;
+            }
+            !is_expired
+        });
     }
 }

@@ -1,8 +1,8 @@
 //! What this replica and its peers have found about the signatures of unexecuted requests.
 
 use super::Verdicts;
-use foldhash::HashMap;
 use qcx_protocol::{Digest, Epoch, OPERATOR_COUNT, OperatorId, Timestamp, WEAK_QUORUM};
+use qcx_sequencer::ArrivalMap;
 use std::time::Duration;
 
 /// How far a peer's attestations may be ahead of the executed requests. An honest peer attests each
@@ -30,7 +30,7 @@ pub struct KnownVerdict {
 #[derive(Default)]
 pub struct VerdictTable {
     epoch: Epoch,
-    entries: HashMap<Digest, Entry>,
+    entries: ArrivalMap<Digest, Entry>,
     unmatched_counts: [usize; OPERATOR_COUNT],
     next_sweep_at: Timestamp,
 }
@@ -40,14 +40,15 @@ impl VerdictTable {
     pub fn set_epoch(&mut self, epoch: Epoch) {
         if epoch != self.epoch {
             (self.epoch, self.unmatched_counts) = (epoch, Default::default());
-            self.entries.values_mut().for_each(|entry| entry.has_attested = Default::default());
+            self.entries.retain(|_, entry| entry.own_verdict.is_some());
         }
     }
 
     pub fn insert_own_verdicts(&mut self, verdicts: &Verdicts, now: Timestamp) {
         self.remove_stale_entries(now);
         for (digest, is_valid) in verdicts.iter() {
-            self.entries.insert(digest, Entry { own_verdict: Some(is_valid), ..Entry::default() });
+            *self.entries.get_or_insert_with(digest, Entry::default) =
+                Entry { own_verdict: Some(is_valid), ..Entry::default() };
         }
     }
 
@@ -55,7 +56,8 @@ impl VerdictTable {
         self.remove_stale_entries(now);
         let count = &mut self.unmatched_counts[peer.index()];
         for &digest in digests.iter().take(MAX_UNMATCHED_COUNT - *count) {
-            self.entries.entry(digest).or_default().has_attested[peer.index()] = true;
+            self.entries.get_or_insert_with(digest, Entry::default).has_attested[peer.index()] =
+                true;
             *count += 1;
         }
     }
@@ -72,7 +74,6 @@ impl VerdictTable {
         self.next_sweep_at = now + SWEEP_INTERVAL;
         self.credit_peers(CREDIT_PER_SWEEP);
         self.entries.retain(|_, entry| !std::mem::replace(&mut entry.is_marked, true));
-        self.entries.shrink_to(4 * self.entries.len().max(1024));
     }
 
     /// Two attestations suffice, because one of them is honest.

@@ -1,9 +1,7 @@
 //! The unsequenced requests that this replica holds.
 
-use foldhash::HashMap;
 use qcx_protocol::{SignedRequest, Timestamp};
-use qcx_sequencer::RequestKey;
-use std::collections::hash_map::Entry;
+use qcx_sequencer::{ArrivalMap, RequestKey};
 
 /// One block can sequence the union of three honest pools, and must fit in `MAX_PEER_FRAME_BYTES`.
 const MAX_POOL_BYTES: usize = crate::stage::MAX_PEER_FRAME_BYTES / 4;
@@ -31,7 +29,7 @@ pub(super) struct PooledRequest {
     pub request: SignedRequest,
     /// The write-ahead log record that holds, or will hold, the request.
     pub wal_sequence: u64,
-    arrival_index: u64,
+
     state: PoolState,
 }
 
@@ -62,9 +60,8 @@ impl PoolLoad {
 
 #[derive(Debug, Default)]
 pub(super) struct RequestPool {
-    requests: HashMap<RequestKey, PooledRequest>,
+    requests: ArrivalMap<RequestKey, PooledRequest>,
     load: PoolLoad,
-    arrival_count: u64,
 }
 
 impl RequestPool {
@@ -86,7 +83,7 @@ impl RequestPool {
     }
 
     pub fn iter_keys(&self) -> impl Iterator<Item = &RequestKey> {
-        self.requests.keys()
+        self.requests.iter().map(|(key, _)| key)
     }
 
     pub fn has_state(&self, key: &RequestKey, state: PoolState) -> bool {
@@ -100,21 +97,15 @@ impl RequestPool {
         state: PoolState,
         wal_sequence: u64,
     ) -> Option<PoolState> {
-        let pooled = match self.requests.entry(request.into()) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let arrival_index = self.arrival_count;
-                entry.insert(PooledRequest {
-                    request: request.clone(),
-                    wal_sequence,
-                    arrival_index,
-                    state,
-                });
-                self.arrival_count += 1;
-                self.load.add_request(request, state);
-                return None;
-            }
-        };
+        let mut is_new = false;
+        let pooled = self.requests.get_or_insert_with(request.into(), || {
+            is_new = true;
+            PooledRequest { request: request.clone(), wal_sequence, state }
+        });
+        if is_new {
+            self.load.add_request(request, state);
+            return None;
+        }
         let previous_state = pooled.state;
         if state == PoolState::Logged && previous_state != state {
             self.load.subtract_request(pooled);
@@ -156,23 +147,24 @@ impl RequestPool {
         is_match: impl Fn(&RequestKey) -> bool,
     ) -> Vec<(RequestKey, SignedRequest)> {
         let mut removed = Vec::new();
-        for (key, pooled) in self.requests.extract_if(|key, _| is_match(key)) {
-            self.load.subtract_request(&pooled);
-            removed.push((key, pooled.request));
-        }
-        self.requests.shrink_to(4 * self.requests.len().max(2048));
+        self.requests.retain(|key, pooled| {
+            let is_removed = is_match(key);
+            if is_removed {
+                self.load.subtract_request(pooled);
+                removed.push((*key, pooled.request.clone()));
+            }
+            !is_removed
+        });
         removed
     }
 
     /// In order of arrival.
     pub fn list_logged_keys(&self) -> Vec<RequestKey> {
-        let mut entries: Vec<_> =
-            self.requests.iter().filter(|(_, pooled)| pooled.state == PoolState::Logged).collect();
-        entries.sort_unstable_by_key(|(_, pooled)| pooled.arrival_index);
-        entries.into_iter().map(|(key, _)| *key).collect()
+        let logged = self.requests.iter().filter(|(_, pooled)| pooled.state == PoolState::Logged);
+        logged.map(|(key, _)| *key).collect()
     }
 
     pub fn min_wal_sequence(&self) -> Option<u64> {
-        self.requests.values().map(|pooled| pooled.wal_sequence).min()
+        self.requests.iter().map(|(_, pooled)| pooled.wal_sequence).min()
     }
 }
