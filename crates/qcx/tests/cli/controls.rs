@@ -52,6 +52,27 @@ fn a_halt_signed_in_advance_stops_every_group_once() {
 }
 
 #[test]
+fn a_halt_takes_effect_beside_an_unavailable_group_and_completes_later() {
+    let mut workspace =
+        Workspace::start_custom_cluster(|spec| (spec.group_count, spec.cell_count) = (2, 2));
+    let mut cluster = workspace.cluster.take().unwrap();
+    let group = cluster.genesis.shard_groups[0];
+    let mut nodes =
+        Vec::from_iter(cluster.nodes.iter_mut().filter(|node| node.info.groups.contains(&group)));
+    nodes.iter_mut().try_for_each(|node| node.kill()).unwrap();
+    let halt = approve_proposal(&workspace, "admin halt", "halt.json", &ADMINISTRATORS);
+    let output = workspace.create_command(&format!("{halt} --timeout 3s --json")).output().unwrap();
+    assert!(matches!(output.status.code(), Some(4 | 6)), "{output:?}");
+    let expected = json!({"results": [{"status": "failed"}, {"status": "applied"}]});
+    assert_includes(&serde_json::from_slice(&output.stdout).unwrap(), expected);
+
+    nodes.iter_mut().try_for_each(|node| node.start()).unwrap();
+    workspace.assert_result(&halt, json!({"applied_count": 2}));
+    let shard = json!({"status": "halted"});
+    workspace.assert_result("admin status", json!({"shards": [shard, shard]}));
+}
+
+#[test]
 fn custodians_recover_a_stolen_account_and_the_audit_agrees() {
     let mut workspace = Workspace::start_funded_cluster();
     let api_key = workspace.generate_key("api.key");
