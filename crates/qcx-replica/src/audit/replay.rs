@@ -2,9 +2,10 @@
 
 use super::conservation::Supplies;
 use super::{AuditError, AuditReport, CertifiedHistory, Violation};
-use crate::execution::{CertifiedBatch, GroupState};
+use crate::execution::{CertifiedBatch, FinishedJob, GroupState};
 use crate::history::BatchError;
 use crate::verification::VerifiedBlock;
+use parking_lot::Mutex;
 use qcx_consensus::BlockId;
 use qcx_engine::{ShardSnapshot, Venue};
 use qcx_protocol::event::{Action, Authorizer};
@@ -18,6 +19,9 @@ use std::sync::Arc;
 
 /// Summing all balances is too slow for every batch.
 const EVENTS_PER_CONSERVATION_CHECK: u64 = 1_000_000;
+const MAX_QUEUED_BLOCK_COUNT: usize = 256;
+const MAX_QUEUED_REQUEST_COUNT: usize = 8192;
+const MIN_EVENTS_PER_JOB: usize = 48;
 
 /// The result of the checks that need no state, and therefore run on all cores.
 struct PreparedBatch {
@@ -95,21 +99,30 @@ impl Audit {
             PreparedBatch::new(&committees.latest().cluster_id, batch)
                 .map_err(|error| Violation::from(error).into_error(height))
         };
-        history.process_batches(self.state.height() + 1..=last_height, prepare_batch, |batch| {
+        let (heights, mut request_count) = (self.state.height() + 1..=last_height, 0);
+        let mut queued = Vec::new();
+        let result = history.process_batches(heights, prepare_batch, |batch| {
             let height = batch.header.height;
-            self.replay_batch(batch, &committees)
+            self.queue_block(&batch, &committees)
                 .map_err(|violation| violation.into_error(height))?;
-            report_progress(height);
+            request_count += batch.block.certified().requests.len();
+            queued.push(batch);
+            if queued.len() >= MAX_QUEUED_BLOCK_COUNT || request_count >= MAX_QUEUED_REQUEST_COUNT {
+                request_count = 0;
+                self.execute_batches(std::mem::take(&mut queued))?;
+                report_progress(height);
+            }
             Ok(())
-        })
+        });
+        self.execute_batches(queued).and(result)
     }
 
-    fn replay_batch(
+    fn queue_block(
         &mut self,
-        batch: PreparedBatch,
+        batch: &PreparedBatch,
         committees: &CommitteeChain,
     ) -> Result<(), Violation> {
-        let (certified, block) = (batch.header, batch.block.certified().clone());
+        let block = batch.block.certified();
         if block.block.parent != std::mem::replace(&mut self.last_block, block.certificate.block())
         {
             return Err(Violation::BrokenChain);
@@ -118,9 +131,32 @@ impl Audit {
         if !block.requests.iter().map(RequestKey::from).eq(fair_order) {
             return Err(Violation::UnfairOrder);
         }
-        let committees =
-            committees.list_committees(certified.epoch).map_err(BatchError::HeaderCertificate)?;
-        let executed = self.state.execute_block(batch.block, committees, self.sequencer.horizon());
+        let committees = committees
+            .list_committees(batch.header.epoch)
+            .map_err(BatchError::HeaderCertificate)?;
+        self.state.push_block(batch.block.clone(), committees, self.sequencer.horizon(), false);
+        Ok(())
+    }
+
+    /// `batches` are those of all queued blocks.
+    fn execute_batches(&mut self, batches: Vec<PreparedBatch>) -> Result<(), AuditError> {
+        let state = Mutex::new(&mut self.state);
+        rayon::scope(|scope| spawn_jobs(scope, &state, None));
+        batches.into_iter().try_for_each(|batch| {
+            let height = batch.header.height;
+            self.check_batch(batch).map_err(|violation| violation.into_error(height))
+        })?;
+        if self.unchecked_event_count >= EVENTS_PER_CONSERVATION_CHECK {
+            self.unchecked_event_count = 0;
+            self.check_conservation()
+                .map_err(|violation| violation.into_error(self.state.height()))?;
+        }
+        Ok(())
+    }
+
+    fn check_batch(&mut self, batch: PreparedBatch) -> Result<(), Violation> {
+        let certified = batch.header;
+        let executed = self.state.take_batch().expect("every shard has executed the block");
         if executed.header != certified {
             let (certified, replayed) = (Box::new(certified), Box::new(executed.header));
             return Err(Violation::WrongHeader { certified, replayed });
@@ -129,14 +165,10 @@ impl Audit {
             let engine = self.state.find_latest_engine(shard).expect("an engine produced the leaf");
             self.supplies.record_action(engine, &action)?;
         }
-        self.report.request_count += block.requests.len() as u64;
+        self.report.request_count += batch.block.certified().requests.len() as u64;
         self.report.event_count += executed.event_count;
         self.report.fill_count += batch.fill_count;
         self.unchecked_event_count += executed.event_count;
-        if self.unchecked_event_count >= EVENTS_PER_CONSERVATION_CHECK {
-            self.unchecked_event_count = 0;
-            self.check_conservation()?;
-        }
         Ok(())
     }
 
@@ -165,5 +197,21 @@ impl Audit {
             supplies: self.supplies.list_supplies(),
             ..self.report
         }
+    }
+}
+
+/// Each shard passes through all queued blocks without waiting for the shards of other jobs.
+fn spawn_jobs<'a>(
+    scope: &rayon::Scope<'a>,
+    state: &'a Mutex<&mut GroupState>,
+    finished: Option<FinishedJob>,
+) {
+    let jobs = {
+        let mut state = state.lock();
+        finished.into_iter().for_each(|job| state.finish_job(job));
+        state.take_jobs(MIN_EVENTS_PER_JOB, |_| false)
+    };
+    for job in jobs {
+        scope.spawn(move |scope| spawn_jobs(scope, state, Some(job.run())));
     }
 }

@@ -9,6 +9,7 @@ use serde_json::json;
 use std::time::{Duration, Instant};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_GROUP_COUNT: usize = 8;
 
 /// Replay stored history and check every signature, result, the fair order and conservation
 ///
@@ -47,9 +48,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     }
     while !followed.is_empty() {
         let start = Instant::now();
-        followed
-            .iter_mut()
-            .try_for_each(|(history, audit)| audit_new_batches(context, history, audit))?;
+        audit_followed_groups(context, &mut followed)?;
         std::thread::sleep(FOLLOW_INTERVAL.saturating_sub(start.elapsed()));
     }
     let columns = ["group", "start_height", "height", "request_count", "event_count", "fill_count"];
@@ -75,6 +74,23 @@ fn audit_group<'a>(
     audit.replay_until(&mut history, last_height, |height| bar.set_position(height))?;
     audit.check_state()?;
     Ok((history, audit))
+}
+
+fn audit_followed_groups(
+    context: &Context,
+    groups: &mut [(CertifiedHistory, Audit)],
+) -> Result<()> {
+    let groups_per_thread = groups.len().div_ceil(MAX_CONCURRENT_GROUP_COUNT);
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(groups.chunks_mut(groups_per_thread).map(|groups| {
+            scope.spawn(|| {
+                groups
+                    .iter_mut()
+                    .try_for_each(|(history, audit)| audit_new_batches(context, history, audit))
+            })
+        }));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("an audit thread panicked"))
+    })
 }
 
 fn audit_new_batches(

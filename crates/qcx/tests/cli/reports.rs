@@ -93,3 +93,41 @@ fn audits_and_exports_follow_history_into_the_archive() {
     workspace.assert_result(&export, json!({"uncredited_transfer_count": 0}));
     workspace.assert_error(&export, 1, "exists");
 }
+
+#[test]
+fn controls_appear_in_the_exports_and_old_trades_keep_their_tick_size() {
+    let workspace = Workspace::start_funded_cluster();
+    let sell_order = "order sell 1 BTC-USD -p 100 -a 1";
+    for command in [
+        sell_order,
+        BUY_ORDER,
+        "admin set-tick-size BTC-USD 0.5",
+        sell_order,
+        BUY_ORDER,
+        "account freeze -a 1",
+        "account reverse-deposit 0.5 BTC -a 1",
+        BUY_ORDER,
+        "admin delist BTC-USD",
+    ] {
+        workspace.run_command(command);
+    }
+    let (node, end) = (&workspace.cluster.as_ref().unwrap().nodes[0], format_current_time());
+    let export_table = |table| export_rows(&workspace, node, &format!("{table} --to {end}"));
+    let trade = json!({"pair": "BTC-USD", "price": "100", "value": "0.01"});
+    assert_includes(&export_table("trades").into(), json!([trade, trade]));
+    let removals = export_table("orders").into_iter().filter(|row| row["event"] == "removal");
+    let causes = Vec::from_iter(removals.map(|mut row| row["removal_cause"].take()));
+    assert_eq!(causes, ["pair_delisted", "account_frozen", "pair_delisted"]);
+    let operations = export_table("operations")
+        .into_iter()
+        .filter(|row| row["account"] == "1" && row["shard"] == "0");
+    let expected = json!([
+        {"event": "register"},
+        {"event": "deposit", "credit": "2"},
+        {"event": "set_frozen", "authorizer": "custodians"},
+        {"event": "reverse_deposit", "asset": "BTC", "debit": "0.5"},
+    ]);
+    assert_includes(&operations.collect(), expected);
+    assert_eq!(export_table("balances")[0]["available"], "1.4998");
+    workspace.run_command(&format!("audit --config {}", node.config_path().display()));
+}
