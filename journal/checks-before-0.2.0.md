@@ -69,3 +69,10 @@ The cache of expired requests is removed, and seed 8109899 passes without it.
 
 The checker of the clients' record takes the longest shard lag as an option. The simulator passes what its own replay measured, which is 0 without lag, so
 those runs are checked as strictly as before. `qcx-lab` passes the limit of 1 s.
+
+## The moved shard's checker was mute
+
+Seed 9301807 of `--move-shard` reported a read of uncommitted state, although the read was right. The dedicated group has a checker of its own, and
+nothing collected the violations that it recorded during a run. It had stopped halfway through a batch at a false one: a request that waited for its predecessor had
+moved with its shard, so only the source's checker knew its signature. The checkers now share those events, and both report. 4,000 seeds then passed.
+Earlier runs of `--move-shard` had checked the dedicated group only at their end.

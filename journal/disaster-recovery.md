@@ -35,7 +35,7 @@ in the simulator confirmed it, and reading the merge showed a far more likely st
 | fault | evidence | fix |
 | --- | --- | --- |
 | A replica votes for a block while it lacks a request that an ancestor sequences. That block became the tip. | No receipt within 10 s, at the first seed. | The tip is the highest certified block whose sequenced requests are all on the disk, by a replay of the sequencer. A disk whose tip is therefore lower does not count as stopped. |
-| A running node's backup has no write-ahead log, so nobody holds the requests that its last block leaves pending. The next block would sequence them. | By reading. The scripted test first failed for another reason, and was not run without the fix again. | The anchor discards all pending requests. It is marked by four segments with a watermark of 1 ns, which no honest author signs. |
+| A running node's backup has no write-ahead log, so nobody holds the requests that its last block leaves pending. The next block would sequence them. | No receipt within 10 s. | The anchor discards all pending requests. It is marked by four segments with a watermark of 1 ns, which no honest author signs. |
 | The tip can be a certified block that the lost chain abandoned. A debit at that height then seemed to survive. | The command-line test approved such a plan once in six runs. The cause is inferred from its heights. | A debit above the last stored header must be in one of the tip's own blocks. |
 
 Making a vote wait for its ancestors' requests would also fix the first, but puts a fetch on the commit path.

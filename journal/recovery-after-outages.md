@@ -52,3 +52,19 @@ The 30-minute command ran on the same machine, with a build that still sent the 
 | Round-trip probes between replicas | A TC gives the same estimate as early, without new messages. |
 | A second lookup after a short timer | It still waits, and it adds load exactly when the nodes are slow. |
 | No reduced limits after a restart | They [halved the restart at peak](restart-time.md#steps), and the peak was not measured again. |
+
+## A chain that advanced as fast as it expired
+
+The miss above was blamed on the loaded machine. On an 8-vCPU machine of its own, the same 30-minute command failed again, with 2,848 ms, but after
+a `split` of 3.5 s. The median was normal 1.5 s after the heal, while the slowest event of three consecutive seconds took 3.4 to 3.6 s. That is the request lifetime plus a retry.
+
+An account's oldest requests had expired in the stall, and their successors waited in the shard. The SDK retried only what had expired. By the
+time that retry executed, the next successors had expired too, and so on to the end of the chain. A retry now includes the successors that have used half of their
+lifetime. Including all of them would sequence more duplicates after each stall, and was not tried.
+
+| `--seconds 120 --faults split,split,crash --max-fault-ms 5000`, otherwise as above | longest wait, ms |
+| --- | --- |
+| two earlier builds | 2,670; 2,826 |
+| with the change | 737 |
+
+100,000 simulator seeds had missed it. A scripted chain of 50 orders per second across a partition of over 3 s fails without the change.

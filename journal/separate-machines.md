@@ -252,3 +252,30 @@ are of all these together.
   for the next run before the final reads, and the record holds only what the feeds have delivered. Every
   sent event had a receipt, and the gaps that the report lists lie over 500 blocks after the restart. The run
   says nothing about durability, and was repeated without that overlap.
+
+## The fourth series: `crash` on four servers
+
+A shock of `crash` sends about 515,000 events/s for 2 s. A cell then refused up to 42% of a 10 s run, with over 2 idle cores per server. The links
+carried 130 to 290 MB/s per machine in a plain test, and qcx used 40 on average. Samples every 500 ms showed views of 250 to 500 ms and 450,000 pooled requests.
+The rows are cumulative single runs on the same machines, with four generators. Other changes landed between them.
+
+| change | evidence for it | largest pool | refused |
+| --- | --- | --- | --- |
+| none | | 450,000 | 20% |
+| Heap pages are mapped in advance, the pool keeps arrival order, and the stall check no longer scans the pool in every poll. | Page faults took about 37% of the ordering thread, and the scan 15%. | 330,000 | some |
+| A large segment is sealed without the stall backoff. | A log sealed 36 segments/s of 4,096 entries each, because commits lagged by 400 ms. That limit sustained the lag. | 150,000 to 200,000 | 4% |
+
+So a backlog had lowered the capacity in three ways. The ordering thread is now busy for most of the shock, and commits about 260,000 requests/s. That is still too few, so
+`crash` needs eight servers. The same cell then held 250,000 single-signature events/s at a p99 of 79 ms, where it had refused events before.
+
+Wrong guesses:
+
+- **Needless relays.** The relay delay is 0.6 ms on links with a round trip of 2 to 5 ms, but under 1% of the requests were relayed.
+- **Whole blocks fetched for a late proposal.** A variant answered such a fetch with segment digests first. Counting the bytes by message kind showed one large block in a
+  whole run without it, and the variant's run was no better. It was not kept.
+- **Too few generators.** Four refused more than two did, although on other servers.
+
+A replica that lacks one request of a committed block fetches whole blocks, at 1 to 9 MB a reply. That was not changed.
+
+With nodes confined to two cores that the tunnel also used, goodput at 1.6 to 2.3 times a capacity of about 220,000 events/s was only 140,000 to 204,000 in five runs. In the worst, 81% of
+the events of accounts below 100/s had a receipt within 1 s. Lookup threads took up to 0.7 cores there, but lowering their priority did not help. The cause was not found. Unconfined nodes do not show it.
