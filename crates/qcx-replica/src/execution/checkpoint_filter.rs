@@ -10,6 +10,8 @@ use qcx_protocol::{Epoch, Timestamp};
 const PERIOD_NANOSECONDS: u64 = 6_000_000_000;
 /// A smaller state costs a few milliseconds to encode.
 const MIN_SKIPPED_RECORD_COUNT: u64 = 500_000;
+/// A restart must replay two such intervals and the time of a write within the 2 s liveness bound.
+const MAX_SKIPPED_REPLAY_COST: u64 = 500_000;
 
 #[derive(Default)]
 pub struct CheckpointFilter {
@@ -35,7 +37,8 @@ impl CheckpointFilter {
     pub fn accept_checkpoint(&mut self, epoch: Epoch, time: Timestamp, record_count: u64) -> bool {
         let period = (epoch, time.0 / PERIOD_NANOSECONDS);
         let is_accepted = period != self.last_period
-            || record_count <= self.replay_cost.max(MIN_SKIPPED_RECORD_COUNT);
+            || record_count <= MIN_SKIPPED_RECORD_COUNT
+            || self.replay_cost > MAX_SKIPPED_REPLAY_COST;
         if is_accepted {
             *self = Self { last_period: period, replay_cost: 0 };
         }
@@ -58,9 +61,9 @@ mod tests {
 
     #[test]
     fn only_a_large_state_with_few_events_skips_and_replicas_agree_on_the_rest() {
-        assert_eq!(list_accepted_seconds(7, 750_000, 2_500_000), [7, 13, 19]);
-        assert_eq!(list_accepted_seconds(10, 750_000, 2_500_000), [10, 13, 19]);
-        assert_eq!(list_accepted_seconds(10, 3_000_000, 2_500_000), [10, 13, 16, 19]);
+        assert_eq!(list_accepted_seconds(7, 300_000, 2_500_000), [7, 13, 19]);
+        assert_eq!(list_accepted_seconds(10, 300_000, 2_500_000), [10, 13, 19]);
+        assert_eq!(list_accepted_seconds(10, 750_000, 2_500_000), [10, 13, 16, 19]);
         assert_eq!(list_accepted_seconds(10, 10, 1000), [10, 13, 16, 19]);
     }
 }
