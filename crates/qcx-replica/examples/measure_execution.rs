@@ -1,13 +1,15 @@
 //! Executes the history of a real run again, checks every header, and times the last events.
+//! As in a node, each timed job starts with cold caches.
 //!
 //! `cargo run --release -p qcx-replica --example measure_execution -- GENESIS_FILE
-//! DATA_DIRECTORY/group-0 [TIMED_EVENTS [WORKER_THREADS [MIN_EVENTS_PER_THREAD]]]`
+//! DATA_DIRECTORY/group-0 [TIMED_EVENTS]`
 
 use qcx_protocol::{Committee, Genesis, GroupId};
 use qcx_replica::execution::{CertifiedBatch, GroupState};
 use qcx_replica::history::decode_batch;
 use qcx_replica::verification::VerifiedBlock;
 use qcx_storage::{DirectoryDisk, HistoryStore};
+use rustix::time::{ClockId, clock_gettime};
 use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,32 +17,48 @@ use std::time::{Duration, Instant};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Several times the size of a level 2 cache.
+const EVICTION_BYTES: usize = 4 << 20;
+/// The default of `replica.execution.min_events_per_thread`.
+const MIN_EVENTS_PER_JOB: usize = 192;
+
 fn count_events(batch: &CertifiedBatch) -> usize {
     batch.block.requests.iter().map(|request| request.event_count()).sum()
 }
 
-/// Returns the CPU time of all threads of this process.
-fn read_cpu_time() -> Result<Duration, Box<dyn Error>> {
-    let mut total = Duration::ZERO;
-    for task in std::fs::read_dir("/proc/self/task")? {
-        let statistics = std::fs::read_to_string(task?.path().join("schedstat"))?;
-        total += Duration::from_nanos(statistics.split(' ').next().unwrap_or_default().parse()?);
-    }
-    Ok(total)
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
-fn measure_batch(
-    state: &mut GroupState,
-    committee: &Committee,
-    batch: &CertifiedBatch,
-) -> Duration {
-    let block = VerifiedBlock::from_verdicts(batch.block.clone(), batch.invalid_indexes.clone());
-    let (expected, start) = (batch.certificate.header, Instant::now());
-    assert_eq!(
-        state.execute_block(block, std::slice::from_ref(committee), expected.time).header,
-        expected
-    );
-    start.elapsed()
+fn to_verified_block(batch: &CertifiedBatch) -> VerifiedBlock {
+    VerifiedBlock::from_verdicts(batch.block.clone(), batch.invalid_indexes.clone())
+}
+
+#[inline(never)]
+fn evict_caches(buffer: &mut [u8]) {
+    buffer.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
+}
+
+/// Executes `batches` on this thread, and returns the CPU time of each job.
+fn measure_jobs(
+    mut state: GroupState,
+    committees: &[Committee],
+    batches: &[CertifiedBatch],
+) -> Vec<Duration> {
+    let (mut durations, mut eviction_buffer) = (Vec::new(), vec![0; EVICTION_BYTES]);
+    for batch in batches {
+        let expected = batch.certificate.header;
+        state.push_block(to_verified_block(batch), committees, expected.time, false);
+        for job in state.take_jobs(MIN_EVENTS_PER_JOB, |_| false) {
+            evict_caches(std::hint::black_box(&mut eviction_buffer));
+            let start = read_thread_cpu_time();
+            let finished = job.run();
+            durations.push(read_thread_cpu_time() - start);
+            state.finish_job(finished);
+        }
+        assert_eq!(state.take_batch().map(|batch| batch.header), Some(expected));
+    }
+    durations
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -63,21 +81,27 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     let (untimed, timed) = batches.split_at(first_timed_index.unwrap_or(0));
 
-    let committee = Committee::from_genesis(&genesis);
-    let mut state = GroupState::new(&genesis, GroupId(0));
-    let setup: Duration =
-        untimed.iter().map(|batch| measure_batch(&mut state, &committee, batch)).sum();
-    println!("earlier events: {setup:.1?}");
-    let initial_cpu_time = read_cpu_time()?;
-    let mut durations: Vec<_> =
-        timed.iter().map(|batch| measure_batch(&mut state, &committee, batch)).collect();
-    let [cpu, wall] = [read_cpu_time()? - initial_cpu_time, durations.iter().sum()]
-        .map(|total| total.as_nanos() / event_count as u128);
+    let committees = [Committee::from_genesis(&genesis)];
+    let (mut state, start) = (GroupState::new(&genesis, GroupId(0)), Instant::now());
+    for batch in untimed {
+        let expected = batch.certificate.header;
+        let executed = state.execute_block(to_verified_block(batch), &committees, expected.time);
+        assert_eq!(executed.header, expected);
+    }
+    println!("earlier events: {:.1?}", start.elapsed());
+    // The thread's name lets a profiler select the timed events.
+    let thread = std::thread::Builder::new().name("timed".into());
+    let mut durations = std::thread::scope(|scope| {
+        let handle = thread.spawn_scoped(scope, || measure_jobs(state, &committees, timed));
+        handle.map(|handle| handle.join().expect("every header is the expected one"))
+    })?;
+    let event_nanos = durations.iter().sum::<Duration>().as_nanos() / event_count as u128;
     durations.sort_unstable();
-    let [median, p99, max] = [50, 99, 100].map(|rank| durations[(timed.len() - 1) * rank / 100]);
+    let [median, p99, max] =
+        [50, 99, 100].map(|rank| durations[(durations.len() - 1) * rank / 100]);
     println!(
-        "{event_count} events in {} blocks: wall {wall} ns/event, CPU {cpu} ns/event; \
-         block p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}",
+        "{event_count} events in {} blocks: {event_nanos} ns/event; \
+         job p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}",
         timed.len()
     );
     Ok(())
