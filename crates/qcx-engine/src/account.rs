@@ -1,7 +1,7 @@
 //! An account's keys, used event numbers and feed position in one shard.
 
 use crate::book::NO_BOT;
-use crate::collections::{NumberSet, PagedVec};
+use crate::collections::{NumberSet, PagedVec, PrefetchQueue};
 use crate::extension::AccountExtension;
 use crate::number_zones::{Zone, ZoneState, is_future_number};
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
@@ -107,8 +107,18 @@ impl Account {
         owner.into_iter().chain(self.api_keys().iter().copied())
     }
 
-    pub fn order_numbers(&self) -> &NumberSet {
-        &self.order_numbers
+    /// Prefetches the allocations that an order reads through the account's own pointers.
+    #[inline]
+    pub fn prefetch_contents(&self, queue: &mut PrefetchQueue) {
+        self.order_numbers.prefetch_ranges(queue);
+        self.api_keys.as_deref().inspect(|&keys| queue.push_value(keys));
+    }
+
+    /// Prefetches what the allocations of `prefetch_contents` point to.
+    #[inline]
+    pub fn prefetch_nested_contents(&self, queue: &mut PrefetchQueue) {
+        self.order_numbers.prefetch_last_chunk(queue);
+        queue.push_prefix(self.api_keys());
     }
 
     /// All used numbers under `RulesVersion::V1`, and later those of the last event's zone.

@@ -64,15 +64,15 @@ pub(crate) fn is_approved(engine: &ShardEngine, authorizer: Authorizer, request:
 /// Verifies the approvals for the first event of each request in one batch. For each request,
 /// returns an authority for which `is_approved` holds, or `None` if none is known.
 pub(crate) fn verify_approval_batch(
-    engines: &[&mut ShardEngine],
-    requests: &[(usize, &RequestPart)],
+    engine: &ShardEngine,
+    requests: &[&RequestPart],
 ) -> Vec<Option<AuthorityVersion>> {
     let mut authorizers = vec![None; requests.len()];
     let (mut selections, mut digests) = (Vec::new(), Vec::new());
-    for (index, &(engine_index, request)) in
-        requests.iter().enumerate().filter(|(_, (_, request))| !request.approvals.is_empty())
+    for (index, request) in
+        requests.iter().enumerate().filter(|(_, request)| !request.approvals.is_empty())
     {
-        let (engine, authorizer) = (&engines[engine_index], request.events[0].action.authorizer());
+        let authorizer = request.events[0].action.authorizer();
         if let Some(selected) = SelectedApprovals::new(engine, authorizer, request) {
             authorizers[index] = Some(AuthorityVersion::from_engine(engine, authorizer));
             selections.push(selected);
@@ -84,7 +84,7 @@ pub(crate) fn verify_approval_batch(
             selections.iter().flat_map(SelectedApprovals::list_signatures).collect();
         // Fiat-Shamir: the digests cover every item, so no signer can predict the coefficients.
         let mut rng = ChaCha20Rng::from_seed(COEFFICIENT_DOMAIN.hash_value(&digests).0);
-        let cluster_id = &engines[0].venue.genesis_committee.cluster_id;
+        let cluster_id = &engine.venue.genesis_committee.cluster_id;
         if !verify_batch(SignatureDomain::Approval, cluster_id, &items, &mut rng) {
             authorizers.fill(None);
         }

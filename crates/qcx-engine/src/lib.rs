@@ -29,6 +29,7 @@ mod waiting;
 
 pub use engine::{
     EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
+    split_into_windows,
 };
 pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
 pub use output::{EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};

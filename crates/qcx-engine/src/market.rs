@@ -1,7 +1,7 @@
 //! The shard's assets and pairs, and the conversion of ticks and lots to amounts.
 
 use crate::Venue;
-use crate::collections::prefetch;
+use crate::collections::PrefetchQueue;
 use qcx_protocol::event::{MAX_TEXT_BYTES, Side};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::hash::HashDomain;
@@ -174,14 +174,17 @@ impl Markets {
         (0..=MarketIndex::MAX).take(self.units.len())
     }
 
-    pub fn prefetch_pairs(&self) {
-        self.indexes.first().inspect(|&entry| prefetch(entry));
-        prefetch(&self.catalog.listings);
+    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
+        queue.push_prefix(&self.indexes);
+        queue.push_prefix(&self.units);
+        queue.push_value(&self.catalog.listings);
     }
 
-    pub fn prefetch_market(&self, market: MarketIndex) {
-        prefetch(self.get_units(market));
-        prefetch(&self.catalog.listings[usize::from(market)]);
+    #[inline]
+    pub fn prefetch_market(&self, market: MarketIndex, queue: &mut PrefetchQueue) {
+        let listing = &self.catalog.listings[usize::from(market)];
+        queue.push_value(&listing.market.pair);
+        queue.push_value(&listing.rules);
     }
 
     pub fn get_pair(&self, market: MarketIndex) -> PairId {

@@ -1,6 +1,7 @@
 //! Groups a batch's records into encoded leaves, without allocating per record or per leaf.
 
 use crate::account::{AccountIndex, Accounts};
+use crate::collections::PrefetchQueue;
 use crate::metering::AccountWork;
 use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::{Authorizer, Event};
@@ -172,6 +173,13 @@ impl BatchOutput {
         self.record_bytes.is_empty()
     }
 
+    /// Prefetches the memory that the output of a few events takes.
+    pub fn prefetch_buffers(&self, queue: &mut PrefetchQueue) {
+        queue.push_end(&self.record_bytes, 256);
+        queue.push_end(&self.feed_records, 4);
+        queue.push_end(&self.book_changes, 8);
+    }
+
     fn encode_record(&mut self, record: &impl Serialize) -> Range<usize> {
         let start = self.record_bytes.len();
         codec::encode_into(record, &mut self.record_bytes);
@@ -287,7 +295,6 @@ impl BatchOutput {
         // A signer that may not read the account keeps its own routing, so that its leaves hold
         // nothing but the results of its own events.
         for PendingRecord { routing, .. } in &mut self.feed_records {
-            accounts.prefetch(routing.account);
             routing.signer.take_if(|key| accounts[routing.account].get_scopes(key).read);
         }
         self.feed_records.sort_by_cached_key(|record| record.routing.account);

@@ -4,7 +4,7 @@
 //! at a time, which fills the SIMD lanes.
 
 use crate::ShardEngine;
-use crate::collections::{PagedVec, prefetch};
+use crate::collections::{PagedVec, PrefetchQueue, prefetch};
 use qcx_protocol::Digest;
 use qcx_protocol::hash::HashDomain;
 
@@ -141,11 +141,9 @@ impl<T: MerkleRecord> MerkleVec<T> {
         &mut self.records[index]
     }
 
-    /// Prefetches both records of the leaf that holds `index`.
-    #[inline]
-    fn prefetch_leaf(&self, index: u32) {
-        self.records.prefetch(index);
-        self.records.prefetch(index ^ 1);
+    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
+        self.records.prefetch_table(queue);
+        queue.push_end(&self.tree.dirty_indexes, 1);
     }
 
     /// For changes to fields that `MerkleRecord::write_record` ignores.
@@ -162,11 +160,13 @@ impl<T: MerkleRecord> MerkleVec<T> {
         }
     }
 
-    fn prepare_dirty_leaves(&mut self) {
+    fn prepare_dirty_leaves(&mut self, queue: &mut PrefetchQueue) {
         self.tree.dirty_indexes.sort_unstable();
         self.tree.dirty_indexes.dedup();
         for leaf in self.tree.dirty_indexes.iter().take(MAX_PREFETCH_COUNT) {
-            self.prefetch_leaf(leaf * RECORDS_PER_LEAF);
+            for index in (leaf * RECORDS_PER_LEAF..self.len()).take(RECORDS_PER_LEAF as usize) {
+                self.records.prefetch(index, queue);
+            }
         }
     }
 
@@ -198,10 +198,12 @@ impl StateHasher {
     pub fn update_roots<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
         let mut engines: Vec<_> =
             engines.into_iter().filter(|engine| engine.root.is_none()).collect();
+        let queue = &mut PrefetchQueue::default();
         for engine in &mut engines {
-            engine.books.slots.prepare_dirty_leaves();
-            engine.ledger.entries.prepare_dirty_leaves();
+            engine.books.slots.prepare_dirty_leaves(queue);
+            engine.ledger.entries.prepare_dirty_leaves(queue);
         }
+        queue.flush();
         let mut trees = Vec::with_capacity(2 * engines.len());
         for engine in &mut engines {
             trees.push(engine.books.slots.collect_dirty_leaves(&mut self.inputs));

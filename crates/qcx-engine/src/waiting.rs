@@ -152,11 +152,16 @@ impl WaitingRequests {
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.by_deadline.first_key_value().map(|(&(deadline, _), _)| deadline)
+        self.find_earliest().map(|(deadline, _)| deadline)
+    }
+
+    /// Unlike `first_key_value`, `iter` does not read the root node that an emptied map retains.
+    fn find_earliest(&self) -> Option<(Timestamp, u32)> {
+        self.by_deadline.iter().next().map(|(&(deadline, _), &slot)| (deadline, slot))
     }
 
     pub fn pop_expired(&mut self, time: Timestamp) -> Option<Arc<RequestPart>> {
-        let (&(deadline, _), &slot) = self.by_deadline.first_key_value()?;
+        let (deadline, slot) = self.find_earliest()?;
         (deadline <= time).then(|| self.remove(slot))
     }
 }

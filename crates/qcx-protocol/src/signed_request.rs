@@ -3,7 +3,7 @@
 use crate::codec::{self, DecodeError};
 use crate::event::{Action, Event};
 use crate::hash::HashDomain;
-use crate::prefetch::prefetch;
+use crate::prefetch::{PrefetchQueue, prefetch};
 use crate::request::{Approval, MAX_EVENTS_PER_REQUEST, MAX_REQUEST_BYTES, Request};
 use crate::signature::{SignatureDomain, SignedBytes};
 use crate::*;
@@ -14,6 +14,7 @@ use triomphe::{Arc, HeaderSlice};
 const REQUEST_DOMAIN: HashDomain = HashDomain::new("qcx/1/request");
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
 const MAX_PREFETCHED_BYTES: usize = 256;
+const PREFETCHED_PART_BYTES: usize = 128;
 
 thread_local! {
     /// Assembles the content of a `SignedRequest`, whose size is known only after parsing.
@@ -82,6 +83,11 @@ pub struct PartBuffer {
 impl PartBuffer {
     pub fn clear(&mut self) {
         self.part_count = 0;
+    }
+
+    /// Prefetches the memory of the first events of `part_count` parts.
+    pub fn prefetch_events(&self, part_count: usize, queue: &mut PrefetchQueue) {
+        self.parts.iter().take(part_count).for_each(|part| queue.push_end(&part.events[..0], 2));
     }
 
     /// Appends `request.decode_part(part_index)`.
@@ -303,6 +309,21 @@ impl SignedRequest {
         let HeaderSlice { header, slice } = &*self.0;
         prefetch(header);
         prefetch(&slice[..slice.len().min(MAX_PREFETCHED_BYTES)]);
+    }
+
+    /// Prefetches what `prefetch_part` reads.
+    #[inline]
+    pub fn prefetch_part_summary(&self, part_index: usize, queue: &mut PrefetchQueue) {
+        queue.push_value(&self.0.header);
+        queue.push_value(&self.0.slice.as_chunks::<{ PartSummary::ENCODED_BYTES }>().0[part_index]);
+    }
+
+    /// Prefetches the first events of a part.
+    #[inline]
+    pub fn prefetch_part(&self, part_index: usize, queue: &mut PrefetchQueue) {
+        let (summaries, bytes) = split_content(&self.0);
+        let offset = PartSummary::decode(&summaries[part_index]).offset;
+        queue.push_end(&bytes[..offset.into()], PREFETCHED_PART_BYTES);
     }
 }
 

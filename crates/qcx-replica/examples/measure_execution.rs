@@ -41,7 +41,7 @@ fn evict_caches(buffer: &mut [u8]) {
 
 /// Executes `batches` on this thread, and returns the CPU time of each job.
 fn measure_jobs(
-    mut state: GroupState,
+    state: &mut GroupState,
     committees: &[Committee],
     batches: &[CertifiedBatch],
 ) -> Vec<Duration> {
@@ -92,7 +92,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     // The thread's name lets a profiler select the timed events.
     let thread = std::thread::Builder::new().name("timed".into());
     let mut durations = std::thread::scope(|scope| {
-        let handle = thread.spawn_scoped(scope, || measure_jobs(state, &committees, timed));
+        let handle = thread.spawn_scoped(scope, || measure_jobs(&mut state, &committees, timed));
         handle.map(|handle| handle.join().expect("every header is the expected one"))
     })?;
     let event_nanos = durations.iter().sum::<Duration>().as_nanos() / event_count as u128;

@@ -1,10 +1,14 @@
 //! The price levels of all pairs of a shard: a hash index by price, and a bitmap for price order.
 
 use super::{NO_SLOT, OrderSlot};
-use crate::collections::{PagedVec, SlotIndex, prefetch};
+use crate::collections::{ChunkedVec, Descent, PrefetchQueue, SlotIndex, SortedMap};
 use crate::market::MarketIndex;
 use qcx_protocol::event::Side;
-use std::collections::BTreeMap;
+
+/// A removal refills `vacant_slots`, so a batch rarely takes more old entries than this.
+const PREFETCHED_VACANT_SLOT_COUNT: usize = 3;
+
+pub(crate) type PriorityDescent<'a> = Descent<'a, u64, u64>;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LevelKey {
@@ -41,9 +45,10 @@ pub(crate) struct Level {
 
 /// The priorities of the levels of one side of one pair.
 #[derive(Default)]
+#[repr(align(64))]
 struct PrioritySet {
     /// Bit `priority % 64` of the word at `priority / 64`. No word is 0.
-    words: BTreeMap<u64, u64>,
+    words: SortedMap<u64, u64>,
     best: Option<u64>,
     /// The sum over the levels.
     lot_count: u128,
@@ -51,15 +56,18 @@ struct PrioritySet {
 
 impl PrioritySet {
     fn insert(&mut self, priority: u64) {
-        *self.words.entry(priority / 64).or_default() |= 1 << (priority % 64);
+        match self.words.get_mut(priority / 64) {
+            Some(word) => *word |= 1 << (priority % 64),
+            None => self.words.insert(priority / 64, 1 << (priority % 64)),
+        }
         self.best = Some(self.best.map_or(priority, |best| best.min(priority)));
     }
 
     fn remove(&mut self, priority: u64) {
-        let word = self.words.get_mut(&(priority / 64)).expect("the priority is in the set");
+        let word = self.words.get_mut(priority / 64).expect("the priority is in the set");
         *word &= !(1 << (priority % 64));
         if *word == 0 {
-            self.words.remove(&(priority / 64));
+            self.words.remove(priority / 64);
         }
         if self.best == Some(priority) {
             let best = self.iter_from(priority).next();
@@ -68,7 +76,7 @@ impl PrioritySet {
     }
 
     fn iter_from(&self, first: u64) -> impl Iterator<Item = u64> {
-        let priorities = self.words.range(first / 64..).flat_map(|(&index, &word)| {
+        let priorities = self.words.iter_from(first / 64).flat_map(|(index, word)| {
             let clear_lowest_bit = |&word: &u64| Some(word & (word - 1)).filter(|&word| word != 0);
             std::iter::successors(Some(word), clear_lowest_bit)
                 .map(move |word| 64 * index + u64::from(word.trailing_zeros()))
@@ -79,7 +87,7 @@ impl PrioritySet {
 
 #[derive(Default)]
 pub(crate) struct Levels {
-    pub slots: PagedVec<Level, 85>,
+    pub slots: ChunkedVec<Level, 2048>,
     pub index: SlotIndex<LevelKey>,
     vacant_slots: Vec<u32>,
     /// By `LevelKey::side_index`.
@@ -95,8 +103,33 @@ impl Levels {
         &self.sides[to_side_index(market, side) as usize]
     }
 
-    pub fn prefetch_best_price(&self, market: MarketIndex, side: Side) {
-        prefetch(&self.get_side(market, side).best);
+    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
+        self.slots.prefetch_table(queue);
+        queue.push_value(self.get_next_vacant_slots());
+    }
+
+    pub fn prefetch_vacant_slots(&self, queue: &mut PrefetchQueue) {
+        self.get_next_vacant_slots().iter().for_each(|&slot| self.slots.prefetch(slot, queue));
+    }
+
+    fn get_next_vacant_slots(&self) -> &[u32] {
+        &self.vacant_slots[self.vacant_slots.len().saturating_sub(PREFETCHED_VACANT_SLOT_COUNT)..]
+    }
+
+    #[inline]
+    pub fn prefetch_sides(&self, market: MarketIndex, queue: &mut PrefetchQueue) {
+        queue.push_value(self.get_side(market, Side::Buy));
+        queue.push_value(self.get_side(market, Side::Sell));
+    }
+
+    /// Starts the search that creating or removing the level makes.
+    #[inline]
+    pub fn start_descent(
+        &self,
+        key: LevelKey,
+        queue: &mut PrefetchQueue,
+    ) -> Option<PriorityDescent<'_>> {
+        self.sides[key.side_index as usize].words.start_descent(key.priority / 64, queue)
     }
 
     pub fn get_best_price(&self, market: MarketIndex, side: Side) -> Option<u64> {
@@ -146,6 +179,14 @@ impl Levels {
         self.index.remove(key, slot);
         self.sides[key.side_index as usize].remove(key.priority);
         self.vacant_slots.push(slot);
+    }
+
+    /// Lists the keys of the levels, best first, without reading the levels.
+    pub fn iter_keys(&self, market: MarketIndex, side: Side) -> impl Iterator<Item = LevelKey> {
+        let side_index = to_side_index(market, side);
+        self.get_side(market, side)
+            .iter_from(0)
+            .map(move |priority| LevelKey { priority, side_index })
     }
 
     /// Lists the levels with their prices, best first, from `first_price` if given.

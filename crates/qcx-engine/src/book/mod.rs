@@ -5,11 +5,11 @@ mod order;
 mod restore;
 mod seek_index;
 
-pub(crate) use levels::LevelKey;
+pub(crate) use levels::{LevelKey, PriorityDescent};
 pub(crate) use order::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
 
 use crate::account::AccountIndex;
-use crate::collections::{Descent, PagedVec, SortedMap};
+use crate::collections::{ChunkedVec, Descent, PrefetchQueue, SortedMap};
 use crate::market::MarketIndex;
 use crate::state_root::MerkleVec;
 use levels::Levels;
@@ -28,7 +28,7 @@ pub(crate) struct OrderKey {
     number: OrderNumber,
 }
 
-type AccountOrders = PagedVec<SortedMap<OrderKey, OrderSlot>, 170>;
+type AccountOrders = ChunkedVec<SortedMap<OrderKey, OrderSlot>, 2048>;
 pub(crate) type OrderDescent<'a> = Descent<'a, OrderKey, OrderSlot>;
 
 impl OrderKey {
@@ -89,7 +89,6 @@ impl Books {
             let previous = std::mem::replace(self.slots.get_mut(slot), Slot::Occupied(order));
             let Slot::Vacant { next_vacant } = previous else { panic!("a free slot is occupied") };
             self.first_vacant = next_vacant;
-            self.slots.prefetch(next_vacant);
         }
         self.index_order(slot);
     }
@@ -176,11 +175,15 @@ impl Books {
         let mut sampled_slot = cursor.and_then(|(price, sequence)| {
             self.seek_index.find_predecessor(LevelKey::new(market, side, price), sequence)
         });
-        self.levels.iter_side(market, side, first_price).flat_map(move |(_, level)| {
-            let first_slot = sampled_slot.take().unwrap_or(level.first);
-            std::iter::successors(Some(self.get_order(first_slot)), |order| {
-                (order.links.next != NO_SLOT).then(|| self.get_order(order.links.next))
-            })
+        self.levels
+            .iter_side(market, side, first_price)
+            .flat_map(move |(_, level)| self.iter_queue(sampled_slot.take().unwrap_or(level.first)))
+    }
+
+    /// Lists the order in `slot` and the later ones of its level.
+    pub fn iter_queue(&self, mut slot: OrderSlot) -> impl Iterator<Item = &RestingOrder> {
+        std::iter::from_fn(move || {
+            (slot != NO_SLOT).then(|| self.get_order(slot)).inspect(|order| slot = order.links.next)
         })
     }
 
@@ -228,8 +231,15 @@ impl Books {
         self.by_expiry.first_key_value().map(|(&(time, _), &slot)| (time, slot))
     }
 
-    pub fn prefetch_account(&self, account: AccountIndex) {
-        self.by_account.prefetch(account);
+    pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
+        self.slots.prefetch_tables(queue);
+        self.levels.prefetch_tables(queue);
+        self.by_account.prefetch_table(queue);
+    }
+
+    #[inline]
+    pub fn prefetch_account(&self, account: AccountIndex, queue: &mut PrefetchQueue) {
+        self.by_account.prefetch(account, queue);
     }
 
     #[inline]
@@ -238,15 +248,8 @@ impl Books {
         account: AccountIndex,
         market: MarketIndex,
         number: OrderNumber,
+        queue: &mut PrefetchQueue,
     ) -> Option<OrderDescent<'_>> {
-        self.by_account[account].start_descent(OrderKey { market, number })
-    }
-
-    /// Prefetches the orders next to the one in `slot`, and the index bucket of their level.
-    pub fn prefetch_neighbours(&self, slot: OrderSlot) {
-        let order = self.get_order(slot);
-        self.slots.prefetch(order.links.previous);
-        self.slots.prefetch(order.links.next);
-        self.levels.index.prefetch(order.level_key());
+        self.by_account[account].start_descent(OrderKey { market, number }, queue)
     }
 }

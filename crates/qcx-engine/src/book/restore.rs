@@ -4,7 +4,7 @@ use super::*;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state_root::RecordVec;
 
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_COUNT: usize = 256;
 
 fn list_orders(slots: &RecordVec<Slot>) -> impl Iterator<Item = (&RestingOrder, OrderSlot)> {
     slots.iter().zip(0..).filter_map(|(contents, slot)| Some((contents.as_order()?, slot)))
@@ -46,8 +46,16 @@ impl SortEntry {
     }
 }
 
+/// Returns the next `PREFETCH_COUNT` entries if `index` is a multiple of that.
+fn find_prefetch_window(entries: &[SortEntry], index: usize) -> Option<&[SortEntry]> {
+    entries[index..].chunks(PREFETCH_COUNT).next().filter(|_| index.is_multiple_of(PREFETCH_COUNT))
+}
+
 fn prefetch_ahead(slots: &RecordVec<Slot>, entries: &[SortEntry], index: usize) {
-    entries.get(index + PREFETCH_DISTANCE).inspect(|entry| slots.prefetch(entry.slot()));
+    let Some(window) = find_prefetch_window(entries, index) else { return };
+    let queue = &mut PrefetchQueue::default();
+    window.iter().for_each(|entry| _ = slots.prefetch(entry.slot(), queue));
+    queue.flush();
 }
 
 /// Returns the levels, and the orders by level and time priority.
@@ -61,9 +69,11 @@ fn build_levels(slots: &RecordVec<Slot>, market_count: usize) -> (Levels, Vec<So
     let mut start = 0;
     for index in 0..queues.len() {
         prefetch_ahead(slots, &queues, index);
-        queues
-            .get(index + PREFETCH_DISTANCE)
-            .inspect(|entry| levels.index.prefetch(entry.level_key()));
+        if let Some(window) = find_prefetch_window(&queues, index) {
+            let queue = &mut PrefetchQueue::default();
+            window.iter().for_each(|entry| _ = levels.index.start_probe(entry.level_key(), queue));
+            queue.flush();
+        }
         let key = queues[index].level_key();
         if queues.get(index + 1).is_some_and(|next| next.level_key() == key) {
             continue;

@@ -1,6 +1,7 @@
 //! Containers whose growth never takes time in proportion to a shard's size, and whose elements
 //! can be prefetched.
 
+mod chunked_vec;
 mod number_set;
 mod paged_vec;
 mod slot_index;
@@ -8,8 +9,9 @@ mod sorted_map;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use chunked_vec::ChunkedVec;
 pub(crate) use number_set::NumberSet;
 pub(crate) use paged_vec::PagedVec;
-pub(crate) use qcx_protocol::prefetch::{prefetch, prefetch_line};
-pub(crate) use slot_index::SlotIndex;
+pub(crate) use qcx_protocol::prefetch::{PrefetchQueue, prefetch};
+pub(crate) use slot_index::{Probe, SlotIndex};
 pub(crate) use sorted_map::{Descent, SortedMap};

@@ -3,7 +3,7 @@
 //! Consecutive numbers form one range. The highest range is stored inline, so an increasing
 //! counter allocates nothing. Lower ranges are delta-encoded, at 1 to 4 bytes each for usual gaps.
 
-use super::prefetch;
+use super::PrefetchQueue;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -47,12 +47,18 @@ impl NumberSet {
         self.lower.as_ref().map_or(0, |lower| lower.floor)
     }
 
-    pub fn prefetch_ranges(&self) {
-        self.lower.as_deref().inspect(|&lower| prefetch(lower));
+    #[inline]
+    pub fn prefetch_ranges(&self, queue: &mut PrefetchQueue) {
+        if let Some(lower) = &self.lower {
+            queue.push_line(lower.heap_ptr().cast());
+            queue.push_value(&**lower);
+        }
     }
 
-    pub fn prefetch_last_chunk(&self) {
-        self.lower.as_ref().and_then(|lower| lower.chunks.back()).inspect(|&chunk| prefetch(chunk));
+    #[inline]
+    pub fn prefetch_last_chunk(&self, queue: &mut PrefetchQueue) {
+        let chunk = self.lower.as_ref().and_then(|lower| lower.chunks.back());
+        chunk.inspect(|&chunk| queue.push_value(chunk));
     }
 
     pub fn contains(&self, number: u64) -> bool {

@@ -1,6 +1,6 @@
 //! A copy-on-write vector.
 
-use super::prefetch;
+use super::PrefetchQueue;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::{Index, IndexMut};
@@ -40,25 +40,29 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
         (0..self.len).map(|index| &self[index])
     }
 
-    /// Prefetches the page pointer that `prefetch` reads.
-    #[inline]
-    pub fn prefetch_directory_entry(&self, index: u32) {
-        if index < self.len {
-            let (directory, page, _) = self.split_index(index);
-            prefetch(&self.directories[directory][page]);
-            super::prefetch_line(self.directories[directory].heap_ptr().cast());
-        }
+    /// Prefetches the directory pointers that `prefetch_page_pointer` reads.
+    pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
+        queue.push_prefix(&self.directories);
     }
 
-    /// Prefetches what a write to `index` reads. Does nothing if `index` is out of bounds.
+    /// Prefetches the page pointer that `prefetch` reads.
     #[inline]
-    pub fn prefetch(&self, index: u32) {
-        if index < self.len {
-            let (directory, page, element) = self.split_index(index);
-            let page = &self.directories[directory][page];
-            super::prefetch_line(page.heap_ptr().cast());
-            prefetch(&page[element]);
-        }
+    pub fn prefetch_page_pointer(&self, index: u32, queue: &mut PrefetchQueue) {
+        let (directory, page, _) = self.split_index(index);
+        let directory = &self.directories[directory];
+        queue.push_line(directory.heap_ptr().cast());
+        queue.push_value(&directory[page]);
+    }
+
+    /// Prefetches what a write to `index` reads, and returns the element without reading it.
+    #[inline]
+    pub fn prefetch(&self, index: u32, queue: &mut PrefetchQueue) -> &T {
+        let (directory, page, element) = self.split_index(index);
+        let page = &self.directories[directory][page];
+        let element = &page[element];
+        queue.push_line(page.heap_ptr().cast());
+        queue.push_value(element);
+        element
     }
 
     /// Returns the directory, the page in it, and the element in that.

@@ -4,12 +4,14 @@
 //! record. Growth rehashes one partition at a time. The seed differs between processes because
 //! clients choose keys; there is no iteration, so it cannot reach the replicated state.
 
-use super::prefetch;
+use super::PrefetchQueue;
 use foldhash::quality::RandomState;
 use std::hash::{BuildHasher, Hash};
 use std::marker::PhantomData;
 
 const PARTITION_COUNT: usize = 32;
+/// Most searches and removals end within this many buckets.
+const USUAL_PROBE_DISTANCE: usize = 6;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(align(8))]
@@ -50,6 +52,12 @@ impl Partition {
         }
     }
 
+    #[inline]
+    fn find(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+        let bucket = self.buckets[self.probe_buckets(hash, is_match)];
+        (bucket != EMPTY).then_some(bucket.slot)
+    }
+
     fn insert(&mut self, bucket: Bucket) {
         if 8 * (self.occupied_count + 1) > 5 * self.buckets.len() {
             let previous = std::mem::replace(self, Self::with_capacity(2 * self.buckets.len()));
@@ -78,6 +86,22 @@ impl Partition {
     }
 }
 
+/// A search whose first buckets have been prefetched but not read.
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(4))]
+pub(crate) struct Probe<'a> {
+    partition: &'a Partition,
+    hash: u32,
+}
+
+impl Probe<'_> {
+    /// Reads no record, so it can return the slot of another key. For prefetching only.
+    #[inline]
+    pub fn find_candidate(self) -> Option<u32> {
+        self.partition.find(self.hash, |_| true)
+    }
+}
+
 pub(crate) struct SlotIndex<K> {
     partitions: [Partition; PARTITION_COUNT],
     hasher: RandomState,
@@ -103,22 +127,17 @@ impl<K: Hash> SlotIndex<K> {
     #[inline]
     pub fn find(&self, key: K, has_key: impl Fn(u32) -> bool) -> Option<u32> {
         let (partition, hash) = self.hash_key(key);
-        let partition = &self.partitions[partition];
-        let bucket = partition.buckets[partition.probe_buckets(hash, has_key)];
-        (bucket != EMPTY).then_some(bucket.slot)
-    }
-
-    /// Reads no record, so it can return the slot of another key. For prefetching only.
-    #[inline]
-    pub fn find_candidate(&self, key: K) -> Option<u32> {
-        self.find(key, |_| true)
+        self.partitions[partition].find(hash, has_key)
     }
 
     #[inline]
-    pub fn prefetch(&self, key: K) {
+    pub fn start_probe(&self, key: K, queue: &mut PrefetchQueue) -> Probe<'_> {
         let (partition, hash) = self.hash_key(key);
         let partition = &self.partitions[partition];
-        prefetch(&partition.buckets[partition.wrap_index(hash as usize)]);
+        let index = partition.wrap_index(hash as usize);
+        queue.push_value(&partition.buckets[index]);
+        queue.push_value(&partition.buckets[partition.wrap_index(index + USUAL_PROBE_DISTANCE)]);
+        Probe { partition, hash }
     }
 
     /// The index must not contain `key`.

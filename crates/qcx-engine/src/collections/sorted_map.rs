@@ -1,12 +1,14 @@
 //! A B+ tree whose nodes can be prefetched one level at a time.
 
-use super::prefetch;
+use super::PrefetchQueue;
 use arrayvec::ArrayVec;
 
 /// Makes a leaf of 16-byte entries fit 256 bytes.
 const MAX_NODE_LEN: usize = 15;
 /// A node with at most this many entries merges with a sibling that has room for them.
 const MERGE_LEN: usize = 3;
+/// A node gains at least 3 entries before each split, so 2^64 insertions cannot exceed this height.
+const MAX_HEIGHT: usize = 42;
 
 type Leaf<K, V> = ArrayVec<(K, V), MAX_NODE_LEN>;
 
@@ -127,19 +129,23 @@ pub(crate) struct Descent<'a, K, V> {
 
 impl<K: Copy + Ord, V: Copy> Descent<'_, K, V> {
     #[inline]
-    fn prefetch_node(&self) {
+    fn prefetch_node(&self, queue: &mut PrefetchQueue) {
         match self.node {
-            Node::Leaf(leaf) => prefetch(&**leaf),
-            Node::Branch(branch) => prefetch(&**branch),
+            Node::Leaf(leaf) => queue.push_value(&**leaf),
+            Node::Branch(branch) => queue.push_value(&**branch),
         }
+    }
+
+    pub fn is_at_leaf(&self) -> bool {
+        matches!(self.node, Node::Leaf(_))
     }
 
     /// Descends one level. Returns `false` if the search was already at its leaf.
     #[inline]
-    pub fn prefetch_child(&mut self) -> bool {
+    pub fn prefetch_child(&mut self, queue: &mut PrefetchQueue) -> bool {
         let Node::Branch(branch) = self.node else { return false };
         self.node = &branch.children[branch.find_child(self.key)];
-        self.prefetch_node();
+        self.prefetch_node(queue);
         true
     }
 
@@ -173,12 +179,28 @@ impl<K: Copy + Ord, V: Copy> SortedMap<K, V> {
     }
 
     #[inline]
-    pub fn start_descent(&self, key: K) -> Option<Descent<'_, K, V>> {
-        Some(Descent { node: self.root.as_ref()?, key }).inspect(Descent::prefetch_node)
+    pub fn start_descent(&self, key: K, queue: &mut PrefetchQueue) -> Option<Descent<'_, K, V>> {
+        Some(Descent { node: self.root.as_ref()?, key })
+            .inspect(|descent| descent.prefetch_node(queue))
     }
 
     pub fn get(&self, key: K) -> Option<V> {
         Descent { node: self.root.as_ref()?, key }.find_value()
+    }
+
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        let mut node = self.root.as_mut()?;
+        loop {
+            match node {
+                Node::Leaf(leaf) => {
+                    return search_leaf(leaf, key).ok().map(|index| &mut leaf[index].1);
+                }
+                Node::Branch(branch) => {
+                    let index = branch.find_child(key);
+                    node = &mut branch.children[index];
+                }
+            }
+        }
     }
 
     /// The map must not contain `key`.
@@ -206,13 +228,17 @@ impl<K: Copy + Ord, V: Copy> SortedMap<K, V> {
 
     /// Iterates in key order over the entries with a key of at least `first`.
     pub fn iter_from(&self, first: K) -> impl Iterator<Item = (K, V)> {
-        let mut stack = Vec::from_iter(&self.root);
+        let mut stack = ArrayVec::<_, MAX_HEIGHT>::from_iter([self.root.as_slice()]);
         let leaves = std::iter::from_fn(move || {
             loop {
-                match stack.pop()? {
+                let Some(node) = stack.last_mut()?.split_off_first() else {
+                    stack.pop();
+                    continue;
+                };
+                match node {
                     Node::Leaf(leaf) => return Some(leaf.as_slice()),
                     Node::Branch(branch) => {
-                        stack.extend(branch.children[branch.find_child(first)..].iter().rev());
+                        stack.push(&branch.children[branch.find_child(first)..]);
                     }
                 }
             }

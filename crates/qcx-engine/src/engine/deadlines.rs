@@ -91,8 +91,9 @@ impl ShardEngine {
         if bot == NO_BOT {
             return self.remove_account_orders(account, RemovalCause::DeadManSwitch);
         }
-        for slot in Vec::from_iter(self.books.list_bot_orders(account, bot)) {
-            self.remove_order(slot, RemovalCause::DeadManSwitch);
-        }
+        let slots = Vec::from_iter(self.books.list_bot_orders(account, bot));
+        self.remove_prefetched(&slots, |engine, slot| {
+            engine.remove_order(slot, RemovalCause::DeadManSwitch)
+        });
     }
 }

@@ -1,13 +1,12 @@
 //! Price-time matching of a validated order, and the settlement of its fills.
 
-use super::prefetch::{FILLS_PER_WINDOW, prefetch_fills};
+use super::prefetch::{FILLS_PER_TAKER, FILLS_PER_WINDOW};
 use super::{ShardEngine, reject_if};
 use crate::account::AccountIndex;
 use crate::book::{LevelKey, OrderSlot, RestingOrder};
 use crate::ledger::BalanceSlot;
 use crate::market::{MarketIndex, Units, compute_fee};
 use crate::output::Routing;
-use arrayvec::ArrayVec;
 use qcx_protocol::event::{Order, SelfTradePrevention, Side, TimeInForce};
 use qcx_protocol::market_data::BookChangeKind;
 use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
@@ -251,7 +250,7 @@ impl ShardEngine {
         let Order { side, self_trade, time_in_force, .. } = *taker.order;
         let mut fills = Vec::new();
         let mut remaining = taker.order.quantity.0;
-        let mut prefetched_count = 0;
+        let mut prefetched_count = FILLS_PER_TAKER;
         let retained_escrow = (taker.quote_amount)
             .map_or(0, |amount| self.ledger.entries[funding_slot].available - amount.0);
         let limit_quantity = |engine: &Self, price, quantity| {
@@ -266,7 +265,9 @@ impl ShardEngine {
             };
             last_price = price;
             if prefetched_count == 0 {
-                prefetched_count = self.prefetch_makers(taker, remaining);
+                let (price, quantity) = (taker.worst_price, Quantity(remaining));
+                self.prefetch_fills(taker.market, &Order { price, quantity, ..*taker.order });
+                prefetched_count = FILLS_PER_WINDOW;
             }
             prefetched_count -= 1;
             let slot =
@@ -308,22 +309,6 @@ impl ShardEngine {
             open_quantity: Quantity(open_quantity),
             cancelled_quantity: Quantity(remaining - open_quantity),
         }
-    }
-
-    /// Prefetches for the next orders that `remaining` lots would fill, and returns their number.
-    /// `taker` must accept the best price.
-    fn prefetch_makers(&self, taker: &Taker, mut remaining: u64) -> usize {
-        let mut makers = ArrayVec::<_, FILLS_PER_WINDOW>::new();
-        for maker in self.books.list_orders(taker.market, taker.order.side.opposite(), None) {
-            makers.push(maker);
-            remaining = remaining.saturating_sub(maker.quantity);
-            if remaining == 0 || makers.is_full() || !taker.accepts_price(maker.price) {
-                break;
-            }
-        }
-        let asset = self.markets.get_units(taker.market).get_funding_asset(taker.order.side);
-        prefetch_fills(self, &makers, asset);
-        makers.len()
     }
 
     /// Trades `quantity` against the order in `maker_slot` and returns the taker's fill.

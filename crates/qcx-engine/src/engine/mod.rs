@@ -13,7 +13,7 @@ mod requests;
 mod shard_move;
 mod tagging;
 
-pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests};
+pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests, split_into_windows};
 pub use shard_move::HistoryExtent;
 
 use crate::account::{AccountIndex, Accounts};

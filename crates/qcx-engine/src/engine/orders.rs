@@ -155,16 +155,10 @@ impl ShardEngine {
         pair: PairId,
     ) -> ActionResult {
         let market = self.find_active_market(pair)?;
-        let orders: Vec<_> =
-            self.books.list_account_orders(account, market, OrderNumber(0)).collect();
-        for window in orders.chunks(64) {
-            window.iter().for_each(|&(_, slot)| self.books.slots.prefetch(slot));
-            window.iter().for_each(|&(_, slot)| self.books.prefetch_neighbours(slot));
-            for &(_, slot) in window {
-                self.cancel_order(slot);
-            }
-        }
-        Ok(Outcome::CancelledAll { order_count: orders.len() as u64 })
+        let orders = self.books.list_account_orders(account, market, OrderNumber(0));
+        let slots = Vec::from_iter(orders.map(|(_, slot)| slot));
+        self.remove_prefetched(&slots, |engine, slot| _ = engine.cancel_order(slot));
+        Ok(Outcome::CancelledAll { order_count: slots.len() as u64 })
     }
 
     fn cancel_order(&mut self, slot: OrderSlot) -> RestingOrder {
@@ -187,9 +181,8 @@ impl ShardEngine {
     }
 
     pub(super) fn remove_account_orders(&mut self, account: AccountIndex, cause: RemovalCause) {
-        for slot in Vec::from_iter(self.list_order_slots(account, OrderNumber(0))) {
-            self.remove_order(slot, cause);
-        }
+        let slots = Vec::from_iter(self.list_order_slots(account, OrderNumber(0)));
+        self.remove_prefetched(&slots, |engine, slot| engine.remove_order(slot, cause));
     }
 
     /// Takes `quantity` of `order`, which is in `slot`, off the book and releases its escrow.

@@ -2,7 +2,7 @@
 
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::{Account, AccountIndex};
-use crate::approvals::{AuthorityVersion, is_approved};
+use crate::approvals::{AuthorityVersion, is_approved, verify_approval_batch};
 use crate::book::NO_BOT;
 use crate::metering::{EVENT_WORK, SIGNATURE_WORK};
 use crate::output::Routing;
@@ -14,6 +14,8 @@ use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, Quantity, RequestPart, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
+
+const REQUESTS_PER_APPROVAL_BATCH: usize = 32;
 
 /// A request with the results of the lookups and verifications that its events share.
 struct RequestContext<'a> {
@@ -31,8 +33,24 @@ impl ShardEngine {
         self.execute_approved_request(request, None, time);
     }
 
+    /// Equivalent to `execute_request` for each of `parts`. Verifies their approvals in batches.
+    pub fn execute_parts<'a>(
+        &mut self,
+        parts: impl Iterator<Item = &'a RequestPart> + Clone,
+        time: Timestamp,
+    ) {
+        if parts.clone().all(|part| part.approvals.is_empty()) {
+            return parts.for_each(|part| self.execute_request(part, time));
+        }
+        for parts in Vec::from_iter(parts).chunks(REQUESTS_PER_APPROVAL_BATCH) {
+            for (part, approver) in parts.iter().zip(verify_approval_batch(self, parts)) {
+                self.execute_approved_request(part, approver, time);
+            }
+        }
+    }
+
     /// The caller has verified that `approver` approved `request`.
-    pub(super) fn execute_approved_request(
+    fn execute_approved_request(
         &mut self,
         request: &RequestPart,
         approver: Option<AuthorityVersion>,

@@ -3,6 +3,7 @@
 use super::lag;
 use crate::verification::VerifiedBlock;
 use qcx_engine::WorkUnits;
+use qcx_protocol::prefetch::PrefetchQueue;
 use qcx_protocol::{Committee, Genesis, Height, PartBuffer, ShardId, Timestamp};
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,10 +93,14 @@ impl RoutedBlock {
         buffer: &mut PartBuffer,
     ) {
         let requests = &self.block.certified().requests;
-        indexes.clone().for_each(|&(request, _)| requests[request as usize].prefetch());
+        let parts = indexes.map(|&(request, part)| (&requests[request as usize], part as usize));
+        let queue = &mut PrefetchQueue::default();
+        parts.clone().for_each(|(request, part)| request.prefetch_part_summary(part, queue));
+        buffer.prefetch_events(parts.clone().count(), queue);
+        queue.flush();
+        parts.clone().for_each(|(request, part)| request.prefetch_part(part, queue));
+        queue.flush();
         buffer.clear();
-        for &(request, part) in indexes {
-            buffer.push_part(&requests[request as usize], part as usize);
-        }
+        parts.for_each(|(request, part)| buffer.push_part(request, part));
     }
 }

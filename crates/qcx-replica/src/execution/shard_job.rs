@@ -13,8 +13,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Scratch buffers are freed after a job whose leaves exceed this size.
 const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
-/// A busy shard decodes this many parts at a time, so that they stay in the level 1 cache.
-const PARTS_PER_CHUNK: usize = 32;
 
 thread_local! {
     static SCRATCH: RefCell<(LeafBuffer, StateHasher)> = RefCell::default();
@@ -91,16 +89,13 @@ impl ShardJob {
             drop(engines);
             engine.advance_time(block.time);
             if let Some(range) = part_range {
-                parts[range].iter().for_each(|part| engine.execute_request(part, block.time));
+                engine.execute_parts(parts[range].iter(), block.time);
             } else {
-                for indexes in block.list_parts(lane).chunks(PARTS_PER_CHUNK) {
+                let event_count = block.routes.event_counts[lane] as usize;
+                for indexes in qcx_engine::split_into_windows(block.list_parts(lane), event_count) {
                     block.decode_parts(indexes.iter(), parts);
-                    let parts = parts.iter().map(|part| (0, part));
-                    qcx_engine::execute_requests(
-                        std::slice::from_mut(&mut engine),
-                        parts,
-                        block.time,
-                    );
+                    qcx_engine::prefetch_requests(std::iter::once((&*engine, &parts[..])));
+                    engine.execute_parts(parts.iter(), block.time);
                 }
             }
             engines = self.lock_engines();
@@ -131,9 +126,9 @@ impl JobEngines {
         }));
         block.decode_parts(ranges.iter().flat_map(|&(lane, _)| block.list_parts(lane)), parts);
         let window = self.unmatched.iter().zip(&ranges);
-        qcx_engine::prefetch_requests(window.flat_map(|((_, engine), (_, range))| {
-            parts[range.clone()].iter().map(move |part| (&**engine, part))
-        }));
+        qcx_engine::prefetch_requests(
+            window.map(|((_, engine), (_, range))| (&**engine, &parts[range.clone()])),
+        );
         ranges
     }
 }
