@@ -4,7 +4,8 @@
 //! at a time, which fills the SIMD lanes.
 
 use crate::ShardEngine;
-use crate::collections::{PagedVec, PrefetchQueue, prefetch};
+use crate::collections::{ChunkedVec, PagedVec, PrefetchQueue};
+use arrayvec::ArrayVec;
 use qcx_protocol::Digest;
 use qcx_protocol::hash::HashDomain;
 
@@ -13,9 +14,8 @@ const NODE_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-node");
 const ROOT_DOMAIN: HashDomain = HashDomain::new("qcx/1/state-root");
 const RECORDS_PER_LEAF: u32 = 2;
 const ARITY: u32 = 4;
-const NODES_PER_PAGE: usize = 512;
 /// Per tree and height. More would be evicted before they are used.
-const MAX_PREFETCH_COUNT: usize = 1024;
+const MAX_PREFETCH_COUNT: usize = 2048;
 const LANE_COUNT: usize = 16;
 
 pub(crate) type RecordVec<T> = PagedVec<T, 63>;
@@ -37,33 +37,8 @@ impl Default for Node {
     }
 }
 
-/// The nodes of one height. Snapshots do not hold them, so the pages are not shared.
-#[derive(Default)]
-struct TreeLevel {
-    pages: Vec<Vec<Node>>,
-}
-
-impl TreeLevel {
-    /// Grows the level with zeroed nodes as needed.
-    #[inline]
-    fn get_mut(&mut self, index: u32) -> &mut Node {
-        let (page, offset) = (index as usize / NODES_PER_PAGE, index as usize % NODES_PER_PAGE);
-        if page >= self.pages.len() {
-            self.pages.resize(page + 1, Vec::new());
-        }
-        let page = &mut self.pages[page];
-        if offset >= page.len() {
-            page.resize(offset + 1, Node::default());
-        }
-        &mut page[offset]
-    }
-
-    fn prefetch(&self, index: u32) {
-        let page = self.pages.get(index as usize / NODES_PER_PAGE);
-        page.and_then(|page| page.get(index as usize % NODES_PER_PAGE))
-            .inspect(|&node| prefetch(node));
-    }
-}
+/// The nodes of one height.
+type TreeLevel = ChunkedVec<Node, 1024>;
 
 #[derive(Default)]
 struct Tree {
@@ -77,8 +52,8 @@ struct Tree {
 }
 
 impl Tree {
-    /// Stores the `digests` of `dirty_indexes` at `height` and appends their parents to `inputs`.
-    fn store_digests(&mut self, height: usize, digests: &[[u8; 32]], inputs: &mut Vec<Node>) {
+    /// Stores the `digests` of `dirty_indexes` at `height`, and marks their parents instead.
+    fn store_digests(&mut self, height: usize, digests: &[[u8; 32]]) {
         if self.width == 1 {
             self.root = digests[0];
             self.dirty_indexes.clear();
@@ -86,26 +61,31 @@ impl Tree {
         }
         if height == self.levels.len() {
             // The tree grows: its previous root becomes the first child of a new node.
-            self.levels.push(TreeLevel::default());
-            self.levels[height].get_mut(0).0[..32].copy_from_slice(&self.root);
+            let (mut level, mut node) = (TreeLevel::default(), Node::default());
+            node.0[..32].copy_from_slice(&self.root);
+            level.push(node);
+            self.levels.push(level);
         }
         let parents = &mut self.levels[height];
         self.width = self.width.div_ceil(ARITY);
-        for (index, digest) in self.dirty_indexes.iter_mut().zip(digests) {
-            parents.get_mut(*index / ARITY).0.as_chunks_mut().0[(*index % ARITY) as usize] =
-                *digest;
-            *index /= ARITY;
+        while parents.len() < self.width {
+            parents.push(Node::default());
         }
-        self.dirty_indexes.dedup();
-        inputs.extend(self.dirty_indexes.iter().map(|&index| *parents.get_mut(index)));
+        // Deduplicates the parents without a branch, which would often be mispredicted.
+        let (indexes, mut parent_count, mut previous) = (&mut self.dirty_indexes[..], 0, u32::MAX);
+        for (position, digest) in digests.iter().enumerate() {
+            let (parent, child) = (indexes[position] / ARITY, indexes[position] % ARITY);
+            parents[parent].0.as_chunks_mut().0[child as usize] = *digest;
+            indexes[parent_count] = parent;
+            parent_count += usize::from(std::mem::replace(&mut previous, parent) != parent);
+        }
+        self.dirty_indexes.truncate(parent_count);
     }
 
-    fn prefetch_parents(&self, height: usize) {
+    fn prefetch_parents(&self, height: usize, queue: &mut PrefetchQueue) {
         if let Some(parents) = self.levels.get(height) {
-            self.dirty_indexes
-                .iter()
-                .take(MAX_PREFETCH_COUNT)
-                .for_each(|index| parents.prefetch(index / ARITY));
+            let indexes = self.dirty_indexes.iter().take(MAX_PREFETCH_COUNT);
+            indexes.for_each(|index| parents.prefetch(index / ARITY, queue));
         }
     }
 }
@@ -144,6 +124,7 @@ impl<T: MerkleRecord> MerkleVec<T> {
     pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.records.prefetch_table(queue);
         queue.push_end(&self.tree.dirty_indexes, 1);
+        queue.push_prefix(&self.tree.levels);
     }
 
     /// For changes to fields that `MerkleRecord::write_record` ignores.
@@ -161,6 +142,7 @@ impl<T: MerkleRecord> MerkleVec<T> {
     }
 
     fn prepare_dirty_leaves(&mut self, queue: &mut PrefetchQueue) {
+        self.tree.levels.iter().for_each(|level| level.prefetch_table(queue));
         self.tree.dirty_indexes.sort_unstable();
         self.tree.dirty_indexes.dedup();
         for leaf in self.tree.dirty_indexes.iter().take(MAX_PREFETCH_COUNT) {
@@ -209,7 +191,7 @@ impl StateHasher {
             trees.push(engine.books.slots.collect_dirty_leaves(&mut self.inputs));
             trees.push(engine.ledger.entries.collect_dirty_leaves(&mut self.inputs));
         }
-        self.update_trees(trees);
+        self.update_trees(trees, queue);
 
         self.inputs.extend(engines.iter_mut().map(|engine| encode_root_input(engine)));
         self.hash_inputs(&ROOT_DOMAIN);
@@ -218,36 +200,64 @@ impl StateHasher {
         }
     }
 
-    fn update_trees(&mut self, mut trees: Vec<&mut Tree>) {
-        let mut height = 0;
-        while !self.inputs.is_empty() {
-            self.hash_inputs(if height == 0 { &LEAF_DOMAIN } else { &NODE_DOMAIN });
+    /// `inputs` holds the dirty leaves of `trees`.
+    fn update_trees(&mut self, mut trees: Vec<&mut Tree>, queue: &mut PrefetchQueue) {
+        for height in 0.. {
             trees.retain(|tree| !tree.dirty_indexes.is_empty());
-            trees.iter().for_each(|tree| tree.prefetch_parents(height));
+            if trees.is_empty() {
+                return;
+            }
+            trees.iter().for_each(|tree| tree.prefetch_parents(height, queue));
+            queue.flush();
+            if height == 0 {
+                self.hash_inputs(&LEAF_DOMAIN);
+            } else {
+                let nodes = trees.iter().flat_map(|tree| {
+                    let level = &tree.levels[height - 1];
+                    tree.dirty_indexes.iter().map(|&index| &level[index])
+                });
+                hash_nodes(&NODE_DOMAIN, nodes, &mut self.digests);
+            }
             let mut remaining = &self.digests[..];
             for tree in &mut trees {
                 let digests;
                 (digests, remaining) = remaining.split_at(tree.dirty_indexes.len());
-                tree.store_digests(height, digests, &mut self.inputs);
+                tree.store_digests(height, digests);
             }
-            height += 1;
         }
     }
 
-    /// Replaces `digests` with the hashes of `inputs`, and clears `inputs`.
+    /// Writes the hashes of `inputs` to the start of `digests`, and clears `inputs`.
     fn hash_inputs(&mut self, domain: &HashDomain) {
-        self.digests.resize(self.inputs.len().next_multiple_of(LANE_COUNT), [0; _]);
-        for (inputs, digests) in
-            self.inputs.chunks(LANE_COUNT).zip(self.digests.chunks_mut(LANE_COUNT))
-        {
-            // One padded call is faster than the calls for 8, 4, 2 and 1 lanes of a remainder.
-            let lanes: [_; LANE_COUNT] =
-                std::array::from_fn(|lane| &inputs[lane.min(inputs.len() - 1)].0);
-            let lane_count = inputs.len().next_power_of_two();
-            domain.hash_many(&lanes[..lane_count], &mut digests[..lane_count]);
-        }
-        self.digests.truncate(self.inputs.len());
+        hash_nodes(domain, self.inputs.iter(), &mut self.digests);
         self.inputs.clear();
+    }
+}
+
+/// Writes the hashes of `nodes` to the start of `digests`, which grows as needed.
+fn hash_nodes<'a>(
+    domain: &HashDomain,
+    nodes: impl Iterator<Item = &'a Node>,
+    digests: &mut Vec<[u8; 32]>,
+) {
+    let mut start = 0;
+    let mut hash_lanes = |lanes: &[&[u8; 128]]| {
+        digests.resize(digests.len().max(start + LANE_COUNT), [0; _]);
+        domain.hash_many(lanes, &mut digests[start..][..lanes.len()]);
+        start += LANE_COUNT;
+    };
+    let mut lanes = ArrayVec::<_, LANE_COUNT>::new();
+    nodes.for_each(|node| {
+        lanes.push(&node.0);
+        if lanes.is_full() {
+            hash_lanes(&lanes);
+            lanes.clear();
+        }
+    });
+    if let Some(&padding) = lanes.first() {
+        // One padded call is faster than the calls for 8, 4, 2 and 1 lanes of a remainder.
+        lanes.extend(std::iter::repeat_n(padding, lanes.len().next_power_of_two() - lanes.len()));
+        hash_lanes(&lanes);
     }
 }
 

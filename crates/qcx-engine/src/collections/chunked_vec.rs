@@ -12,6 +12,10 @@ pub(crate) struct ChunkedVec<T, const CHUNK_LEN: usize> {
 }
 
 impl<T, const CHUNK_LEN: usize> ChunkedVec<T, CHUNK_LEN> {
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
     /// Returns the index of the new element.
     pub fn push(&mut self, value: T) -> u32 {
         let index = self.len;
