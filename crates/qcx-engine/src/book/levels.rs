@@ -105,6 +105,7 @@ impl Levels {
 
     pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.slots.prefetch_table(queue);
+        self.index.prefetch_table(queue);
         queue.push_value(self.get_next_vacant_slots());
     }
 

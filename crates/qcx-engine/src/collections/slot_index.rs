@@ -6,9 +6,12 @@
 
 use super::PrefetchQueue;
 use foldhash::quality::RandomState;
+use smallvec::{SmallVec, smallvec};
 use std::hash::{BuildHasher, Hash};
 use std::marker::PhantomData;
 
+/// An index has one partition, which needs no table on the heap, until it reaches this many keys.
+const MAX_UNPARTITIONED_COUNT: usize = 20_000;
 const PARTITION_COUNT: usize = 32;
 /// Most searches and removals end within this many buckets.
 const USUAL_PROBE_DISTANCE: usize = 6;
@@ -103,24 +106,46 @@ impl Probe<'_> {
 }
 
 pub(crate) struct SlotIndex<K> {
-    partitions: [Partition; PARTITION_COUNT],
+    partitions: SmallVec<[Partition; 1]>,
     hasher: RandomState,
     key_type: PhantomData<K>,
 }
 
 impl<K> Default for SlotIndex<K> {
     fn default() -> Self {
-        let partitions = std::array::from_fn(|_| Partition::with_capacity(2));
+        let partitions = smallvec![Partition::with_capacity(2)];
         Self { partitions, hasher: RandomState::default(), key_type: PhantomData }
     }
 }
 
 impl<K: Hash> SlotIndex<K> {
-    /// Returns the partition of `key` and its hash within that.
+    /// Returns the partition of `key` and its hash.
     #[inline]
     fn hash_key(&self, key: K) -> (usize, u32) {
-        let hash = self.hasher.hash_one(key);
-        ((hash >> 32) as usize % PARTITION_COUNT, hash as u32)
+        let hash = self.hasher.hash_one(key) as u32;
+        (self.select_partition(hash), hash)
+    }
+
+    /// Uses the high bits of `hash`, because the low ones select the bucket.
+    #[inline]
+    fn select_partition(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.partitions.len() as u64) >> 32) as usize
+    }
+
+    #[cold]
+    fn split_partition(&mut self) {
+        let bucket_count = 2 * self.partitions[0].buckets.len() / PARTITION_COUNT;
+        let partitions = (0..PARTITION_COUNT).map(|_| Partition::with_capacity(bucket_count));
+        let previous = std::mem::replace(&mut self.partitions, partitions.collect());
+        for &bucket in previous[0].buckets.iter().filter(|&&bucket| bucket != EMPTY) {
+            let partition = self.select_partition(bucket.hash);
+            self.partitions[partition].insert(bucket);
+        }
+    }
+
+    /// Prefetches the partitions' pointers, which `start_probe` reads.
+    pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
+        queue.push_value(&self.partitions[..]);
     }
 
     /// `has_key` tells whether the record in a slot has `key`.
@@ -142,6 +167,9 @@ impl<K: Hash> SlotIndex<K> {
 
     /// The index must not contain `key`.
     pub fn insert(&mut self, key: K, slot: u32) {
+        if let [Partition { occupied_count: MAX_UNPARTITIONED_COUNT, .. }] = self.partitions[..] {
+            self.split_partition();
+        }
         let (partition, hash) = self.hash_key(key);
         self.partitions[partition].insert(Bucket { hash, slot });
     }

@@ -81,6 +81,18 @@ fn number_set_merges_ranges_when_gaps_close() {
 }
 
 #[test]
+fn slot_index_and_chunked_vec_retain_their_entries_when_they_split() {
+    let (mut index, mut keys) = (SlotIndex::default(), ChunkedVec::<u32, 1024>::default());
+    for key in (0..50_000).map(|slot| 3 * slot) {
+        index.insert(key, keys.push(key));
+    }
+    (0..50_000).step_by(2).for_each(|slot| index.remove(keys[slot], slot));
+    for key in 0..150_000 {
+        assert_eq!(index.find(key, |slot| keys[slot] == key), (key % 6 == 3).then_some(key / 3));
+    }
+}
+
+#[test]
 fn sorted_map_grows_and_shrinks_by_several_levels() {
     const KEY_COUNT: u64 = 10_000;
     let strides = [1, 7_919, KEY_COUNT - 1];

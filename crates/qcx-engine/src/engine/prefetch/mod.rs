@@ -67,6 +67,8 @@ impl ShardEngine {
     /// Prefetches the small allocations that nearly every batch uses.
     fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.accounts.prefetch_table(queue);
+        self.account_indexes.prefetch_table(queue);
+        self.ledger.index.prefetch_table(queue);
         self.markets.prefetch_tables(queue);
         self.ledger.entries.prefetch_tables(queue);
         self.books.prefetch_tables(queue);
