@@ -130,7 +130,9 @@ impl Levels {
         key: LevelKey,
         queue: &mut PrefetchQueue,
     ) -> Option<PriorityDescent<'_>> {
-        self.sides[key.side_index as usize].words.start_descent(key.priority / 64, queue)
+        let words = &self.sides[key.side_index as usize].words;
+        words.prefetch_root(queue);
+        words.start_descent(key.priority / 64)
     }
 
     pub fn get_best_price(&self, market: MarketIndex, side: Side) -> Option<u64> {

@@ -243,13 +243,17 @@ impl Books {
     }
 
     #[inline]
+    pub fn prefetch_account_root(&self, account: AccountIndex, queue: &mut PrefetchQueue) {
+        self.by_account[account].prefetch_root(queue);
+    }
+
+    #[inline]
     pub fn start_descent(
         &self,
         account: AccountIndex,
         market: MarketIndex,
         number: OrderNumber,
-        queue: &mut PrefetchQueue,
     ) -> Option<OrderDescent<'_>> {
-        self.by_account[account].start_descent(OrderKey { market, number }, queue)
+        self.by_account[account].start_descent(OrderKey { market, number })
     }
 }

@@ -26,17 +26,28 @@ enum Node<K, V> {
     Branch(Box<Branch<K, V>>),
 }
 
+/// Equivalent to `partition_point` for at most `MAX_NODE_LEN` entries. Its two steps of three
+/// independent comparisons have a shorter latency than a binary search, and no loop to mispredict.
+#[inline(always)]
+fn count_preceding<T>(entries: &[T], is_preceding: impl Fn(&T) -> bool) -> usize {
+    const { assert!(MAX_NODE_LEN < 4 * 4) };
+    let Some(last) = entries.len().checked_sub(1) else { return 0 };
+    let compare = |index: usize| usize::from(is_preceding(&entries[index.min(last)]));
+    let start = 4 * (compare(3) + compare(7) + compare(11));
+    entries.len().min(start + compare(start) + compare(start + 1) + compare(start + 2))
+}
+
 /// Returns the index of `key` in `leaf`, or the index at which to insert it.
 #[inline]
 fn search_leaf<K: Ord, V>(leaf: &[(K, V)], key: K) -> Result<usize, usize> {
-    let index = leaf.partition_point(|entry| entry.0 < key);
+    let index = count_preceding(leaf, |entry| entry.0 < key);
     if leaf.get(index).is_some_and(|entry| entry.0 == key) { Ok(index) } else { Err(index) }
 }
 
 impl<K: Copy + Ord, V: Copy> Branch<K, V> {
     #[inline]
     fn find_child(&self, key: K) -> usize {
-        self.bounds.partition_point(|&bound| bound < key)
+        count_preceding(&self.bounds, |&bound| bound < key)
     }
 
     /// Removes the child at `index` if it is empty, or merges it with a sibling if both fit a node.
@@ -69,6 +80,14 @@ impl<K: Copy + Ord, V: Copy> Node<K, V> {
         match self {
             Self::Leaf(leaf) => leaf.len(),
             Self::Branch(branch) => branch.children.len(),
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, queue: &mut PrefetchQueue) {
+        match self {
+            Self::Leaf(leaf) => queue.push_value(&**leaf),
+            Self::Branch(branch) => queue.push_value(&**branch),
         }
     }
 
@@ -120,7 +139,7 @@ impl<K: Copy + Ord, V: Copy> Node<K, V> {
     }
 }
 
-/// A search whose next node has been prefetched but not read.
+/// A search whose next node has not been read.
 #[derive(Clone, Copy)]
 pub(crate) struct Descent<'a, K, V> {
     node: &'a Node<K, V>,
@@ -128,14 +147,6 @@ pub(crate) struct Descent<'a, K, V> {
 }
 
 impl<K: Copy + Ord, V: Copy> Descent<'_, K, V> {
-    #[inline]
-    fn prefetch_node(&self, queue: &mut PrefetchQueue) {
-        match self.node {
-            Node::Leaf(leaf) => queue.push_value(&**leaf),
-            Node::Branch(branch) => queue.push_value(&**branch),
-        }
-    }
-
     pub fn is_at_leaf(&self) -> bool {
         matches!(self.node, Node::Leaf(_))
     }
@@ -145,7 +156,7 @@ impl<K: Copy + Ord, V: Copy> Descent<'_, K, V> {
     pub fn prefetch_child(&mut self, queue: &mut PrefetchQueue) -> bool {
         let Node::Branch(branch) = self.node else { return false };
         self.node = &branch.children[branch.find_child(self.key)];
-        self.prefetch_node(queue);
+        self.node.prefetch(queue);
         true
     }
 
@@ -179,13 +190,17 @@ impl<K: Copy + Ord, V: Copy> SortedMap<K, V> {
     }
 
     #[inline]
-    pub fn start_descent(&self, key: K, queue: &mut PrefetchQueue) -> Option<Descent<'_, K, V>> {
+    pub fn prefetch_root(&self, queue: &mut PrefetchQueue) {
+        self.root.as_ref().inspect(|root| root.prefetch(queue));
+    }
+
+    #[inline]
+    pub fn start_descent(&self, key: K) -> Option<Descent<'_, K, V>> {
         Some(Descent { node: self.root.as_ref()?, key })
-            .inspect(|descent| descent.prefetch_node(queue))
     }
 
     pub fn get(&self, key: K) -> Option<V> {
-        Descent { node: self.root.as_ref()?, key }.find_value()
+        self.start_descent(key)?.find_value()
     }
 
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {

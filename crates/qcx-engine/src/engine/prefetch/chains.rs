@@ -240,6 +240,7 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
         request: &'a RequestPart,
     ) {
         let ShardEngine { books, markets, .. } = engine;
+        books.prefetch_account_root(account, self.queue);
         let mut previous_market = None;
         for event in &request.events {
             let Some((pair, order, target)) = split_action(&event.action) else { continue };
@@ -249,7 +250,7 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
                 books.levels.prefetch_sides(market, self.queue);
             }
             if let Some(target) = target
-                && let Some(descent) = books.start_descent(account, market, target, self.queue)
+                && let Some(descent) = books.start_descent(account, market, target)
             {
                 self.steps.push((engine, Step::TargetNode(descent)));
             }
@@ -263,7 +264,7 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
             let key = LevelKey::new(market, order.side, price.0);
             let probe = books.levels.index.start_probe(key, self.queue);
             self.steps.push((engine, Step::TailBucket(probe, market, order)));
-            if let Some(descent) = books.start_descent(account, market, event.number, self.queue) {
+            if let Some(descent) = books.start_descent(account, market, event.number) {
                 self.steps.push((engine, Step::OrderNode(descent)));
             }
         }
@@ -376,8 +377,9 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
             }
             Step::MakerAccountPage(maker @ &RestingOrder { account, market, number, .. }) => {
                 accounts.prefetch(account, self.queue);
+                books.prefetch_account_root(account, self.queue);
                 self.steps.push((engine, Step::MakerAccount(maker)));
-                if let Some(descent) = books.start_descent(account, market, number, self.queue) {
+                if let Some(descent) = books.start_descent(account, market, number) {
                     self.steps.push((engine, Step::OrderNode(descent)));
                 }
             }
