@@ -32,7 +32,7 @@ pub use engine::{
     split_into_windows,
 };
 pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
-pub use output::{EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
+pub use output::{BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
 pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::StateHasher;

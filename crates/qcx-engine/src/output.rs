@@ -1,7 +1,7 @@
 //! Groups a batch's records into encoded leaves, without allocating per record or per leaf.
 
 use crate::account::{AccountIndex, Accounts};
-use crate::collections::PrefetchQueue;
+use crate::engine::CACHED_RECORD_COUNT;
 use crate::metering::AccountWork;
 use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::{Authorizer, Event};
@@ -157,27 +157,22 @@ struct PendingRecord<R> {
 
 /// What one shard has produced since its last `finish_batch`.
 #[derive(Default)]
-pub(crate) struct BatchOutput {
+pub struct BatchOutput {
     record_bytes: Vec<u8>,
     feed_records: Vec<PendingRecord<Routing>>,
+    /// The account of each of `feed_records` in the high 32 bits, and its index in the low ones.
+    feed_order: Vec<u64>,
     skipped_records: Vec<PendingRecord<(AccountId, PublicKey)>>,
-    pub book_changes: Vec<BookChange>,
+    pub(crate) book_changes: Vec<BookChange>,
     /// The indexes in `book_changes` of the trades that a marker precedes, in increasing order.
     marked_trades: Vec<(usize, TradeId)>,
-    pub key_changes: Vec<KeyChange>,
+    pub(crate) key_changes: Vec<KeyChange>,
 }
 
 impl BatchOutput {
     /// Every book change and key change comes with a record.
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.record_bytes.is_empty()
-    }
-
-    /// Prefetches the memory that the output of a few events takes.
-    pub fn prefetch_buffers(&self, queue: &mut PrefetchQueue) {
-        queue.push_end(&self.record_bytes, 256);
-        queue.push_end(&self.feed_records, 4);
-        queue.push_end(&self.book_changes, 8);
     }
 
     fn encode_record(&mut self, record: &impl Serialize) -> Range<usize> {
@@ -186,13 +181,13 @@ impl BatchOutput {
         start..self.record_bytes.len()
     }
 
-    pub fn push_record(&mut self, routing: Routing, record: &Record) {
+    pub(crate) fn push_record(&mut self, routing: Routing, record: &Record) {
         let bytes = self.encode_record(record);
         self.feed_records.push(PendingRecord { routing, event_id: None, bytes });
     }
 
     /// Equivalent to `push_record` with `Record::Executed`, without cloning `event`.
-    pub fn push_executed(
+    pub(crate) fn push_executed(
         &mut self,
         routing: Routing,
         sequence: Sequence,
@@ -205,7 +200,7 @@ impl BatchOutput {
     }
 
     /// Keeps the results of the events that `owner_key` has signed in this batch going to that key.
-    pub fn retire_owner_key(&mut self, account: AccountIndex, owner_key: PublicKey) {
+    pub(crate) fn retire_owner_key(&mut self, account: AccountIndex, owner_key: PublicKey) {
         for record in &mut self.feed_records {
             if record.routing.account == account && record.event_id.is_some() {
                 record.routing.signer.get_or_insert(owner_key);
@@ -213,7 +208,7 @@ impl BatchOutput {
         }
     }
 
-    pub fn push_skipped(&mut self, request: &RequestPart, event: &Event, cause: SkipCause) {
+    pub(crate) fn push_skipped(&mut self, request: &RequestPart, event: &Event, cause: SkipCause) {
         let bytes = self.encode_record(&Record::Skipped {
             request: request.digest(),
             event: event.clone(),
@@ -228,7 +223,7 @@ impl BatchOutput {
 
     /// The next book change must be the trade `id`. A later fill of its event in the same leaf
     /// needs no marker.
-    pub fn mark_trade(&mut self, id: TradeId) {
+    pub(crate) fn mark_trade(&mut self, id: TradeId) {
         let index = self.book_changes.len();
         let is_implied = self.marked_trades.last().is_some_and(|(marked_index, marked)| {
             marked.sequence == id.sequence
@@ -240,7 +235,7 @@ impl BatchOutput {
     }
 
     /// Appends the feed leaves, the leaves of skipped events and the market leaves to `leaves`.
-    pub fn flush_leaves(
+    pub(crate) fn flush_leaves(
         &mut self,
         shard: ShardId,
         accounts: &mut Accounts,
@@ -250,8 +245,8 @@ impl BatchOutput {
         self.write_feed_leaves(shard, accounts, leaves);
 
         self.skipped_records.sort_unstable_by_key(|record| (record.routing, record.bytes.start));
-        for records in split_into_leaves(&self.skipped_records, |_| false) {
-            let (account, key) = records[0].routing;
+        for (&(account, key), records) in split_into_leaves(self.skipped_records.iter(), |_| false)
+        {
             self.write_account_leaf((shard, account, None), records, [key], leaves);
         }
 
@@ -260,6 +255,7 @@ impl BatchOutput {
         leaves.key_changes.extend(self.key_changes.drain(..).map(|change| (shard, change)));
         reset_buffer(&mut self.record_bytes);
         reset_buffer(&mut self.feed_records);
+        reset_buffer(&mut self.feed_order);
         reset_buffer(&mut self.skipped_records);
         reset_buffer(&mut self.book_changes);
         reset_buffer(&mut self.marked_trades);
@@ -292,14 +288,23 @@ impl BatchOutput {
         accounts: &mut Accounts,
         leaves: &mut LeafBuffer,
     ) {
+        if self.feed_records.len() > CACHED_RECORD_COUNT {
+            accounts
+                .prefetch_elements(self.feed_records.iter().map(|record| record.routing.account));
+        }
         // A signer that may not read the account keeps its own routing, so that its leaves hold
         // nothing but the results of its own events.
         for PendingRecord { routing, .. } in &mut self.feed_records {
             routing.signer.take_if(|key| accounts[routing.account].get_scopes(key).read);
         }
-        self.feed_records.sort_by_cached_key(|record| record.routing.account);
-        for records in split_into_leaves(&self.feed_records, |routing| routing.is_standalone) {
-            let routing = &records[0].routing;
+        let indexed = self.feed_records.iter().zip(0u32..);
+        self.feed_order.extend(
+            indexed
+                .map(|(record, index)| u64::from(record.routing.account) << 32 | u64::from(index)),
+        );
+        self.feed_order.sort_unstable();
+        let sorted = self.feed_order.iter().map(|&key| &self.feed_records[key as u32 as usize]);
+        for (routing, records) in split_into_leaves(sorted, |routing| routing.is_standalone) {
             let account = &mut accounts[routing.account];
             account.feed_index += 1;
             let readers = account.list_keys().filter(|api_key| api_key.scopes.read);
@@ -314,10 +319,10 @@ impl BatchOutput {
     }
 
     /// `fields` are those of `AccountUpdate` before `records`.
-    fn write_account_leaf<R>(
+    fn write_account_leaf<'a, R: 'a>(
         &self,
         fields: (ShardId, AccountId, Option<u64>),
-        records: &[PendingRecord<R>],
+        records: impl ExactSizeIterator<Item = &'a PendingRecord<R>>,
         keys: impl IntoIterator<Item = PublicKey>,
         leaves: &mut LeafBuffer,
     ) {
@@ -336,20 +341,23 @@ impl BatchOutput {
 }
 
 /// Splits `records` into runs of equal routing and bounded size.
-fn split_into_leaves<R: PartialEq>(
-    mut records: &[PendingRecord<R>],
+fn split_into_leaves<'a, R: PartialEq + 'a>(
+    mut records: impl ExactSizeIterator<Item = &'a PendingRecord<R>> + Clone,
     is_standalone: impl Fn(&R) -> bool,
-) -> impl Iterator<Item = &[PendingRecord<R>]> {
+) -> impl Iterator<Item = (&'a R, impl ExactSizeIterator<Item = &'a PendingRecord<R>>)> {
     std::iter::from_fn(move || {
-        let (first, others) = records.split_first()?;
+        let (run, mut others) = (records.clone(), records.clone());
+        let first = others.next()?;
         let mut size = first.bytes.len();
-        let additional = others.iter().take_while(|record| {
+        let additional = others.take_while(|record| {
             size += record.bytes.len();
             record.routing == first.routing
                 && !is_standalone(&first.routing)
                 && size <= MAX_LEAF_RECORD_BYTES
         });
-        records.split_off(..1 + additional.count())
+        let additional_count = additional.count();
+        records.nth(additional_count);
+        Some((&first.routing, run.take(1 + additional_count)))
     })
 }
 

@@ -5,6 +5,7 @@
 
 use crate::ShardEngine;
 use crate::collections::{ChunkedVec, PagedVec, PrefetchQueue};
+use crate::engine::CACHED_RECORD_COUNT;
 use arrayvec::ArrayVec;
 use qcx_protocol::Digest;
 use qcx_protocol::hash::HashDomain;
@@ -124,7 +125,15 @@ impl<T: MerkleRecord> MerkleVec<T> {
     pub fn prefetch_tables(&self, queue: &mut PrefetchQueue) {
         self.records.prefetch_table(queue);
         queue.push_end(&self.tree.dirty_indexes, 1);
-        queue.push_prefix(&self.tree.levels);
+    }
+
+    /// Like `prefetch`, and also for the other record of the leaf, unless it is in another page.
+    #[inline]
+    pub fn prefetch_leaf(&self, index: u32, queue: &mut PrefetchQueue) -> &T {
+        let record = self.records.prefetch(index, queue);
+        let offset = if index.is_multiple_of(RECORDS_PER_LEAF) { 1 } else { -1 };
+        queue.push_line(std::ptr::from_ref(record).wrapping_offset(offset).cast());
+        record
     }
 
     /// For changes to fields that `MerkleRecord::write_record` ignores.
@@ -141,29 +150,26 @@ impl<T: MerkleRecord> MerkleVec<T> {
         }
     }
 
-    fn prepare_dirty_leaves(&mut self, queue: &mut PrefetchQueue) {
-        self.tree.levels.iter().for_each(|level| level.prefetch_table(queue));
-        self.tree.dirty_indexes.sort_unstable();
-        self.tree.dirty_indexes.dedup();
-        for leaf in self.tree.dirty_indexes.iter().take(MAX_PREFETCH_COUNT) {
-            for index in (leaf * RECORDS_PER_LEAF..self.len()).take(RECORDS_PER_LEAF as usize) {
-                self.records.prefetch(index, queue);
-            }
-        }
-    }
-
-    fn collect_dirty_leaves(&mut self, inputs: &mut Vec<Node>) -> &mut Tree {
+    fn collect_dirty_leaves(&mut self, inputs: &mut Vec<Node>) {
         let Self { records, tree } = self;
         tree.width = records.len().div_ceil(RECORDS_PER_LEAF);
-        let start = inputs.len();
-        inputs.resize(start + tree.dirty_indexes.len(), Node::default());
-        for (leaf, input) in tree.dirty_indexes.iter().zip(&mut inputs[start..]) {
-            let indexes = leaf * RECORDS_PER_LEAF..records.len();
-            for (bytes, index) in input.0.as_chunks_mut().0.iter_mut().zip(indexes) {
-                records[index].write_record(bytes);
+        tree.dirty_indexes.sort_unstable();
+        tree.dirty_indexes.dedup();
+        let list_indexes =
+            |leaf: &u32| leaf * RECORDS_PER_LEAF..records.len().min((leaf + 1) * RECORDS_PER_LEAF);
+        inputs.reserve(tree.dirty_indexes.len());
+        for leaves in tree.dirty_indexes.chunks(CACHED_RECORD_COUNT) {
+            if tree.dirty_indexes.len() > CACHED_RECORD_COUNT {
+                records.prefetch_elements(leaves.iter().flat_map(list_indexes));
+            }
+            let start = inputs.len();
+            inputs.resize(start + leaves.len(), Node::default());
+            for (leaf, input) in leaves.iter().zip(&mut inputs[start..]) {
+                for (bytes, index) in input.0.as_chunks_mut().0.iter_mut().zip(list_indexes(leaf)) {
+                    records[index].write_record(bytes);
+                }
             }
         }
-        tree
     }
 }
 
@@ -178,20 +184,29 @@ impl StateHasher {
     /// Brings `ShardEngine::state_root` of every engine up to date. A root does not depend on how
     /// often this is called, or on which engines share a call.
     pub fn update_roots<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
-        let mut engines: Vec<_> =
-            engines.into_iter().filter(|engine| engine.root.is_none()).collect();
-        let queue = &mut PrefetchQueue::default();
-        for engine in &mut engines {
-            engine.books.slots.prepare_dirty_leaves(queue);
-            engine.ledger.entries.prepare_dirty_leaves(queue);
+        let mut engines = Vec::from_iter(engines);
+        engines.iter_mut().for_each(|engine| self.collect_changes(engine));
+        self.hash_changes(engines);
+    }
+
+    /// The first half of `update_roots`: copies the changed records, which is fastest directly
+    /// after the engine's batch. The engine must not change until `hash_changes`.
+    pub fn collect_changes(&mut self, engine: &mut ShardEngine) {
+        if engine.root.is_none() {
+            engine.books.slots.collect_dirty_leaves(&mut self.inputs);
+            engine.ledger.entries.collect_dirty_leaves(&mut self.inputs);
         }
-        queue.flush();
+    }
+
+    /// `engines` are the arguments of the preceding calls of `collect_changes`, in that order.
+    pub fn hash_changes<'a>(&mut self, engines: impl IntoIterator<Item = &'a mut ShardEngine>) {
+        let mut engines = Vec::from_iter(engines);
+        engines.retain(|engine| engine.root.is_none());
         let mut trees = Vec::with_capacity(2 * engines.len());
         for engine in &mut engines {
-            trees.push(engine.books.slots.collect_dirty_leaves(&mut self.inputs));
-            trees.push(engine.ledger.entries.collect_dirty_leaves(&mut self.inputs));
+            trees.extend([&mut engine.books.slots.tree, &mut engine.ledger.entries.tree]);
         }
-        self.update_trees(trees, queue);
+        self.update_trees(trees);
 
         self.inputs.extend(engines.iter_mut().map(|engine| encode_root_input(engine)));
         self.hash_inputs(&ROOT_DOMAIN);
@@ -201,7 +216,21 @@ impl StateHasher {
     }
 
     /// `inputs` holds the dirty leaves of `trees`.
-    fn update_trees(&mut self, mut trees: Vec<&mut Tree>, queue: &mut PrefetchQueue) {
+    fn update_trees(&mut self, mut trees: Vec<&mut Tree>) {
+        let leaf_count: usize = trees.iter().map(|tree| tree.dirty_indexes.len()).sum();
+        assert_eq!(
+            leaf_count,
+            self.inputs.len(),
+            "the engines differ from those of collect_changes"
+        );
+        let queue = &mut PrefetchQueue::default();
+        for tree in &trees {
+            queue.push_prefix(&tree.levels);
+            queue.push_prefix(&tree.dirty_indexes);
+        }
+        queue.flush();
+        trees.iter().flat_map(|tree| &tree.levels).for_each(|level| level.prefetch_table(queue));
+        queue.flush();
         for height in 0.. {
             trees.retain(|tree| !tree.dirty_indexes.is_empty());
             if trees.is_empty() {

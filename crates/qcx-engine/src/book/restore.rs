@@ -53,9 +53,7 @@ fn find_prefetch_window(entries: &[SortEntry], index: usize) -> Option<&[SortEnt
 
 fn prefetch_ahead(slots: &RecordVec<Slot>, entries: &[SortEntry], index: usize) {
     let Some(window) = find_prefetch_window(entries, index) else { return };
-    let queue = &mut PrefetchQueue::default();
-    window.iter().for_each(|entry| _ = slots.prefetch(entry.slot(), queue));
-    queue.flush();
+    slots.prefetch_elements(window.iter().map(|entry| entry.slot()));
 }
 
 /// Returns the levels, and the orders by level and time priority.

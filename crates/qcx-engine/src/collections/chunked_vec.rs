@@ -27,7 +27,9 @@ impl<T, const CHUNK_LEN: usize> ChunkedVec<T, CHUNK_LEN> {
 
     /// Prefetches the chunk pointers that `prefetch` reads.
     pub fn prefetch_table(&self, queue: &mut PrefetchQueue) {
-        queue.push_prefix(&self.chunks);
+        if self.chunks.spilled() {
+            queue.push_prefix(&self.chunks);
+        }
     }
 
     /// Does nothing if `index` is out of bounds.

@@ -65,6 +65,13 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
         element
     }
 
+    #[inline(never)]
+    pub fn prefetch_elements(&self, indexes: impl Iterator<Item = u32>) {
+        let queue = &mut PrefetchQueue::default();
+        indexes.for_each(|index| _ = self.prefetch(index, queue));
+        queue.flush();
+    }
+
     /// Returns the directory, the page in it, and the element in that.
     #[inline]
     fn split_index(&self, index: u32) -> (usize, usize, usize) {

@@ -13,6 +13,7 @@ mod requests;
 mod shard_move;
 mod tagging;
 
+pub(crate) use prefetch::CACHED_RECORD_COUNT;
 pub use prefetch::{EVENTS_PER_WINDOW, execute_requests, prefetch_requests, split_into_windows};
 pub use shard_move::HistoryExtent;
 
@@ -145,6 +146,16 @@ impl ShardEngine {
     /// restored engine has only the genesis committee.
     pub fn set_committees(&mut self, committees: Arc<[Committee]>) {
         self.committees = committees;
+    }
+
+    /// Exchanges the engine's output buffers with `output`, so that consecutive batches of
+    /// different shards can write to the same, cached memory.
+    ///
+    /// # Panics
+    /// If a request has produced output since the last `finish_batch`.
+    pub fn swap_output(&mut self, output: &mut BatchOutput) {
+        assert!(self.output.is_empty(), "swap_output was called before finish_batch");
+        std::mem::swap(&mut self.output, output);
     }
 
     /// Handles the deadlines up to `time`, the header's time, and appends the batch's leaves.

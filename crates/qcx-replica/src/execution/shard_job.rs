@@ -3,9 +3,9 @@
 use super::routing::{LaneIndex, RoutedBlock};
 use super::shard_output::{HashedLeaves, OutputSummary, ShardOutput};
 use bytes::Bytes;
-use qcx_engine::{EVENTS_PER_WINDOW, LeafBuffer, ShardEngine, StateHasher};
-use qcx_protocol::PartBuffer;
+use qcx_engine::{BatchOutput, EVENTS_PER_WINDOW, LeafBuffer, ShardEngine, StateHasher};
 use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::{PartBuffer, Timestamp};
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,8 +15,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 const MAX_RETAINED_LEAF_BYTES: usize = 4 * 1024 * 1024;
 
 thread_local! {
-    static SCRATCH: RefCell<(LeafBuffer, StateHasher)> = RefCell::default();
-    static PARTS: RefCell<PartBuffer> = RefCell::default();
+    static SCRATCH: RefCell<MatchedShards> = RefCell::default();
+    static BUFFERS: RefCell<(PartBuffer, BatchOutput)> = RefCell::default();
 }
 
 /// An engine has several kilobytes, so it moves in a box.
@@ -35,7 +35,17 @@ struct SharedJob {
 
 struct JobEngines {
     unmatched: VecDeque<LaneEngine>,
-    matched: Vec<LaneEngine>,
+    matched: MatchedShards,
+}
+
+/// The shards that have finished their batch, with their results before hashing.
+#[derive(Default)]
+struct MatchedShards {
+    engines: Vec<LaneEngine>,
+    /// For each of `engines`, its range in `leaves`.
+    leaf_ranges: Vec<Range<usize>>,
+    leaves: LeafBuffer,
+    hasher: StateHasher,
 }
 
 pub struct FinishedJob {
@@ -54,28 +64,29 @@ impl std::fmt::Debug for FinishedJob {
 
 impl ShardJob {
     pub(super) fn new(generation: u64, block: Arc<RoutedBlock>, engines: Vec<LaneEngine>) -> Self {
-        let matched = Vec::with_capacity(engines.len());
+        let matched = MatchedShards::default();
         let engines = JobEngines { unmatched: engines.into(), matched }.into();
         Self(Arc::new(SharedJob { generation, block, engines }))
     }
 
     pub fn run(self) -> FinishedJob {
-        let mut engines = PARTS.with_borrow_mut(|parts| self.match_requests(parts));
-        let outputs = SCRATCH.with_borrow_mut(|scratch| {
-            let (buffer, hasher) = scratch;
-            let outputs = finish_batches(&self.0.block, &mut engines, buffer, hasher);
-            if buffer.as_bytes().len() > MAX_RETAINED_LEAF_BYTES {
-                *scratch = Default::default();
-            }
-            scratch.0.clear();
-            outputs
-        });
+        let mut matched =
+            BUFFERS.with_borrow_mut(|(parts, output)| self.match_requests(parts, output));
+        let outputs = matched.hash_results(&self.0.block);
+        let engines = matched.engines.drain(..).collect();
+        if matched.leaves.as_bytes().len() <= MAX_RETAINED_LEAF_BYTES {
+            matched.leaves.clear();
+            SCRATCH.set(matched);
+        }
         FinishedJob { generation: self.0.generation, engines, outputs }
     }
 
     /// Holds only one engine outside the lock at a time.
-    fn match_requests(&self, parts: &mut PartBuffer) -> Vec<LaneEngine> {
+    fn match_requests(&self, parts: &mut PartBuffer, output: &mut BatchOutput) -> MatchedShards {
         let (block, mut engines) = (&self.0.block, self.lock_engines());
+        if engines.matched.engines.is_empty() {
+            engines.matched = SCRATCH.take();
+        }
         let mut window = Vec::new();
         while let Some(&(lane, _)) = engines.unmatched.front() {
             let find_range = |window: &[(LaneIndex, Range<usize>)]| {
@@ -87,6 +98,7 @@ impl ShardJob {
             });
             let (_, mut engine) = engines.unmatched.pop_front().expect("the lock is held");
             drop(engines);
+            engine.swap_output(output);
             engine.advance_time(block.time);
             if let Some(range) = part_range {
                 engine.execute_parts(parts[range].iter(), block.time);
@@ -99,7 +111,7 @@ impl ShardJob {
                 }
             }
             engines = self.lock_engines();
-            engines.matched.push((lane, engine));
+            engines.matched.finish_batch((lane, engine), block.time, output);
         }
         std::mem::take(&mut engines.matched)
     }
@@ -133,41 +145,51 @@ impl JobEngines {
     }
 }
 
-/// Hashes all `engines` together, which fills the SIMD lanes.
-fn finish_batches(
-    block: &RoutedBlock,
-    engines: &mut [LaneEngine],
-    buffer: &mut LeafBuffer,
-    hasher: &mut StateHasher,
-) -> Vec<ShardOutput> {
-    let leaf_ranges = Vec::from_iter(engines.iter_mut().map(|(_, engine)| {
-        let start = buffer.len();
-        engine.finish_batch(block.time, buffer);
-        start..buffer.len()
-    }));
-    hasher.update_roots(engines.iter_mut().map(|(_, engine)| &mut **engine));
-    let entries = buffer.iter().map(|leaf| (leaf.bytes.len(), leaf.recipients));
-    let leaves = Arc::new(HashedLeaves::new(
-        Bytes::copy_from_slice(buffer.as_bytes()),
-        entries,
-        buffer.outcomes().into(),
-    ));
-    let outputs = engines.iter().zip(leaf_ranges).map(|((lane, engine), leaf_range)| {
-        let can_lag = engine.rules_version() >= RulesVersion::V2;
-        let duration = can_lag.then(|| block.compute_duration(*lane, engine.last_batch_work()));
-        ShardOutput {
-            summary: OutputSummary {
-                height: block.height,
-                time: block.time,
-                duration: duration.unwrap_or_default(),
-                state_root: engine.state_root(),
-            },
-            snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
-            key_changes: buffer.list_key_changes(engine.shard()).collect(),
-            account_work: buffer.list_account_work(engine.shard()).collect(),
-            leaves: leaves.clone(),
-            leaf_range,
-        }
-    });
-    outputs.collect()
+impl MatchedShards {
+    /// Copies the results while the engine's changes are in the cache, and takes `output` back.
+    fn finish_batch(
+        &mut self,
+        (lane, mut engine): LaneEngine,
+        time: Timestamp,
+        output: &mut BatchOutput,
+    ) {
+        let start = self.leaves.len();
+        engine.finish_batch(time, &mut self.leaves);
+        engine.swap_output(output);
+        self.hasher.collect_changes(&mut engine);
+        self.leaf_ranges.push(start..self.leaves.len());
+        self.engines.push((lane, engine));
+    }
+
+    /// Hashes all engines together, which fills the SIMD lanes.
+    fn hash_results(&mut self, block: &RoutedBlock) -> Vec<ShardOutput> {
+        let Self { engines, leaf_ranges, leaves: buffer, hasher } = self;
+        hasher.hash_changes(engines.iter_mut().map(|(_, engine)| &mut **engine));
+        let entries = buffer.iter().map(|leaf| (leaf.bytes.len(), leaf.recipients));
+        let leaves = Arc::new(HashedLeaves::new(
+            Bytes::copy_from_slice(buffer.as_bytes()),
+            entries,
+            buffer.outcomes().into(),
+        ));
+        let outputs =
+            engines.iter().zip(leaf_ranges.drain(..)).map(|((lane, engine), leaf_range)| {
+                let can_lag = engine.rules_version() >= RulesVersion::V2;
+                let duration =
+                    can_lag.then(|| block.compute_duration(*lane, engine.last_batch_work()));
+                ShardOutput {
+                    summary: OutputSummary {
+                        height: block.height,
+                        time: block.time,
+                        duration: duration.unwrap_or_default(),
+                        state_root: engine.state_root(),
+                    },
+                    snapshot: block.is_checkpoint.then(|| Box::new(engine.create_snapshot())),
+                    key_changes: buffer.list_key_changes(engine.shard()).collect(),
+                    account_work: buffer.list_account_work(engine.shard()).collect(),
+                    leaves: leaves.clone(),
+                    leaf_range,
+                }
+            });
+        outputs.collect()
+    }
 }

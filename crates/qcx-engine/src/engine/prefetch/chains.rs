@@ -321,13 +321,14 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
                 }
             }
             Step::TargetPage(slot) => {
-                self.steps.push((engine, Step::Target(books.slots.prefetch(slot, self.queue))));
+                self.steps
+                    .push((engine, Step::Target(books.slots.prefetch_leaf(slot, self.queue))));
             }
             Step::Target(contents) => {
                 contents.as_order().inspect(|order| self.load_removal(engine, order));
             }
             Step::VacantPage(slot, count) => {
-                let contents = books.slots.prefetch(slot, self.queue);
+                let contents = books.slots.prefetch_leaf(slot, self.queue);
                 self.steps.push((engine, Step::Vacant(contents, count)));
             }
             Step::Vacant(contents, count) => {
@@ -339,7 +340,7 @@ impl<'a, 'queue> Prefetcher<'a, 'queue> {
             Step::BalanceBucket(probe) => {
                 probe.find_candidate().inspect(|&slot| self.load_balance_slot(engine, slot));
             }
-            Step::BalancePage(slot) => _ = ledger.entries.prefetch(slot, self.queue),
+            Step::BalancePage(slot) => _ = ledger.entries.prefetch_leaf(slot, self.queue),
             Step::TailBucket(probe, market, order) => {
                 if let Some(slot) = probe.find_candidate() {
                     books.levels.slots.prefetch(slot, self.queue);

@@ -14,6 +14,8 @@ use std::borrow::BorrowMut;
 
 /// A window's cache lines must stay in the level 2 cache until it executes.
 pub const EVENTS_PER_WINDOW: usize = 64;
+/// A batch that has changed more records than this no longer has all of them in the cache.
+pub(crate) const CACHED_RECORD_COUNT: usize = 2 * EVENTS_PER_WINDOW;
 /// `prefetch_requests` covers this many fills of a marketable order.
 pub(super) const FILLS_PER_TAKER: usize = 4;
 /// An order with more fills prefetches this many at a time.
@@ -72,7 +74,6 @@ impl ShardEngine {
         self.markets.prefetch_tables(queue);
         self.ledger.entries.prefetch_tables(queue);
         self.books.prefetch_tables(queue);
-        self.output.prefetch_buffers(queue);
     }
 
     /// Prefetches for the next `FILLS_PER_WINDOW` fills of `order`.
