@@ -7,7 +7,7 @@ use crate::number_zones::{Zone, ZoneState, is_future_number};
 use qcx_protocol::event::{ApiKey, Authorizer, Scopes};
 use qcx_protocol::rules::RulesVersion;
 use qcx_protocol::{AccountId, OrderNumber, PublicKey, Timestamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::time::Duration;
 use triomphe::Arc;
 
@@ -19,7 +19,31 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(60);
 
 /// A position in `Accounts`. Accounts are never removed.
 pub(crate) type AccountIndex = u32;
-pub(crate) type Accounts = PagedVec<Account, 36>;
+pub(crate) type Accounts = PagedVec<Account, 4>;
+
+/// Equivalent to `accounts.serialize`, with the cache misses of many accounts overlapped.
+pub(crate) fn serialize_accounts<S: Serializer>(
+    accounts: &Accounts,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    const PREFETCH_COUNT: u32 = 64;
+    let queue = &mut PrefetchQueue::default();
+    serializer.collect_seq(accounts.iter().enumerate().map(|(index, account)| {
+        let index = index as AccountIndex;
+        if index.is_multiple_of(PREFETCH_COUNT) {
+            let window =
+                (index..accounts.len()).take(PREFETCH_COUNT as usize).map(|index| &accounts[index]);
+            for account in window.clone() {
+                queue.push_value(&*account.settings);
+                account.prefetch_contents(queue);
+            }
+            queue.flush();
+            window.for_each(|account| account.prefetch_nested_contents(queue));
+            queue.flush();
+        }
+        account
+    }))
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Account {

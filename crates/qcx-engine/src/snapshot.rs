@@ -1,7 +1,7 @@
 //! All replicated state of a shard, its canonical encoding and the validation of decoded state.
 
 use crate::Venue;
-use crate::account::{Account, Accounts};
+use crate::account::{Account, Accounts, serialize_accounts};
 use crate::book::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
 use crate::collections::{NumberSet, PagedVec};
 use crate::extension::{AccountExtension, ShardExtension};
@@ -48,6 +48,7 @@ pub(crate) struct ShardState {
     pub time: Timestamp,
     pub market_feed_index: u64,
     pub catalog: Arc<Catalog>,
+    #[serde(serialize_with = "serialize_accounts")]
     pub accounts: Accounts,
     pub balances: RecordVec<BalanceEntry>,
     pub order_slots: RecordVec<Slot>,

@@ -19,7 +19,7 @@ const ARITY: u32 = 4;
 const MAX_PREFETCH_COUNT: usize = 2048;
 const LANE_COUNT: usize = 16;
 
-pub(crate) type RecordVec<T> = PagedVec<T, 63>;
+pub(crate) type RecordVec<T> = PagedVec<T, 15>;
 pub(crate) type RecordBytes = [u8; 64];
 
 pub(crate) trait MerkleRecord: Clone + Default {

@@ -12,6 +12,6 @@ mod tests;
 pub(crate) use chunked_vec::ChunkedVec;
 pub(crate) use number_set::NumberSet;
 pub(crate) use paged_vec::PagedVec;
-pub(crate) use qcx_protocol::prefetch::PrefetchQueue;
+pub(crate) use qcx_protocol::prefetch::{PrefetchQueue, prefetch_line};
 pub(crate) use slot_index::{Probe, SlotIndex};
 pub(crate) use sorted_map::{Descent, SortedMap};

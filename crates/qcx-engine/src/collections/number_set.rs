@@ -5,7 +5,7 @@
 
 use super::PrefetchQueue;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use triomphe::Arc;
@@ -248,8 +248,8 @@ fn encode_chunks(ranges: &[Range], chunks: &mut Vec<Chunk>) {
 
 /// One or more increasing ranges. Each is the varint `2 × distance + has_length`, where distance
 /// is measured from the preceding range's end, followed by the varint `last - first` unless 0.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(into = "(u64, Vec<u8>)", try_from = "(u64, Vec<u8>)")]
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "(u64, Vec<u8>)")]
 struct Chunk {
     first: u64,
     last: u64,
@@ -350,9 +350,9 @@ impl Iterator for RangeDecoder<'_> {
     }
 }
 
-impl From<Chunk> for (u64, Vec<u8>) {
-    fn from(chunk: Chunk) -> Self {
-        (chunk.first, chunk.bytes[..usize::from(chunk.size)].to_vec())
+impl Serialize for Chunk {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.first, &self.bytes[..usize::from(self.size)]).serialize(serializer)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A copy-on-write vector.
 
-use super::PrefetchQueue;
+use super::{PrefetchQueue, prefetch_line};
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::{Index, IndexMut};
@@ -37,7 +37,12 @@ impl<T: Clone + Default, const PAGE_LEN: usize> PagedVec<T, PAGE_LEN> {
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &T> {
-        (0..self.len).map(|index| &self[index])
+        (0..self.len).map(|index| {
+            if let (directory, 0, 0) = self.split_index(index) {
+                prefetch_pages(&self.directories[directory]);
+            }
+            &self[index]
+        })
     }
 
     /// Prefetches the directory pointers that `prefetch_page_pointer` reads.
@@ -95,23 +100,34 @@ impl<T: Clone + Default, const PAGE_LEN: usize> IndexMut<u32> for PagedVec<T, PA
     #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
         let (directory, page, element) = self.split_index(index);
-        let directory = make_unique(&mut self.directories[directory]);
-        &mut make_unique(&mut directory[page])[element]
+        let directory = make_unique(&mut self.directories[directory], |pages| {
+            pages.iter().for_each(|page| prefetch_line(page.heap_ptr().cast()))
+        });
+        &mut make_unique(&mut directory[page], |_| {})[element]
     }
 }
 
+#[inline(never)]
+fn prefetch_pages<T, const PAGE_LEN: usize>(directory: &Directory<T, PAGE_LEN>) {
+    let queue = &mut PrefetchQueue::default();
+    directory.iter().for_each(|page| queue.push_value(&**page));
+    queue.flush();
+}
+
 /// `Arc::make_mut` with the copy, and its page-sized stack frame, kept out of the caller.
+/// `prefetch_children` loads the reference counts that the copy increments.
 #[inline]
-fn make_unique<T: Clone>(pointer: &mut Arc<T>) -> &mut T {
+fn make_unique<T: Clone>(pointer: &mut Arc<T>, prefetch_children: fn(&T)) -> &mut T {
     #[cold]
     #[inline(never)]
-    fn copy_shared<T: Clone>(pointer: &mut Arc<T>) -> &mut T {
+    fn copy_shared<T: Clone>(pointer: &mut Arc<T>, prefetch_children: fn(&T)) -> &mut T {
+        prefetch_children(pointer);
         Arc::make_mut(pointer)
     }
     if pointer.is_unique() {
         Arc::get_mut(pointer).expect("the pointer is unique")
     } else {
-        copy_shared(pointer)
+        copy_shared(pointer, prefetch_children)
     }
 }
 

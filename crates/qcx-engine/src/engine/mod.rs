@@ -119,7 +119,7 @@ impl ShardEngine {
         engine
     }
 
-    /// Takes time in proportion to one 4,000th of the number of orders.
+    /// Takes time in proportion to one 1,000th of the number of orders.
     ///
     /// # Panics
     /// If a request has produced output since the last `finish_batch`.
