@@ -57,6 +57,7 @@ A superseded entry says in its first line what replaced it.
 - [Write-ahead log: a ring of self-describing pages](write-ahead-log.md)
 - [History: LZ4 records and a separate merge index](history-index.md) (partly superseded)
 - [Checkpoint transfer and the archive](checkpoints-and-archive.md)
+- [Exports, and audits from a checkpoint](reports.md)
 - [Removing files beside the write-ahead log](file-removal.md) (partly superseded)
 - [Restarting within the liveness bound](restart-time.md)
 - [When to repeat a fetch](fetch-retransmission.md)
@@ -92,6 +93,7 @@ A superseded entry says in its first line what replaced it.
 - [The FIX session layer](gateway-fix-session.md)
 - [The gateway's latency](gateway-latency.md) (partly superseded)
 - [Sharing the gateway among clients and accounts](gateway-quotas.md)
+- [One ID for each trade](trade-ids.md)
 - [Trades and candles after a gateway restart](market-history.md)
 - [Order confirmation and receipt details in the console](console-order-confirmation.md)
 
