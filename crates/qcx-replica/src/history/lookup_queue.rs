@@ -35,8 +35,8 @@ struct QueuedLookup {
     connection: ConnectionId,
     call: CallId,
     search: Search,
-    /// Present while `search` covers only the certified batches.
-    complete_search: Option<Search>,
+    /// The lookup and its executed height, while `search` covers only the certified batches.
+    complete_search: Option<(Lookup, Height)>,
     weight: usize,
     cost: usize,
     expires_at: Timestamp,
@@ -101,7 +101,9 @@ impl LookupQueue {
             return;
         }
         let queued_count = self.queues.get(&connection).map_or(0, |queue| queue.total_weight);
-        let mut search = Search::new(lookup, executed_height);
+        let is_early =
+            executed_height > certified_height && matches!(lookup, Lookup::Outcome { .. });
+        let search = Search::new(lookup, if is_early { certified_height } else { executed_height });
         let weight = search.target_count().max(1);
         // The limit shrinks as the queue fills, so a few connections cannot exclude the others.
         let limit = MAX_LOOKUPS_PER_CONNECTION.min((MAX_LOOKUP_COUNT - self.lookup_count) / 4);
@@ -113,8 +115,7 @@ impl LookupQueue {
         queue.calls.insert(call);
         queue.total_weight += weight;
         self.lookup_count += weight;
-        let complete_search = (executed_height > certified_height && !search.has_feed())
-            .then(|| std::mem::replace(&mut search, Search::new(lookup, certified_height)));
+        let complete_search = is_early.then(|| (lookup.clone(), executed_height));
         let cost = if search.has_feed() { JOB_COST } else { 1 };
         let expires_at = now + LOOKUP_TIMEOUT;
         let lookup =
@@ -227,8 +228,9 @@ impl LookupQueue {
             let Some(queue) = self.queues.get_mut(&lookup.connection) else { continue };
             queue.running_cost -= lookup.cost;
             if !matches!(&progress, Progress::Finished(batches) if !batches.is_empty())
-                && let Some(search) = lookup.complete_search.take()
+                && let Some((request, executed_height)) = lookup.complete_search.take()
             {
+                let search = Search::new(&request, executed_height);
                 self.uncertified.push(QueuedLookup { search, ..lookup });
                 continue;
             }

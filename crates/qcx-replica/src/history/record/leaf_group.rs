@@ -8,9 +8,9 @@ use qcx_protocol::{Digest, codec};
 use serde::Deserialize;
 use std::ops::Range;
 
-const MAX_LEAF_COUNT: usize = 32;
+const MAX_LEAF_COUNT: usize = 16;
 /// Only a group of one leaf is larger.
-const MAX_GROUP_BYTES: usize = 8192;
+const MAX_GROUP_BYTES: usize = 4096;
 
 #[derive(Deserialize)]
 pub struct LeafGroup<'a> {
