@@ -15,7 +15,7 @@ use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Height, OperatorId, Timestamp};
+use qcx_protocol::{Height, OperatorId, SignedRequest, Timestamp};
 use qcx_storage::Disk;
 use std::io;
 use std::ops::Range;
@@ -113,7 +113,12 @@ impl HistoryStage {
 
     fn handle_input(&mut self, input: HistoryInput, now: Timestamp) -> io::Result<()> {
         match input {
-            HistoryInput::Free(blocks) => drop(blocks),
+            HistoryInput::Free(blocks) => {
+                for block in blocks {
+                    // The cache misses of atomic decrements do not overlap.
+                    block.requests.iter().for_each(SignedRequest::prefetch);
+                }
+            }
             HistoryInput::Append(batch) => {
                 let initial_bytes = self.store.appended_bytes;
                 self.store.append_batch(&batch)?;

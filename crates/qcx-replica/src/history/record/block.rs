@@ -45,7 +45,8 @@ fn get_digest_prefix(key: &RequestKey) -> u32 {
 impl KeyTable {
     fn new(requests: &[SignedRequest]) -> Self {
         let mut keys = Vec::with_capacity(2 * requests.len());
-        keys.extend(requests.iter().inspect(|request| request.prefetch()).map(RequestKey::from));
+        requests.iter().for_each(SignedRequest::prefetch);
+        keys.extend(requests.iter().map(RequestKey::from));
         let mut indexes_by_prefix = HashMap::with_capacity(keys.capacity());
         indexes_by_prefix.extend(keys.iter().map(get_digest_prefix).zip(0..));
         Self { keys, indexes_by_prefix }
