@@ -11,8 +11,11 @@ use std::sync::Arc;
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-/// Larger writes would occupy the device long enough to delay the write-ahead log.
-pub const WRITE_SIZE: usize = 512 * 1024;
+/// A buffer is written once it has this size.
+pub const BUFFER_SIZE: usize = 256 * 1024;
+/// Half of a full buffer with a frame header. An fsync of the write-ahead log waits for the direct
+/// writes that the device is executing; see journal/history-cost.md.
+const MAX_WRITE_SIZE: usize = BUFFER_SIZE / 2 + PAGE_SIZE;
 /// Evicting less saves less than its three system calls cost.
 const MIN_EVICTED_BYTES: u64 = 3 * PAGE_SIZE as u64;
 
@@ -223,7 +226,7 @@ impl RecordWriter {
         let start = cached_end.next_multiple_of(PAGE_SIZE as u64);
         let end = self.size() - self.size() % PAGE_SIZE as u64;
         self.uncached_ranges.extend((start + MIN_EVICTED_BYTES <= end).then_some(start..end));
-        if self.buffer.len() >= WRITE_SIZE / 2 { self.write_buffer() } else { Ok(()) }
+        if self.buffer.len() >= BUFFER_SIZE { self.write_buffer() } else { Ok(()) }
     }
 
     /// Returns `None` while a record is only in the buffer.
@@ -251,7 +254,7 @@ impl RecordWriter {
         let boundaries = self.uncached_ranges.iter().flat_map(|range| [range.start, range.end]);
         for boundary in boundaries.filter(|&boundary| boundary > start).chain([end]) {
             let range = (self.buffer_offset - start) as usize..(boundary - start) as usize;
-            for pages in self.buffer[range].chunks(WRITE_SIZE) {
+            for pages in self.buffer[range].chunks(MAX_WRITE_SIZE) {
                 self.file.write_pages(self.buffer_offset, pages)?;
                 self.buffer_offset += pages.len() as u64;
             }

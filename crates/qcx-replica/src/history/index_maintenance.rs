@@ -5,8 +5,8 @@ use qcx_protocol::Timestamp;
 use std::io;
 use std::time::Duration;
 
-/// A flush or a merge writes 512 KiB per interval, or per this many appended bytes if that is
-/// sooner. A faster one would delay the fsyncs of the write-ahead log.
+/// The index writes one step per interval, or per this many appended bytes if that is sooner.
+/// Faster writes would delay the fsyncs of the write-ahead log.
 const WRITE_INTERVAL: Duration = Duration::from_millis(25);
 const APPENDED_BYTES_PER_STEP: u64 = 3 << 18;
 const REINDEX_INTERVAL: Duration = Duration::from_millis(2);

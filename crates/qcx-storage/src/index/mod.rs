@@ -15,7 +15,7 @@ pub use catalog::{Direction, IndexReader, SearchResult};
 use crate::Disk;
 use crate::disk::PAGE_SIZE;
 use crate::names::FileName;
-use crate::record_file::WRITE_SIZE;
+use crate::record_file::BUFFER_SIZE;
 use catalog::IndexCatalog;
 use memtable::BUCKET_COUNT;
 use merge::Merge;
@@ -31,7 +31,7 @@ const TEMPORARY_NAME: &str = "index-flush.tmp";
 const MAX_MEMTABLE_COUNT: usize = 4;
 /// Ends the names of the obsolete files that version 0.1.0 kept for overwriting.
 const OBSOLETE_FILE_SUFFIX: &str = "-spare";
-const ENTRIES_PER_FLUSH_STEP: usize = WRITE_SIZE / PAGE_SIZE * ENTRIES_PER_PAGE;
+const ENTRIES_PER_FLUSH_STEP: usize = BUFFER_SIZE / PAGE_SIZE * ENTRIES_PER_PAGE;
 
 /// Writes a closed memtable, which stays in the catalog until its run replaces it.
 struct Flush {
@@ -136,7 +136,7 @@ impl HistoryIndex {
             || !self.catalog.lock().damaged_runs.is_empty()
     }
 
-    /// Flushes and merges about 512 KiB each. A merge starts only if its output leaves
+    /// Flushes about 256 KiB and merges about 512 KiB. A merge starts only if its output leaves
     /// `min_free_bytes` available.
     pub fn write_step(&mut self, min_free_bytes: u64) -> io::Result<()> {
         self.remove_damaged_runs()?;

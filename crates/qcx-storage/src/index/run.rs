@@ -4,7 +4,7 @@ use super::summary::RunSummary;
 use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
 use crate::frame::{self, FRAME_HEADER_SIZE};
 use crate::names::FileName;
-use crate::record_file::WRITE_SIZE;
+use crate::record_file::BUFFER_SIZE;
 use std::io;
 use std::ops::Range;
 
@@ -169,7 +169,7 @@ impl RunWriter {
             self.payload.extend_from_slice(&entry.0.to_le_bytes()[..ENTRY_SIZE]);
             if self.payload.len() == ENTRIES_PER_PAGE * ENTRY_SIZE {
                 self.finish_page();
-                if self.buffer.len() == WRITE_SIZE {
+                if self.buffer.len() == BUFFER_SIZE {
                     self.write_buffer()?;
                 }
             }
