@@ -205,6 +205,32 @@ mod tests {
     use crate::MemoryDisk;
 
     #[test]
+    fn partly_cached_records_are_readable_in_the_buffer_the_file_and_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(crate::DirectoryDisk::open(&directory).unwrap());
+        let create_record = |height: u64| {
+            Bytes::from_iter((0..height * 37_813 % 300_000).map(|index| (index % 251) as u8))
+        };
+        let records = Vec::from_iter((0..20).map(create_record));
+        let check_records = |store: &HistoryStore, last_height| {
+            for (height, record) in (0..=last_height).zip(&records) {
+                assert!(store.read_record(height).unwrap().as_ref() == Some(record), "{height}");
+            }
+        };
+        let mut store = HistoryStore::open(disk.clone(), 1 << 20).unwrap();
+        for (height, record) in (0..).zip(&records) {
+            let cached_size = record.len() * (height as usize % 4) / 3;
+            store.append_partly_cached(height, record.clone(), cached_size).unwrap();
+            if height % 7 == 6 {
+                store.sync_data().unwrap();
+            }
+            check_records(&store, height);
+        }
+        store.sync_data().unwrap();
+        check_records(&HistoryStore::open(disk, 1 << 20).unwrap(), 19);
+    }
+
+    #[test]
     fn a_slowly_growing_segment_is_sealed_early() {
         for (records_per_sync, expected_file_count) in [(1, 2), (10, 1)] {
             let disk = Arc::new(MemoryDisk::new());
