@@ -14,8 +14,10 @@ use std::time::Duration;
 
 /// More lookups than this are bulk work, whose throughput hedging would halve.
 const MAX_HEDGED_LOOKUPS: usize = 128;
-/// Only a single lookup is hedged at once, so that a retry storm does not cost the nodes twice.
+/// Only an isolated lookup is hedged at once, so that a retry storm does not cost the nodes twice.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// Between two lookups that are hedged at once.
+const MIN_HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 /// Applies while few of the lookups are of feeds, whose replies are far larger.
 const MAX_OUTCOMES_IN_FLIGHT: usize = 1024;
 /// An outcome comes in a leaf of up to 64 KiB. More bytes than this would queue past the timeout.
@@ -109,6 +111,7 @@ pub(super) struct Lookups {
     slow_operator: Option<OperatorId>,
     /// How many outcomes may be in flight beyond `MAX_CALLS_IN_FLIGHT`.
     extra_outcome_count: usize,
+    next_immediate_hedge_at: Timestamp,
 }
 
 impl Lookups {
@@ -199,8 +202,12 @@ impl Lookups {
             let shard = pending.target.shard();
             let round_count = pending.attempt_count / OPERATOR_COUNT as u32;
             let is_hedged = can_hedge && matches!(pending.target, LookupTarget::Outcome(_));
-            pending.is_hedge_delayed =
-                is_hedged && pending.attempt_count == 0 && self.calls.len() > 1;
+            let is_first_attempt = is_hedged && pending.attempt_count == 0;
+            let is_isolated = self.calls.len() == 1 && context.now >= self.next_immediate_hedge_at;
+            pending.is_hedge_delayed = is_first_attempt && !is_isolated;
+            if is_first_attempt && is_isolated {
+                self.next_immediate_hedge_at = context.now + MIN_HEDGE_INTERVAL;
+            }
             let recipients = pending.select_recipients(
                 context.sessions.list_connected(shard),
                 self.slow_operator,

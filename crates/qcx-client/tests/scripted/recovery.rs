@@ -169,6 +169,19 @@ fn retry_does_not_overtake_a_waiting_event_with_an_earlier_deadline() {
 }
 
 #[test]
+fn only_the_first_of_consecutive_resubmissions_asks_two_nodes() {
+    let mut venue = Venue::new();
+    venue.submit_event(create_buy(1));
+    venue.run_milliseconds(20);
+    for _ in 0..5 {
+        let id = venue.submit_event(create_buy(1));
+        venue.run_milliseconds(10);
+        assert!(venue.get_execution(id).is_resubmission);
+    }
+    assert_eq!(venue.core.statistics().lookup_count, 6);
+}
+
+#[test]
 fn concurrent_resubmissions_are_hedged_only_after_a_delay() {
     for has_silent_node in [false, true] {
         let mut venue = Venue::new();
