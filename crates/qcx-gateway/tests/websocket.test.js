@@ -137,3 +137,21 @@ test("the account feed starts now, and includes a later registration", async (co
   const update = await waitUntil(() => stream.listMessages("account")[0]);
   assertIncludes(update, { shard: 1, feed_index: 1 });
 });
+
+test("a subscriber gets the first update of a shard that its account joins", async (context) => {
+  const venue = await Venue.start(context);
+  for (const account of [SELLER, BUYER]) {
+    const stream = await venue.openStream(account);
+    await stream.callMethod("subscribe", { channel: "account" });
+    // The gateway has no connection when the second account is registered.
+    if (account === BUYER) {
+      venue.gateway.child.kill("SIGSTOP");
+      await venue.killNodes(0, 1, 2, 3);
+      venue.runCommand("cluster up");
+    }
+    venue.runCommand(`deposit 3 SOL -a ${account}`);
+    venue.gateway.child.kill("SIGCONT");
+    const listReports = () => stream.listMessages("account").flatMap(({ reports }) => reports);
+    await waitUntil(() => listReports().some(({ funds }) => funds?.asset === "SOL"));
+  }
+});

@@ -3,6 +3,7 @@
 use crate::controls::{AccountControls, ShardControls};
 use crate::event::{ApiKey, Authorizer, Side};
 use crate::market_data::{BookOrders, Depth};
+use crate::message::FeedReader;
 use crate::rules::Listing;
 use crate::signature::{SignatureDomain, Statement};
 use crate::*;
@@ -48,6 +49,21 @@ pub enum Query {
     },
     /// The venue's status, the current authorities and the delisted pairs.
     Controls,
+    /// The index of each account's latest update, or 0 if the key may not read the account.
+    /// Every key must be logged in on the connection.
+    FeedIndexes(Vec<FeedReader>),
+}
+
+impl Query {
+    /// The keys that must be logged in.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        let (key, readers) = match self {
+            Self::Account { key, .. } => (Some(key), &[][..]),
+            Self::FeedIndexes(readers) => (None, &readers[..]),
+            _ => (None, &[][..]),
+        };
+        key.into_iter().chain(readers.iter().map(|reader| &reader.key))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +97,7 @@ pub enum QueryResult {
     Settings(AccountSettings),
     ShardControls(ShardControls),
     AccountControls(AccountControls),
+    FeedIndexes(Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1076,7 +1076,15 @@ class QueryControls:
     tag: ClassVar[str] = "controls"
 
 
-Query: TypeAlias = QueryDepth | QueryAccount | QueryMarkets | QueryBookOrders | QueryControls
+@dataclass(frozen=True, slots=True)
+class QueryFeedIndexes:
+    tag: ClassVar[str] = "feed_indexes"
+    value: tuple[FeedReader, ...]
+
+
+Query: TypeAlias = (
+    QueryDepth | QueryAccount | QueryMarkets | QueryBookOrders | QueryControls | QueryFeedIndexes
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -1201,6 +1209,12 @@ class QueryResultAccountControls:
     value: AccountControls
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultFeedIndexes:
+    tag: ClassVar[str] = "feed_indexes"
+    value: tuple[U64, ...]
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1211,6 +1225,7 @@ QueryResult: TypeAlias = (
     | QueryResultSettings
     | QueryResultShardControls
     | QueryResultAccountControls
+    | QueryResultFeedIndexes
 )
 
 

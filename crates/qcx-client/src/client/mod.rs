@@ -13,6 +13,7 @@ use crate::*;
 use futures_channel::oneshot;
 use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
+use qcx_protocol::message::FeedReader;
 use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
@@ -22,6 +23,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use worker::{Reply, Worker, WorkerHandle, send_reply};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node computes 128 KiB of answers at a time, and an answer repeats its readers.
+const FEED_READERS_PER_READ: usize = 256;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Lets blocking code use the SDK: write `.wait()` where async code writes `.await`.
@@ -248,6 +251,21 @@ impl Client {
         shard: ShardId,
     ) -> Result<Verified<ShardControls>, ClientError> {
         extract_result!(self.read_state(shard, Query::Controls).await?, ShardControls)
+    }
+
+    /// Reads the index of each account's latest update, or 0 if its key may not read it.
+    /// `open_account` must have been called with each key. Each chunk of 256 is a separate read.
+    pub async fn get_feed_indexes(
+        &self,
+        shard: ShardId,
+        readers: &[FeedReader],
+    ) -> Result<Vec<u64>, ClientError> {
+        let mut indexes = Vec::with_capacity(readers.len());
+        for chunk in readers.chunks(FEED_READERS_PER_READ) {
+            let answer = self.read_state(shard, Query::FeedIndexes(chunk.to_vec())).await?;
+            indexes.extend(extract_result!(answer, FeedIndexes)?.value);
+        }
+        Ok(indexes)
     }
 
     fn lock_directory(&self) -> MutexGuard<'_, Arc<MarketDirectory>> {

@@ -7,7 +7,7 @@ use super::worker::Subscriber;
 use super::{Account, Client, Verified, extract_result};
 use crate::{CertifiedUpdate, ClientError, ClientEvent, FeedId, LocalBook, Pair};
 use futures_channel::mpsc;
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt};
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChange, BookOrders, MarketUpdate};
 use qcx_protocol::query::{MAX_QUERY_ROWS, Query, QueryResult};
@@ -15,36 +15,28 @@ use qcx_protocol::trade::TradeId;
 use qcx_protocol::{ShardId, Timestamp};
 use std::sync::Arc;
 
+const WATCHER_QUEUE_CAPACITY: usize = 64;
+
 type EventReceiver = mpsc::Receiver<Result<ClientEvent, ClientError>>;
 
 enum FeedSource {
     Account(Account, ShardId),
-    /// The feed of an account that may not be registered yet.
-    Registration(Account, ShardId),
     Market(Client, ShardId),
 }
 
 impl FeedSource {
     fn open_queue(&self, next_index: u64) -> EventReceiver {
-        let awaits_registration = matches!(self, Self::Registration(..));
-        let (Self::Account(Account { client, .. }, _)
-        | Self::Registration(Account { client, .. }, _)
-        | Self::Market(client, _)) = self;
+        let (Self::Account(Account { client, .. }, _) | Self::Market(client, _)) = self;
         let (sender, receiver) = mpsc::channel(client.shared.subscription_queue_capacity);
         match *self {
-            Self::Account(ref account, shard) | Self::Registration(ref account, shard) => account
-                .send_command(shard, move |worker, origin, _| {
-                    let subscriber = Subscriber {
-                        origin: Some(origin),
-                        next_index,
-                        awaits_registration,
-                        sender,
-                    };
+            Self::Account(ref account, shard) => {
+                account.send_command(shard, move |worker, origin, _| {
+                    let subscriber = Subscriber { origin: Some(origin), next_index, sender };
                     worker.add_subscriber(FeedId::Account(shard, origin.account), subscriber);
-                }),
+                })
+            }
             Self::Market(ref client, shard) => client.shared.worker.send_command(move |worker| {
-                let subscriber =
-                    Subscriber { origin: None, next_index, awaits_registration, sender };
+                let subscriber = Subscriber { origin: None, next_index, sender };
                 worker.add_subscriber(FeedId::Market(shard), subscriber);
             }),
         }
@@ -169,10 +161,16 @@ impl BookFeed {
 }
 
 impl Account {
-    /// Returns once the account has an update in `shard`. It neither polls nor times out.
-    pub async fn wait_for_registration(&self, shard: ShardId) -> Result<(), ClientError> {
-        let mut subscription = Subscription::new(FeedSource::Registration(self.clone(), shard), 1);
-        subscription.receive_event().await.map(drop)
+    /// Yields each shard in which the account gets an update without a subscription, such as a
+    /// registration. It sends nothing, and covers a shard from the key's first read there on.
+    /// A node can cause a false item. The stream ends if it may have missed one.
+    pub fn watch_new_feeds(&self) -> impl Stream<Item = ShardId> + use<> {
+        let (account, (sender, receiver)) = (self.id(), mpsc::channel(WATCHER_QUEUE_CAPACITY));
+        self.client
+            .shared
+            .worker
+            .send_command(move |worker| worker.add_feed_watcher(account, sender));
+        receiver
     }
 
     /// Subscribes from `first_index`, which starts at 1, or with `None` from the current state.

@@ -6,7 +6,7 @@ use futures_channel::{mpsc, oneshot};
 use qcx_protocol::event::Event;
 use qcx_protocol::query::{Query, QueryError, ReadAnswer};
 use qcx_protocol::request::Approval;
-use qcx_protocol::{OrderNumber, ShardId};
+use qcx_protocol::{AccountId, OrderNumber, ShardId};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -45,9 +45,16 @@ impl WorkerHandle {
             is_notified: is_notified.clone(),
             thread: None,
         };
-        let (submissions, reads, subscribers) = Default::default();
-        let worker =
-            Worker { driver, core_index, submissions, reads, subscribers, stop_sender: None };
+        let (submissions, reads, subscribers, feed_watchers) = Default::default();
+        let worker = Worker {
+            driver,
+            core_index,
+            submissions,
+            reads,
+            subscribers,
+            feed_watchers,
+            stop_sender: None,
+        };
         let thread = thread::Builder::new().name("qcx-client".to_owned()).spawn(move || {
             if let Err(error) = worker.run_loop(&receiver, &is_notified) {
                 tracing::error!(%error, "the client's event loop failed");
@@ -87,7 +94,6 @@ pub(super) struct Subscriber {
     /// `None` for a market feed.
     pub origin: Option<Origin>,
     pub next_index: u64,
-    pub awaits_registration: bool,
     pub sender: mpsc::Sender<Result<ClientEvent, ClientError>>,
 }
 
@@ -97,6 +103,7 @@ pub(super) struct Worker {
     submissions: HashMap<SubmissionId, (OrderNumber, Reply<Execution>)>,
     reads: HashMap<ReadId, Reply<Box<ReadAnswer>>>,
     subscribers: HashMap<FeedId, Vec<Subscriber>>,
+    feed_watchers: HashMap<AccountId, Vec<mpsc::Sender<ShardId>>>,
     /// Makes the loop return. Its channel closes when the worker has been dropped.
     stop_sender: Option<Sender<()>>,
 }
@@ -124,6 +131,7 @@ impl Worker {
             let timeout = if can_sleep { Duration::from_secs(60) } else { Duration::ZERO };
             self.driver.poll(timeout, |_, event| events.push(event))?;
             events.drain(..).for_each(|event| self.dispatch_event(event));
+            self.publish_announced_feeds();
             if self.stop_sender.is_some() {
                 return Ok(());
             }
@@ -195,6 +203,29 @@ impl Worker {
         }
     }
 
+    pub fn add_feed_watcher(&mut self, account: AccountId, sender: mpsc::Sender<ShardId>) {
+        self.core_mut().watch_account(account);
+        let senders = self.feed_watchers.entry(account).or_default();
+        senders.retain(|sender| !sender.is_closed());
+        senders.push(sender);
+    }
+
+    /// A watcher that may miss a feed is dropped, which ends its stream.
+    fn publish_announced_feeds(&mut self) {
+        // `core_mut` would make the next poll flush the core.
+        if !self.driver.core(self.core_index).has_announcements() {
+            return;
+        }
+        let Some(feeds) = self.core_mut().take_announced_feeds() else {
+            return self.feed_watchers.clear();
+        };
+        for (account, shard) in feeds {
+            if let Some(senders) = self.feed_watchers.get_mut(&account) {
+                senders.retain_mut(|sender| sender.try_send(shard).is_ok());
+            }
+        }
+    }
+
     pub fn add_subscriber(&mut self, feed: FeedId, subscriber: Subscriber) {
         self.subscribers.entry(feed).or_default().push(subscriber);
         self.update_subscription(feed);
@@ -207,14 +238,6 @@ impl Worker {
         subscribers.sort_by_key(|subscriber| subscriber.next_index);
         let core = self.driver.core_mut(self.core_index);
         let result = match subscribers.first() {
-            Some(Subscriber {
-                origin: Some(origin),
-                next_index: 1,
-                awaits_registration: true,
-                ..
-            }) => core
-                .subscribe_account(*origin, FeedStart::Upcoming(1))
-                .map(|()| core.synchronize_feed(feed)),
             Some(Subscriber { origin: Some(origin), next_index, .. }) => {
                 core.subscribe_account(*origin, FeedStart::Resume(*next_index))
             }

@@ -6,7 +6,7 @@
 use super::context::Context;
 use super::lookups::{LookupTarget, Lookups, MissReports};
 use super::types::{ClientEvent, FeedId, FeedStart, KeyId, NodeIndex, OperatorSet};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use qcx_protocol::message::{
     CallId, ClientMessage, FeedRange, FeedReader, Lookup, MAX_FEED_RANGES, MAX_LOOKUP_REPLY_BATCHES,
 };
@@ -57,6 +57,11 @@ pub(super) struct Feeds {
     shared: SharedFeeds,
     delivered_count: u64,
     last_polled: Option<FeedId>,
+    pub watched_accounts: HashSet<AccountId>,
+    /// The feeds of `watched_accounts` that have had an update without a subscription.
+    pub announced_feeds: BTreeSet<(AccountId, ShardId)>,
+    /// Whether such an update may have passed unnoticed.
+    pub has_missed_announcements: bool,
 }
 
 impl Feeds {
@@ -120,7 +125,14 @@ impl Feeds {
         index: u64,
         mut event: Option<ClientEvent>,
     ) {
-        let Some(feed) = self.feeds.get_mut(&id) else { return };
+        let Some(feed) = self.feeds.get_mut(&id) else {
+            if let FeedId::Account(shard, account) = id
+                && self.watched_accounts.contains(&account)
+            {
+                self.announced_feeds.insert((account, shard));
+            }
+            return;
+        };
         let next_index = feed.next_index.get_or_insert(index);
         if index > (feed.known_index + 1).max(*next_index) {
             feed.last_missing_index = index - 1;
@@ -240,6 +252,7 @@ impl Feeds {
         lookups: &mut Lookups,
         group: GroupId,
     ) {
+        self.has_missed_announcements = true;
         let is_member = |id: &FeedId| context.sessions.get_group(id.shard()) == group;
         for id in self.feed_ids.iter().copied().filter(is_member).collect::<Vec<_>>() {
             self.synchronize_feed(context, lookups, id);
@@ -281,6 +294,10 @@ impl Feeds {
         node: NodeIndex,
     ) {
         let operators = OperatorSet::from_iter([context.sessions.get_operator(node)]);
+        self.has_missed_announcements |= context.sessions.iter_shards().any(|shard| {
+            context.sessions.hosts_shard(node, shard)
+                && context.sessions.list_connected(shard).len() == QUORUM
+        });
         let is_hosted = |id: &FeedId| context.sessions.hosts_shard(node, id.shard());
         for id in self.feed_ids.iter().copied().filter(is_hosted).collect::<Vec<_>>() {
             if let FeedId::Market(shard) = id {

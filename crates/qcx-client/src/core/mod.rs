@@ -46,6 +46,7 @@ use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use reads::{ReadPurpose, Reads};
 use sessions::Sessions;
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -236,7 +237,7 @@ impl ClientCore {
     }
 
     /// Reads state that is no older than the current shard time or any result delivered so far.
-    /// The key of a `Query::Account` must have been added.
+    /// The keys that `query` names must have been added.
     pub fn start_read(
         &mut self,
         shard: ShardId,
@@ -248,7 +249,7 @@ impl ClientCore {
         if self.reads.count_pending() >= config.max_pending_count {
             return Err(InputError::TooManyPending(config.max_pending_count));
         }
-        if let Query::Account { key, .. } = &query {
+        for key in query.iter_keys() {
             sessions.log_in(sessions.find_key(key)?, shard)?;
         }
         let call = sessions.allocate_call();
@@ -303,6 +304,21 @@ impl ClientCore {
     /// Fetches any undelivered updates of a subscribed feed from history.
     pub fn synchronize_feed(&mut self, feed: FeedId) {
         self.feeds.synchronize_feed(&mut self.context, &mut self.lookups, feed);
+    }
+
+    pub(crate) fn watch_account(&mut self, account: AccountId) {
+        self.feeds.watched_accounts.insert(account);
+    }
+
+    pub(crate) fn has_announcements(&self) -> bool {
+        self.feeds.has_missed_announcements || !self.feeds.announced_feeds.is_empty()
+    }
+
+    /// Returns the watched accounts' feeds that have had an update without a subscription, or
+    /// `None` if one may have been missed.
+    pub(crate) fn take_announced_feeds(&mut self) -> Option<BTreeSet<(AccountId, ShardId)>> {
+        let feeds = std::mem::take(&mut self.feeds.announced_feeds);
+        (!std::mem::take(&mut self.feeds.has_missed_announcements)).then_some(feeds)
     }
 
     /// The index of the update that a subscription delivers next.

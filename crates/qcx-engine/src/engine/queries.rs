@@ -7,6 +7,7 @@ use crate::market::MarketIndex;
 use qcx_protocol::controls::{AccountControls, BotDeadline, PairControls, ShardControls};
 use qcx_protocol::event::{Authorizer, Side};
 use qcx_protocol::market_data::{BookOrder, BookOrders, Depth, DepthLevel};
+use qcx_protocol::message::FeedReader;
 use qcx_protocol::query::*;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, PublicKey, Quantity, Sequence};
 
@@ -63,6 +64,12 @@ impl ShardEngine {
             }
             Query::Markets => Ok(QueryResult::Markets(self.get_markets())),
             Query::Controls => Ok(QueryResult::ShardControls(self.get_controls())),
+            Query::FeedIndexes(ref readers) => {
+                let get_index = |&FeedReader { account, ref key }| {
+                    if self.can_read(account, key) { self.get_feed_index(Some(account)) } else { 0 }
+                };
+                Ok(QueryResult::FeedIndexes(readers.iter().map(get_index).collect()))
+            }
             Query::Account { account, ref key, ref query } => {
                 self.answer_account_query(account, key, query)
             }

@@ -2,6 +2,7 @@
 
 use super::accounts::AccountTable;
 use super::database::Database;
+use super::discovery::IndexRequest;
 use super::keys::Key;
 use super::report::FeedUpdate;
 use super::state::State;
@@ -15,7 +16,7 @@ use qcx_storage::DirectoryDisk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
@@ -30,6 +31,7 @@ pub(super) struct ShardFeed {
     index_change: Notify,
     /// The venue's index when this process first read it. No earlier process saw a later update.
     pub start_index: OnceLock<u64>,
+    pub is_followed: AtomicBool,
     /// Ends the wait between two attempts to subscribe.
     pub activity: Notify,
     pub recent_receipts: Mutex<VecDeque<Arc<CertifiedUpdate>>>,
@@ -90,11 +92,19 @@ pub(super) struct CommitRounds {
     pub request: Notify,
 }
 
+/// Sent once, at the first use of an account or a feed.
+#[derive(Clone, Copy)]
+pub(super) enum Activation {
+    Account(AccountId),
+    Feed(AccountId, ShardId),
+}
+
 pub struct OrderEntry {
     pub(super) sdk: Client,
     pub(super) accounts: AccountTable,
-    /// Receives each account at its first use.
-    pub(super) activations: mpsc::UnboundedSender<AccountId>,
+    pub(super) activations: mpsc::UnboundedSender<Activation>,
+    /// By shard.
+    pub(super) index_requests: Vec<mpsc::UnboundedSender<IndexRequest>>,
     pub(super) database: Arc<Database>,
     pub(super) commits: CommitRounds,
     pub(super) timeout: Duration,
@@ -122,7 +132,7 @@ impl OrderEntry {
     pub(super) fn use_account<T>(&self, id: AccountId, convert: impl FnOnce(&Account) -> T) -> T {
         convert(self.accounts[&id].account.lock().get_or_insert_with(|| {
             // This fails only while the gateway stops.
-            let _ = self.activations.send(id);
+            let _ = self.activations.send(Activation::Account(id));
             self.sdk.open_account(id, self.get_key(id))
         }))
     }

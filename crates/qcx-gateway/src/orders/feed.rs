@@ -48,30 +48,17 @@ impl OrderEntry {
         shard: ShardId,
     ) -> Result<(), GatewayError> {
         let feed = self.get_feed(account, shard);
-        let mut has_update = false;
         loop {
             match self.apply_updates(account, shard).await {
                 Err(GatewayError::Client(ClientError::Query(QueryError::Unauthorized))) => {
-                    let index = feed.get_index();
-                    feed.set_start_index(index);
-                    if index == 0 && !has_update {
-                        let reader = self.get_account(account);
-                        tokio::select! {
-                            _ = reader.wait_for_registration(shard) => has_update = true,
-                            () = feed.activity.notified() => {}
-                        }
-                        continue;
-                    }
                     let forbidden_shards = &self.accounts[&account].forbidden_shards;
                     if forbidden_shards.send_if_modified(|shards| shards.insert(shard)) {
                         tracing::warn!(%account, %shard, "the key may not read the account feed");
                     }
                 }
+                Err(GatewayError::Client(ClientError::ReadTimeout(_))) => continue,
                 Err(GatewayError::Client(error)) => {
                     tracing::warn!(%account, %shard, %error, "cannot read the account feed");
-                    if let ClientError::ReadTimeout(_) = error {
-                        continue;
-                    }
                 }
                 result => return result,
             }
@@ -81,11 +68,9 @@ impl OrderEntry {
 
     async fn apply_updates(&self, id: AccountId, shard: ShardId) -> Result<(), GatewayError> {
         let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
-        let latest_index = account.get_summary(shard).await?.value.feed_index;
-        feed.set_start_index(latest_index);
-        self.accounts[&id].forbidden_shards.send_if_modified(|shards| shards.remove(&shard));
         let first_index = feed.get_index() + 1;
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
+        self.accounts[&id].forbidden_shards.send_if_modified(|shards| shards.remove(&shard));
         loop {
             let feed_index = subscription.next_index();
             let certified = subscription.next_update().await?;

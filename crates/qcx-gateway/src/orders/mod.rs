@@ -14,6 +14,7 @@ mod cache;
 mod changes;
 mod command;
 mod database;
+mod discovery;
 mod entry;
 mod feed;
 mod history;

@@ -29,7 +29,7 @@ impl OrderEntry {
         let synchronize = async {
             let Some(summary) = self.read_summary(account, shard).await? else { return Ok(None) };
             let feed = self.get_feed(account, shard);
-            feed.activity.notify_one();
+            self.activate_feed(account, shard);
             feed.wait_until(|index| index >= summary.feed_index).await;
             Ok(Some(summary))
         };
@@ -44,6 +44,9 @@ impl OrderEntry {
         account: AccountId,
         shard: ShardId,
     ) -> ApiResult<Option<AccountSummary>> {
+        if !self.is_registered(account, shard) && self.read_feed_index(account, shard).await? == 0 {
+            return Ok(None);
+        }
         let called_at = Instant::now();
         let mut last_read = self.get_feed(account, shard).summary_read.lock().await;
         if let Some((started_at, result)) = last_read.as_deref()

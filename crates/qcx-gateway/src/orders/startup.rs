@@ -1,7 +1,8 @@
 //! Opens the store and starts the tasks of order entry.
 
 use super::cache::open_cache;
-use super::entry::{AccountEntry, OrderEntry, ShardFeed};
+use super::discovery::serve_index_requests;
+use super::entry::{AccountEntry, Activation, OrderEntry, ShardFeed};
 use super::keys::Key;
 use super::pruning::Pruner;
 use super::state::State;
@@ -12,7 +13,7 @@ use crate::tasks::Tasks;
 use crate::values::iter_shards;
 use futures_util::future::{join_all, select_all};
 use qcx_client::Client;
-use qcx_protocol::{AccountId, SecretKey, ShardId};
+use qcx_protocol::{AccountId, SecretKey};
 use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use tokio::sync::{broadcast, mpsc, watch};
 
 const UPDATE_QUEUE_CAPACITY: usize = 256;
+const MIN_DISCOVERY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an account's first requests wait for the other shards once one shard has answered.
 const SHARD_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -36,10 +38,16 @@ impl OrderEntry {
         let database = open_cache(disk.clone(), &path, sdk.cluster_id())
             .map_err(|cause| GatewayError::OpenStore { path, cause })?;
         let (activations, activation_receiver) = mpsc::unbounded_channel();
+        let start_index_reader = |shard| {
+            let (sender, requests) = mpsc::unbounded_channel();
+            tasks.spawn(serve_index_requests(sdk.clone(), shard, requests));
+            sender
+        };
         let entry = Arc::new(Self {
             sdk: sdk.clone(),
             accounts: Default::default(),
             activations,
+            index_requests: iter_shards(sdk).map(start_index_reader).collect(),
             database,
             commits: Default::default(),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
@@ -94,15 +102,24 @@ impl OrderEntry {
         Ok(())
     }
 
-    async fn follow_feed_across_keys(
-        self: Arc<Self>,
-        account: AccountId,
-        shard: ShardId,
-    ) -> Result<(), GatewayError> {
+    /// Starts again whenever the account's key changes.
+    async fn run_activation(self: Arc<Self>, activation: Activation) -> Result<(), GatewayError> {
+        let (Activation::Account(account) | Activation::Feed(account, _)) = activation;
         let mut key = self.accounts[&account].key.subscribe();
         loop {
+            let task = async {
+                match activation {
+                    Activation::Feed(_, shard) => self.follow_feed(account, shard).await,
+                    Activation::Account(_) => loop {
+                        tokio::join!(
+                            self.discover_feeds(account),
+                            tokio::time::sleep(MIN_DISCOVERY_INTERVAL)
+                        );
+                    },
+                }
+            };
             tokio::select! {
-                result = self.follow_feed(account, shard) => return result,
+                result = task => return result,
                 _ = key.changed() => {}
             }
         }
@@ -110,17 +127,17 @@ impl OrderEntry {
 
     async fn follow_active_accounts(
         self: Arc<Self>,
-        mut activations: mpsc::UnboundedReceiver<AccountId>,
+        mut activations: mpsc::UnboundedReceiver<Activation>,
     ) -> Result<(), GatewayError> {
         let mut feeds = Tasks::new();
         loop {
             tokio::select! {
                 Some(result) = feeds.join_next() => return result?,
-                Some(account) = activations.recv() => {
-                    for shard in iter_shards(&self.sdk) {
-                        feeds.spawn(self.clone().follow_feed_across_keys(account, shard));
+                Some(activation) = activations.recv() => {
+                    feeds.spawn(self.clone().run_activation(activation));
+                    if let Activation::Account(account) = activation {
+                        tokio::spawn(self.clone().start_account(account));
                     }
-                    tokio::spawn(self.clone().start_account(account));
                 }
             }
         }

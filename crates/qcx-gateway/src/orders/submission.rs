@@ -209,7 +209,7 @@ impl OrderEntry {
             let result = result.await;
             let phase = match &result {
                 Ok(execution) => {
-                    entry.get_feed(account, id.shard).activity.notify_one();
+                    entry.activate_feed(account, id.shard);
                     EventPhase::NumberUsed(execution.update().update.feed_index.unwrap_or(0))
                 }
                 Err(_) => EventPhase::Abandoned,

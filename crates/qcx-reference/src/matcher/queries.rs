@@ -36,6 +36,7 @@ impl ReferenceShard {
                 QueryResult::BookOrders(BookOrders { feed_index: 0, orders: orders.collect() })
             }
             Query::Markets => QueryResult::Markets(self.describe_markets()),
+            Query::FeedIndexes(ref readers) => QueryResult::FeedIndexes(vec![0; readers.len()]),
             Query::Controls => {
                 let pairs = self.markets.iter().filter_map(|market| {
                     Some(PairControls {

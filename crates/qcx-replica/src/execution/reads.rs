@@ -26,6 +26,7 @@ const MAX_SIGNATURES_PER_POLL: usize = 32;
 /// Estimated nanoseconds to sign an answer, and to compute and encode one of its rows.
 const ANSWER_COST: VirtualTime = 20_000;
 const ROW_COST: VirtualTime = 100;
+const ROWS_PER_ACCOUNT_SEARCH: u32 = 4;
 /// A read behind this much work of its own connection is a background read. Its finish time is
 /// raised by `BACKGROUND_OFFSET`, so it follows all others.
 const MAX_FOREGROUND_COST: VirtualTime = 100_000_000;
@@ -59,6 +60,7 @@ fn estimate_cost(query: &Query) -> VirtualTime {
         | Query::Account { query: AccountQuery::OpenOrders { max_count, .. }, .. } => {
             max_count.min(MAX_QUERY_ROWS)
         }
+        Query::FeedIndexes(ref readers) => ROWS_PER_ACCOUNT_SEARCH * readers.len() as u32,
         Query::Account { .. } | Query::Markets | Query::Controls => 0,
     };
     ANSWER_COST + u64::from(row_count) * ROW_COST

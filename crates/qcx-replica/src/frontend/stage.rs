@@ -21,7 +21,7 @@ use crate::{ConnectionId, Effect, Outbox, ReplicaInput, Stage};
 use qcx_protocol::message::{
     ClientMessage, LoginStatement, Lookup, NodeMessage, PROTOCOL_VERSION, RefusalCause,
 };
-use qcx_protocol::query::{Query, Read};
+use qcx_protocol::query::Read;
 use qcx_protocol::signature::{SignatureDomain, SignedBytes};
 use qcx_protocol::{
     Digest, Epoch, GroupId, PublicKey, ShardId, Signature, SignedRequest, Timestamp, codec,

@@ -56,6 +56,22 @@ fn login_authorizes_later_calls_of_its_own_connection_only() {
 }
 
 #[test]
+fn feed_indexes_need_the_login_of_every_key() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let (connection, _) = (harness.log_in_accounts([1, 2]), harness.log_in_accounts([3]));
+    for (accounts, is_forwarded) in [([1, 2], true), ([1, 3], false)] {
+        let readers = accounts.map(|account| qcx_protocol::message::FeedReader {
+            account: AccountId(account),
+            key: derive_account_key(account).public_key(),
+        });
+        let query = Query::FeedIndexes(readers.into());
+        let read = Read { shard: ShardId(1), min_height: 0, min_time: Timestamp::ZERO, query };
+        harness.send_message(connection, ClientMessage::Read { call: 1, read });
+        assert_eq!(matches!(harness.poll_effects()[..], [Effect::Deliver(..)]), is_forwarded);
+    }
+}
+
+#[test]
 fn only_the_own_operator_may_fetch_a_final_state() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let [own_key, other_key] = [0, 1].map(|index| testing::derive_test_key("operator", index));

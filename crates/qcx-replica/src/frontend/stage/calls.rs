@@ -2,8 +2,9 @@
 
 use super::*;
 
-/// Under `call_limit`, this many ranges of a lookup count as one more call.
+/// Under `call_limit`, this many ranges of a lookup, or keys of a read, count as one more call.
 const FEED_RANGES_PER_CALL: usize = 4;
+const READ_KEYS_PER_CALL: usize = 64;
 
 impl Frontend {
     pub(super) fn process_call(
@@ -50,8 +51,8 @@ impl Frontend {
         read: &Read,
         now: Timestamp,
     ) -> Result<GroupId, RefusalCause> {
-        let key = if let Query::Account { key, .. } = &read.query { Some(key) } else { None };
-        let group = self.route_call(connection, read.shard, key, now)?;
+        let group = self.route_call(connection, read.shard, read.query.iter_keys(), now)?;
+        self.charge_calls(connection, read.query.iter_keys().count() / READ_KEYS_PER_CALL, now);
         self.admission.check_upper_time_bound(group, read.min_time, now)?;
         Ok(group)
     }
@@ -69,15 +70,17 @@ impl Frontend {
             Lookup::MarketFeed { shard, .. } => self.route_call(connection, *shard, None, now),
             Lookup::Feeds(ranges) => {
                 let shard = ranges.first().ok_or(RefusalCause::UnknownShard)?.shard;
-                let group = self.route_call(connection, shard, None, now)?;
-                let is_logged_in = (ranges.iter().filter_map(|range| range.reader))
-                    .all(|reader| self.sessions.is_logged_in(connection, &reader.key));
-                let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
-                let bucket = &mut session.ok_or(RefusalCause::Unauthorized)?.call_bucket;
-                let token_count = (ranges.len() / FEED_RANGES_PER_CALL) as u64;
-                bucket.consume_tokens(token_count, self.config.call_limit, now);
+                let keys = ranges.iter().flat_map(|range| &range.reader).map(|reader| &reader.key);
+                let group = self.route_call(connection, shard, keys, now)?;
+                self.charge_calls(connection, ranges.len() / FEED_RANGES_PER_CALL, now);
                 Ok(group)
             }
+        }
+    }
+
+    fn charge_calls(&mut self, connection: ConnectionId, call_count: usize, now: Timestamp) {
+        if let Some(session) = self.sessions.get_mut(connection) {
+            session.call_bucket.consume_tokens(call_count as u64, self.config.call_limit, now);
         }
     }
 
@@ -96,16 +99,16 @@ impl Frontend {
         Ok(group)
     }
 
-    /// Checks the login of `key` and the connection's call limit, and returns the shard's group.
-    fn route_call(
+    /// Checks the logins of `keys` and the connection's call limit, and returns the shard's group.
+    fn route_call<'a>(
         &mut self,
         connection: ConnectionId,
         shard: ShardId,
-        key: Option<&PublicKey>,
+        keys: impl IntoIterator<Item = &'a PublicKey>,
         now: Timestamp,
     ) -> Result<GroupId, RefusalCause> {
         let group = self.admission.find_group(shard)?;
-        let is_logged_in = key.is_none_or(|key| self.sessions.is_logged_in(connection, key));
+        let is_logged_in = keys.into_iter().all(|key| self.sessions.is_logged_in(connection, key));
         let session = self.sessions.get_mut(connection).filter(|_| is_logged_in);
         let session = session.ok_or(RefusalCause::Unauthorized)?;
         if !session.call_bucket.try_consume_tokens(1, self.config.call_limit, now) {
