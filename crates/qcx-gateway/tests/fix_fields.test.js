@@ -82,8 +82,8 @@ test("FIX requests execute as the client wrote them", async (context) => {
 
   await runCase("a request must describe its target correctly", async (client) => {
     // The first cancel arrives while its target is in flight.
-    client.sendMessage("D", `11=target|${ORDER}`);
     [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+    client.sendMessage("D", `11=target|${ORDER}`);
     const refusal = client.assertExchange(
       "F",
       "11=c3|41=target|55=BTC-USD|54=1",
