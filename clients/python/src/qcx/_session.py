@@ -77,10 +77,10 @@ class Session:
 
     async def convert_execution(self, location: ExecutionLocation) -> Execution:
         update, record_index = location
-        receipt = _decode_receipt(update)
-        record = receipt.update.records[record_index]
-        assert isinstance(record, wire.RecordExecuted), "record_index refers to an execution"
-        return await self.catalog.convert_execution(record, receipt)
+        record, shard, time_ns = update.encode_record(record_index)
+        return await self.catalog.convert_execution(
+            decode(record, wire.Record), shard, time_ns, _encode_receipt(update)
+        )
 
     async def read_state(self, shard: int, query: wire.Query, expected: type[_Result]) -> _Result:
         call = self.bridge.start_call(
@@ -114,10 +114,9 @@ class Session:
 
 
 @lru_cache(maxsize=64)
-def _decode_receipt(update: _native.Update) -> wire.Receipt:
+def _encode_receipt(update: _native.Update) -> bytes:
     """The executions of one request share a receipt."""
-    receipt: wire.Receipt = decode(update.encode_receipt(), wire.Receipt)
-    return receipt
+    return update.encode_receipt()
 
 
 def list_nodes(topology: Topology) -> list[tuple[int, list[int], str]]:
