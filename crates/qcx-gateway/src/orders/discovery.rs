@@ -1,0 +1,102 @@
+//! Finds the shards in which an account is registered, without polling.
+//!
+//! Most accounts use few shards. The other shards get no task and no subscription, and the accounts
+//! that start together share their reads.
+
+use super::entry::{Activation, OrderEntry};
+use crate::error::{ApiResult, ErrorCode, GatewayError};
+use crate::values::iter_shards;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use qcx_client::Client;
+use qcx_protocol::message::FeedReader;
+use qcx_protocol::{AccountId, ShardId};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+
+const MAX_BATCH_SIZE: usize = 256;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub type IndexRequest = (FeedReader, oneshot::Sender<u64>);
+
+/// Answers each request from a read that starts after it. It retries while a caller waits.
+pub async fn serve_index_requests(
+    sdk: Client,
+    shard: ShardId,
+    mut requests: mpsc::UnboundedReceiver<IndexRequest>,
+) -> Result<(), GatewayError> {
+    let mut batch = Vec::new();
+    while !batch.is_empty() || requests.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
+        let readers: Vec<_> = batch.iter().map(|(reader, _)| *reader).collect();
+        match sdk.get_feed_indexes(shard, &readers).await {
+            // A caller may have timed out.
+            Ok(indexes) => {
+                batch.drain(..).zip(indexes).for_each(|((_, reply), index)| _ = reply.send(index))
+            }
+            Err(error) => {
+                tracing::warn!(%shard, %error, "cannot read the accounts' feed indexes");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                batch.extend(std::iter::from_fn(|| requests.try_recv().ok()));
+                batch.retain(|(_, reply)| !reply.is_closed());
+            }
+        }
+    }
+    Ok(())
+}
+
+impl OrderEntry {
+    /// Returns 0 if the account is not registered or its key may not read it. It has no timeout.
+    pub(super) async fn read_feed_index(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> ApiResult<u64> {
+        self.activate_account(account);
+        let (key, (reply, index)) =
+            (self.accounts[&account].key.borrow().public_key(), oneshot::channel());
+        // A failure drops `reply`.
+        let _ =
+            self.index_requests[usize::from(shard.0)].send((FeedReader { account, key }, reply));
+        index.await.map_err(|_| ErrorCode::Unavailable.with_message("the gateway is stopping"))
+    }
+
+    /// Starts to follow a feed that has an update, or ends the wait after its last failure.
+    pub(super) fn activate_feed(&self, account: AccountId, shard: ShardId) {
+        let feed = self.get_feed(account, shard);
+        if feed.is_followed.swap(true, SeqCst) {
+            feed.activity.notify_one();
+        } else {
+            // This fails only while the gateway stops.
+            let _ = self.activations.send(Activation::Feed(account, shard));
+        }
+    }
+
+    /// Returns when a registration may have been missed.
+    pub(super) async fn discover_feeds(&self, account: AccountId) {
+        let mut announcements = self.get_account(account).watch_new_feeds();
+        let (mut due_shards, mut reading_shards) =
+            (BTreeSet::from_iter(iter_shards(&self.sdk)), BTreeSet::new());
+        let mut reads = FuturesUnordered::new();
+        loop {
+            // A read in progress may precede the announced update, so its shard stays due.
+            for shard in due_shards.extract_if(.., |&shard| reading_shards.insert(shard)) {
+                reads.push(self.read_feed_index(account, shard).map(move |index| (shard, index)));
+            }
+            tokio::select! {
+                announcement = announcements.next() => match announcement {
+                    Some(shard) => _ = due_shards.insert(shard),
+                    None => return,
+                },
+                Some((shard, Ok(index))) = reads.next() => {
+                    reading_shards.remove(&shard);
+                    self.get_feed(account, shard).set_start_index(index);
+                    if index > 0 || self.is_registered(account, shard) {
+                        self.activate_feed(account, shard);
+                    }
+                }
+            }
+        }
+    }
+}
