@@ -65,6 +65,7 @@ A superseded entry says in its first line what replaced it.
 - [Recovering from outages within the 2 s bound](recovery-after-outages.md)
 - [Restarting a venue from backups](disaster-recovery.md)
 - [History: records that a lookup reads in parts](history-lookups.md)
+- [The cost of history, lookups and checkpoint writes](history-cost.md)
 
 ## Committee changes
 

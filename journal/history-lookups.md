@@ -1,5 +1,7 @@
 # History: records that a lookup reads in parts
 
+A [later entry](history-cost.md) changes the threads, the size of a subtree and what stays in the page cache.
+
 ## Problem
 
 At `75ce7b0`, `retail` had a p99 of 51 s, `crash` waits of 22 s, and 20,000 old IDs took 33 s. Each lookup read a whole
