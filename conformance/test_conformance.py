@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from decimal import Decimal
 from itertools import groupby
+from operator import mul
 from typing import get_args
 
 import pytest
@@ -73,6 +74,7 @@ def test_candles_equal_the_accounts_fills(run_record, pair):
         prices, quantities = zip(
             *((trade["price"], trade["quantity"]) for trade in group), strict=True
         )
+        values = map(mul, map(Decimal, prices), map(Decimal, quantities))
         expected.append(
             {
                 "time": f"{minute}:00.000000Z",
@@ -81,6 +83,7 @@ def test_candles_equal_the_accounts_fills(run_record, pair):
                 "low": min(prices, key=Decimal),
                 "close": prices[-1],
                 "volume": format_decimal(sum(map(Decimal, quantities))),
+                "quote_volume": format_decimal(sum(values)),
             }
         )
     assert run_record.candles[pair] == expected
