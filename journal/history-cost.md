@@ -57,8 +57,8 @@ One build with and without eviction:
 | `retail` at 150,000 events/s, after another process took most small free blocks | 1.19 | 0.74 | 0.72 | 0.16 |
 | `peak`, with about 6 GB of small free blocks | 0.63 | 0.66 | 0.10 | 0.13 |
 
-So eviction gains only where new pages are expensive. The runs in the first table's "after" columns had cheap pages, and the others did not.
-On a freshly started machine, expect about 0.2 cores more on `peak`. Blocks for a peer that catches up now come from the device.
+So eviction gains only where new pages are expensive. The profiled runs in the first table's "after" columns had cheap pages, and the others did not.
+For a freshly started machine, we computed about 0.2 cores more on `peak`. Blocks for a peer that catches up now come from the device.
 
 ## The write-ahead log's fsync
 
