@@ -4,7 +4,7 @@
 //! If that one is Byzantine, the result waits for the other, as it would for a withheld signature.
 
 use super::sessions::Sessions;
-use super::types::{ClientOutput, NodeIndex};
+use super::types::NodeIndex;
 use qcx_protocol::message::{ClientMessage, DeliveryMode};
 use qcx_protocol::{Digest, OPERATOR_COUNT, Timestamp};
 use std::collections::BTreeMap;
@@ -46,7 +46,7 @@ impl DeliveryModes {
             let next = if sends_leaves { DeliveryMode::Compact } else { DeliveryMode::Signatures };
             if sessions.has_session(node) && std::mem::replace(mode, next) != next {
                 let message = ClientMessage::SetDelivery(next);
-                sessions.outputs.push_back(ClientOutput::Send(node, message));
+                sessions.outputs.push_message([node], message);
             }
         }
     }

@@ -39,6 +39,9 @@ impl ClientCore {
     }
 
     pub(super) fn verify_lookup_replies(&mut self) {
+        if self.lookup_replies.is_empty() {
+            return;
+        }
         let replies = std::mem::take(&mut self.lookup_replies);
         let batches =
             replies.iter().flat_map(|reply| reply.batches.iter().take(MAX_LOOKUP_REPLY_BATCHES));

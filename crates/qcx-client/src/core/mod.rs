@@ -14,6 +14,7 @@ mod lookup_replies;
 mod lookups;
 mod messages;
 mod outcomes;
+mod outputs;
 mod paced_logins;
 mod pipeline;
 mod reads;
@@ -28,6 +29,7 @@ mod types;
 pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
 pub use config::ClientConfig;
 pub(crate) use messages::decode_frame;
+pub(crate) use outputs::QueuedOutput;
 pub use types::*;
 
 use assembler::{Assembler, VerifiedLeaf};
@@ -405,7 +407,11 @@ impl ClientCore {
     }
 
     pub fn pop_output(&mut self) -> Option<ClientOutput> {
-        pop_or_rewind(&mut self.context.sessions.outputs)
+        self.context.sessions.outputs.pop_output()
+    }
+
+    pub(crate) fn pop_queued_output(&mut self) -> Option<QueuedOutput> {
+        self.context.sessions.outputs.pop_entry()
     }
 
     pub fn pop_event(&mut self) -> Option<ClientEvent> {

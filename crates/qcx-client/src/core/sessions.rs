@@ -1,14 +1,14 @@
 //! Routing from shards to nodes, and each connection's logins and clock samples.
 
 use super::group_table::GroupTable;
+use super::outputs::OutputQueue;
 use super::paced_logins::{MIN_PACED_KEY_COUNT, PacedLogins};
-use super::types::{ClientOutput, InputError, KeyId, NodeIndex, OperatorSet};
+use super::types::{InputError, KeyId, NodeIndex, OperatorSet};
 use foldhash::{HashMap, HashSet};
 use qcx_protocol::message::{CallId, ClientMessage, LoginStatement, RefusalCause};
 use qcx_protocol::topology::Topology;
 use qcx_protocol::*;
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Limits the pings that one Byzantine node can cause.
@@ -81,7 +81,7 @@ struct Group {
 
 pub(super) struct Sessions {
     pub cluster_id: Digest,
-    pub outputs: VecDeque<ClientOutput>,
+    pub outputs: OutputQueue,
     /// Each shard's current group.
     shard_groups: Vec<GroupId>,
     groups: GroupTable<Group>,
@@ -105,7 +105,7 @@ impl Sessions {
     ) -> Result<Self, InputError> {
         let mut sessions = Self {
             cluster_id,
-            outputs: VecDeque::new(),
+            outputs: OutputQueue::default(),
             shard_groups: genesis.shard_groups.clone(),
             groups: GroupTable::new(genesis.list_groups().len()),
             nodes: Vec::new(),
@@ -309,7 +309,7 @@ impl Sessions {
             session.login_allowance += LOGIN_ALLOWANCE;
             let statement = LoginStatement { operator: *operator, challenge: session.challenge };
             let login = create_login(&self.keys[key.0 as usize], &self.cluster_id, &statement);
-            self.outputs.push_back(ClientOutput::Send(node, login));
+            self.outputs.push_message([node], login);
         }
     }
 
@@ -378,7 +378,7 @@ impl Sessions {
             let statement = LoginStatement { operator: *operator, challenge: logins.challenge };
             for key in logins.take_due_keys(now, is_urgent) {
                 let login = create_login(&self.keys[key.0 as usize], &self.cluster_id, &statement);
-                self.outputs.push_back(ClientOutput::Send(node, login));
+                self.outputs.push_message([node], login);
             }
             logins.is_complete().then(|| (node, logins.challenge, logins.estimate_node_time(now)))
         })
@@ -419,15 +419,14 @@ impl Sessions {
     pub fn close_session(&mut self, node: NodeIndex) {
         let Node { session, paced_logins, .. } = &mut self.nodes[node];
         if session.take().is_some() || paced_logins.take().is_some() {
-            self.outputs
-                .retain(|output| !matches!(output, ClientOutput::Send(to, _) if *to == node));
+            self.outputs.remove_messages(node);
             self.update_groups();
         }
     }
 
     pub fn reconnect_node(&mut self, node: NodeIndex) {
         self.close_session(node);
-        self.outputs.push_back(ClientOutput::Reconnect(node));
+        self.outputs.push_reconnect(node);
     }
 
     /// Notes a message from `node`, and returns whether the node has a session.
@@ -466,12 +465,10 @@ impl Sessions {
         operators: OperatorSet,
         message: &ClientMessage,
     ) {
-        for index in self.get_nodes(shard).into_iter().flatten() {
-            let node = &self.nodes[index];
-            if node.session.is_some() && operators.contains(node.operator) {
-                self.outputs.push_back(ClientOutput::Send(index, message.clone()));
-            }
-        }
+        let recipients = self.get_nodes(shard).into_iter().flatten().filter(|&index| {
+            self.nodes[index].session.is_some() && operators.contains(self.nodes[index].operator)
+        });
+        self.outputs.push_message(recipients, message.clone());
     }
 
     pub fn ping_nodes(&mut self, now: Timestamp) {
@@ -505,7 +502,7 @@ impl Sessions {
         }
         session.silent_ping_count += 1;
         session.ping = Some((call, now));
-        self.outputs.push_back(ClientOutput::Send(node, ClientMessage::Ping { call }));
+        self.outputs.push_message([node], ClientMessage::Ping { call });
     }
 
     pub fn on_pong(&mut self, now: Timestamp, node: NodeIndex, call: CallId, time: Timestamp) {

@@ -5,7 +5,7 @@ use crate::{ClientCore, NodeIndex};
 use mio::event::Event;
 use mio::{Registry, Token};
 use qcx_protocol::codec::DecodeError;
-use qcx_protocol::message::{ClientMessage, MAX_NODE_FRAME_BYTES, NodeMessage};
+use qcx_protocol::message::{MAX_NODE_FRAME_BYTES, NodeMessage};
 use qcx_protocol::{PublicKey, Timestamp};
 use qcx_transport::{Connection, ConnectionLimits, Dialer, TlsConnector, TransportError};
 use std::time::Duration;
@@ -141,9 +141,9 @@ impl Link {
         if self.handshake_deadline <= now { Err(ConnectionError::HandshakeTimeout) } else { Ok(()) }
     }
 
-    pub fn queue_message(&mut self, message: &ClientMessage) -> Result<(), ConnectionError> {
+    pub fn queue_frame(&mut self, frame: &[u8]) -> Result<(), ConnectionError> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
-        Ok(connection.queue_message(message)?)
+        Ok(connection.queue_frame(frame)?)
     }
 
     /// Writes the queued messages, or connects if the link is closed and `connect_budget` allows.

@@ -4,11 +4,12 @@ mod link;
 
 pub use link::ConnectionError;
 
-use crate::{ClientCore, ClientEvent, ClientOutput, InputError, NodeIndex};
+use crate::core::QueuedOutput;
+use crate::{ClientCore, ClientEvent, InputError, NodeIndex};
 use link::Link;
 use mio::{Registry, Token, Waker};
-use qcx_protocol::Timestamp;
 use qcx_protocol::topology::Topology;
+use qcx_protocol::{Timestamp, codec};
 use qcx_transport::{Clock, Poller};
 use std::collections::BTreeSet;
 use std::io;
@@ -31,6 +32,8 @@ pub struct Driver {
     tokens: Vec<(CoreIndex, NodeIndex)>,
     active_cores: Vec<CoreIndex>,
     timers: BTreeSet<(Timestamp, CoreIndex)>,
+    /// The latest encoded message; kept for its capacity.
+    frame: Vec<u8>,
 }
 
 struct DrivenCore {
@@ -47,8 +50,8 @@ impl Driver {
     }
 
     pub fn with_clock(clock: Clock) -> io::Result<Self> {
-        let (cores, tokens, active_cores, timers) = Default::default();
-        Ok(Self { clock, poller: Poller::new(clock)?, cores, tokens, active_cores, timers })
+        let (cores, tokens, active_cores, timers, frame) = Default::default();
+        Ok(Self { clock, poller: Poller::new(clock)?, cores, tokens, active_cores, timers, frame })
     }
 
     /// The time base of deadlines.
@@ -122,7 +125,12 @@ impl Driver {
         for index in self.active_cores.drain(..) {
             let driven = &mut self.cores[index];
             driven.is_active = false;
-            driven.send_outputs(self.clock.now(), self.poller.registry(), &mut connect_budget);
+            driven.send_outputs(
+                self.clock.now(),
+                self.poller.registry(),
+                &mut self.frame,
+                &mut connect_budget,
+            );
             driven.deliver_events(|event| {
                 deadline = Timestamp::ZERO;
                 handle_event(index, event);
@@ -156,17 +164,28 @@ impl DrivenCore {
         }
     }
 
-    fn send_outputs(&mut self, now: Timestamp, registry: &Registry, connect_budget: &mut usize) {
+    fn send_outputs(
+        &mut self,
+        now: Timestamp,
+        registry: &Registry,
+        frame: &mut Vec<u8>,
+        connect_budget: &mut usize,
+    ) {
         self.core.flush(now);
-        while let Some(output) = self.core.pop_output() {
-            let (node, result) = match output {
-                ClientOutput::Send(node, message) => {
-                    (node, self.links[node].queue_message(&message))
+        while let Some(output) = self.core.pop_queued_output() {
+            match output {
+                QueuedOutput::Send(nodes, message) => {
+                    frame.clear();
+                    codec::encode_into(&message, frame);
+                    for node in nodes {
+                        if let Err(error) = self.links[node].queue_frame(frame) {
+                            self.links[node].close(now, &mut self.core, error);
+                        }
+                    }
                 }
-                ClientOutput::Reconnect(node) => (node, Err(ConnectionError::Reset)),
-            };
-            if let Err(error) = result {
-                self.links[node].close(now, &mut self.core, error);
+                QueuedOutput::Reconnect(node) => {
+                    self.links[node].close(now, &mut self.core, ConnectionError::Reset);
+                }
             }
         }
         for link in &mut self.links {

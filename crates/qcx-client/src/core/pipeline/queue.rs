@@ -39,6 +39,8 @@ impl SubmissionQueue {
         self.has_unsorted_deadlines = self.submissions.back().is_some_and(|last| {
             self.has_unsorted_deadlines || last.get_deadline() > submission.get_deadline()
         });
+        // Most requests have one event, and each keeps its buffer while it is in flight.
+        self.submissions.reserve_exact(self.is_empty().into());
         self.submissions.push_back(submission);
     }
 
