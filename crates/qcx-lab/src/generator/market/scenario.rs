@@ -71,6 +71,8 @@ impl Scenario {
         let mean_count = profile.rate as f64 / SLOTS_PER_SECOND as f64;
         let cycle_length = profile.seconds.min(CYCLE_SECONDS) as usize * SLOTS_PER_SECOND;
         let tenth = cycle_length / 10;
+        // A listing's surge fills the second second of every run of at least 3 s.
+        let surge_start = SLOTS_PER_SECOND.min(cycle_length / 3);
         let mut slots = Vec::new();
         // The slots whose rate the scenario does not prescribe absorb the difference from the mean.
         let (mut free_slots, mut free_count, mut fixed_count) = (Vec::new(), 0.0, 0.0);
@@ -79,8 +81,10 @@ impl Scenario {
             let has_price_shock = self == Self::Crash && [3 * tenth, 4 * tenth].contains(&offset);
             let (multiplier, focus_share) = match (self, offset / tenth) {
                 (Self::Crash, 3 | 4) => (Some(if has_price_shock { 7.0 } else { 2.0 }), 0.28),
-                (Self::Listing, 0) if index < cycle_length => (Some(0.4), 0.0),
-                (Self::Listing, 1) => (Some(if offset == tenth { 4.0 } else { 1.35 }), 0.84),
+                (Self::Listing, _) if index < surge_start => (Some(0.4), 0.0),
+                (Self::Listing, _) if offset / surge_start == 1 => {
+                    (Some(if offset == surge_start { 4.0 } else { 1.35 }), 0.84)
+                }
                 (Self::Listing, _) => (None, 0.7),
                 (Self::Timers, _) if index % SLOTS_PER_SECOND == 50 => (Some(8.0), 0.1),
                 (Self::Timers, _) => ((index % 10 == 0).then_some(4.0), 0.1),
