@@ -11,6 +11,7 @@ mod types;
 mod worker;
 
 pub use latency::{LatencySummary, to_latency_us};
+pub use plan::estimate_peak_core_count;
 pub use types::*;
 
 use crate::{AccountKeys, Workload};
