@@ -92,9 +92,9 @@ pub struct DriverOptions {
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// Shortest time between two sends of a thread. The wait counts towards the latency
-    /// [default: 1000; 2000 if `bench` adds threads]
     #[arg(long, value_name = "N")]
-    pub send_interval_us: Option<u32>,
+    #[arg(default_value_t = LoadOptions::default().send_interval.subsec_micros())]
+    send_interval_us: u32,
     /// Largest number of events under one signature [default: the profile's]
     #[arg(long, value_name = "N")]
     max_events_per_signature: Option<usize>,
@@ -113,11 +113,7 @@ impl DriverOptions {
             has_client_per_account: self.client_per_account,
             shares_verification_cache: !self.no_shared_cache,
             thread_count: self.threads.unwrap_or(LoadOptions::default().thread_count),
-            send_interval: self
-                .send_interval_us
-                .map_or(LoadOptions::default().send_interval, |interval| {
-                    Duration::from_micros(interval.into())
-                }),
+            send_interval: Duration::from_micros(self.send_interval_us.into()),
             max_events_per_request: (self.max_events_per_signature)
                 .unwrap_or(workload.create_profile().max_events_per_request),
             max_requests_in_flight: self.max_requests_in_flight,

@@ -8,7 +8,7 @@ use crate::testbed::fault::{FaultInjector, FaultOptions};
 use crate::testbed::resources::ResourceMonitor;
 use anyhow::Result;
 use qcx_workload::Workload;
-use qcx_workload::driver::{LoadOptions, Phase, estimate_peak_core_count};
+use qcx_workload::driver::{LoadOptions, Phase};
 use std::num::NonZeroUsize;
 
 #[derive(clap::Args)]
@@ -27,10 +27,12 @@ pub struct Arguments {
     isolation: IsolationOptions,
 }
 
-/// Sizes the load generator so that it keeps the schedule: its threads are at most half busy in the
-/// busiest second, unless that takes more than twice the default count.
+/// Sizes the load generator so that it is not the bottleneck.
 fn choose_thread_count(workload: &Workload, options: &LoadOptions) -> NonZeroUsize {
-    let needed_count = (2.0 * estimate_peak_core_count(workload, options)).ceil() as usize;
+    let rows = &workload.rows[workload.count_preload_rows()..];
+    let seconds = rows.last().map_or(0.0, |row| row.time_us as f64 / 1e6).max(1.0);
+    let rate_per_thread = if options.max_events_per_request == 1 { 24_000.0 } else { 64_000.0 };
+    let needed_count = (rows.len() as f64 / seconds / rate_per_thread) as usize;
     let min_count = options.thread_count.get();
     options.thread_count.saturating_add(needed_count.saturating_sub(min_count).min(min_count))
 }
@@ -44,14 +46,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (workload, mut options) = common.prepare_run()?;
     options.is_ordered = is_ordered;
     if common.driver.threads.is_none() {
-        let thread_count = choose_thread_count(&workload, &options);
-        // The added threads would otherwise spend their idle time on more and smaller packets.
-        if common.driver.send_interval_us.is_none() {
-            options.send_interval *= thread_count.div_ceil(options.thread_count).get() as u32;
-        }
-        options.thread_count = thread_count;
+        options.thread_count = choose_thread_count(&workload, &options);
     }
-    eprintln!("{} load threads, send interval {:?}", options.thread_count, options.send_interval);
     let mut testbed = Testbed::create(&common.cluster, &workload.listing, |route| {
         fault.is_route_affected(route)
     })?;

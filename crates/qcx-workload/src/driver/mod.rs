@@ -11,7 +11,6 @@ mod types;
 mod worker;
 
 pub use latency::{LatencySummary, to_latency_us};
-pub use plan::estimate_peak_core_count;
 pub use types::*;
 
 use crate::{AccountKeys, Workload};

@@ -1,7 +1,7 @@
 //! Divides a workload's accounts among processes, threads and clients.
 
 use super::{LoadOptions, LoadShare, LoadTarget};
-use crate::{Deposit, Row, Workload};
+use crate::{Deposit, Workload};
 use foldhash::HashMap;
 use qcx_protocol::*;
 use std::cmp::Reverse;
@@ -50,46 +50,10 @@ impl AccountPlan {
     }
 }
 
-/// A load thread's CPU time in nanoseconds. The preload only breaks ties, because it is not timed.
-const PRELOAD_ROW_COST: u64 = 200;
-const TIMED_ROW_COST: u64 = 3_500;
-const SIGNATURE_COST: u64 = 18_000;
-
-/// Yields each row with its cost. An account's rows share a signature within `send_interval`.
-fn iter_row_costs<'a>(
-    workload: &'a Workload,
-    options: &LoadOptions,
-) -> impl Iterator<Item = (&'a Row, u64)> {
-    // For each account, the send time and the event count of its latest request.
-    let mut requests = HashMap::<AccountId, (Duration, usize)>::default();
-    workload.rows.iter().map(move |row| {
-        if row.is_preload() {
-            return (row, PRELOAD_ROW_COST);
-        }
-        let due_at = Duration::from_micros(row.time_us.unsigned_abs());
-        let (send_at, event_count) = requests.entry(row.account).or_default();
-        if due_at >= *send_at || *event_count == options.max_events_per_request {
-            (*send_at, *event_count) = (due_at + options.send_interval, 1);
-            return (row, SIGNATURE_COST + TIMED_ROW_COST);
-        }
-        *event_count += 1;
-        (row, TIMED_ROW_COST)
-    })
-}
-
-/// Estimates the cores that sending and verifying the workload's busiest second takes.
-pub fn estimate_peak_core_count(workload: &Workload, options: &LoadOptions) -> f64 {
-    const SLOT_MICROSECONDS: i64 = 100_000;
-    let mut slot_costs = HashMap::<i64, u64>::default();
-    for (row, cost) in iter_row_costs(workload, options).filter(|(row, _)| !row.is_preload()) {
-        *slot_costs.entry(row.time_us / SLOT_MICROSECONDS).or_default() += cost;
-    }
-    let second_costs = slot_costs.keys().map(|&first_slot| {
-        let slots = first_slot..first_slot + 1_000_000 / SLOT_MICROSECONDS;
-        slots.filter_map(|slot| slot_costs.get(&slot)).sum()
-    });
-    Duration::from_nanos(second_costs.max().unwrap_or(0)).as_secs_f64()
-}
+/// The relative CPU time of a load thread. The preload only breaks ties, because it is not timed.
+const PRELOAD_ROW_COST: u64 = 1;
+const TIMED_ROW_COST: u64 = 16;
+const SIGNATURE_COST: u64 = 64;
 
 fn list_accounts(
     workload: &Workload,
@@ -97,8 +61,22 @@ fn list_accounts(
     options: &LoadOptions,
 ) -> Vec<AccountPlan> {
     let mut costs = HashMap::<(AccountId, ShardId), u64>::default();
-    for (row, cost) in iter_row_costs(workload, options) {
-        *costs.entry((row.account, shards[&row.pair])).or_default() += cost;
+    // For each account, the send time and the event count of its latest request.
+    let mut requests = HashMap::<AccountId, (Duration, usize)>::default();
+    for row in &workload.rows {
+        let cost = costs.entry((row.account, shards[&row.pair])).or_default();
+        if row.is_preload() {
+            *cost += PRELOAD_ROW_COST;
+            continue;
+        }
+        let due_at = Duration::from_micros(row.time_us.unsigned_abs());
+        let (send_at, event_count) = requests.entry(row.account).or_default();
+        if due_at >= *send_at || *event_count == options.max_events_per_request {
+            (*send_at, *event_count) = (due_at + options.send_interval, 0);
+            *cost += SIGNATURE_COST;
+        }
+        *event_count += 1;
+        *cost += TIMED_ROW_COST;
     }
     let mut accounts = BTreeMap::<AccountId, AccountPlan>::new();
     for ((account, shard), cost) in costs {
