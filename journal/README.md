@@ -96,6 +96,7 @@ A superseded entry says in its first line what replaced it.
 - [Sharing the gateway among clients and accounts](gateway-quotas.md)
 - [One ID for each trade](trade-ids.md)
 - [Trades and candles after a gateway restart](market-history.md)
+- [History, public data and 10,000 accounts in the gateway](gateway-broker-scale.md)
 - [Order confirmation and receipt details in the console](console-order-confirmation.md)
 
 ## Measurements

@@ -31,6 +31,19 @@ Equal requests always have the same shard, so only a client's error puts one ID 
 between shards on every order, which would add a round and let one shard stall another. A gateway instead refuses the
 conflicts that it knows, and reads all reachable shards before its first request. If both execute, each keeps its outcome.
 
+A cheaper fix was looked for again, without success. The two shards share no state and may be in different groups, so one of the two
+requests must wait for a decision made elsewhere, and a gateway cannot tell in advance which orders race. Claiming the ID in a home shard
+first doubles every order's latency. Claiming it in parallel finds the conflict after a fill is final. A lease for one gateway per account
+adds no latency, but ends the use of two gateways at once, and makes each failover wait for the lease and for every shard.
+
+## A mass cancel of all pairs
+
+Its parts had no tags, so a repeated ClOrdID cancelled the orders placed since. Tags derived from the ID and the pair were the first
+idea, but they are not enough: a repeat would still execute in a pair listed since, or in a shard that the account has joined since. A last
+event therefore binds the ID itself once all parts have an outcome, and a part is admitted only while that ID is unbound. Binding it
+first would have delayed the cancellations by a round; this way only the report waits. The fsync of the FIX sequence numbers before
+each such request is gone. A transfer is the only other request that spans shards, and its credit was already exactly-once.
+
 ## Refusals
 
 A gateway's own refusal, such as a rate limit or an unknown target, is false if another gateway has just executed the

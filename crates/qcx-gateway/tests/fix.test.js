@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import net from "node:net";
 import { text as readText } from "node:stream/consumers";
 import { test } from "node:test";
@@ -167,6 +168,28 @@ test("sequence numbers and sent messages survive a kill, but not a reset", async
   await restartAndLogOn("34=1|141=Y", "35=A|34=1");
   await assertExchange("1", "34=2|112=x", "35=0|34=2");
   await assertExchange("2", "34=3|7=1|16=0", "35=4|34=1|36=3");
+});
+
+test("a restart reuses no sequence number of a long run of reports", async (context) => {
+  // Each order has two reports, which exceeds the 10,000 numbers that a Logon reserves.
+  const ORDER_COUNT = 5100;
+  const venue = await Venue.start(context);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  const lastNumber = 1 + 2 * ORDER_COUNT;
+  let received = "";
+  client.socket.on("data", (data) => (received = received.slice(-1000) + data));
+  for (let index = 0; index < ORDER_COUNT; index++) {
+    client.sendMessage("D", `11=${index}|${ASK}|44=100|38=1|59=3`);
+  }
+  await waitUntil(() => received.includes(`\x0134=${lastNumber}\x01`));
+  await venue.gateway.sendSignal("SIGKILL");
+  await venue.startGateway();
+  const successor = new FixClient(venue);
+  successor.sendMessage("A", `34=${client.nextSequence}|98=0|108=30|554=${successor.token}`);
+  const [logon] = await once(successor.socket, "data");
+  const fields = parseFields(`${logon}`.split("\x0110=")[0]);
+  assert(fields[35] === "A" && Number(fields[34]) > lastNumber, `${logon}`);
 });
 
 test("killing the gateway during a burst of orders duplicates nothing", async (context) => {

@@ -32,6 +32,8 @@ pub struct MessageStore {
     next_outbound: u64,
     /// The log record that must be durable before the messages numbered so far are sent.
     required_wal_sequence: u64,
+    /// The first sequence number of a reservation that was logged in advance, and its log record.
+    next_reservation: Option<(u64, u64)>,
 }
 
 impl MessageStore {
@@ -46,6 +48,7 @@ impl MessageStore {
             numbers,
             has_unlogged_numbers: false,
             required_wal_sequence: 0,
+            next_reservation: None,
         })
     }
 
@@ -91,9 +94,17 @@ impl SessionStore for MessageStore {
     fn append_message(&mut self, message: &StoredMessage, origin: Origin) -> u64 {
         let (account, sequence) = (self.principal.account, self.next_outbound);
         self.next_outbound += 1;
+        if let Some((_, record)) = self.next_reservation.take_if(|(first, _)| sequence >= *first) {
+            self.required_wal_sequence = self.required_wal_sequence.max(record);
+        }
         if !matches!(origin, Origin::Feed { .. }) || sequence >= self.numbers.outbound_limit {
             self.numbers.outbound_limit = sequence + RESERVED_COUNT;
             self.required_wal_sequence = self.log_numbers();
+        } else if sequence + RESERVED_COUNT / 2 >= self.numbers.outbound_limit {
+            // An ordinary commit makes this durable before a report has to wait for it.
+            let first =
+                std::mem::replace(&mut self.numbers.outbound_limit, sequence + RESERVED_COUNT);
+            self.next_reservation = Some((first, self.log_numbers()));
         }
         let key = self.to_message_key(sequence);
         match origin {
