@@ -8,16 +8,7 @@ from decimal import Decimal
 from . import wire
 from ._native import format_trade_id
 from .errors import QcxError
-from .results import (
-    Execution,
-    FeedUpdate,
-    Fill,
-    Market,
-    OpenOrder,
-    Removal,
-    convert_time,
-    decode_receipt,
-)
+from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal, convert_time
 
 # A call waits at most this long for a listing, and then proceeds with the known one.
 _READ_TIMEOUT_SECONDS = 2.0
@@ -100,20 +91,20 @@ class Catalog:
         return OpenOrder(order.number, market.name, order.side, price, quantity)
 
     async def convert_execution(
-        self, record: wire.RecordExecuted, shard: int, time_ns: int, encoded_receipt: bytes
+        self, record: wire.RecordExecuted, receipt: wire.Receipt
     ) -> Execution:
         number, action, outcome = record.event.number, record.event.action, record.outcome
         reject_reason = outcome.value if isinstance(outcome, wire.OutcomeRejected) else None
         if reject_reason is wire.RejectReason.PAIR_DELISTED:
-            self.invalidate_shard(shard)
+            self.invalidate_shard(receipt.update.shard)
         fills: tuple[Fill, ...] = ()
         filled_quantity = open_quantity = cancelled_quantity = Decimal(0)
         match action, outcome:
             case _, wire.OutcomePlaced() as placed:
                 pair, side = _get_pair_and_side(action)
-                market = await self._get_market(shard, pair)
+                market = await self._get_market(receipt.update.shard, pair)
                 fills = tuple(
-                    _convert_fill(market, time_ns, record, side, fill_index, fill)
+                    _convert_fill(market, receipt, record, side, fill_index, fill)
                     for fill_index, fill in enumerate(placed.fills)
                 )
                 filled_quantity = market.to_quantity(sum(fill.quantity for fill in placed.fills))
@@ -123,7 +114,7 @@ class Catalog:
                 wire.ActionCancel(pair=pair) | wire.ActionReduce(pair=pair),
                 wire.OutcomeReduced() as reduced,
             ):
-                market = await self._get_market(shard, pair)
+                market = await self._get_market(receipt.update.shard, pair)
                 open_quantity = market.to_quantity(reduced.open_quantity)
                 cancelled_quantity = market.to_quantity(reduced.cancelled_quantity)
         return Execution(
@@ -136,24 +127,21 @@ class Catalog:
             cancelled_quantity=cancelled_quantity,
             action=action,
             outcome=outcome,
-            _encoded_receipt=encoded_receipt,
+            receipt=receipt,
         )
 
-    async def convert_update(self, feed_index: int, encoded_receipt: bytes) -> FeedUpdate:
-        receipt = decode_receipt(encoded_receipt)
-        shard, time_ns = receipt.update.shard, receipt.certificate.header.time
+    async def convert_update(self, feed_index: int, receipt: wire.Receipt) -> FeedUpdate:
+        shard = receipt.update.shard
         executions, removals = [], []
         fills: list[Fill] = []
         for record in receipt.update.records:
             match record:
                 case wire.RecordExecuted():
-                    executions.append(
-                        await self.convert_execution(record, shard, time_ns, encoded_receipt)
-                    )
+                    executions.append(await self.convert_execution(record, receipt))
                     fills.extend(executions[-1].fills)
                 case wire.RecordMakerFill(pair=pair, side=side, fill_index=fill_index, fill=fill):
                     market = await self._get_market(shard, pair)
-                    fills.append(_convert_fill(market, time_ns, record, side, fill_index, fill))
+                    fills.append(_convert_fill(market, receipt, record, side, fill_index, fill))
                 case wire.RecordOrderRemoved():
                     if record.cause is wire.RemovalCause.PAIR_DELISTED:
                         self.invalidate_shard(shard)
@@ -194,7 +182,7 @@ def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:
 
 def _convert_fill(
     market: Market,
-    time_ns: int,
+    receipt: wire.Receipt,
     record: wire.RecordExecuted | wire.RecordMakerFill,
     side: wire.Side,
     fill_index: int,
@@ -206,5 +194,5 @@ def _convert_fill(
     else:
         number, is_maker = record.event.number, False
     trade_id = format_trade_id(market.shard, record.sequence, fill_index)
-    time = convert_time(time_ns)
+    time = convert_time(receipt.certificate.header.time)
     return Fill(market.name, number, side, price, quantity, fill.fee, is_maker, trade_id, time)

@@ -77,10 +77,10 @@ class Session:
 
     async def convert_execution(self, location: ExecutionLocation) -> Execution:
         update, record_index = location
-        record, shard, time_ns = update.encode_record(record_index)
-        return await self.catalog.convert_execution(
-            decode(record, wire.Record), shard, time_ns, _encode_receipt(update)
-        )
+        receipt = _decode_receipt(update)
+        record = receipt.update.records[record_index]
+        assert isinstance(record, wire.RecordExecuted), "record_index refers to an execution"
+        return await self.catalog.convert_execution(record, receipt)
 
     async def read_state(self, shard: int, query: wire.Query, expected: type[_Result]) -> _Result:
         call = self.bridge.start_call(
@@ -114,9 +114,10 @@ class Session:
 
 
 @lru_cache(maxsize=64)
-def _encode_receipt(update: _native.Update) -> bytes:
+def _decode_receipt(update: _native.Update) -> wire.Receipt:
     """The executions of one request share a receipt."""
-    return update.encode_receipt()
+    receipt: wire.Receipt = decode(update.encode_receipt(), wire.Receipt)
+    return receipt
 
 
 def list_nodes(topology: Topology) -> list[tuple[int, list[int], str]]:

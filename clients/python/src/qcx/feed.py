@@ -5,8 +5,10 @@ from __future__ import annotations
 import asyncio
 from typing import TYPE_CHECKING, Generic, Self, TypeVar
 
+from . import wire
 from ._native import NativeError
 from ._session import Session
+from .codec import decode
 from .errors import QcxError
 from .results import FeedUpdate
 
@@ -95,11 +97,11 @@ class AccountFeed(Feed[bytes]):
         super().__init__(session, token, subject)
         self._lock = asyncio.Lock()
         # A conversion that reads a new listing can fail or be cancelled. Its receipt stays here.
-        self._receipt: bytes | None = None
+        self._receipt: wire.Receipt | None = None
 
     async def __anext__(self) -> FeedUpdate:
         async with self._lock:
-            receipt = self._receipt or await self._receive_update()
+            receipt = self._receipt or decode(await self._receive_update(), wire.Receipt)
             self._receipt = receipt
             update = await self._session.catalog.convert_update(self._next_index, receipt)
             self._receipt = None

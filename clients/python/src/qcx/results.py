@@ -3,12 +3,10 @@
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
-from functools import lru_cache
 from typing import Literal, TypeAlias
 
 from . import wire
 from .amounts import DecimalLike, from_units, to_units
-from .codec import decode
 
 SideLike: TypeAlias = wire.Side | Literal["buy", "sell"]
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
@@ -16,12 +14,6 @@ _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
 def convert_time(time_ns: int) -> datetime:
     return _UNIX_EPOCH + timedelta(microseconds=time_ns // 1000)
-
-
-@lru_cache(maxsize=64)
-def decode_receipt(encoded_receipt: bytes) -> wire.Receipt:
-    receipt: wire.Receipt = decode(encoded_receipt, wire.Receipt)
-    return receipt
 
 
 class Market:
@@ -89,12 +81,7 @@ class Execution:
     cancelled_quantity: Decimal
     action: wire.Action = field(repr=False)
     outcome: wire.Outcome = field(repr=False)
-    _encoded_receipt: bytes = field(repr=False, compare=False)
-
-    @property
-    def receipt(self) -> wire.Receipt:
-        """The verified receipt. It is decoded on use, which keeps that off an order's latency."""
-        return decode_receipt(self._encoded_receipt)
+    receipt: wire.Receipt = field(repr=False, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
