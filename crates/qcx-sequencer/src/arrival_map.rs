@@ -1,87 +1,87 @@
 //! A hash map that stores its entries in insertion order.
 //!
-//! Every stage sees requests in almost the same order. So lookups in this map read its entries almost
-//! sequentially, and only an index of five bytes per entry is read at random.
+//! Every stage sees requests in almost the same order. So a lookup first tries the entry after the
+//! previous one, and a large backlog does not make each request cost several cache misses.
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use std::cell::Cell;
 use std::hash::{BuildHasher, Hash};
 
-/// Compaction waits for this many vacant slots beyond the number of entries.
-const MIN_VACANT_SLOT_COUNT: usize = 256;
-
-type Slot<K, V> = Option<(K, V)>;
+const MIN_CAPACITY: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct ArrivalMap<K, V> {
-    slots: Vec<Slot<K, V>>,
-    /// The indexes of the occupied `slots`.
+    /// A removed entry leaves `None` until the next `retain`.
+    slots: Vec<Option<(K, V)>>,
+    /// The index of each slot, by the hash of the key that it holds or held.
     indexes: HashTable<u32>,
     hasher: RandomState,
+    entry_count: usize,
+    next_index: Cell<usize>,
 }
 
 impl<K, V> Default for ArrivalMap<K, V> {
     fn default() -> Self {
-        Self { slots: Vec::new(), indexes: HashTable::new(), hasher: RandomState::default() }
+        let (slots, indexes, hasher, entry_count, next_index) = Default::default();
+        Self { slots, indexes, hasher, entry_count, next_index }
     }
 }
 
-fn get_entry<K, V>(slots: &[Slot<K, V>], index: u32) -> &(K, V) {
-    slots[index as usize].as_ref().expect("an indexed slot is occupied")
+fn append_index(indexes: &mut HashTable<u32>, hash: u64) {
+    let index = u32::try_from(indexes.len()).expect("a map has fewer than 2^32 slots");
+    indexes.insert_unique(hash, index, |_| unreachable!("retain has reserved the capacity"));
 }
 
 impl<K: Eq + Hash, V> ArrivalMap<K, V> {
     pub fn len(&self) -> usize {
-        self.indexes.len()
+        self.entry_count
     }
 
     pub fn is_empty(&self) -> bool {
-        self.indexes.is_empty()
+        self.entry_count == 0
     }
 
-    fn find_index(&self, key: &K) -> Option<u32> {
-        let has_key = |&index: &u32| get_entry(&self.slots, index).0 == *key;
-        self.indexes.find(self.hasher.hash_one(key), has_key).copied()
-    }
-
-    fn get_value_mut(&mut self, index: u32) -> &mut V {
-        &mut self.slots[index as usize].as_mut().expect("an indexed slot is occupied").1
+    #[inline]
+    fn find_index(&self, key: &K) -> Option<usize> {
+        let has_key =
+            |index: usize| matches!(self.slots.get(index), Some(Some(entry)) if entry.0 == *key);
+        let mut index = self.next_index.get();
+        if !has_key(index) {
+            index =
+                *self.indexes.find(self.hasher.hash_one(key), |&index| has_key(index as usize))?
+                    as usize;
+        }
+        self.next_index.set(index + 1);
+        Some(index)
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.find_index(key).map(|index| &get_entry(&self.slots, index).1)
+        self.slots[self.find_index(key)?].as_ref().map(|(_, value)| value)
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.find_index(key).map(|index| self.get_value_mut(index))
+        let index = self.find_index(key)?;
+        self.slots[index].as_mut().map(|(_, value)| value)
     }
 
     pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
-        if self.slots.len() >= 2 * self.len() + MIN_VACANT_SLOT_COUNT {
-            self.retain(|_, _| true);
-        }
-        let Self { slots, indexes, hasher } = self;
-        let entry = indexes.entry(
-            hasher.hash_one(&key),
-            |&index| get_entry(slots, index).0 == key,
-            |&index| hasher.hash_one(&get_entry(slots, index).0),
-        );
-        let index = match entry {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => {
-                let index = u32::try_from(slots.len()).expect("a map has fewer than 2^32 slots");
-                slots.push(Some((key, create_value())));
-                *entry.insert(index).get()
+        let index = self.find_index(&key).unwrap_or_else(|| {
+            if self.indexes.len() == self.indexes.capacity() {
+                self.retain(|_, _| true);
             }
-        };
-        self.get_value_mut(index)
+            append_index(&mut self.indexes, self.hasher.hash_one(&key));
+            self.slots.push(None);
+            self.entry_count += 1;
+            self.slots.len() - 1
+        });
+        &mut self.slots[index].get_or_insert_with(|| (key, create_value())).1
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let has_key = |&index: &u32| get_entry(&self.slots, index).0 == *key;
-        let (index, _) = self.indexes.find_entry(self.hasher.hash_one(key), has_key).ok()?.remove();
-        self.slots[index as usize].take().map(|(_, value)| value)
+        let index = self.find_index(key)?;
+        self.entry_count -= 1;
+        self.slots[index].take().map(|(_, value)| value)
     }
 
     /// In insertion order.
@@ -91,18 +91,16 @@ impl<K: Eq + Hash, V> ArrivalMap<K, V> {
 
     /// Visits the entries in insertion order. Also frees the capacity that a burst has left.
     pub fn retain(&mut self, mut is_retained: impl FnMut(&K, &mut V) -> bool) {
-        let Self { slots, indexes, hasher } = self;
-        let capacity = 2 * slots.len();
+        let Self { slots, indexes, hasher, entry_count, .. } = self;
+        let capacity = MIN_CAPACITY.max(2 * *entry_count);
         slots.retain_mut(|slot| slot.as_mut().is_some_and(|(key, value)| is_retained(key, value)));
-        if slots.capacity() > 4 * capacity.max(MIN_VACANT_SLOT_COUNT) {
-            slots.shrink_to(capacity);
+        *entry_count = slots.len();
+        if !(capacity..8 * capacity).contains(&indexes.capacity()) {
             *indexes = HashTable::with_capacity(capacity);
+            slots.shrink_to(indexes.capacity());
         }
         indexes.clear();
-        let hash_slot = |&index: &u32| hasher.hash_one(&get_entry(slots, index).0);
-        for index in 0..slots.len() as u32 {
-            indexes.insert_unique(hash_slot(&index), index, hash_slot);
-        }
+        slots.iter().flatten().for_each(|(key, _)| append_index(indexes, hasher.hash_one(key)));
     }
 }
 
