@@ -77,6 +77,8 @@ A superseded entry says in its first line what replaced it.
 
 - [When the client retries, and what it may conclude](client-retries.md)
 - [CPU time per event in the client](client-event-cost.md)
+- [The load generator's share of the machine](load-generator-cost.md)
+- [The cost of a request's signature](signature-cost.md)
 - [Venue controls](venue-controls.md)
 - [Command line: retries, approvals and local processes](command-line.md)
 - [A Python client that shares no code with the SDK](python-client.md) (superseded)

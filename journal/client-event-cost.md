@@ -27,5 +27,4 @@ wrong guess: allocation is prominent in the profile, but smaller blocks left sen
 
 Sending and receiving together cost about 5.6 µs at one event per signature and 2.5 µs at four, on
 this busy machine. The target is missed in both cases. Signing is still the largest part: 69% and 56%.
-Not tried: reusing pipelines instead of allocating one per request, and one multi-leaf proof per
-message instead of a path per leaf.
+[Reused pipelines](load-generator-cost.md) and [one proof per message](compact-results.md) came later.

@@ -34,6 +34,11 @@ refused. It now has two shocks and two seconds at twice the rate, and nearly eve
 has its own signature. These changes were not measured apart. `crash` and `retail` now fail as the
 workloads that they model did. `listing` (148 ms or more there) and `timers` (51 to 113 ms) remain easier.
 
+We later compared their measured properties with those of the workloads. `timers` matches: 1.9 events per account and timestamp, 3 fills
+per 100 events, 0.1% resubmitted and 8 times the mean for 10 ms. `listing` deviated in runs below 10 s, where its surge lasted a tenth of the run:
+at 3 s, its shard got 186,000 events/s instead of 290,000. The surge now lasts a second. That does not change the 10 s runs above, so their gap
+remains unexplained. `crash` is harder than its model, whose rate doubles for one second instead of two.
+
 ## Isolation cases
 
 The expensive input uses raw connections where the SDK would pace and retry it. The figure is the
