@@ -31,6 +31,7 @@ A superseded entry says in its first line what replaced it.
 - [Executing one group on several threads](parallel-execution.md) (superseded)
 - [The cost of execution and the stalls around checkpoints](execution-cost.md) (partly superseded)
 - [Execution as a pipeline per shard](execution-pipeline.md)
+- [Memory stalls in execution](execution-memory-stalls.md)
 - [Collecting header signatures](header-certification.md)
 
 ## Admission and isolation

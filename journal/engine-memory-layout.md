@@ -1,5 +1,7 @@
 # The engine's memory layout
 
+The prefetch passes and page sizes are superseded; see [memory stalls in execution](execution-memory-stalls.md).
+
 ## Problem
 
 The budget was 1.5 µs per event, including leaves and the state root, with 2,000,000 resting orders.
