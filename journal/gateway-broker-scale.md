@@ -16,6 +16,11 @@ Reading only an order's own shard was rejected, because a new gateway would then
 across a group's shards would need them all at one height, and gains nothing with many groups. The SDK ends its watchers when it
 regains a quorum, and the gateway then repeats the shared reads instead of 630,000 lookups.
 
+## Outage notices
+
+They were first sent to every subscriber. The conformance suite's WebSocket client then stopped at its first stall, because it did not
+expect the message. Any client of 0.1.0 could fail alike, so the notices have their own channel.
+
 ## Other decisions
 
 None of the rejected options in this table was built.

@@ -123,7 +123,7 @@ function startTrading() {
       if (message.channel === "account") {
         activityView.applyUpdate(message);
         accountView.invalidateData();
-      } else if (message.channel) marketView.applyMessage(message);
+      } else marketView.applyMessage(message);
     },
   });
   setInterval(renderMarket, RENDER_INTERVAL_MS);

@@ -109,7 +109,4 @@ type MarketMessage = { type: "snapshot" | "update"; pair: string; sequence: numb
   { channel: "depth"; bids: Level[]; asks: Level[] } | { channel: "trades"; trades: Trade[] }
 );
 
-type StreamMessage =
-  | MarketMessage
-  | (AccountUpdate & { channel: "account" })
-  | { type: "status"; channel?: undefined };
+type StreamMessage = MarketMessage | (AccountUpdate & { channel: "account" });

@@ -81,7 +81,7 @@ test("controls", async (context) => {
 
   await context.test("a replaced key takes over without a restart", async () => {
     const stream = await venue.openStream(SELLER);
-    await stream.callMethod("subscribe", { channel: "account" });
+    await stream.callMethod("subscribe", { channel: "status" });
     const listForbiddenShards = () =>
       stream.messages.findLast(({ type }) => type === "status")?.forbidden_shards;
     await assertAsk("stolen", "500", "150=0");

@@ -90,10 +90,15 @@ test("the public listener and monitoring", async (context) => {
       );
     const { shards } = await venue.sendRequest(BUYER, "GET", "health");
     const lateStream = await venue.openStream(BUYER);
+    await waitUntil(
+      async () => !(await stream.callMethod("subscribe", { channel: "status" })).error,
+    );
+    await lateStream.callMethod("subscribe", { channel: "account" });
     [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
     try {
       await waitForStatus(stream, shards.length);
-      lateStream.sendCall("subscribe", { channel: "account" });
+      assert(lateStream.messages.every(({ type }) => type !== "status"));
+      lateStream.sendCall("subscribe", { channel: "status" });
       await waitForStatus(lateStream, shards.length);
       assertIncludes(await readPublic("markets/BTC-USD/book"), { httpStatus: 503 });
       assert.match(await readMetrics(), /^qcx_gateway_shard_available{shard="0"} 0$/m);

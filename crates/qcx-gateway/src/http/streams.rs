@@ -26,6 +26,7 @@ pub enum Channel {
     Depth,
     Orders,
     Account,
+    Status,
 }
 
 #[derive(Serialize)]
@@ -172,12 +173,8 @@ impl Subscriber {
 }
 
 /// Tells a connection each time that the set of shards that deliver no updates changes.
-pub async fn stream_outages(
-    services: Arc<Services>,
-    reader: Reader,
-    account: Option<AccountId>,
-    queue: mpsc::Sender<Output>,
-) -> Option<()> {
+pub async fn stream_outages(subscriber: Subscriber, account: Option<AccountId>) -> Option<()> {
+    let Subscriber { services, reader, queue, .. } = &subscriber;
     let (mut unavailable, no_shards) =
         (services.health.unavailable_shards.subscribe(), watch::Sender::default());
     let mut forbidden =

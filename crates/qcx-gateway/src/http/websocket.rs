@@ -104,6 +104,7 @@ enum Step {
     Acknowledge,
     Submit(Arc<Principal>, Box<Request>),
     SubscribeMarket(Subscriber, Channel, String),
+    SubscribeStatus(Subscriber, Option<AccountId>),
     SubscribeAccount(Subscriber, AccountId, Subscription),
 }
 
@@ -117,8 +118,6 @@ struct Connection {
     quota: ConnectionQuota,
     /// Dropping a `JoinSet` aborts the subscription's task.
     subscriptions: HashMap<(Channel, Option<String>), JoinSet<Option<()>>>,
-    /// Starts with the first subscription.
-    outage_notices: JoinSet<Option<()>>,
 }
 
 type WebSocket = WebSocketStream<TokioIo<Upgraded>>;
@@ -162,7 +161,6 @@ pub async fn accept_connection(
             quota: quota.clone(),
             subscriptions,
             public_reader,
-            outage_notices: JoinSet::new(),
         };
         let mut writer = std::pin::pin!(write_messages(sink, response_receiver, stream_receiver));
         tokio::select! {
@@ -264,6 +262,13 @@ impl Connection {
                     (&self.services.orders, |result| responder.send_result(result));
                 orders.submit_request(&principal, Protocol::WebSocket, *request, reply);
             }
+            Ok(Step::SubscribeStatus(subscriber, account)) => {
+                responder.send_result(Ok(()));
+                self.start_subscription(
+                    (Channel::Status, None),
+                    stream_outages(subscriber, account),
+                );
+            }
             Ok(Step::SubscribeMarket(subscriber, channel, pair)) => {
                 let key = (channel, Some(pair.clone()));
                 self.start_subscription(key, subscriber.stream_market(channel, pair, responder));
@@ -305,14 +310,12 @@ impl Connection {
             principal.clone()?;
         }
         let (services, queue) = (self.services.clone(), self.stream_queue.clone());
-        if self.outage_notices.is_empty() {
-            let account = principal.as_ref().ok().map(|principal| principal.account);
-            let notices = stream_outages(services.clone(), reader.clone(), account, queue.clone());
-            self.outage_notices.spawn(notices);
-        }
         let subscriber = Subscriber { services, reader, queue, _permit };
         Ok(match subscription.pair {
             Some(pair) => Step::SubscribeMarket(subscriber, subscription.channel, pair),
+            None if subscription.channel == Channel::Status => {
+                Step::SubscribeStatus(subscriber, principal.ok().map(|client| client.account))
+            }
             None => Step::SubscribeAccount(subscriber, principal?.account, subscription),
         })
     }
@@ -322,7 +325,7 @@ impl Connection {
             call.method.as_ref().ok_or_else(|| to_invalid_request("missing field `method`"))?;
         let principal = self.principal.borrow().clone().ok_or_else(|| {
             ErrorCode::Unauthenticated.with_message(match self.public_reader {
-                Some(_) => "the public listener serves only the channels trades, bbo and depth",
+                Some(_) => "the public listener serves only trades, bbo, depth and status",
                 None => "call the method `authenticate` first",
             })
         });
@@ -368,11 +371,11 @@ impl Connection {
     fn decode_subscription(&self, call: &Call) -> ApiResult<Subscription> {
         let (sdk, mut subscription) = (&self.services.sdk, call.decode_params::<Subscription>()?);
         let is_account = subscription.channel == Channel::Account;
-        if is_account == subscription.pair.is_some()
+        if (is_account || subscription.channel == Channel::Status) == subscription.pair.is_some()
             || !(is_account || subscription.after.is_empty() && !subscription.skip_pruned)
         {
             let message = "the account channel takes only `after` and `skip_pruned`; \
-                           all others require only `pair`";
+                           status takes nothing; all others require only `pair`";
             return Err(to_invalid_request(message));
         }
         let mut shards = subscription.after.keys();
