@@ -121,3 +121,4 @@ A superseded entry says in its first line what replaced it.
 - [Long runs, and the commits behind published figures](long-runs.md)
 - [Names, and the types of views and heights](names-and-types.md)
 - [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)
+- [A review of the controls and reports](review-of-controls-and-reports.md)

@@ -5,7 +5,9 @@ use std::io::{self, Write};
 
 /// A spreadsheet evaluates a cell that starts with one of these. The apostrophe that prevents it
 /// is listed too, so that removing one leading apostrophe always restores the text.
-const ESCAPED_PREFIXES: [char; 8] = ['=', '+', '-', '@', '\t', '\r', '\n', '\''];
+const ESCAPED_PREFIXES: [char; 9] = ['=', '+', '-', '@', '\t', '\r', '\n', '"', '\''];
+/// A spreadsheet whose separator is not the comma ignores our quoting, and starts a cell after these.
+const CELL_SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
 
 pub struct CsvRows {
     writer: csv::Writer<Vec<u8>>,
@@ -29,10 +31,12 @@ impl CsvRows {
                 Value::Integer(integer) => write!(field, "{integer}")?,
                 Value::Time(time) => field.extend(format_time(time).as_bytes()),
                 Value::Decimal(amount) => write!(field, "{amount}")?,
-                Value::Text(text) if text.starts_with(ESCAPED_PREFIXES) => {
-                    write!(field, "'{text}")?
+                Value::Text(text) => {
+                    for part in text.split_inclusive(CELL_SEPARATORS) {
+                        field.extend(part.starts_with(ESCAPED_PREFIXES).then_some(b'\''));
+                        field.extend(part.as_bytes());
+                    }
                 }
-                Value::Text(text) => field.extend(text.as_bytes()),
                 Value::TradeId(id) => write!(field, "{id}")?,
             }
             writer.write_field(&field)?;

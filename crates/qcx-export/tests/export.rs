@@ -83,7 +83,7 @@ fn a_changed_leaf_or_a_gap_fails_the_export() {
 #[test]
 fn a_client_order_id_stays_text_in_a_spreadsheet() {
     let mut chain = Chain::new(1);
-    for id in ["=1+1", "'quoted", "a,\"b\""] {
+    for id in ["=1+1", "'quoted", "a,\"b\"", "a;=1+1;b\t@c\n-d;\"=e"] {
         let (tag, action) =
             (Tag { id: id.into(), metadata: "".into() }, create_order(1, Side::Buy).action);
         append_action(
@@ -93,8 +93,8 @@ fn a_client_order_id_stays_text_in_a_spreadsheet() {
         );
     }
     assert_eq!(
-        export_column(&chain, Table::Orders, 1..=4, "client_order_id"),
-        ["'=1+1", "''quoted", "a,\"b\""]
+        export_column(&chain, Table::Orders, 1..=5, "client_order_id"),
+        ["'=1+1", "''quoted", "a,\"b\"", "a;'=1+1;b\t'@c\n'-d;'\"=e"]
     );
 }
 

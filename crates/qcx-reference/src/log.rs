@@ -2,7 +2,7 @@
 //! clocks that differ by at most `CheckOptions::clock_tolerance`.
 
 use foldhash::HashSet;
-use qcx_protocol::event::{Authorizer, Event};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::header::Header;
 use qcx_protocol::outcome::AccountUpdate;
 use qcx_protocol::query::ReadAnswer;
@@ -20,6 +20,14 @@ pub type EventId = (AccountId, Authorizer, OrderNumber);
 
 pub fn get_event_id(account: AccountId, event: &Event) -> EventId {
     (account, event.action.authorizer(), event.number)
+}
+
+/// Whether `sent` is `executed` with `bot`, that of any `Record::Bot` with its account and number.
+pub fn is_recorded_as(sent: &Event, executed: &Event, bot: Option<u8>) -> bool {
+    match sent.action {
+        Action::Bot { bot: sent_bot, .. } => bot == Some(sent_bot) && sent.executes_as(executed),
+        _ => sent == executed && (bot.is_none() || sent.action.authorizer() != Authorizer::Account),
+    }
 }
 
 /// Added to the heights of a dedicated group, so that a shard's heights increase across its move.

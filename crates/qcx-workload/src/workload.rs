@@ -145,7 +145,7 @@ impl Workload {
                 != (listed.shard, listed.tick_size, listed.lot_size)
             {
                 return Err(create_error(
-                    "has another shard, tick_size or lot_size in the genesis file",
+                    "has another shard, tick_size or lot_size in the cluster",
                 ));
             }
             pair_ids.insert(market.pair, listed.pair);

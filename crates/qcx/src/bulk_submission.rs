@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use qcx_client::{Execution, Wait};
-use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::{AccountId, ShardId};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -88,15 +87,7 @@ fn write_receipt(
 }
 
 /// The text shows only the failures.
-fn summarize_results(mut reports: Vec<Report>) -> Report {
-    // An owner key is replaced in every shard, and most accounts are registered only in some.
-    let is_unregistered = |report: &Report| {
-        report.json["action"] == "set_owner_key"
-            && report.json["reason"] == json!(RejectReason::UnknownAccount)
-    };
-    if !reports.iter().all(is_unregistered) {
-        reports.retain(|report| !is_unregistered(report));
-    }
+fn summarize_results(reports: Vec<Report>) -> Report {
     let failures = Vec::from_iter(reports.iter().filter(|report| report.failure.is_some()));
     let (event_count, applied_count) = (reports.len(), reports.len() - failures.len());
     let mut lines = Vec::from_iter(failures.iter().map(|report| report.text.clone()));

@@ -1,4 +1,4 @@
-//! What one round of approvals covers: any number of events of one authority.
+//! What one round of approvals covers: one event for several shards, or an onboarding.
 
 use crate::bulk_submission::execute_submissions;
 use crate::decimals::ShardFormatter;
@@ -46,6 +46,16 @@ impl ProposalFile {
         ensure!(
             self.proposals.iter().all(|other| get_terms(other) == get_terms(first)),
             "all events must have the same authority and expires_at"
+        );
+        // Otherwise one event could hide among thousands, and the totals would not show it.
+        let is_repeated =
+            |other: &Proposal| (other.account, &other.event) == (first.account, &first.event);
+        let is_onboarding = |other: &Proposal| {
+            matches!(other.event.action, Action::Register { .. } | Action::Deposit { .. })
+        };
+        ensure!(
+            self.proposals.iter().all(is_repeated) || self.proposals.iter().all(is_onboarding),
+            "an array must hold the same event for each shard, or only registrations and deposits"
         );
         let cluster_id = genesis.compute_cluster_id();
         self.proposals.iter_mut().try_for_each(|proposal| proposal.validate(genesis, cluster_id))

@@ -134,6 +134,11 @@ impl BookFeed {
         &self.book
     }
 
+    /// The feed's next update is the next one for `LocalBook::apply_update`.
+    pub fn into_parts(self) -> (LocalBook, MarketFeed) {
+        (self.book, self.feed)
+    }
+
     /// See `MarketFeed::time`.
     pub fn time(&self) -> Timestamp {
         self.feed.time()

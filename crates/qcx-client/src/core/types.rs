@@ -267,6 +267,8 @@ pub enum InputError {
     TooManyPending(usize),
     #[error("events that share approvals must have the same authorizer")]
     MixedAuthorizers,
+    #[error("an action has at most one tag and then one bot")]
+    NestedWrappers,
     #[error("invalid client configuration: {0}")]
     InvalidConfig(&'static str),
     #[error(transparent)]

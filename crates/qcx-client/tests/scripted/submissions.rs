@@ -36,6 +36,35 @@ fn large_events_are_split_at_the_request_size_limit() {
 }
 
 #[test]
+fn nested_wrappers_are_refused_before_signing() {
+    use qcx_protocol::tag::{Tag, TaggedAction};
+    let add_tag = |action| {
+        let tag = Tag { id: "id".into(), metadata: "".into() };
+        Action::Tagged(Box::new(TaggedAction { tag, known_tag_count: 0, action }))
+    };
+    let add_bot = |action| Action::Bot { bot: 1, action: Box::new(action) };
+    let (mut venue, create_order) = (Venue::new(), || create_buy(1).action);
+    let (origin, options) = (venue.origin, SubmitOptions::default());
+    for action in [
+        add_tag(add_tag(create_order())),
+        add_bot(add_bot(create_order())),
+        add_bot(add_tag(create_order())),
+        add_tag(add_bot(add_bot(create_order()))),
+    ] {
+        let event = Event { number: OrderNumber(1), action };
+        let errors = [
+            venue.core.submit_event(origin, event.clone(), options).err(),
+            venue.core.submit_approved(origin, vec![event], Vec::new(), options).err(),
+        ];
+        venue.run_milliseconds(5);
+        for error in errors {
+            assert!(error.unwrap().to_string().contains("at most one tag"));
+        }
+    }
+    assert_eq!(venue.core.count_pending_submissions(), 0);
+}
+
+#[test]
 fn invalid_calls_name_their_cause() {
     let mut venue = Venue::with_config(ClientConfig { max_pending_count: 1, ..Default::default() });
     let (origin, options) = (venue.origin, SubmitOptions::default());

@@ -37,6 +37,7 @@ impl ShardEngine {
     }
 
     /// The previous key may be in other hands, so nothing that it has set up remains.
+    /// It registers an unregistered account, so that a pending registration cannot restore that key.
     pub(super) fn set_owner_key(
         &mut self,
         index: AccountIndex,
@@ -44,20 +45,21 @@ impl ShardEngine {
         proposed_at: Timestamp,
     ) -> ActionResult {
         let account = &mut self.accounts[index];
-        let previous_key = account.owner_key.ok_or(RejectReason::UnknownAccount)?;
         reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
         let controls = account.settings_mut().extension.controls.get_or_insert_default();
         controls.owner_key_proposal.check_order(proposed_at)?;
         controls.owner_key_proposal.record_change(proposed_at, self.time);
         let revoked_keys = Vec::from_iter(account.list_keys().filter(can_sign));
         let deadlines = Vec::from_iter(account.list_deadlines());
-        account.owner_key = Some(owner_key);
+        let previous_key = account.owner_key.replace(owner_key);
         account.api_keys_mut().clear();
         for ApiKey { key, .. } in revoked_keys {
             self.report_key_change(index, key, false);
         }
         self.report_key_change(index, owner_key, true);
-        self.output.retire_owner_key(index, previous_key);
+        if let Some(previous_key) = previous_key {
+            self.output.retire_owner_key(index, previous_key);
+        }
         for (bot, _) in deadlines {
             self.set_dead_man_switch(index, bot, None);
         }

@@ -4,7 +4,7 @@
 use super::CheckOptions;
 use super::history::History;
 use super::report::{CheckReport, ExecutedEvent, report_violation};
-use crate::log::{EventId, SendInterval, SentEvent, ShardLog, get_event_id};
+use crate::log::{EventId, SendInterval, SentEvent, ShardLog, get_event_id, is_recorded_as};
 use foldhash::HashMap;
 use qcx_protocol::event::Event;
 use qcx_protocol::*;
@@ -51,10 +51,11 @@ pub fn check_submissions(
     let mut latest_send = (Timestamp::ZERO, 0);
     for executed in &history.events {
         let submission = submissions.get_mut(&get_event_id(executed.account, &executed.event));
+        let bot = history.bots.get(&(executed.account, executed.event.number)).copied();
         let Some(submission) = submission.filter(|sent| {
             std::iter::once(&sent.content)
                 .chain(&sent.other_contents)
-                .any(|event| event.executes_as(&executed.event))
+                .any(|event| is_recorded_as(event, &executed.event, bot))
         }) else {
             report_violation!(report, UnsentEvent, "no client sent {executed:?}");
             continue;

@@ -123,7 +123,6 @@ impl ReferenceShard {
         owner_key: PublicKey,
         proposed_at: Timestamp,
     ) -> Result<(), RejectReason> {
-        require_that(self.is_registered(account), UnknownAccount)?;
         require_that(!owner_key.has_small_order(), InvalidKey)?;
         self.controls.check_order(Setting::OwnerKey(account), proposed_at)?;
         self.record_change(Setting::OwnerKey(account), proposed_at);

@@ -189,6 +189,17 @@ fn detects_unsent_event() {
 }
 
 #[test]
+fn detects_lost_or_unsent_bot() {
+    assert_detected(ViolationKind::UnsentEvent, |record| {
+        let action = &mut record.sends[7].2.action;
+        *action = Action::Bot { bot: 1, action: Box::new(action.clone()) };
+    });
+    assert_detected(ViolationKind::UnsentEvent, |record| {
+        record.updates[7].2.records.insert(0, Record::Bot { number: OrderNumber(8), bot: 1 });
+    });
+}
+
+#[test]
 fn detects_wrong_results() {
     assert_detected(ViolationKind::WrongOutcome, |record| {
         *record.get_buy_mut().2 = Outcome::Applied;

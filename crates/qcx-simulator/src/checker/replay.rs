@@ -4,13 +4,13 @@
 use super::lag::{LagModel, ShardBatch};
 use super::{Violation, require};
 use crate::Statistics;
-use qcx_protocol::event::{Action, Authorizer, Event};
+use qcx_protocol::event::{Action, Event};
 use qcx_protocol::market_data::MarketUpdate;
 use qcx_protocol::outcome::*;
 use qcx_protocol::signature::SignatureDomain;
 use qcx_protocol::*;
 use qcx_reference::ReferenceShard;
-use qcx_reference::log::{EventId, get_event_id};
+use qcx_reference::log::{EventId, get_event_id, is_recorded_as};
 use qcx_replica::execution::CertifiedBatch;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -159,6 +159,7 @@ impl<'a> Replay<'a> {
     ) -> Result<(), Violation> {
         let (mut executions, mut denials, mut notifications) =
             (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut bots = BTreeMap::new();
         for (account, record) in records {
             if let Some(name) = get_counter_name(&record) {
                 self.statistics.add_count(name, 1);
@@ -183,16 +184,7 @@ impl<'a> Replay<'a> {
                     }
                 }
                 Record::Bot { number, bot } => {
-                    let requests =
-                        self.requests.get(&(shard, (account, Authorizer::Account, number)));
-                    let mut events =
-                        requests.into_iter().flatten().flat_map(|(_, part)| &part.events);
-                    let is_signed = events.any(|event| event.number == number && matches!(event.action, Action::Bot { bot: signed, .. } if signed == bot));
-                    require!(
-                        is_signed,
-                        Authenticity,
-                        "no request assigns ID {number} to bot {bot}"
-                    );
+                    bots.insert((account, number), bot);
                     self.shards[usize::from(shard.0)].assign_bot(account, number, bot);
                 }
                 _ => notifications.push((account, record)),
@@ -210,9 +202,14 @@ impl<'a> Replay<'a> {
                     .is_none_or(|request| reference.is_authorized(request, &event.action))
             });
             let Some((sequence, (account, event, outcome))) = executions.pop_first() else { break };
+            let bot = event
+                .action
+                .can_have_bot()
+                .then(|| bots.remove(&(account, event.number)))
+                .flatten();
             let is_authorized =
                 get_requests(account, &event).into_iter().flatten().any(|(_, request)| {
-                    request.events.iter().any(|signed| signed.executes_as(&event))
+                    request.events.iter().any(|signed| is_recorded_as(signed, &event, bot))
                         && !reference.is_expired(request)
                         && reference.is_authorized(request, &event.action)
                 });
@@ -236,6 +233,7 @@ impl<'a> Replay<'a> {
             }
             self.record_funds(shard, &event.action, &outcome)?;
         }
+        require!(bots.is_empty(), Authenticity, "bot records have no executed event: {bots:?}");
         require!(denials.is_empty(), Authorization, "authorized events were skipped: {denials:?}");
         expected.sort_by_key(|(account, _)| *account);
         notifications.sort_by_key(|(account, _)| *account);

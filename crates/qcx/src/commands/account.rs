@@ -31,8 +31,8 @@ enum Command {
     Unfreeze(TargetArguments),
     /// Replace a lost, stolen or wrongly registered owner key
     ///
-    /// It also revokes all API keys and cancels all orders. It applies to every shard in which the
-    /// account is registered, unless you select one.
+    /// It also revokes all API keys and cancels all orders. It applies to every shard, unless you
+    /// select one, and registers the account where it is not registered.
     SetOwnerKey {
         /// The new public key, as printed by `qcx keygen`
         owner_key: PublicKey,

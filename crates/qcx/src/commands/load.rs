@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use qcx_cluster::AuthorityRole;
 use qcx_config::KeyFile;
-use qcx_protocol::SecretKey;
+use qcx_protocol::{Genesis, SecretKey};
 use qcx_workload::Workload;
 use qcx_workload::driver::{EventSample, LoadOptions, LoadResult, LoadTarget, run_load};
 use serde_json::json;
@@ -49,7 +49,7 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = Session::open(context)?;
     let custodian_keys = load_custodian_keys(context, &arguments.custodian_key_paths)?;
     let workload = Workload::read(&arguments.workload_directory)?;
-    let workload = workload.map_to_genesis(session.genesis()).map_err(|error| {
+    let workload = workload.map_to_genesis(&fetch_current_markets(&session)?).map_err(|error| {
         anyhow::anyhow!("{error}; create a cluster for it with `qcx cluster up --markets FILE`")
     })?;
     session.list_shards().into_iter().try_for_each(|shard| session.connect_shard(shard))?;
@@ -77,6 +77,16 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         bar.set_position(progress.completed_count);
     })?;
     Ok(describe_result(&result))
+}
+
+/// Returns the genesis with each pair's latest listing. A new tick size has another pair ID.
+fn fetch_current_markets(session: &Session) -> Result<Genesis> {
+    session.fetch_listings(&session.list_shards())?;
+    let (mut genesis, directory) = (session.genesis().clone(), session.client.get_directory());
+    for market in &mut genesis.markets {
+        *market = directory.find_pair(&market.name)?.market.clone();
+    }
+    Ok(genesis)
 }
 
 fn describe_result(result: &LoadResult) -> Report {

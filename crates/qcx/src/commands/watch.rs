@@ -6,12 +6,13 @@ use crate::report::Report;
 use crate::report::print_notice;
 use crate::session::Session;
 use anyhow::{Context as _, Result};
-use qcx_client::Wait;
+use qcx_client::{BookFeed, MarketDirectory, Pair, Wait};
 use qcx_protocol::ShardId;
-use qcx_protocol::market_data::{BookChange, BookChangeKind};
+use qcx_protocol::market_data::{BookChange, BookChangeKind, MarketUpdate};
 use qcx_protocol::trade::TradeId;
 use serde_json::json;
 use std::io::ErrorKind;
+use std::sync::Arc;
 use std::time::Duration;
 
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
@@ -114,6 +115,15 @@ fn spawn_connection_monitor(session: &Session, shard: ShardId) {
     });
 }
 
+/// Returns a directory with every pair of `update`. A name gets another ID with each tick size.
+fn resolve_listings(session: &Session, update: &MarketUpdate) -> Result<Arc<MarketDirectory>> {
+    let directory = session.client.get_directory();
+    if update.changes.iter().any(|change| directory.get_pair(update.shard, change.pair).is_none()) {
+        session.fetch_listings(&[update.shard])?;
+    }
+    Ok(session.client.get_directory())
+}
+
 fn watch_market(
     session: &Session,
     arguments: MarketFeedArguments,
@@ -130,13 +140,7 @@ fn watch_market(
             let update = feed.next_update().wait()?;
             let (pair, feed_index, time) =
                 (&market.name, update.feed_index, format_time(feed.time()));
-            // The name gets another ID with each tick size.
-            let mut directory = session.client.get_directory();
-            let is_unknown = |pair| directory.get_pair(market.shard, pair).is_none();
-            if update.changes.iter().any(|change| is_unknown(change.pair)) {
-                session.fetch_listings(&[market.shard])?;
-                directory = session.client.get_directory();
-            }
+            let directory = resolve_listings(session, &update)?;
             let find_listing = |pair| {
                 directory.get_pair(market.shard, pair).filter(|listed| listed.name == market.name)
             };
@@ -172,19 +176,30 @@ fn watch_market(
 }
 
 fn watch_book(session: &Session, arguments: book::Arguments) -> Result<UpdateSource> {
-    let market = session.resolve_market(&arguments.pair)?;
-    let mut feed = session.read_shard(market.shard, || session.client.subscribe_book(&market))?;
+    let subscribe_book = |session: &Session, market: &Pair| {
+        let feed = session.read_shard(market.shard, || session.client.subscribe_book(market));
+        feed.map(BookFeed::into_parts)
+    };
+    let mut market = session.resolve_market(&arguments.pair)?;
+    let (mut book, mut feed) = subscribe_book(session, &market)?;
     spawn_connection_monitor(session, market.shard);
     let mut printed_levels = None;
-    Ok(Box::new(move |_| {
+    Ok(Box::new(move |session| {
         loop {
-            let depth = feed.book().get_depth(arguments.level_count as usize);
+            let depth = book.get_depth(arguments.level_count as usize);
             let levels = Some((depth.bids.clone(), depth.asks.clone()));
             if printed_levels != levels {
                 printed_levels = levels;
                 return Ok(describe_depth(&market, &depth));
             }
-            feed.next_update().wait()?;
+            let update = feed.next_update().wait()?;
+            book.apply_update(&update)?;
+            let directory = resolve_listings(session, &update)?;
+            let current = directory.find_pair(&market.name)?;
+            if current.pair != market.pair {
+                market = current.clone();
+                (book, feed) = subscribe_book(session, &market)?;
+            }
         }
     }))
 }

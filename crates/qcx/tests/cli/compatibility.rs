@@ -84,8 +84,7 @@ fn first_release_upgrades_to_rules_version_2() {
     let mut edited: Value = workspace.read_file("rules.json").parse().unwrap();
     edited[1]["event"]["action"] = json!({"collect_fees": {"asset": 1}});
     workspace.write_file("edited.json", edited.to_string());
-    let events = json!([{"action": "activate_rules"}, {"action": "collect_fees"}]);
-    workspace.assert_result("approve edited.json", json!({"events": events}));
+    workspace.assert_error("approve edited.json", 1, "the same event");
 
     let submission = "submit rules.json --key qcx-local/keys/administrator-0.key";
     for index in 0..2 {

@@ -1,5 +1,10 @@
 use crate::harness::*;
-use serde_json::json;
+use crate::reports::{export_rows, format_current_time};
+use qcx_client::{Client, Wait};
+use qcx_config::KeyFile;
+use qcx_protocol::event::Action;
+use qcx_protocol::{AccountId, Amount, ShardId};
+use serde_json::{Value, json};
 
 const CUSTODIANS: [&str; 2] = ["qcx-local/keys/custodian-0.key", "qcx-local/keys/custodian-1.key"];
 const ADMINISTRATORS: [&str; 2] =
@@ -89,9 +94,8 @@ fn custodians_recover_a_stolen_account_and_the_audit_agrees() {
     let owner_key = workspace.generate_key("owner.key");
     workspace.assert_result(
         &format!("account set-owner-key {owner_key} -a 1"),
-        json!({"applied_count": 1}),
+        json!({"applied_count": 2}),
     );
-    workspace.run_expecting(&format!("account set-owner-key {owner_key} -a 9"), 3);
     workspace.assert_result(
         &format!("account status -a 1 --key {}", CUSTODIANS[0]),
         json!({"shards": [{"is_frozen": true, "owner_key": owner_key}, {"is_frozen": true}]}),
@@ -110,6 +114,52 @@ fn custodians_recover_a_stolen_account_and_the_audit_agrees() {
     for node in &cluster.nodes[..2] {
         workspace.run_command(&format!("audit --config {}", node.config_path().display()));
     }
+}
+
+#[test]
+fn an_unused_registration_cannot_restore_a_replaced_owner_key() {
+    let workspace = Workspace::start_cluster();
+    let [old_key, new_key] = ["old.key", "new.key"].map(|name| workspace.generate_key(name));
+    workspace.run_command(&format!("register {old_key} --shard 0 -a 7"));
+    let registration = format!("register {old_key} --shard 1 -a 7");
+    let submission = approve_proposal(&workspace, &registration, "register.json", &CUSTODIANS);
+    workspace.run_command(&format!("account set-owner-key {new_key} -a 7"));
+    workspace.assert_rejection(&submission, "already_registered");
+    let shard = json!({"owner_key": new_key});
+    workspace.assert_result("account status -a 7 --key new.key", json!({"shards": [shard, shard]}));
+}
+
+#[test]
+fn a_debited_transfer_survives_a_freeze_and_an_owner_key_change() {
+    let workspace = start_two_groups();
+    for shard in [0, 1] {
+        workspace.run_command(&format!("deposit 100 USD --shard {shard} -a 2"));
+    }
+    let cluster = workspace.cluster.as_ref().unwrap();
+    let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
+    let old_key = KeyFile::load(&workspace.get_path("qcx-local/keys/account-2.key")).unwrap();
+    let account = client.open_account(AccountId(2), old_key.to_secret_key());
+    let (asset, amount) = (cluster.genesis.find_asset("USD").unwrap(), Amount::from_integer(30));
+    let action = Action::TransferOut { destination: ShardId(1), asset, amount };
+    let debit = account.submit_action(ShardId(0), action).wait().unwrap();
+
+    workspace.run_command("account freeze -a 2");
+    let new_key = workspace.generate_key("new.key");
+    workspace.run_command(&format!("account set-owner-key {new_key} -a 2"));
+    assert!(account.credit_transfer(&debit.to_receipt()).wait().is_err());
+    let id = debit.event().number;
+    for status in ["applied", "already_credited"] {
+        workspace.assert_result(
+            &format!("transfer 30 USD --from 0 --to 1 -a 2 --id {id} --key new.key"),
+            json!({"credit": {"status": status}}),
+        );
+    }
+    for command in ["withdraw 1 USD --shard 1 --to x", "transfer 1 USD --from 1 --to 0"] {
+        workspace.assert_rejection(&format!("{command} -a 2 --key new.key"), "account_frozen");
+    }
+    let options = format!("balances --to {}", format_current_time());
+    let rows = export_rows(&workspace, &cluster.nodes[0], &options);
+    assert_includes(&rows.into(), json!([{"total": "70"}, {"total": "130"}]));
 }
 
 #[test]
@@ -169,6 +219,13 @@ fn one_round_of_approvals_onboards_a_file() {
         .write_file("renamed.json", workspace.read_file("onboard.json").replace("DOGE", "DUST"));
     assert!(workspace.capture_output("approve renamed.json", 0).contains("DUST (unverified"));
 
+    // The totals would not show this event among thousands.
+    let mut edited: Value = workspace.read_file("onboard.json").parse().unwrap();
+    edited[2]["event"]["action"] = json!({"set_owner_key": {"owner_key": key, "proposed_at": 0}});
+    edited[2]["approvals"] = json!([]);
+    workspace.write_file("edited.json", edited.to_string());
+    workspace.assert_error("approve edited.json", 1, "only registrations and deposits");
+
     // Account 1 has another owner.
     for _ in 0..2 {
         assert_eq!(workspace.run_expecting(&submission, 3)["applied_count"], 4);
@@ -208,6 +265,32 @@ fn a_pair_trades_by_name_after_a_tick_change_and_a_relisting() {
     workspace.assert_rejection("order sell 0.2 BTC-USD -p 1005 -a 1", "pair_delisted");
     workspace.run_command("admin list-pair BTC USD --shard 0 --tick-size 0.5 --lot-size 0.1");
     assert_trade("1005.5");
+}
+
+#[test]
+fn a_watched_book_follows_a_tick_change() {
+    let workspace = Workspace::start_funded_cluster();
+    let book = workspace.start_stream("watch book BTC-USD");
+    book.assert_next(json!({"asks": []}));
+    workspace.run_command("admin set-tick-size BTC-USD 0.5");
+    for quantity in ["0.5", "1"] {
+        workspace.run_command("order sell 0.5 BTC-USD -p 100.5 -a 1");
+        book.assert_next(json!({"asks": [{"price": "100.5", "quantity": quantity}]}));
+    }
+}
+
+#[test]
+fn a_workload_needs_the_current_tick_size() {
+    let workspace = Workspace::start_cluster();
+    workspace.run_command("admin set-tick-size BTC-USD 0.5");
+    workspace.write_file("deposits.csv", "account,shard,asset,amount\n1,0,BTC,1\n");
+    let header = "time_us,account,pair,action,order_id,side,price,quantity,time_in_force,target_id";
+    workspace.write_file("orders.csv", format!("{header}\n0,1,BTC-USD,place,1,sell,100.5,1,gtc,"));
+    let load = "load --workload . --clients 1 --threads 1";
+    workspace.assert_error(load, 1, "tick_size");
+    workspace.write_file("markets.csv", MARKETS.replace("BTC,USD,0.01", "BTC,USD,0.5"));
+    workspace.assert_result(load, json!({"events_rejected": 0}));
+    workspace.assert_result("book BTC-USD", json!({"asks": [{"price": "100.5"}]}));
 }
 
 #[test]

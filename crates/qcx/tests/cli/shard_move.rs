@@ -98,6 +98,34 @@ fn current_keys_decide_who_reads_the_history_before_the_move() {
 }
 
 #[test]
+fn controls_move_with_the_shard_and_change_in_its_dedicated_group() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("admin set-tick-size BTC-USD 5");
+    workspace.run_command(&format!("{SELL_ORDER} --bot 1"));
+    workspace.run_command("order sell 1 BTC-USD -p 100 -a 1 --id 8 --bot 2");
+    workspace.run_command("account freeze -a 2");
+    workspace.run_command("admin halt");
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+
+    workspace.assert_rejection(BUY_ORDER, "market_halted");
+    workspace.run_command("admin resume");
+    workspace.assert_rejection(BUY_ORDER, "account_frozen");
+    workspace.run_command("account unfreeze -a 2");
+    workspace.assert_result(BUY_ORDER, json!({"fills": [{"price": "100"}]}));
+    workspace.run_command("dead-man-switch arm 1ms --shard 0 -a 1 --bot 1");
+    workspace.assert_result("orders -a 1", json!({"open_orders": [{"id": 8}]}));
+    let key = workspace.generate_key("new.key");
+    workspace.run_command(&format!("account set-owner-key {key} -a 1"));
+    let watch = "watch account -a 1 --shard 0 --from 2 --count 1";
+    workspace.assert_error(watch, 1, "the key may not read");
+    workspace.run_command(&format!("{watch} --key new.key"));
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[4..5], "audit");
+}
+
+#[test]
 fn running_gateway_follows_the_move() {
     let (mut workspace, ports) = (Workspace::start_funded_cluster(), reserve_ports(1).unwrap());
     let (mut cluster, address) = (workspace.cluster.take().unwrap(), ports[0].address);
