@@ -40,7 +40,7 @@ None of the rejected options in this table was built.
 | --- | --- | --- |
 | No transparent huge pages | p99 above the probe's: REST 1.1 and 1.8 ms against 1.0 and 1.2; FIX 10.8 and 4.8 against 1.0 and 6.5 | No |
 | Python decodes a receipt only when it is read (commit 392297a) | 750 to 770 instead of 830 to 920 µs of CPU for a single order, but the same 2.1 to 2.5 ms above the probe's p50. The guess that the receipt dominated was wrong. | No |
-| FIX reserves sequence numbers 5,000 reports in advance. Every 10,000th report had waited for a commit. | Not measured; the figures in the manual precede it. | Yes |
+| FIX reserves sequence numbers 5,000 reports in advance. Every 10,000th report had waited for a commit. | p99 above the probe's: 9.8, 8.7 and 2.1 ms against 6.0, 11.6 and 25.3. The runs did not alternate and the nodes had changed too, so this shows no gain beyond noise. | Yes |
 
 The probe's p99 also rose, from 5 to as much as 33 ms, but only in runs through the gateway. The gateway's store shares the disk with the
 nodes' logs there, which is the likely cause and was not tested.
