@@ -44,11 +44,7 @@ pub struct Sequencer {
 fn deserialize_pending<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<PendingRequests, D::Error> {
-    let mut pending = PendingRequests::default();
-    for (key, timestamps) in BTreeMap::deserialize(deserializer)? {
-        pending.get_or_insert_with(key, || timestamps);
-    }
-    Ok(pending)
+    BTreeMap::deserialize(deserializer).map(PendingRequests::from_iter)
 }
 
 fn serialize_pending<S: Serializer>(
@@ -86,6 +82,11 @@ impl Sequencer {
     /// A settled key stays settled.
     pub fn is_settled(&self, key: &RequestKey) -> bool {
         key.expires_at < self.horizon || self.tombstones.contains(key)
+    }
+
+    /// Loads what `is_settled` will read for `keys`.
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        self.tombstones.prefetch_keys(keys);
     }
 
     /// Whether a committed log holds the request and it is not settled.
@@ -131,6 +132,9 @@ impl Sequencer {
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.
     pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
         self.previous_complete_until.get_or_insert(self.get_complete_until());
+        let keys = segment.entries().iter().map(|entry| entry.key);
+        self.pending.prefetch_keys(keys.clone());
+        self.tombstones.prefetch_keys(keys);
         for entry in segment.entries() {
             let timestamp = entry.timestamp.min(LATEST);
             if let Some(timestamps) = self.pending.get_mut(&entry.key) {

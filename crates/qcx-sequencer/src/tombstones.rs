@@ -4,8 +4,7 @@
 //! entries without holding its body. Buckets by expiry time keep the active set in cache, make
 //! expiry cheap and make a snapshot a copy of pointers.
 
-use crate::RequestKey;
-use foldhash::HashSet;
+use crate::{ArrivalMap, RequestKey};
 use qcx_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -13,17 +12,16 @@ use std::sync::Arc;
 
 /// A bucket spans 2^27 ns, about 134 ms.
 const BUCKET_SHIFT: u32 = 27;
-/// A bucket of this size is likely to grow as large as its predecessor.
-const RESERVATION_THRESHOLD: usize = 100;
 
 /// The first half of a request digest. A collision suppresses only a request of its own creator.
 type Fingerprint = [u8; 16];
+type Bucket = Arc<ArrivalMap<Fingerprint, ()>>;
 type SortedBuckets = BTreeMap<u64, Vec<Fingerprint>>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "SortedBuckets", into = "SortedBuckets")]
 pub(crate) struct Tombstones {
-    buckets: BTreeMap<u64, Arc<HashSet<Fingerprint>>>,
+    buckets: BTreeMap<u64, Bucket>,
 }
 
 fn locate_key(key: &RequestKey) -> (u64, Fingerprint) {
@@ -33,20 +31,25 @@ fn locate_key(key: &RequestKey) -> (u64, Fingerprint) {
 impl Tombstones {
     pub fn contains(&self, key: &RequestKey) -> bool {
         let (bucket_number, fingerprint) = locate_key(key);
-        self.buckets.get(&bucket_number).is_some_and(|bucket| bucket.contains(&fingerprint))
+        self.buckets.get(&bucket_number).is_some_and(|bucket| bucket.get(&fingerprint).is_some())
+    }
+
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        let locations = Vec::from_iter(keys.map(|key| locate_key(&key)));
+        for run in locations.chunk_by(|left, right| left.0 == right.0) {
+            if let Some(bucket) = self.buckets.get(&run[0].0) {
+                bucket.prefetch_keys(run.iter().map(|&(_, fingerprint)| fingerprint));
+            }
+        }
     }
 
     pub fn insert_keys<'a>(&mut self, keys: impl Iterator<Item = &'a RequestKey>) {
         let locations: Vec<_> = keys.map(locate_key).collect();
         for run in locations.chunk_by(|left, right| left.0 == right.0) {
-            let bucket_number = run[0].0;
-            let previous = self.buckets.range(..bucket_number).next_back();
-            let previous_size = previous.map_or(0, |(_, bucket)| bucket.len());
-            let bucket = Arc::make_mut(self.buckets.entry(bucket_number).or_default());
-            if (bucket.len()..bucket.len() + run.len()).contains(&RESERVATION_THRESHOLD) {
-                bucket.reserve(previous_size.saturating_sub(bucket.len()));
+            let bucket = Arc::make_mut(self.buckets.entry(run[0].0).or_default());
+            for &(_, fingerprint) in run {
+                bucket.get_or_insert_with(fingerprint, || ());
             }
-            bucket.extend(run.iter().map(|&(_, fingerprint)| fingerprint));
         }
     }
 
@@ -62,15 +65,17 @@ impl Tombstones {
 
 impl From<SortedBuckets> for Tombstones {
     fn from(lists: SortedBuckets) -> Self {
-        let create_bucket = |(number, list)| (number, Arc::new(HashSet::from_iter(list)));
+        let create_bucket = |(number, list): (u64, Vec<_>)| {
+            (number, Arc::new(list.into_iter().map(|fingerprint| (fingerprint, ())).collect()))
+        };
         Self { buckets: lists.into_iter().map(create_bucket).collect() }
     }
 }
 
 impl From<Tombstones> for SortedBuckets {
     fn from(tombstones: Tombstones) -> Self {
-        let sort_bucket = |(number, bucket): (u64, Arc<HashSet<Fingerprint>>)| {
-            let mut list: Vec<_> = bucket.iter().copied().collect();
+        let sort_bucket = |(number, bucket): (u64, Bucket)| {
+            let mut list: Vec<_> = bucket.iter().map(|(&fingerprint, ())| fingerprint).collect();
             list.sort_unstable_by_key(|&fingerprint| u128::from_be_bytes(fingerprint));
             (number, list)
         };

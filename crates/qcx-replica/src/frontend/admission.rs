@@ -5,7 +5,7 @@
 
 use super::delay_limit::{DelayLimit, DrainSample};
 use super::rate::RateEstimator;
-use super::senders::{AccountSlot, GroupBit, Sender, Senders};
+use super::senders::{GroupBit, Sender, Senders};
 use super::sessions::Sessions;
 use super::shedding::{compute_cancellation_allowance, compute_thresholds, hash_to_unit_interval};
 use super::{FrontendConfig, FrontendContext, KeyChange, OrderingLoad, RateLimit};
@@ -217,12 +217,11 @@ impl Admission {
     }
 
     /// Checks the limits that do not depend on the sender's usage, and identifies the sender.
-    /// `slot` is the result of `Senders::find_account`.
     pub fn classify_request(
         &mut self,
         connection: ConnectionId,
         request: &SignedRequest,
-        slot: Option<AccountSlot>,
+
         sessions: &Sessions,
         now: Timestamp,
     ) -> Result<(GroupId, Sender), RefusalCause> {
@@ -248,7 +247,7 @@ impl Admission {
             && self.has_authority_threshold(&part)
         {
             Sender::Approved(hash_approvals(&part))
-        } else if let Some(slot) = slot
+        } else if let Some(slot) = self.senders.find_account(request.account)
             && self.senders.get_account_mut(slot).authorization.contains(&login, state.bit)
         {
             Sender::Account(slot)

@@ -49,6 +49,10 @@ impl Deferral {
         limit.min(MAX_LIMIT).min(history.valid_count.saturating_add(INITIAL_LIMIT))
     }
 
+    pub fn prefetch_digests(&self, digests: impl Iterator<Item = Digest>) {
+        self.unverified.prefetch_keys(digests.map(|digest| digest.get_prefix()));
+    }
+
     /// Returns whether a request whose sender is `account` may be ordered without verification.
     pub fn defer_request(
         &mut self,
@@ -78,13 +82,14 @@ impl Deferral {
         verdicts: &Verdicts,
         senders: &mut Senders,
     ) -> Vec<(ConnectionId, Digest)> {
+        self.prefetch_digests(verdicts.iter().map(|(digest, _)| digest));
         let mut completed = Vec::with_capacity(verdicts.valid.len().min(self.unverified.len()));
         verdicts.iter().for_each(|(digest, is_valid)| {
             if let Some(request) = self.unverified.remove(&digest.get_prefix()) {
-                senders.prefetch_signatures(request.account);
                 completed.push((request, digest, is_valid));
             }
         });
+        senders.prefetch_records(completed.iter().map(|(request, ..)| request.account));
         let failures = completed.into_iter().filter_map(|(request, digest, is_valid)| {
             let history = &mut senders.get_account_mut(request.account).signatures;
             history.unverified_count -= 1;

@@ -31,6 +31,7 @@ pub fn deliver_batch(
     let mut add_deliveries = |connections: &[ConnectionId], leaf_index: u32| {
         deliveries.extend(connections.iter().map(|&connection| (connection, leaf_index)));
     };
+    sessions.prefetch_keys(batch.recipients.iter().map(|&(key, _)| key));
     let mut has_shared_key = false;
     for (key, leaf_index) in &batch.recipients {
         let connections = sessions.find_connections(key);

@@ -4,9 +4,10 @@ use super::rate::RateEstimator;
 use super::{FrontendConfig, RateLimit};
 use crate::ConnectionId;
 use foldhash::HashMap;
-use qcx_protocol::prefetch::prefetch;
+use qcx_protocol::prefetch::PrefetchQueue;
 use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::{AccountId, PublicKey, Timestamp};
+use qcx_sequencer::ArrivalMap;
 use std::time::Duration;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
@@ -114,7 +115,7 @@ pub struct AccountRecord {
 
 #[derive(Default)]
 pub struct Senders {
-    account_slots: HashMap<AccountId, AccountSlot>,
+    account_slots: ArrivalMap<AccountId, AccountSlot>,
     /// Only registered accounts get one, so none is ever removed.
     accounts: Vec<AccountRecord>,
     approved: HashMap<u64, SenderUsage>,
@@ -123,20 +124,24 @@ pub struct Senders {
 }
 
 impl Senders {
-    /// Also starts to load the record into the cache.
     pub fn find_account(&self, account: AccountId) -> Option<AccountSlot> {
-        let slot = *self.account_slots.get(&account)?;
-        prefetch(&self.accounts[slot.0 as usize]);
-        Some(slot)
+        self.account_slots.get(&account).copied()
     }
 
-    pub fn prefetch_signatures(&self, slot: AccountSlot) {
-        prefetch(&self.accounts[slot.0 as usize].signatures);
+    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
+        self.account_slots.prefetch_keys(accounts.clone());
+        self.prefetch_records(accounts.filter_map(|account| self.find_account(account)));
+    }
+
+    pub fn prefetch_records(&self, slots: impl Iterator<Item = AccountSlot>) {
+        let mut queue = PrefetchQueue::default();
+        slots.for_each(|slot| queue.push_value(&self.accounts[slot.0 as usize]));
+        queue.flush();
     }
 
     /// `account` must be registered.
     pub fn find_or_insert_account(&mut self, account: AccountId) -> AccountSlot {
-        *self.account_slots.entry(account).or_insert_with(|| {
+        *self.account_slots.get_or_insert_with(account, || {
             self.accounts.push(AccountRecord::default());
             AccountSlot(self.accounts.len() as u32 - 1)
         })

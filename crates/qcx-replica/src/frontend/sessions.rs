@@ -5,9 +5,10 @@ use foldhash::{HashMap, HashSet};
 use qcx_protocol::message::DeliveryMode;
 use qcx_protocol::rate_limit::TokenBucket;
 use qcx_protocol::{Digest, GroupId, PublicKey, ShardId};
+use qcx_sequencer::ArrivalMap;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
+
 use std::hash::Hash;
 
 /// Deliveries that keep their leaves after a login or subscription, which the nodes that the client
@@ -30,11 +31,11 @@ pub struct Session {
 }
 
 /// Each list is sorted.
-type ConnectionIndex<K> = HashMap<K, SmallVec<[ConnectionId; 1]>>;
+type ConnectionIndex<K> = ArrivalMap<K, SmallVec<[ConnectionId; 1]>>;
 
 /// Returns whether `added` was absent.
 fn add_to_index<K: Eq + Hash>(index: &mut ConnectionIndex<K>, key: K, added: ConnectionId) -> bool {
-    let connections = index.entry(key).or_default();
+    let connections = index.get_or_insert_with(key, SmallVec::new);
     connections
         .binary_search(&added)
         .map_err(|position| connections.insert(position, added))
@@ -42,10 +43,10 @@ fn add_to_index<K: Eq + Hash>(index: &mut ConnectionIndex<K>, key: K, added: Con
 }
 
 fn remove_from_index<K: Eq + Hash>(index: &mut ConnectionIndex<K>, key: K, removed: ConnectionId) {
-    if let Entry::Occupied(mut entry) = index.entry(key) {
-        entry.get_mut().retain(|connection| *connection != removed);
-        if entry.get().is_empty() {
-            entry.remove();
+    if let Some(connections) = index.get_mut(&key) {
+        connections.retain(|connection| *connection != removed);
+        if connections.is_empty() {
+            index.remove(&key);
         }
     }
 }
@@ -138,6 +139,10 @@ impl Sessions {
             DeliveryMode::Signatures if needs_leaves => DeliveryMode::Compact,
             mode => mode,
         }
+    }
+
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = PublicKey>) {
+        self.connections_by_key.prefetch_keys(keys);
     }
 
     pub fn find_connections(&self, key: &PublicKey) -> &[ConnectionId] {

@@ -211,18 +211,18 @@ impl Frontend {
     fn process_messages(&mut self, now: Timestamp, outbox: &mut Outbox) -> Vec<Submission> {
         let mut messages = std::mem::take(&mut self.queued_messages);
         let mut submissions = Vec::with_capacity(messages.len());
-        // A loop of nothing but lookups overlaps their cache misses.
-        let slots = Vec::from_iter(messages.iter().map(|(_, message, _)| match message {
-            ClientMessage::Submit(request) => self.admission.senders.find_account(request.account),
-            _ => None,
+        self.admission.senders.prefetch_accounts(messages.iter().filter_map(|(_, message, _)| {
+            match message {
+                ClientMessage::Submit(request) => Some(request.account),
+                _ => None,
+            }
         }));
-        for ((connection, message, received_at), slot) in messages.drain(..).zip(slots) {
+        for (connection, message, received_at) in messages.drain(..) {
             let ClientMessage::Submit(request) = message else {
                 self.process_call(connection, message, now, outbox);
                 continue;
             };
-            let result =
-                self.admission.classify_request(connection, &request, slot, &self.sessions, now);
+            let result = self.admission.classify_request(connection, &request, &self.sessions, now);
             let Some(session) = self.sessions.get_mut(connection) else { continue };
             match result {
                 Ok((group, sender)) => {

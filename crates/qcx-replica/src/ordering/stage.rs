@@ -134,6 +134,9 @@ impl Ordering {
         self.fetcher.credit_admission(event_counts.sum());
         self.route_events();
         let Self { env, health, chain, store, logs, .. } = self;
+        let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
+        chain.sequencer().prefetch_keys(keys.clone());
+        store.prefetch_keys(keys);
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
             let key = RequestKey::from(&request);
@@ -258,6 +261,7 @@ impl Ordering {
         {
             let Self { env, health, chain, store, logs, fetcher, .. } = self;
             env.pacing.record_peer_segment(env.now);
+            store.prefetch_keys(signed.segment.entries().iter().map(|entry| entry.key));
             let fetch_at = fetcher.compute_fetch_time(env, health, &signed.segment);
             logs.insert_segment(env, health, author, signed, fetch_at);
             let is_available = |key: &_| store.is_available(chain.sequencer(), key);
@@ -364,7 +368,7 @@ impl Ordering {
             }
             let id = path.next().filter(|_| !chain.has_incomplete_block());
             let Some((block, qc)) = id.and_then(|id| consensus.commit_block(id)) else { break };
-            let request_count = chain.apply_block(block, qc, |key| store.remove_request(key));
+            let request_count = chain.apply_block(block, qc, |keys| store.remove_requests(keys));
             logs.credit_sequenced_requests(request_count);
         }
         if consensus.tree().root() != previous_root {

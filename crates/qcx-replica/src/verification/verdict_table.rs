@@ -46,6 +46,7 @@ impl VerdictTable {
 
     pub fn insert_own_verdicts(&mut self, verdicts: &Verdicts, now: Timestamp) {
         self.remove_stale_entries(now);
+        self.entries.prefetch_keys(verdicts.iter().map(|(digest, _)| digest));
         for (digest, is_valid) in verdicts.iter() {
             *self.entries.get_or_insert_with(digest, Entry::default) =
                 Entry { own_verdict: Some(is_valid), ..Entry::default() };
@@ -55,7 +56,9 @@ impl VerdictTable {
     pub fn insert_attestations(&mut self, peer: OperatorId, digests: &[Digest], now: Timestamp) {
         self.remove_stale_entries(now);
         let count = &mut self.unmatched_counts[peer.index()];
-        for &digest in digests.iter().take(MAX_UNMATCHED_COUNT - *count) {
+        let digests = digests.iter().take(MAX_UNMATCHED_COUNT - *count).copied();
+        self.entries.prefetch_keys(digests.clone());
+        for digest in digests {
             self.entries.get_or_insert_with(digest, Entry::default).has_attested[peer.index()] =
                 true;
             *count += 1;
@@ -74,6 +77,10 @@ impl VerdictTable {
         self.next_sweep_at = now + SWEEP_INTERVAL;
         self.credit_peers(CREDIT_PER_SWEEP);
         self.entries.retain(|_, entry| !std::mem::replace(&mut entry.is_marked, true));
+    }
+
+    pub fn prefetch_digests(&self, digests: impl Iterator<Item = Digest>) {
+        self.entries.prefetch_keys(digests);
     }
 
     /// Two attestations suffice, because one of them is honest.

@@ -99,13 +99,13 @@ impl CommittedChain {
         [self.sequencer.next_deadline(), execution_deadline].into_iter().flatten()
     }
 
-    /// Applies the next committed block, and returns how many requests it sequences. `take_request`
-    /// removes a request from the pool, and returns it with its write-ahead log sequence number.
+    /// Applies the next committed block, and returns how many requests it sequences. `take_requests`
+    /// removes them from the pool, and returns each with its write-ahead log sequence number.
     pub fn apply_block(
         &mut self,
         stored: StoredBlock,
         certificate: QuorumCertificate,
-        mut take_request: impl FnMut(&RequestKey) -> Option<(SignedRequest, u64)>,
+        take_requests: impl FnOnce(&[RequestKey]) -> Vec<Option<(SignedRequest, u64)>>,
     ) -> usize {
         assert!(
             self.incomplete.is_none(),
@@ -121,10 +121,10 @@ impl CommittedChain {
             min_wal_sequence: stored.wal_sequence.unwrap_or(u64::MAX),
         };
         let mut attached_requests = stored.attached_requests.into_iter();
-        for (index, key) in keys.into_iter().enumerate() {
+        for (index, (pooled, key)) in take_requests(&keys).into_iter().zip(keys).enumerate() {
             let attached =
                 attached_requests.next().filter(|request| RequestKey::from(request) == key);
-            let pooled = take_request(&key).map(|(request, wal_sequence)| {
+            let pooled = pooled.map(|(request, wal_sequence)| {
                 incomplete.min_wal_sequence = incomplete.min_wal_sequence.min(wal_sequence);
                 request
             });

@@ -12,7 +12,7 @@ fn block_is_delivered_only_with_all_its_sequenced_requests() {
         vec![create_request(2, SECOND)];
     tree.insert_certificate(certify_block(&block));
     let (stored, certificate) = tree.commit_child(block.compute_id()).unwrap();
-    assert_eq!(chain.apply_block(stored, certificate, |_| None), 1);
+    assert_eq!(chain.apply_block(stored, certificate, |keys| vec![None; keys.len()]), 1);
     assert!(!chain.try_deliver_block(&mut env, tree.root_cut()));
     assert_eq!((chain.height(), chain.get_root_height()), (0, 1));
     chain.supply_request(&request);

@@ -88,9 +88,14 @@ impl RequestStore {
         self.pool.insert(request, state, wal_sequence)
     }
 
-    /// Returns the request with the sequence number of its WAL record.
-    pub fn remove_request(&mut self, key: &RequestKey) -> Option<(SignedRequest, u64)> {
-        self.pool.remove(key).map(|pooled| (pooled.request, pooled.wal_sequence))
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        self.pool.prefetch_keys(keys);
+    }
+
+    /// Returns each request with the sequence number of its WAL record.
+    pub fn remove_requests(&mut self, keys: &[RequestKey]) -> Vec<Option<(SignedRequest, u64)>> {
+        let removed = self.pool.remove_requests(keys).into_iter();
+        removed.map(|pooled| pooled.map(|pooled| (pooled.request, pooled.wal_sequence))).collect()
     }
 
     pub fn reset_seat(&mut self, seat: OperatorId) {

@@ -138,8 +138,16 @@ impl RequestPool {
         requests.collect()
     }
 
-    pub fn remove(&mut self, key: &RequestKey) -> Option<PooledRequest> {
-        self.requests.remove(key).inspect(|pooled| self.load.subtract_request(pooled))
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        self.requests.prefetch_keys(keys);
+    }
+
+    pub fn remove_requests(&mut self, keys: &[RequestKey]) -> Vec<Option<PooledRequest>> {
+        self.prefetch_keys(keys.iter().copied());
+        let removed = Vec::from_iter(keys.iter().map(|key| self.requests.remove(key)));
+        // A loop of its own overlaps the cache misses of the requests.
+        removed.iter().flatten().for_each(|pooled| self.load.subtract_request(pooled));
+        removed
     }
 
     pub fn remove_matching(
