@@ -8,18 +8,16 @@ use qcx_protocol::request::{Approval, ApprovalStatement};
 use qcx_protocol::{Digest, Timestamp};
 
 impl ApprovedEvents {
-    /// Counts the approvals that are correctly signed and not expired at consensus time `time`.
-    pub(super) fn count_usable_approvals(
+    /// Yields the expiry of each approval that is correctly signed.
+    pub(super) fn iter_valid_expiries(
         &self,
         cluster_id: &Digest,
         NumberSpace { shard, account, .. }: NumberSpace,
-        time: Timestamp,
-    ) -> usize {
-        let is_usable = |&&Approval { key, expires_at, ref signature }: &&Approval| {
+    ) -> impl Iterator<Item = Timestamp> {
+        self.approvals.iter().filter_map(move |&Approval { key, expires_at, ref signature }| {
             let statement = ApprovalStatement { shard, account, events: &self.events, expires_at };
-            expires_at >= time && key.verify(cluster_id, &statement, signature)
-        };
-        self.approvals.iter().filter(is_usable).count()
+            key.verify(cluster_id, &statement, signature).then_some(expires_at)
+        })
     }
 
     /// Whether some approvals may suffice although the shard has denied all of them together.
@@ -29,8 +27,8 @@ impl ApprovedEvents {
         cluster_id: &Digest,
         space: NumberSpace,
     ) -> bool {
-        let last_expiry = self.approvals.iter().map(|approval| approval.expires_at).max();
-        let count = self.count_usable_approvals(cluster_id, space, last_expiry.unwrap_or_default());
-        (1..self.approvals.len()).contains(&count)
+        let expiries = Vec::from_iter(self.iter_valid_expiries(cluster_id, space));
+        (1..self.approvals.len()).contains(&expiries.len())
+            || expiries.iter().min() != expiries.iter().max()
     }
 }

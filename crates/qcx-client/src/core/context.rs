@@ -39,7 +39,7 @@ impl Context {
     ) -> SubmissionFailure {
         let cluster_id = &self.sessions.cluster_id;
         let can_execute = approved.is_some_and(|approved| {
-            approved.count_usable_approvals(cluster_id, space, time) > 0
+            approved.iter_valid_expiries(cluster_id, space).any(|expires_at| expires_at >= time)
                 && (denial != SubmissionFailure::Unauthorized
                     || approved.may_have_sufficient_subset(cluster_id, space))
         });

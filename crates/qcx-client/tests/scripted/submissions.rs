@@ -202,6 +202,25 @@ fn approved_events_survive_retries_and_resubmission() {
 }
 
 #[test]
+fn invalid_approval_with_the_latest_expiry_does_not_deny_the_valid_ones() {
+    let mut venue = Venue::new();
+    let origin =
+        Origin { key: venue.core.add_key(derive_test_key("custodian", 0)), ..venue.origin };
+    let action = Action::Deposit { asset: AssetId(0), amount: Amount::ONE };
+    let events = vec![Event { number: OrderNumber(10), action }];
+    let expires_at = venue.time + Duration::from_secs(3600);
+    let statement =
+        ApprovalStatement { shard: SHARD, account: TRADER, events: &events, expires_at };
+    let cluster_id = venue.core.committee().cluster_id;
+    let [first, second] =
+        [0, 1].map(|index| statement.sign(&cluster_id, &derive_test_key("custodian", index)));
+    let approvals = vec![Approval { expires_at: Timestamp::MAX, ..first }, first, second];
+    let ids = venue.core.submit_approved(origin, events, approvals, Default::default()).unwrap();
+    venue.run_milliseconds(10_000);
+    assert_eq!(venue.get_failure(ids[0]), SubmissionFailure::Unknown { last_refusal: None });
+}
+
+#[test]
 fn refusals_back_off_and_are_never_outcomes() {
     let mut venue = Venue::new();
     venue.update_replicas(|replica| replica.refusal = Some(RefusalCause::Overloaded));
