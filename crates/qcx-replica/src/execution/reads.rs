@@ -27,6 +27,8 @@ const MAX_SIGNATURES_PER_POLL: usize = 32;
 const ANSWER_COST: VirtualTime = 20_000;
 const ROW_COST: VirtualTime = 100;
 const ROWS_PER_ACCOUNT_SEARCH: u32 = 4;
+/// Under the limits on waiting reads, this many keys of a query count as one more read.
+const KEYS_PER_WAITING_READ: usize = 16;
 /// A read behind this much work of its own connection is a background read. Its finish time is
 /// raised by `BACKGROUND_OFFSET`, so it follows all others.
 const MAX_FOREGROUND_COST: VirtualTime = 100_000_000;
@@ -66,9 +68,14 @@ fn estimate_cost(query: &Query) -> VirtualTime {
     ANSWER_COST + u64::from(row_count) * ROW_COST
 }
 
+fn compute_weight(read: &Read) -> usize {
+    1 + read.query.iter_keys().count() / KEYS_PER_WAITING_READ
+}
+
 #[derive(Default)]
 struct ConnectionReads {
     serials: BTreeSet<ReadSerial>,
+    weight: usize,
     last_finish_time: VirtualTime,
 }
 
@@ -99,7 +106,8 @@ pub struct ReadQueue {
     virtual_time: VirtualTime,
     /// No entry is empty.
     connections: HashMap<ConnectionId, ConnectionReads>,
-    connections_by_read_count: BTreeSet<(usize, ConnectionId)>,
+    connections_by_weight: BTreeSet<(usize, ConnectionId)>,
+    total_weight: usize,
     unsigned: VecDeque<UnsignedAnswer>,
     unsigned_byte_count: usize,
 }
@@ -113,7 +121,7 @@ impl ReadQueue {
         self.shard_counts.get(&shard).is_some_and(|&count| count > 0)
     }
 
-    /// In a full queue, the read displaces the newest one of the connection that has the most.
+    /// In a full queue, the read displaces the newest ones of the connection that has the most.
     pub fn add_read(
         &mut self,
         caller: Caller,
@@ -122,20 +130,24 @@ impl ReadQueue {
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Result<(), RefusalCause> {
-        let read_count =
-            self.connections.get(&caller.connection).map_or(0, |reads| reads.serials.len());
-        if read_count >= config.max_waiting_reads_per_connection {
+        let weight = compute_weight(&read);
+        let connection_weight =
+            weight + self.connections.get(&caller.connection).map_or(0, |reads| reads.weight);
+        if connection_weight > config.max_waiting_reads_per_connection {
             return Err(RefusalCause::Overloaded);
         }
-        if self.waiting.len() >= config.max_waiting_reads {
+        while self.total_weight + weight > config.max_waiting_reads {
             let largest =
-                self.connections_by_read_count.last().filter(|(count, _)| *count > read_count + 1);
+                self.connections_by_weight.last().filter(|(other, _)| *other > connection_weight);
             let serial = largest.and_then(|&(_, connection)| self.find_newest_read(connection));
             let displaced = self.remove_read(serial.ok_or(RefusalCause::Overloaded)?);
             displaced.caller.refuse_call(RefusalCause::Overloaded, outbox);
         }
         let serial = self.next_serial;
-        self.update_connection(caller.connection, |serials| _ = serials.insert(serial));
+        self.update_connection(caller.connection, |reads| {
+            reads.serials.insert(serial);
+            reads.weight += weight;
+        });
         *self.shard_counts.entry(read.shard).or_default() += 1;
         self.awaiting_height.insert((read.min_height, serial));
         let timeout_at = now + READ_TIMEOUT;
@@ -151,15 +163,17 @@ impl ReadQueue {
     fn update_connection(
         &mut self,
         connection: ConnectionId,
-        update_serials: impl FnOnce(&mut BTreeSet<ReadSerial>),
+        update_reads: impl FnOnce(&mut ConnectionReads),
     ) {
-        let serials = &mut self.connections.entry(connection).or_default().serials;
-        self.connections_by_read_count.remove(&(serials.len(), connection));
-        update_serials(serials);
-        if serials.is_empty() {
+        let reads = self.connections.entry(connection).or_default();
+        self.connections_by_weight.remove(&(reads.weight, connection));
+        self.total_weight -= reads.weight;
+        update_reads(reads);
+        self.total_weight += reads.weight;
+        if reads.serials.is_empty() {
             self.connections.remove(&connection);
         } else {
-            self.connections_by_read_count.insert((serials.len(), connection));
+            self.connections_by_weight.insert((reads.weight, connection));
         }
     }
 
@@ -176,7 +190,10 @@ impl ReadQueue {
         self.awaiting_time.remove(&(waiting.read.min_time, serial));
         self.satisfied.remove(&(waiting.read.shard, waiting.finish_time, serial));
         *self.shard_counts.entry(waiting.read.shard).or_default() -= 1;
-        self.update_connection(waiting.caller.connection, |serials| _ = serials.remove(&serial));
+        self.update_connection(waiting.caller.connection, |reads| {
+            reads.serials.remove(&serial);
+            reads.weight -= compute_weight(&waiting.read);
+        });
         waiting
     }
 

@@ -290,6 +290,27 @@ fn unsatisfiable_reads_exclude_no_other_connection_and_end_with_their_own() {
 }
 
 #[test]
+fn keys_of_waiting_reads_count_towards_the_limits() {
+    const READ_WEIGHT: usize = MAX_READS_PER_CONNECTION / 2;
+    let mut harness = ExecutionHarness::new();
+    let max_count = ExecutionConfig::default().max_waiting_reads / READ_WEIGHT;
+    let reader = message::FeedReader { account: AccountId(1), key: PublicKey([0; 32]) };
+    let query = Query::FeedIndexes(vec![reader; 16 * (READ_WEIGHT - 1)]);
+    let read = Read { shard: ShardId(0), min_height: 1, min_time: Timestamp::ZERO, query };
+    for (serials, expected_count) in [(vec![1; 3], 2), (Vec::from_iter(2..2000), max_count)] {
+        for serial in serials {
+            let (connection, read) = (ConnectionId { frontend_index: 0, serial }, read.clone());
+            harness.handle_input(0, ExecutionInput::Read { connection, call: 1, read });
+        }
+        let actual_count = harness.replicas[0].stage.get_status().waiting_read_count;
+        assert_eq!(actual_count, expected_count as u64);
+    }
+    take_replies(&mut harness);
+    (0..READ_WEIGHT - 2).for_each(|_| send_read(&mut harness, 0, 1, Timestamp::ZERO));
+    assert_eq!(take_replies(&mut harness), [Err(RefusalCause::Overloaded)]);
+}
+
+#[test]
 fn small_read_is_answered_before_earlier_large_reads_of_other_connections() {
     let mut harness = ExecutionHarness::new();
     for serial in 1..=100 {
