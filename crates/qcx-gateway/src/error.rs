@@ -8,6 +8,9 @@ use serde::Serialize;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+/// A message can quote its request, and waits in memory until the client reads it.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
     #[error(transparent)]
@@ -108,7 +111,8 @@ pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ErrorCode {
     pub fn with_message(self, message: impl ToString) -> ApiError {
-        let message = message.to_string();
+        let mut message = message.to_string();
+        message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
         ApiError { code: self, message, reason: None, receipt_id: None, duplicate: false }
     }
 }

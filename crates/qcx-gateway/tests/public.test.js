@@ -64,6 +64,29 @@ test("the public listener and monitoring", async (context) => {
     }
   });
 
+  await context.test("an error repeats a bounded part of its call", async () => {
+    const calls = Array.from({ length: 100 }, () => stream.callMethod("é".repeat(30_000)));
+    for (const { error } of await Promise.all(calls)) {
+      assert.match(error.message, /unknown variant/);
+      assert(Buffer.byteLength(error.message) <= 1024);
+    }
+  });
+
+  await context.test("the pongs of a reader that has stalled are dropped", async () => {
+    const { socket } = await anonymous.openStream();
+    const [pingCount, payload, pongSizes] = [400_000, Buffer.alloc(125), []];
+    socket.on("pong", (data) => pongSizes.push(data.length)).pause();
+    for (let index = 0; index < pingCount; index++) socket.ping(payload);
+    await new Promise((resolve) => socket.ping(resolve));
+    socket.resume();
+    await waitUntil(() => {
+      socket.ping();
+      return pongSizes.at(-1) === 0;
+    });
+    assert(pongSizes.length < pingCount);
+    socket.close();
+  });
+
   await context.test("anonymous readers share one limit that excludes tokens", async () => {
     const readBook = () => readPublic("markets/BTC-USD/book");
     const answers = await Promise.all(Array.from({ length: 300 }, readBook));

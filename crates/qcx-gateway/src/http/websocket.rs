@@ -40,10 +40,14 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// With this many unanswered requests, the gateway stops reading from the connection.
 const MAX_PENDING_REQUESTS: usize = 8192;
+/// Applies instead of `MAX_PENDING_REQUESTS` while a connection has no token.
+const MAX_ANONYMOUS_REQUESTS: usize = 16;
 const MAX_ID_BYTES: usize = 128;
 const STREAM_QUEUE_CAPACITY: usize = 64;
 /// A larger message counts towards its client's output limit until it is flushed.
 const MAX_UNFLUSHED_BYTES: usize = 64 * 1024;
+/// Limits the unread pongs. Messages need tungstenite's `write_buffer_size` and one fragment.
+const MAX_WRITE_BUFFER_BYTES: usize = 256 * 1024;
 const READ_BUFFER_BYTES: usize = 16 * 1024;
 
 #[derive(Clone, Copy, Deserialize)]
@@ -136,6 +140,7 @@ pub async fn accept_connection(
         .transpose()?;
     let response = create_response_with_body(&request, Body::empty).map_err(to_invalid_request)?;
     let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES))
+        .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES)
         .max_frame_size(Some(MAX_REQUEST_BYTES))
         .max_message_size(Some(MAX_REQUEST_BYTES));
     let upgrade = hyper::upgrade::on(&mut request);
@@ -224,8 +229,11 @@ async fn write_messages(
 impl Connection {
     async fn read_messages(mut self, mut source: SplitStream<WebSocket>) -> Option<()> {
         let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUESTS));
+        let withheld_count = (MAX_PENDING_REQUESTS - MAX_ANONYMOUS_REQUESTS) as u32;
+        let mut withheld_permits = permits.try_acquire_many(withheld_count).ok();
         let authentication_deadline = Instant::now() + AUTHENTICATION_TIMEOUT;
         while !self.quota.is_exceeded() {
+            withheld_permits.take_if(|_| self.principal.borrow().is_some());
             let permit = permits.clone().acquire_owned().await.ok()?;
             let responder = Responder { id: None, queue: self.responses.clone(), permit };
             let is_admitted = self.public_reader.is_some() || self.principal.borrow().is_some();
