@@ -8,9 +8,9 @@ use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
-/// Further lines are dropped, so a blocked standard error never stalls a stage.
 /// Covers a checkpoint of 2,000,000 orders, or the backlog of a market crash.
 const MAX_HEAP_RESERVE_BYTES: u64 = 384 << 20;
+/// Further lines are dropped, so a blocked standard error never stalls a stage.
 const MAX_BUFFERED_LOG_LINES: usize = 8_192;
 
 /// Runs the node until SIGTERM or SIGINT. SIGHUP reloads the topology file. After an error, the
