@@ -122,3 +122,4 @@ A superseded entry says in its first line what replaced it.
 - [Names, and the types of views and heights](names-and-types.md)
 - [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)
 - [A review of the controls and reports](review-of-controls-and-reports.md)
+- [A safety review of recovery, lookups, the SDK and public access](review-of-lookups-and-public-access.md)
