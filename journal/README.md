@@ -52,6 +52,7 @@ A superseded entry says in its first line what replaced it.
 - [Removing pinning, idle polling and the heap reserve](unpinned-threads.md)
 - [The heap reserve returns](page-faults.md)
 - [Running on separate machines](separate-machines.md)
+- [Scaling of release 0.1.0](scaling-of-0.1.0.md)
 
 ## Storage and recovery
 

@@ -73,7 +73,7 @@ write-ahead logs and history use, and tears no block. So only the simulator and 
 
 | figure | commit |
 | --- | --- |
-| [Scaling](../docs/scaling.md): scale out | `98038e4` |
+| [Scaling](scaling-of-0.1.0.md): scale out | `98038e4` |
 | Scaling: least round trip, and a connection per account | `688e1f5`, without LTO |
 | Scaling: one operator fails | `57db2a6` to `656ace5`, without LTO |
 | Scaling: power loss at all four operators | `74acddb` and `656ace5` |
@@ -82,3 +82,16 @@ write-ahead logs and history use, and tears no block. So only the simulator and 
 | Threat model: overtakes by gap on real processes | `2ea5777` |
 
 Of the 48 runs on real processes, `reorder` and `censor` had five each, `slow-leader`, `equivocate` and `forge` three each, and `race` two.
+
+## Runs before 0.2.0
+
+| run | commit | note |
+| --- | --- | --- |
+| Both chaos runs, and 100,000 seeds from 9000000 | `8a37e89` | One seed failed. The run with 30 ms failed with [2,848 ms](recovery-after-outages.md#a-chain-that-advanced-as-fast-as-it-expired), and the other waited 1,622 ms. |
+| Chaos with 30 ms (seed 2656210480), `bench --fault`, a cell's capacity, twice capacity | about `acb8303`, without LTO | |
+| Chaos without delay (seed 670993888), planted bugs, 30 adversary seeds | about `acb8303` | A first attempt at the chaos run was lost with its machine after 3 minutes. |
+| 60 adversary seeds from 9400000 | about `b2da752` | The sweep had not ended after 30 minutes. Run singly, 57 passed within 110 s. 9400007 had then simulated 1,283 s, probably while a denial waited for an expiry. 9400025 and 9400052 had simulated under 3 s, and were not examined. |
+| Scale out, power loss, and the seeds from 9600000 | `5ea899a` | |
+| 100,000 seeds from 9700000 | `4cd2900` | 9798454 fails `Liveness`, also at `5ea899a` but not at `8a37e89`. It is not fixed. |
+
+The first round of power losses began the next run before one generator had made its final reads, which also overwrote that generator's next record.

@@ -69,5 +69,5 @@ execution is behind, and a request is judged by the delay of its own shards. A s
 ## Twice capacity
 
 One run of `--profile overload --seconds 5` offered 2,000,000 events/s, after these changes and those to execution and delivery.
-Its goodput was 1,383,000/s; [the manual](../docs/admission.md#twice-capacity) has the other figures. The generator lagged by 487 ms at the p99.
+Its goodput was 1,383,000/s; [the former manual](scaling-of-0.1.0.md#twice-capacity) has the other figures. The generator lagged by 487 ms at the p99.
 A refusal costs the frontend's parsing, digest and one record, against 16 µs per node for an admitted request with one event.

@@ -130,3 +130,9 @@ sending no receipts, and computing no state roots, for blocks that arrive with a
 - After all four restarted on a cell, the p99 stayed near 70 ms instead of 40 for the remaining 10 s, with either interval.
 - With one node dead and another restarted at peak, 66,000 to 106,000 of 4,500,000 events overtook one that was sent up to 2.8 s
   earlier. The likely cause, not traced, is that the SDK retries all requests when a third session opens.
+
+## Six seconds were too long
+
+A later change let a large state skip every second checkpoint, to save CPU time. After a power loss of all four nodes at peak, one of three runs then
+replayed 1,980 blocks, and served only after 2.6 to 2.8 s. A checkpoint is now skipped only below a replay cost of 500,000. On other machines, three nodes then
+served after 1.4, 1.9 and 2.3 s. So the gain is not established by these runs, and the bound is still missed at times.
