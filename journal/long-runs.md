@@ -92,6 +92,6 @@ Of the 48 runs on real processes, `reorder` and `censor` had five each, `slow-le
 | Chaos without delay (seed 670993888), planted bugs, 30 adversary seeds | about `acb8303` | A first attempt at the chaos run was lost with its machine after 3 minutes. |
 | 60 adversary seeds from 9400000 | about `b2da752` | The sweep had not ended after 30 minutes. Run singly, 57 passed within 110 s. 9400007 had then simulated 1,283 s, probably while a denial waited for an expiry. 9400025 and 9400052 had simulated under 3 s, and were not examined. |
 | Scale out, power loss, and the seeds from 9600000 | `5ea899a` | |
-| 100,000 seeds from 9700000 | `4cd2900` | 9798454 fails `Liveness`, also at `5ea899a` but not at `8a37e89`. It is not fixed. A power loss of all four steps the log clocks back from 44.6 to 39.1 s. The waiting requests probably have committed timestamps from before that step, so their fair times lie 5 s ahead. |
+| 100,000 seeds from 9700000 | `4cd2900` | 9798454 fails `Liveness`, also at `5ea899a` but not at `8a37e89`. It was [fixed later](simulator-findings.md#committed-timestamps-ahead-of-every-clock). |
 
 The first round of power losses began the next run before one generator had made its final reads, which also overwrote that generator's next record.

@@ -123,3 +123,26 @@ were 16 s on separate machines and 7.5 s under `crash-all`, which fits restarts 
 
 After that check, `flood_keeps_memory_flat_while_orders_commit` failed in 15 of 24 runs. Deleted slots doubled each replica's fetch table
 once, at a time that depends on the hash seed. Expiry now rebuilds the table, and 24 of 24 runs pass with the same limit.
+
+## Committed timestamps ahead of every clock
+
+Seed 9798454 failed `Liveness` at `4cd2900`: 48 requests were not sequenced within 2 s. All four nodes lost power, and their
+log clocks stepped back from 44.6 to 39.1 s. Block 17, from before the power loss, then committed timestamps of 44.6, 46.2 and 44.6 s.
+The horizon stayed at 32.6 s, because it waited one block for the fourth log. Block 18 had the restarted logs' watermarks, so the horizon
+rose only to 39.1 s. The replicas logged the requests again, but a log's first timestamp wins, so their fair times stayed 5.5 s ahead.
+The fix of bug 12 raised the clocks only to the horizon.
+
+Each committed block now raises the log clock to the fair time of every pending request that three logs hold. Two timestamps reach that time,
+so one operator cannot set it. The request's expiry caps it, so that a retired key's timestamp and a later faulty operator's cannot together
+move the clock to its maximum. The order and the encoding of the sequencer are unchanged. In the seed, the horizon now reaches 44.7 s 18 ms after the restart.
+
+| option that was not built | reason |
+| --- | --- |
+| Let a log's smallest timestamp win. | It changes the order that stored histories replay to. |
+| Raise the clock to the second largest watermark. | One log's watermark can decrease before another's old segments commit, and a stalled log can publish 0. |
+| Raise it to every fair time. | With two timestamps, the fair time is the larger one, which one operator can set. |
+
+The first scripted test passed without the fix, because the SDK signs a request again after it loses its connections.
+`request_with_committed_timestamps_is_sequenced_after_the_clocks_step_back` therefore bypasses the SDK, and fails without the fix.
+With the fix, 2,000 plain seeds, 500 Twins seeds and 200 shard moves from 9797000 passed. A sweep of 8,000 more was stopped unfinished
+after 300 s, without a failure. The cost on real processes was not measured. It is a few comparisons per request that stays pending after a block.

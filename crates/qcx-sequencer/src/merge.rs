@@ -35,6 +35,9 @@ pub struct Sequencer {
     /// The third largest watermark before the current block's segments. `None` between blocks.
     #[serde(skip)]
     previous_complete_until: Option<Timestamp>,
+    /// See `get_clock_floor`. Each block recomputes it, and no order depends on it.
+    #[serde(skip)]
+    max_awaited_time: Timestamp,
     next_deadline: Option<Timestamp>,
     #[serde(serialize_with = "serialize_pending", deserialize_with = "deserialize_pending")]
     pending: PendingRequests,
@@ -62,6 +65,13 @@ fn select_second_smallest([a, b, c, d]: PerOperator) -> Timestamp {
 impl Sequencer {
     pub fn horizon(&self) -> Timestamp {
         self.horizon
+    }
+
+    /// The time that every log clock must reach: the horizon, and the fair time or earlier expiry of
+    /// each request that three logs hold. After the clocks step back, such a request would wait for
+    /// the whole step. Two of its timestamps reach its fair time, so one log cannot raise the floor.
+    pub fn get_clock_floor(&self) -> Timestamp {
+        self.horizon.max(self.max_awaited_time)
     }
 
     pub fn get_watermark(&self, author: OperatorId) -> Timestamp {
@@ -164,6 +174,7 @@ impl Sequencer {
         self.horizon = horizon;
         let mut sequenced = Vec::new();
         let mut next_deadline = Timestamp::MAX;
+        let mut max_awaited_time = Timestamp::ZERO;
         self.pending.retain(|key, timestamps| {
             let fair_time = select_second_smallest(*timestamps);
             if fair_time <= complete_until {
@@ -174,10 +185,14 @@ impl Sequencer {
             if is_live {
                 let expiry = Timestamp(key.expires_at.0.saturating_add(1));
                 next_deadline = next_deadline.min(fair_time).min(expiry);
+                if timestamps.iter().filter(|&&timestamp| timestamp == ABSENT).count() <= 1 {
+                    max_awaited_time = max_awaited_time.max(fair_time.min(expiry));
+                }
             }
             is_live
         });
         self.next_deadline = (!self.pending.is_empty()).then_some(next_deadline);
+        self.max_awaited_time = max_awaited_time;
         sequenced.sort_unstable();
 
         let keys = sequenced.iter().map(|(_, key)| key);

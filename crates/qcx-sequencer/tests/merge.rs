@@ -83,6 +83,24 @@ fn horizon_does_not_wait_for_a_dead_operators_log() {
 }
 
 #[test]
+fn clock_floor_needs_two_high_timestamps_of_three_and_stops_at_the_expiry() {
+    for (timestamps, expected_floor) in [
+        (&[10, 900][..], 0),
+        (&[10, 20, 900], 20),
+        (&[10, 800, 900], 800),
+        (&[10, 20, 800, 900], 20),
+        (&[10, u64::MAX, u64::MAX], EXPIRY + 1),
+    ] {
+        let mut sequencer = Sequencer::default();
+        for (author, &timestamp) in timestamps.iter().enumerate() {
+            apply_entries(&mut sequencer, author, &[(1, timestamp)], 0);
+        }
+        assert_eq!(sequence_ids(&mut sequencer), [0; 0]);
+        assert_eq!(sequencer.get_clock_floor(), Timestamp(expected_floor), "{timestamps:?}");
+    }
+}
+
+#[test]
 fn one_log_never_counts_twice() {
     let mut sequencer = Sequencer::default();
     apply_entries(&mut sequencer, 0, &[(1, 10), (1, 11)], 100);

@@ -370,6 +370,7 @@ impl Ordering {
             let Some((block, qc)) = id.and_then(|id| consensus.commit_block(id)) else { break };
             let request_count = chain.apply_block(block, qc, |keys| store.remove_requests(keys));
             logs.credit_sequenced_requests(request_count);
+            logs.advance_clock(chain.sequencer().get_clock_floor(), env.now);
         }
         if consensus.tree().root() != previous_root {
             self.commit_root_cut();

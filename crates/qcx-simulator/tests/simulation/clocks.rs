@@ -1,7 +1,8 @@
 //! Steps of shard time that the clients have not sampled yet.
 
 use crate::*;
-use qcx_protocol::event::{Action, Order, Side, TimeInForce};
+use qcx_protocol::event::{Action, Event, Order, Side, TimeInForce};
+use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::Query;
 use qcx_protocol::{PairId, Price, Quantity, ShardId};
 use qcx_replica::PeerMessage;
@@ -109,6 +110,34 @@ fn replica_timestamps_a_committed_request_that_it_missed_in_a_partition() -> Tes
     simulation.set_message_filter(|sender, recipient, _| sender != 2 && recipient != 2);
     assert!(simulation.get_record(submission).result.is_none());
     simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?;
+    simulation.heal_faults();
+    simulation.finish().map(drop)
+}
+
+/// Two logs commit the request while the horizon lacks the third. Then the clocks step back by 5 s.
+/// The request bypasses the SDK, which would sign it again after the restart.
+#[test]
+fn request_with_committed_timestamps_is_sequenced_after_the_clocks_step_back() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    for node in 0..4 {
+        simulation.inject_fault(Fault::AdvanceClock(node, 5 * SECOND), Duration::ZERO);
+    }
+    simulation.run_for(3 * SECOND)?;
+    simulation.inject_fault(Fault::Kill(3), 100 * SECOND);
+    simulation.set_message_filter(|sender, _, message| {
+        sender != 2 || !matches!(message, PeerMessage::Ordering(Proposal(_) | Segment(_)))
+    });
+    let feed_index = simulation.get_confirmed_index(0, ShardId(0));
+    let is_confirmed =
+        |simulation: &Simulation| simulation.get_confirmed_index(0, ShardId(0)) > feed_index;
+    let (number, action) = (simulation.reserve_number(0), Action::CancelAll { pair: PairId(0) });
+    let message = ClientMessage::Submit(simulation.sign_request(0, Event { number, action }, None));
+    (0..2).for_each(|node| simulation.send_client_message(0, node, &message));
+    simulation.run_for(SECOND * 2 / 5)?;
+    assert!(!is_confirmed(&simulation));
+    simulation.inject_fault(Fault::LosePower(vec![0, 1, 2]), Duration::ZERO);
+    simulation.set_message_filter(|_, _, _| true);
+    assert!(simulation.run_until(LIVENESS_LIMIT, is_confirmed)?);
     simulation.heal_faults();
     simulation.finish().map(drop)
 }

@@ -149,7 +149,10 @@ fn seeds_that_found_bugs_pass() {
 
 #[test]
 fn seeds_whose_venue_operations_found_bugs_pass() {
-    check_seeds([303, 1099, 1961, 2391, 2669, 5010217, 5061277, 7117776, 94024027], run_seed);
+    check_seeds(
+        [303, 1099, 1961, 2391, 2669, 5010217, 5061277, 7117776, 9798454, 94024027],
+        run_seed,
+    );
 }
 
 #[test]
