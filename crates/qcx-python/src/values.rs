@@ -38,13 +38,6 @@ impl Update {
     fn encode_receipt(&self) -> Vec<u8> {
         codec::encode(&self.0.to_receipt())
     }
-
-    /// Returns the encoded record, the shard and the consensus time.
-    fn encode_record(&self, index: usize) -> PyResult<(Vec<u8>, u16, u64)> {
-        let record =
-            self.0.update.records.get(index).ok_or_else(|| PyIndexError::new_err(index))?;
-        Ok((codec::encode(record), self.0.update.shard.0, self.0.header().time.0))
-    }
 }
 
 impl PartialEq for Update {
