@@ -1,6 +1,6 @@
 //! The values that cross the boundary.
 
-use pyo3::exceptions::{PyIndexError, PyValueError};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use qcx_client::{CertifiedUpdate, Execution};
 use qcx_protocol::topology::{NodeAddress, Topology};
