@@ -146,3 +146,14 @@ The first scripted test passed without the fix, because the SDK signs a request 
 `request_with_committed_timestamps_is_sequenced_after_the_clocks_step_back` therefore bypasses the SDK, and fails without the fix.
 With the fix, 2,000 plain seeds, 500 Twins seeds and 200 shard moves from 9797000 passed. A sweep of 8,000 more was stopped unfinished
 after 300 s, without a failure. The cost on real processes was not measured. It is a few comparisons per request that stays pending after a block.
+
+## Two open seeds
+
+At `73f2501`, seeds 12000000 to 12009999 passed, as did 3,000 Twins and 1,000 shard moves. Two of the 100,000 from 13000000 failed.
+
+- **13097320, `Liveness`.** Message loss raised the view timeout of two replicas to its limit of 700 ms, and then the fourth died.
+  The third had a timeout of about 200 ms. Twice it timed out before the proposal came, so the view failed only after the others' 700 ms.
+  Blocks committed again about 1.9 s after the heal, and one request missed the 2 s bound. This is a fault of the system.
+- **13086425, `FairOrder`.** The overtaken request has an invalid signature. One log had committed a timestamp for it that was 13 s ahead,
+  restarted with an earlier clock, and logged it again. The merge uses a log's first timestamp, but the checker compared the second.
+  So we believe that the checker is wrong here. It is unchanged until someone else has confirmed that.
