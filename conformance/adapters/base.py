@@ -44,7 +44,8 @@ class PendingCalls:
         self._futures[key] = asyncio.get_running_loop().create_future()
         try:
             await send
-            return await asyncio.wait_for(self._futures[key], timeout_s)
+            async with asyncio.timeout(timeout_s):
+                return await self._futures[key]
         except CONNECTION_ERRORS as error:
             return Answer(Status.DISCONNECTED, message=repr(error))
         finally:

@@ -6,7 +6,16 @@ from contextlib import AsyncExitStack
 
 import aiohttp
 
-from record import PAIRS, Answer, Json, Request, Status, StreamedFill, list_fills
+from record import (
+    PAIRS,
+    Answer,
+    Json,
+    Request,
+    Status,
+    create_streamed_fill,
+    list_fills,
+    to_microseconds,
+)
 
 from .base import CONNECTION_ERRORS, GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
 
@@ -17,6 +26,8 @@ STATUS_BY_ERROR_CODE = {
     "unavailable": Status.UNAVAILABLE,
     "unknown": Status.UNKNOWN,
 }
+# The kinds that are a parameter of another method.
+METHOD_BY_KIND = {"buy_with_quote": "place", "conditional_replace": "replace"}
 
 
 def create_parameters(request: Request) -> Json:
@@ -26,7 +37,14 @@ def create_parameters(request: Request) -> Json:
     shards = {"source_shard": request.shard, "destination_shard": request.destination_shard}
     parameters: dict[str, Json] = {
         "place": {**size, **terms},
+        "buy_with_quote": {
+            "pair": request.pair,
+            "side": "buy",
+            "type": "market",
+            "quote_amount": request.quantity,
+        },
         "replace": size,
+        "conditional_replace": {**size, "expected_open_quantity": request.expected_open_quantity},
         "withdraw": {**funds, "shard": request.shard, "address": "address"},
         "transfer": {**funds, **shards},
     }
@@ -43,6 +61,8 @@ def parse_answer(body: Json) -> Answer:
     values = {"reason": None, "receipt_id": body["receipt_id"]}
     if order := body.get("order"):
         values |= {"open_quantity": order["open_quantity"], "fills": list_fills(body["fills"])}
+    if fills := body.get("fills"):
+        values["time_us"] = to_microseconds(fills[0]["time"])
     return Answer(Status.FINAL, values)
 
 
@@ -68,7 +88,7 @@ class RestAdapter(Adapter):
             "withdraw": ("POST", "withdrawals"),
             "transfer": ("POST", "transfers"),
             "read": ("GET", target),
-        }[request.kind]
+        }[METHOD_BY_KIND.get(request.kind, request.kind)]
         body = create_parameters(request) if method == "POST" else None
         try:
             async with self._session.request(method, self._get_url(path), json=body) as response:
@@ -114,7 +134,7 @@ class WebSocketAdapter(RestAdapter):
             self.protocol_errors.append(f"expected feed_index {expected_index}: {update}")
         self._feed_indexes[update["shard"]] = update["feed_index"]
         self.streamed_fills += [
-            StreamedFill(update["receipt_id"], fill["price"], fill["quantity"])
+            create_streamed_fill(update["receipt_id"], fill)
             for report in update["reports"]
             if (fill := report["fill"])
         ]
@@ -126,7 +146,7 @@ class WebSocketAdapter(RestAdapter):
             return Answer(Status.UNAVAILABLE, message="the WebSocket is not connected")
         call: Json = {
             "id": next(self._call_ids),
-            "method": f"{request.kind}_order",
+            "method": f"{METHOD_BY_KIND.get(request.kind, request.kind)}_order",
             "params": create_parameters(request),
         }
         if request.target:

@@ -4,7 +4,8 @@
 //! format 1, so every field keeps its default value until the activation.
 
 use crate::controls::{AccountControlState, ShardControlState};
-use crate::metering::{AccountScanBudget, ShardScanBudget};
+use crate::denied_requests::DeniedRequests;
+use crate::metering::ScanState;
 use crate::number_zones::ZoneState;
 use crate::tags::RecentTags;
 use qcx_protocol::Timestamp;
@@ -17,10 +18,11 @@ use std::collections::BTreeMap;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ShardExtension {
     pub rules_version: RulesVersion,
-    pub scan_budget: ShardScanBudget,
+    pub scans: ScanState,
     /// Whether `Action::MoveShard` has executed.
     pub has_moved: bool,
     pub controls: ShardControlState,
+    pub denied_requests: DeniedRequests,
 }
 
 impl ShardExtension {
@@ -37,7 +39,6 @@ pub(crate) struct AccountExtension {
     /// A new number space gets an entry with its second zone or its first future number.
     pub number_zones: BTreeMap<Authorizer, Box<ZoneState>>,
     pub tags: Option<Box<RecentTags>>,
-    pub scan_budget: AccountScanBudget,
     pub controls: Option<Box<AccountControlState>>,
     /// The armed dead-man switches, by bot.
     pub bot_deadlines: BTreeMap<u8, Timestamp>,

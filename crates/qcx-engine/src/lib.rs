@@ -13,6 +13,7 @@ mod approvals;
 mod book;
 mod collections;
 mod controls;
+mod denied_requests;
 mod engine;
 mod extension;
 mod ledger;
@@ -24,6 +25,7 @@ mod parallel;
 mod snapshot;
 mod state_root;
 mod tags;
+mod transfer_channel;
 mod venue;
 mod waiting;
 
@@ -31,9 +33,8 @@ pub use engine::{
     EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
     split_into_windows,
 };
-pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
+pub use metering::{EVENT_WORK, WorkUnits};
 pub use output::{BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
-pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::StateHasher;
 pub use venue::Venue;

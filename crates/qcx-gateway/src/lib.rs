@@ -6,6 +6,7 @@
 
 mod clients;
 mod config;
+mod config_edit;
 mod error;
 mod fix;
 mod gateway;

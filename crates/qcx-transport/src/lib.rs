@@ -19,6 +19,7 @@ mod frame_buffer;
 mod pacer;
 mod poller;
 mod send_queue;
+pub mod timestamps;
 mod tls;
 
 pub use clock::Clock;
@@ -27,5 +28,5 @@ pub use dialer::Dialer;
 pub use error::TransportError;
 pub use pacer::ReadPacer;
 pub use poller::{Poller, has_pending_events};
-pub use send_queue::SharedFrame;
+pub use send_queue::{EncodedFrame, SharedFrame};
 pub use tls::{TlsAcceptor, TlsConnector, TlsIdentity};

@@ -1,5 +1,6 @@
 //! The `qcx` command. `docs/cli.md` is its manual.
 
+mod account_owners;
 mod arguments;
 mod bulk_submission;
 mod commands;

@@ -66,7 +66,12 @@ impl ShardEngine {
             Query::Controls => Ok(QueryResult::ShardControls(self.get_controls())),
             Query::FeedIndexes(ref readers) => {
                 let get_index = |&FeedReader { account, ref key }| {
-                    if self.can_read(account, key) { self.get_feed_index(Some(account)) } else { 0 }
+                    let index = self.get_feed_index(Some(account));
+                    if self.can_read(account, key) {
+                        index
+                    } else {
+                        index.min(self.authorities().custodians.keys.contains(key).into())
+                    }
                 };
                 Ok(QueryResult::FeedIndexes(readers.iter().map(get_index).collect()))
             }

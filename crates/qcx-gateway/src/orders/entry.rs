@@ -2,7 +2,6 @@
 
 use super::accounts::AccountTable;
 use super::database::Database;
-use super::discovery::IndexRequest;
 use super::keys::Key;
 use super::report::FeedUpdate;
 use super::state::State;
@@ -10,6 +9,7 @@ use crate::error::{ApiResult, StoreError};
 use crate::metrics::METRICS;
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
+use qcx_protocol::message::FeedReader;
 use qcx_protocol::query::AccountSummary;
 use qcx_protocol::{AccountId, SecretKey, ShardId};
 use qcx_storage::DirectoryDisk;
@@ -19,8 +19,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, broadcast, mpsc, watch};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
+pub(super) type IndexRequest = (FeedReader, oneshot::Sender<u64>);
 type SummaryRead = (Instant, ApiResult<Option<AccountSummary>>);
 
 /// One account's feed in one shard.
@@ -70,7 +71,10 @@ impl ShardFeed {
 }
 
 pub(super) struct AccountEntry {
-    pub key: watch::Sender<SecretKey>,
+    /// The last configured key. `None` if the account is known only from the store.
+    pub key: watch::Sender<Option<SecretKey>>,
+    /// Whether a client has this account. Otherwise its feeds are not followed.
+    pub is_configured: watch::Sender<bool>,
     /// Set at the first use. Until then, the account has no login, subscription or task.
     pub account: Mutex<Option<Account>>,
     /// Whether the feeds of the reachable shards have been read once.
@@ -78,6 +82,8 @@ pub(super) struct AccountEntry {
     /// The shards that have revoked or replaced `key`.
     pub forbidden_shards: watch::Sender<BTreeSet<ShardId>>,
     pub state: Mutex<State>,
+    /// Held during a claim. See `ownership`.
+    pub claim_lock: tokio::sync::Mutex<()>,
     pub updates: broadcast::Sender<Arc<FeedUpdate>>,
     pub shards: Vec<ShardFeed>,
 }
@@ -101,7 +107,7 @@ pub(super) enum Activation {
 
 pub struct OrderEntry {
     pub(super) sdk: Client,
-    pub(super) accounts: AccountTable,
+    pub(super) accounts: AccountTable<AccountEntry>,
     pub(super) activations: mpsc::UnboundedSender<Activation>,
     /// By shard.
     pub(super) index_requests: Vec<mpsc::UnboundedSender<IndexRequest>>,
@@ -122,7 +128,7 @@ impl OrderEntry {
     }
 
     pub fn get_key(&self, id: AccountId) -> SecretKey {
-        self.accounts[&id].key.borrow().clone()
+        self.accounts[&id].key.borrow().clone().expect("an account gets its key before its clients")
     }
 
     pub fn get_account(&self, id: AccountId) -> Account {
@@ -156,10 +162,13 @@ impl OrderEntry {
     pub fn update_metrics(&self) {
         let count_pending = |account| {
             let state = self.lock_state(account);
-            let queued_count = state.startup_queue.as_ref().map_or(0, Vec::len);
+            let queued_count =
+                state.startup_queue.as_ref().map_or(0, Vec::len) + state.waiting.count_calls();
             (state.pending.len() + state.deferred_count + queued_count) as i64
         };
-        METRICS.followed_account_count.set(self.iter_active_accounts().count() as i64);
+        let followed =
+            self.iter_active_accounts().filter(|id| *self.accounts[id].is_configured.borrow());
+        METRICS.followed_account_count.set(followed.count() as i64);
         METRICS.pending_request_count.set(self.iter_active_accounts().map(count_pending).sum());
     }
 
