@@ -3,12 +3,11 @@
 import asyncio
 import json
 from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
 
-from record import ORDER_KINDS, PAIRS, Json, Request, extract_values
+from record import PAIRS, Json, Request, StreamedFill, extract_values
 from venue import STEP_TIMEOUT_S, Venue, kill_process
 
 
@@ -31,9 +30,9 @@ class AccountHistory:
     def __init__(self, requests: list[Request], updates: list[Json]) -> None:
         self.executions: dict[int, list[Execution]] = defaultdict(list)
         self.order_versions: dict[int, list[OrderVersion]] = defaultdict(list)
-        # Each of these also has its update's `account`, `shard`, `time` and `receipt_id`.
-        self.records: list[Json] = []
-        self.fills: list[Json] = []
+        self.fills: list[StreamedFill] = []
+        self.maker_fills: list[Json] = []
+        self.balances: dict[tuple[int, str], Decimal] = defaultdict(Decimal)
         self.unrequested_records: list[Json] = []
         # The first request with each quantity. A later one reuses its ID on purpose.
         self._requests = {request.quantity: request for request in reversed(requests)}
@@ -54,13 +53,19 @@ class AccountHistory:
             version = OrderVersion(record["sequence"], time, open_quantity)
             self.order_versions[self._numbers[shard, event_number]].append(version)
 
-        origin = {key: update[key] for key in ("account", "shard", "height", "time")}
-        record = record | origin | {"receipt_id": receipt_id}
-        self.records.append(record)
-        self.fills += iter_fills(record)
-        if record.get("action") in (*ORDER_KINDS, "cancel", "withdraw", "transfer_out"):
+        self._update_balances(shard, receipt_id, record)
+        if record["type"] == "maker_fill":
+            self.maker_fills.append(record | {"time": update["time"]})
+        if record.get("action") in (
+            "place",
+            "replace",
+            "conditional_replace",
+            "cancel",
+            "withdraw",
+            "transfer_out",
+        ):
             if request := self._find_request(shard, record):
-                if request.kind in ORDER_KINDS:
+                if request.kind in ("place", "replace"):
                     self._numbers[shard, record["id"]] = request.number
                 values = extract_values(record) | {"receipt_id": receipt_id}
                 self.executions[request.number].append(Execution(values, time))
@@ -85,31 +90,17 @@ class AccountHistory:
         has_same_terms = all(record[key] == getattr(request, key) for key in keys)
         return request if has_same_terms and request.kind in record["action"] else None
 
-    def compute_balances(self, end_time: str | None = None) -> dict[tuple[int, str], Decimal]:
-        """Returns the totals by shard and asset. The local cluster's pairs have no fees."""
-        balances: dict[tuple[int, str], Decimal] = defaultdict(Decimal)
-        for record in self.records:
-            if end_time and record["time"] >= end_time:
-                continue
-            base, quote = PAIRS[shard := record["shard"]].split("-")
-            for fill in iter_fills(record):
-                quantity = Decimal(fill["quantity"]) * (1 if fill["side"] == "buy" else -1)
-                balances[shard, base] += quantity
-                balances[shard, quote] -= quantity * Decimal(fill["price"])
-            if "asset" in record and record["status"] == "applied":
-                sign = 1 if record["action"] in ("deposit", "transfer_in") else -1
-                balances[shard, record["asset"]] += sign * Decimal(record["amount"])
-        return balances
-
-    def list_funds_changes(self) -> list[Json]:
-        return [row for row in self.records if "asset" in row and row["status"] == "applied"]
-
-
-def iter_fills(record: Json) -> Iterator[Json]:
-    if record["type"] == "maker_fill":
-        yield record | {"liquidity": "maker"}
-    for fill_index, fill in enumerate(record.get("fills", [])):
-        yield {"side": "buy", "liquidity": "taker", "fill_index": fill_index} | record | fill
+    def _update_balances(self, shard: int, receipt_id: str, record: Json) -> None:
+        """The local cluster's pairs have no fees."""
+        base, quote = PAIRS[shard].split("-")
+        for fill in [record] if record["type"] == "maker_fill" else record.get("fills", []):
+            self.fills.append(StreamedFill(receipt_id, fill["price"], fill["quantity"]))
+            quantity = Decimal(fill["quantity"]) * (1 if record["side"] == "buy" else -1)
+            self.balances[shard, base] += quantity
+            self.balances[shard, quote] -= quantity * Decimal(fill["price"])
+        if "amount" in record and record["status"] == "applied":
+            sign = 1 if record["action"] in ("deposit", "transfer_in") else -1
+            self.balances[shard, record["asset"]] += sign * Decimal(record["amount"])
 
 
 # The amount of the USD deposit that marks the end of a feed.

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
 
-from record import Attempt, Status, create_streamed_fill
+from record import Attempt, Status
 from run import InterfaceRecord
 
 # The tolerated difference between consensus time and this machine's clock.
@@ -110,32 +110,10 @@ def check_reads(record: InterfaceRecord) -> Iterator[str]:
             observed.append((attempt.answered_at, sequence))
 
 
-def check_order_conditions(record: InterfaceRecord) -> Iterator[str]:
-    """`expected_open_quantity` decides a replace, and a buy spends at most its quote amount."""
-    for number, attempts in group_attempts(record).items():
-        request = attempts[0].request
-        for values in (execution.values for execution in record.history.executions[number]):
-            if request.kind == "buy_with_quote":
-                cost = sum(
-                    Decimal(price) * Decimal(quantity) for price, quantity, _ in values["fills"]
-                )
-                if cost > Decimal(request.quantity):
-                    yield f"spent {cost}: {request}"
-            elif request.kind == "conditional_replace":
-                versions = record.history.order_versions[request.target]
-                *_, target = (entry for entry in versions if entry.sequence < values["sequence"])
-                is_changed = target.open_quantity != request.expected_open_quantity
-                if values["is_rejected"] != is_changed:
-                    yield f"the target was {target}, but the outcome is {values}: {request}"
-
-
 def check_streamed_fills(record: InterfaceRecord) -> Iterator[str]:
-    """A WebSocket subscriber or FIX session receives each fill once, with its trade ID and time."""
+    """A WebSocket subscriber or FIX session receives each of its fills once."""
     if record.streamed_fills is not None:
-        actual = Counter(record.streamed_fills)
-        expected = Counter(
-            create_streamed_fill(fill["receipt_id"], fill) for fill in record.history.fills
-        )
+        actual, expected = Counter(record.streamed_fills), Counter(record.history.fills)
         yield from (f"not delivered: {fill}" for fill in expected - actual)
         yield from (f"repeated or not in the history: {fill}" for fill in actual - expected)
 
@@ -146,8 +124,8 @@ def check_balances(record: InterfaceRecord) -> Iterator[str]:
         (row["shard"], row["asset"]): Decimal(row["available"]) + Decimal(row["reserved"])
         for row in record.final_balances
     }
-    if actual != (expected := record.history.compute_balances()):
-        yield f"the balances are {actual}, expected {expected}"
+    if actual != record.history.balances:
+        yield f"the balances are {actual}, expected {record.history.balances}"
 
 
 CHECKS = [
@@ -157,7 +135,6 @@ CHECKS = [
     check_no_false_denial,
     check_expiry,
     check_reads,
-    check_order_conditions,
     check_streamed_fills,
     check_balances,
 ]

@@ -8,19 +8,18 @@ from contextlib import AsyncExitStack
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from adapters import ADAPTERS, GATEWAY_ACCOUNTS
+import aiohttp
+
+from adapters import ADAPTERS
 from faults import Faults
-from gateway_record import GatewayObserver, GatewayRecord
 from history import AccountHistory, read_feed
 from record import PAIRS, Attempt, Json, StreamedFill
-from reports import ReportCollector, Reports
 from scenarios import Client, Worker
 from venue import REQUEST_TIMEOUT_S, STEP_TIMEOUT_S, Venue
 
 WORKERS_PER_INTERFACE = 6
 SCENARIOS_PER_PHASE = 20
-# These two nodes are killed and erased. The others keep the default storage settings.
-ARCHIVING_NODES = (0, 3)
+NODE_COUNT = 4
 
 
 @dataclass
@@ -35,17 +34,8 @@ class InterfaceRecord:
 @dataclass
 class RunRecord:
     interfaces: dict[str, InterfaceRecord]
-    gateway: GatewayRecord
-    reports: Reports
-
-    def list_fills(self) -> list[Json]:
-        return [fill for record in self.interfaces.values() for fill in record.history.fills]
-
-    def list_trades(self, pair: str) -> list[Json]:
-        """Returns the makers' fills in execution order."""
-        fills = (fill for fill in self.list_fills() if fill["liquidity"] == "maker")
-        trades = (fill for fill in fills if fill["pair"] == pair)
-        return sorted(trades, key=lambda trade: (trade["sequence"], trade["fill_index"]))
+    audits: list[Json]
+    candles: dict[str, list[Json]]
 
 
 async def wait_until(condition: Callable[[], bool]) -> bool:
@@ -80,8 +70,7 @@ async def run_workload(venue: Venue, clients: dict[str, Client]) -> None:
             runs += [tasks.create_task(worker.send_without_retry(stop)) for worker in workers]
             await Faults(venue, lambda: wait_for_progress(venue, workers)).inject_all()
             stop.set()
-            async with asyncio.timeout(STEP_TIMEOUT_S):
-                await asyncio.gather(*runs)
+            await asyncio.wait_for(asyncio.gather(*runs), STEP_TIMEOUT_S)
     finally:
         for name, client in clients.items():
             write_lines(
@@ -111,27 +100,33 @@ async def collect_record(name: str, client: Client) -> InterfaceRecord:
     return InterfaceRecord(client.attempts, fills, adapter.protocol_errors, history, balances)
 
 
-async def open_clients(venue: Venue, stack: AsyncExitStack) -> dict[str, Client]:
-    """Starts `venue` with an account for each interface. Closing `stack` stops everything."""
-    adapters = [create(venue, account) for account, create in enumerate(ADAPTERS.values(), 1)]
-    stack.push_async_callback(venue.stop)
-    await venue.start([adapter.account for adapter in adapters], list(GATEWAY_ACCOUNTS.values()))
-    for adapter in adapters:
-        await adapter.open_resources(stack)
-    return {name: Client(adapter) for name, adapter in zip(ADAPTERS, adapters, strict=True)}
+async def read_candles(venue: Venue, account: int, pair: str) -> list[Json]:
+    """Returns the one-minute candles, once the gateway has read all earlier trades."""
+    url = f"http://{venue.addresses['http_address']}/v1/markets/{pair}/candles"
+    headers = {"Authorization": f"Bearer {venue.get_token(account)}"}
+    async with asyncio.timeout(STEP_TIMEOUT_S):
+        while True:
+            async with aiohttp.request("GET", url, headers=headers) as response:
+                body = await response.json()
+            if response.ok and body.get("complete_since") is None:
+                return list(body["candles"])
 
 
 async def run_suite(directory: Path) -> RunRecord:
     venue = Venue(directory)
+    adapters = [create(venue, account) for account, create in enumerate(ADAPTERS.values(), 1)]
+    clients = {name: Client(adapter) for name, adapter in zip(ADAPTERS, adapters, strict=True)}
     async with AsyncExitStack() as stack:
-        clients = await open_clients(venue, stack)
-        await venue.enable_archive(*ARCHIVING_NODES)
-        observer, collector = GatewayObserver(venue, stack), await ReportCollector.start(venue)
+        stack.push_async_callback(venue.stop)
+        gateway_accounts = [adapter.account for adapter in adapters if adapter.uses_gateway]
+        await venue.start([adapter.account for adapter in adapters], gateway_accounts)
+        for adapter in adapters:
+            await adapter.open_resources(stack)
         await run_workload(venue, clients)
         records = await asyncio.gather(*map(collect_record, clients, clients.values()))
-        times = sorted(fill["time"] for fill in records[GATEWAY_ACCOUNTS["rest"] - 1].history.fills)
-        start_time, end_time = times[len(times) // 3], times[2 * len(times) // 3]
-        gateway, reports = await asyncio.gather(
-            observer.collect_record(start_time, end_time), collector.collect_reports(end_time)
-        )
-    return RunRecord(dict(zip(clients, records, strict=True)), gateway, reports)
+        candles = {pair: await read_candles(venue, gateway_accounts[0], pair) for pair in PAIRS}
+    configs = [f"qcx-local/nodes/node-{index}/node.toml" for index in range(NODE_COUNT)]
+    audits = await asyncio.gather(
+        *(venue.run_command(f"audit --config {path}") for path in configs)
+    )
+    return RunRecord(dict(zip(clients, records, strict=True)), audits, candles)

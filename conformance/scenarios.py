@@ -37,13 +37,6 @@ class Client:
         self.attempts.append(Attempt(request, answer, sent_at, time.time(), phase))
         return answer
 
-    async def retry_request(self, request: Request) -> Answer:
-        """Repeats `request` until the interface gives a definite answer about its ID."""
-        indefinite = (Status.UNKNOWN, Status.DISCONNECTED, Status.UNAVAILABLE)
-        while (answer := await self.send_request(request)).status in indefinite:
-            await asyncio.sleep(RETRY_DELAY_S)
-        return answer
-
 
 class Worker:
     """Runs the scenarios one after another, in random order, in one shard."""
@@ -61,8 +54,6 @@ class Worker:
             self.trade_and_cancel,
             self.exceed_escrow,
             self.replace_old_order,
-            self.replace_conditionally,
-            self.buy_with_quote,
             self.move_funds,
             self.repeat_old_request,
             self.reuse_order_id,
@@ -95,7 +86,7 @@ class Worker:
 
     async def replace_old_order(self) -> None:
         """The target rests far from the market, and is old enough to precede a fault."""
-        order = self.client.create_request("place", self.shard, side="buy", price="1")
+        order = self.client.create_request("place", self.shard)
         if await self._execute_request(order):
             self._resting_orders.append(order)
         if len(self._resting_orders) > 3:
@@ -106,19 +97,6 @@ class Worker:
                 await self._read_order(replacement)
                 await self._execute_request(self._create_change("cancel", replacement))
 
-    async def replace_conditionally(self) -> None:
-        """The replace races with other interfaces' orders."""
-        if "conditional_replace" in self.client.adapter.unsupported_kinds:
-            return
-        if await self._execute_request(order := self._create_crossing_order()):
-            replacement = self._create_change("conditional_replace", order)
-            await self._execute_request(replace(replacement, expected_open_quantity=order.quantity))
-
-    async def buy_with_quote(self) -> None:
-        if "buy_with_quote" not in self.client.adapter.unsupported_kinds:
-            request = self.client.create_request("buy_with_quote", self.shard, side="buy")
-            await self._execute_request(request)
-
     async def move_funds(self) -> None:
         kind: Kind = "withdraw" if self._random.random() < 0.5 else "transfer"
         if kind not in self.client.adapter.unsupported_kinds:
@@ -126,23 +104,28 @@ class Worker:
 
     async def repeat_old_request(self) -> None:
         if self._executed:
-            await self.client.retry_request(self._random.choice(self._executed))
+            await self._retry_request(self._random.choice(self._executed))
 
     async def reuse_order_id(self) -> None:
         if orders := [request for request in self._executed if request.kind == "place"]:
-            await self.client.retry_request(replace(self._random.choice(orders), price="999"))
+            await self._retry_request(replace(self._random.choice(orders), price="999"))
 
     def _create_crossing_order(self) -> Request:
         side, price = self._random.choice(["buy", "sell"]), str(self._random.randint(99, 101))
         return self.client.create_request("place", self.shard, side=side, price=price)
 
     def _create_change(self, kind: Kind, target: Request) -> Request:
-        return self.client.create_request(
-            kind, self.shard, side=target.side, price=target.price, target=target.number
-        )
+        return self.client.create_request(kind, self.shard, side=target.side, target=target.number)
 
     async def _read_order(self, order: Request) -> None:
-        await self.client.retry_request(self._create_change("read", order))
+        await self._retry_request(self._create_change("read", order))
+
+    async def _retry_request(self, request: Request) -> Status:
+        """Repeats `request` until the interface gives a definite answer about its ID."""
+        indefinite = (Status.UNKNOWN, Status.DISCONNECTED, Status.UNAVAILABLE)
+        while (status := (await self.client.send_request(request)).status) in indefinite:
+            await asyncio.sleep(RETRY_DELAY_S)
+        return status
 
     async def _execute_request(self, request: Request) -> bool:
         """Returns whether it executed. Half of the denials are trusted, and half are retried."""
@@ -150,7 +133,7 @@ class Worker:
         while status not in (Status.FINAL, Status.CONFLICT, Status.ERROR):
             if status in (Status.NOT_EXECUTED, Status.UNAVAILABLE) and self._random.random() < 0.5:
                 return False
-            status = (await self.client.retry_request(request)).status
+            status = await self._retry_request(request)
         if status == Status.FINAL:
             self._executed.append(request)
         return status == Status.FINAL

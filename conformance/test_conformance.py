@@ -1,7 +1,10 @@
 """Checks one run's record against each invariant, for each interface."""
 
+import asyncio
 from collections import Counter
 from decimal import Decimal
+from itertools import groupby
+from operator import mul
 from typing import get_args
 
 import pytest
@@ -9,8 +12,14 @@ import pytest
 from adapters import ADAPTERS
 from history import MARKER_AMOUNT
 from invariants import CHECKS
-from record import PAIRS, Kind, Status
+from record import PAIRS, Kind, Status, format_decimal
+from run import run_suite
 from venue import DEPOSIT_AMOUNT
+
+
+@pytest.fixture(scope="module")
+def run_record(tmp_path_factory):
+    return asyncio.run(run_suite(tmp_path_factory.mktemp("run", numbered=False)))
 
 
 @pytest.mark.parametrize("check", CHECKS)
@@ -47,7 +56,7 @@ def test_every_node_conserves_assets(run_record):
             if attempt.request.kind == "withdraw" and attempt.answer.status == Status.FINAL
         }
         expected["USD"] -= sum(Decimal(request.quantity) for request in withdrawals)
-    for audit in run_record.reports.audits:
+    for audit in run_record.audits:
         supplies = Counter()
         for group in audit["groups"]:
             for supply in group["supplies"]:
@@ -55,9 +64,26 @@ def test_every_node_conserves_assets(run_record):
         assert sorted(supplies.values()) == sorted(expected.values())
 
 
-def test_workload_reaches_both_outcomes_of_each_order_condition(run_record):
+@pytest.mark.parametrize("pair", PAIRS)
+def test_candles_equal_the_accounts_fills(run_record, pair):
     histories = [record.history for record in run_record.interfaces.values()]
-    records = [record for history in histories for record in history.records]
-    replaces = [record for record in records if record.get("action") == "conditional_replace"]
-    assert {None, "target_changed"} <= {record.get("reason") for record in replaces}
-    assert "buy_with_quote" in {fill.get("action") for fill in run_record.list_fills()}
+    trades = [fill for history in histories for fill in history.maker_fills if fill["pair"] == pair]
+    trades.sort(key=lambda trade: (trade["sequence"], trade["fill_index"]))
+    expected = []
+    for minute, group in groupby(trades, lambda trade: trade["time"].rsplit(":", 1)[0]):
+        prices, quantities = zip(
+            *((trade["price"], trade["quantity"]) for trade in group), strict=True
+        )
+        values = map(mul, map(Decimal, prices), map(Decimal, quantities))
+        expected.append(
+            {
+                "time": f"{minute}:00.000000Z",
+                "open": prices[0],
+                "high": max(prices, key=Decimal),
+                "low": min(prices, key=Decimal),
+                "close": prices[-1],
+                "volume": format_decimal(sum(map(Decimal, quantities))),
+                "quote_volume": format_decimal(sum(values)),
+            }
+        )
+    assert run_record.candles[pair] == expected

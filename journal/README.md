@@ -13,7 +13,6 @@ A superseded entry says in its first line what replaced it.
 - [The commit path](commit-path.md)
 - [Latency between distant operators](wide-area-latency.md)
 - [The ordering stage's CPU time](ordering-cost.md)
-- [Ordering's wake-ups, eight groups and a round trip of 2 ms](ordering-wake-ups.md)
 - [Where a receipt waits when CPU is short](ordering-under-load.md)
 - [Leader reputation](leader-reputation.md)
 - [What the adversaries broke](byzantine-defences.md) (partly superseded)
@@ -22,8 +21,6 @@ A superseded entry says in its first line what replaced it.
 - [The ordering stage's components](ordering-components.md)
 - [Which ordering mechanisms stay](ordering-mechanisms.md)
 - [Requests that outlive a stall](request-expiry.md)
-- [When a denial is final](denied-requests.md)
-- [Refunds of transfers](transfer-refunds.md)
 
 ## Execution and matching
 
@@ -54,9 +51,6 @@ A superseded entry says in its first line what replaced it.
 - [Pinning threads](thread-placement.md) (superseded)
 - [Removing pinning, idle polling and the heap reserve](unpinned-threads.md)
 - [The heap reserve returns](page-faults.md)
-- [Flow control for replies, and shares by address](reply-flow-control.md)
-- [A depth index instead of scan limits](depth-index.md)
-- [Resubmissions of events in flight](resubmissions.md)
 - [Running on separate machines](separate-machines.md)
 - [Scaling of release 0.1.0](scaling-of-0.1.0.md)
 
@@ -122,17 +116,11 @@ A superseded entry says in its first line what replaced it.
 
 - [Simulator design](simulator-design.md)
 - [Bugs that the simulator found](simulator-findings.md)
-- [Slow recoveries, a deadlock and three checks](slow-recoveries.md)
 - [Fresh seeds and planted bugs before 0.2.0](checks-before-0.2.0.md)
 - [One suite for all interfaces](conformance-suite.md)
-- [Reports, gateway data and controls in the conformance suite](go-live-conformance.md)
 - [Safety review](safety-review.md)
 - [Long runs, and the commits behind published figures](long-runs.md)
 - [Names, and the types of views and heights](names-and-types.md)
 - [A safety review of consensus, the shared log and the execution pipeline](safety-review-of-version-2.md)
 - [A review of the controls and reports](review-of-controls-and-reports.md)
 - [A safety review of recovery, lookups, the SDK and public access](review-of-lookups-and-public-access.md)
-- [A review of refunds, fences, view timeouts and the depth index](review-of-refunds-and-fences.md)
-- [The latency that checkpoints add](checkpoint-latency.md)
-
-[Two liveness failures](open-liveness-failures.md) are open.

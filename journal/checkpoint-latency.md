@@ -1,5 +1,7 @@
 # The latency that checkpoints add
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 ## Problem
 
 `listing` had a p99 of 105 to 131 ms, and [60 ms without checkpoints](ordering-under-load.md). All four replicas took a snapshot at

@@ -1,5 +1,7 @@
 # When a denial is final
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 ## Problem
 
 The SDK reported `Unauthorized`, which means "not executed", for approvals by keys that were not yet an authority. A scripted test then

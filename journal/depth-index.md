@@ -1,5 +1,7 @@
 # A depth index instead of scan limits
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 ## Problem
 
 The [shard's scan budget](message-cost-review.md#scans-of-many-accounts) bounded the work of rejected `fok` orders by refusing long scans.

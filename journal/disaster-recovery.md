@@ -42,8 +42,3 @@ Making a vote wait for its ancestors' requests would also fix the first, but put
 
 An operator that takes no part keeps its key, and can vote again in a view of the lost chain. A vote of the lost chain that was still
 in transit then became evidence against it in the simulator. This is not fixed. The manual tells that operator to rotate its keys.
-
-## A corrupt checkpoint
-
-Reading the tip replayed the sequencer from the newest checkpoint, and failed if that was corrupt, although a node starts from an older one.
-It now falls back in the same way.

@@ -1,5 +1,7 @@
 # Reports, gateway data and controls in the conformance suite
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 ## Problem
 
 Exports, audits and the gateway's history and market data had tests on healthy clusters, each with a few hand-written orders.

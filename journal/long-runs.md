@@ -95,50 +95,3 @@ Of the 48 runs on real processes, `reorder` and `censor` had five each, `slow-le
 | 100,000 seeds from 9700000 | `4cd2900` | 9798454 fails `Liveness`, also at `5ea899a` but not at `8a37e89`. It was [fixed later](simulator-findings.md#committed-timestamps-ahead-of-every-clock). |
 
 The first round of power losses began the next run before one generator had made its final reads, which also overwrote that generator's next record.
-
-## Final runs for 0.2.0
-
-All runs are of `d6cd7d8`, on 8-vCPU machines, and each ran once. None had a wrong answer, and **two missed the 2 s bound**.
-The planted bugs were not repeated.
-
-| run | result |
-| --- | --- |
-| `simulate --seeds 71000000..71100000` | No violation. 69 seeds recover in over 1 s, and 71014327 takes 1,784 ms. |
-| `simulate --seeds 71100000..71110000 --twins` | No violation. |
-| `simulate --seeds 71200000..71204000 --move-shard` | No violation. 71203736 takes 1,850 ms. |
-| `simulate --seeds 71300000..71300300 --adversary all` | **71300015 fails `Liveness`** with `withhold-proposal`. |
-| The simulator's three ignored tests, and its `partitions::` tests | All pass. |
-| Both chaos runs of 30 minutes, with seeds 710900001 and 710900002 | Both pass. They report 43,456 and 33,702 overtakes. |
-| `bench --fault` with seeds 710900100 to 710900111, and `catch-up` with 710900201 to 710900203 | All pass. |
-| `chaos --seconds 600 --rate 1000 --groups 2 --faults split --max-fault-ms 90000 --seed 710900300` | **An event waits 3,249 ms** with a quorum. |
-
-### Refusals of late blocks add up
-
-In seed 71300015, three consecutive views each lose the vote of a different honest replica, which refuses a
-[late block](request-expiry.md#late-blocks) and times out at once. The other two vote, so each view lasts 400 to 500 ms.
-The adversary's own view follows. Each replica bounds its own refusals, but nothing makes them fall in the same views.
-Seed 71014327 has the same pattern, with a wiped node instead of an adversary.
-
-In a diagnostic build without the call to `refuse_late_block`, seed 71300015 passed, and six seeds of 1.6 to 1.85 s recovered in under 1 s.
-Of the 10,000 seeds from 71030000, one took over 1 s, against ten with the call. These runs include no fix.
-
-### Backlog after a long partition
-
-At 1,000 events/s, the waits after partitions of 37, 59 and 75 s were about 1.2, 2.2 and 3.2 s. The SDK last sent the slowest event
-2.2 s after the heal. At 100 events/s, the same seed's first four partitions, of up to 59 s, gave at most 1,255 ms.
-So the clients' backlog is the probable cause. It was not traced further.
-
-### Partition and power loss on separate machines
-
-Each operator and the load generator had its own machine. During a 2-2 partition of 61 s, all four nodes stayed at one committed height.
-The command line sent an order each second, and all 61 had a receipt within 1.1 s of the heal.
-
-Each power loss run sent `peak` for 60 s from 16 clients. One operator lost power after 10 s and restarted 9 s later.
-All four lost power after 40 s and restarted 1 s later. Every event was certified, and `qcx-lab check` found no violation.
-On every operator, `qcx audit` passed and counted the clients' number of fills.
-
-| seed | events/s | fills | refused at first | slowest event, including the outage |
-| --- | --- | --- | --- | --- |
-| 710900401 | 100,000 | 180,735 | 1.5% | 2.2 s |
-| 710900402 | 250,000 | 448,853 | 3.2% | 3.1 s |
-| 710900403 | 250,000 | 446,452 | 2.6% | 2.6 s |

@@ -33,8 +33,6 @@ written for the results cache, which history no longer has, and found the write 
 
 ## Scans of many accounts
 
-A [depth index](depth-index.md) later replaced these rejections.
-
 Nothing distinguishes a new honest account from a new colluding one, so any bound over all accounts lets the colluders cause rejections
 for others. That is still better than a stall, which stops the same orders and all others.
 

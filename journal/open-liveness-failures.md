@@ -1,5 +1,7 @@
 # Two open liveness failures
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 Both were found at `d6cd7d8`, and neither is fixed.
 
 **`simulate --seed 71300015 --adversary withhold-proposal` misses 2 s by tens of milliseconds.** The refusal of late blocks (`fb6c94c`)

@@ -70,9 +70,3 @@ These single runs are from shortly before `8a37e89`, and were not repeated.
 | `retail` without AVX-512, three alternating pairs | p99 of 1.0 to 1.4 s at 102 to 106 µs; 0.1.0 had 26 s or more at 138 to 231 µs |
 | `old-ids` | 20,000 old IDs among 20,000,000 events within 478 ms, from the page cache |
 | A shard move under `listing` | 5.5 s with nothing refused. The longest wait was 1.2 s, and 71,654 events overtook another by up to 637 ms. |
-
-## Frontends and generator threads
-
-In single runs, one frontend per node instead of two took 34.4 µs per event on `peak` against 37.9, with a p99 of 8.6 ms against 8.1.
-The default stays, because the two need a whole core between them on `retail`. We also sized the generator by the signatures of its
-busiest second, and did not commit that. It gave 157 ms on `retail`, and 31,524 refusals on `crash`, at 8 and 10% steal time.

@@ -1,5 +1,7 @@
 # Ordering's wake-ups, eight groups and a round trip of 2 ms
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 On `peak`, 41% of an ordering thread's samples were in the kernel's unlock function, which we read as the cost of waking other threads.
 Commit `e56d021` has the variants below behind the environment variables in brackets. Builds had no LTO. Unless stated, a figure is one run of
 3 or 4 s with 200,000 resting orders, written as p50 / p99 in ms (steal time in %). Steal time moved latency more than any design did.

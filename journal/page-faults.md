@@ -30,7 +30,7 @@ It costs about 400 MiB per operator at peak, and one second of CPU each time the
 We also expected jemalloc's thread caches to save the cache misses of mimalloc's free lists. The nodes used 59 to 61 µs per event,
 against 57 to 58.
 
-## A regression
+## A regression that is not fixed
 
 `qcx-lab bench --case lookups --scale 10` grows each node's heap by over 1 GiB within seconds.
 
@@ -41,4 +41,4 @@ against 57 to 58.
 | `73f2501` without the reserve | 206 | 1,832 |
 
 The limit is 250 ms. A guess is that a frontend copies all queued replies into new pages before it reads again, and that the
-faster lookups queue more of them. [Flow control](reply-flow-control.md) later fixed it.
+faster lookups queue more of them. Bounding that step was not tried.

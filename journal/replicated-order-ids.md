@@ -14,7 +14,7 @@ None of the rejected options was built. The reasons below come from analysis.
 | --- | --- |
 | Hash the ID into the event number | Rejected. Random numbers defeat the range compression and the floor of the shard's number set. |
 | The shard keeps every ID | Rejected. At 250,000 events/s, 16 bytes each are 346 GB a day. |
-| A gateway fences its predecessor with an epoch | Rejected at first, because two live gateways would fence each other in turn. [Fences](#fences) came later. |
+| A gateway fences its predecessor with an epoch | Rejected. Two live gateways would fence each other in turn. |
 | The shard keeps recent IDs, and the sender states what it has read | Chosen. It needs no failover protocol. |
 
 The sender states a count of tags instead of a feed index, because the engine assigns feed indexes only at the end of a
@@ -35,27 +35,6 @@ A cheaper fix was looked for again, without success. The two shards share no sta
 requests must wait for a decision made elsewhere, and a gateway cannot tell in advance which orders race. Claiming the ID in a home shard
 first doubles every order's latency. Claiming it in parallel finds the conflict after a fill is final. A lease for one gateway per account
 adds no latency, but ends the use of two gateways at once, and makes each failover wait for the lease and for every shard.
-
-## Fences
-
-The promise is at most once per account, so the race had to go. A test with two gateways and a test with a paused group both executed
-one ID twice.
-
-| option | result |
-| --- | --- |
-| An epoch in every tag and in the shard | Not built. It changes the encoding, and two gateways can choose the same epoch. |
-| **A fence makes the shard forget all earlier tags** | Chosen. `known_tag_count` already refuses a sender that lacks a forgotten tag, so the engine gained four lines. A fence is itself a tag, which makes it a compare-and-swap and orders the claims without epoch numbers. |
-| Every takeover reads all shards of the venue | Only the first does. Otherwise a restart during any group's outage would stop all accounts. Each fence therefore names the account's shards. |
-
-The first draft fenced before it read. During one group's outage, a standby would then have taken the healthy shards from the owner
-without gaining them. The former settlement of a stale tag, one task for each event, would also have reordered a pipeline at each
-takeover. A gateway now readmits all its pending tags, in order, at the moment that it reads a fence. A request without an ID gets an
-anonymous tag while others are pending, or else a cancellation would pass the fence that stopped its order.
-
-Cancellations are the exception. A gateway that cannot read a shard must either refuse them or risk a reused ID, and a refused
-cancellation does more harm.
-
-The order test with a killed gateway relied on a restarted gateway sending an order without a quorum. It now places one order first.
 
 ## A mass cancel of all pairs
 

@@ -1,5 +1,7 @@
 # Flow control for replies, and shares by address
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 ## Problem
 
 `lookups` at scale 10 [missed its target](page-faults.md#a-regression). A node answered every lookup of a client that read nothing, until its

@@ -40,14 +40,4 @@ With that, none of 36 orders filled. But a block holds at most 16,384 entries of
 with 17,000 expired requests, the first block was still dated in the stall, and executed 16,346 of them. So a stalled log with over 8,192
 uncommitted entries now publishes a watermark of 0, and the block that reaches its end sequences the whole backlog.
 
-## Late blocks
-
-Neither change covered a block that was proposed before the stall, or a lying leader. Voters now refuse a block, but not for its age, which
-the table above rejects. They replay the merge, and refuse only if it would execute a request that has expired by their log
-clock. The peers' clock was the first choice, but heartbeats that were queued during a pause can set it back. The replay runs only while the committed time is old and a pooled request has expired since, so the normal path has one comparison.
-
-A backlog or a clock step can leave an honest leader without a timely block. A voter therefore gives up once two different leaders have proposed a late one.
-The first draft counted the block from before the stall as one of them, which would have admitted a lying leader right after it.
-A refusing voter ends the view at once. The cost is at most two view changes until consensus time is current again.
-
-No rule can stop a block that had its votes before the stall, because its receipt may already exist.
+Neither change covers a block that was proposed before the stall, or a lying leader.

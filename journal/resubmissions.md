@@ -1,5 +1,7 @@
 # Resubmissions of events in flight
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 ## Problem
 
 `retail` resubmits 9% of its events. We guessed that their lookups decide its p99, and that they wait for execution's authorization.

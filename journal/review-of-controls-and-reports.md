@@ -26,8 +26,6 @@ Each fix has a test that failed before it.
 
 ## Left
 
-The first and the last were [fixed later](go-live-conformance.md).
-
 - Shards register accounts independently. Onboarding a taken number in a shard where its owner is not registered gives the number two owners.
   Neither key can use the other's escrow.
 - An account feed of 0.1.0 stalls without an error at a record that it cannot decode, such as a removal by a tick change.

@@ -1,5 +1,7 @@
 # A review of refunds, fences, view timeouts and the depth index
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 A reviewer who wrote none of these changes read them. Only the finding below was reproduced.
 
 ## A refund could outlive its debit

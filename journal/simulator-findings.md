@@ -156,6 +156,4 @@ At `73f2501`, seeds 12000000 to 12009999 passed, as did 3,000 Twins and 1,000 sh
   Blocks committed again about 1.9 s after the heal, and one request missed the 2 s bound. This is a fault of the system.
 - **13086425, `FairOrder`.** The overtaken request has an invalid signature. One log had committed a timestamp for it that was 13 s ahead,
   restarted with an earlier clock, and logged it again. The merge uses a log's first timestamp, but the checker compared the second.
-  So we believed that the checker was wrong here.
-
-[Both are resolved](slow-recoveries.md).
+  So we believe that the checker is wrong here. It is unchanged until someone else has confirmed that.

@@ -1,5 +1,7 @@
 # Refunds of transfers
 
+Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+
 ## Problem
 
 A client that skipped the destination check could debit an amount that no shard held. Only the custodians could end that, by registering

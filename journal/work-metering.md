@@ -52,12 +52,5 @@ buffer grows; checking every 250 ms let a node reach 4.9 GiB with a bound of 1 G
 
 ## Rate limiters
 
-`TokenBucket` is the one implementation of a limit per second. `Pacer` pairs it with its limit, for callers that wait instead of refusing.
-Five limiters had their own arithmetic until `d50b143`: the relay quota with its three balances, the log quota, the budget for serving
-a peer's fetches, the read pacer and the archive's uploads. We had kept the quotas apart because events also refill them, but that is only a refund of tokens.
-The limits are unchanged, except that a seat's new key starts with a full relay quota. The change was not timed.
-
-The SDK's retry budget remains. It is a congestion window: successes double it, without a cap within one tick.
-
-The engine loaded large snapshots on temporary threads, and now uses rayon like all other work that no receipt waits for. The node's own pool
-schedules [the stages and their jobs](execution-pipeline.md#jobs). The remaining scoped threads block on sockets, disks or channels.
+`TokenBucket` serves admission, calls, bulk transfers and the gateway. The relay quota, the log quota, the
+retry budget and the scan budget are refilled by events rather than only by time, and remain separate.

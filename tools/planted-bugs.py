@@ -37,18 +37,8 @@ BUGS = {
     ),
     "read-of-uncommitted-state": (
         "qcx-replica/src/ordering/consensus/mod.rs",
-        "find_path(qc_target)",
-        "find_path(self.pacemaker.high_qc().block())",
-    ),
-    "vote-needs-expired-request": (
-        "qcx-replica/src/ordering/consensus/voting.rs",
-        "*parent_horizon.get_or_init(compute_horizon)",
-        "Timestamp::ZERO",
-    ),
-    "signing-without-a-session": (
-        "qcx-client/src/core/sessions.rs",
-        "can_send.then(",
-        "true.then(",
+        "Some(qc_target)",
+        "Some(self.pacemaker.high_qc().block())",
     ),
     "empty-disk-votes-at-once": (
         SAFETY_RULES,
@@ -191,8 +181,6 @@ RANDOM_SCENARIOS = f"{SIMULATION} seeds::random_scenarios_keep"
 
 # The test that runs before SUITES for each bug. The default is RANDOM_SCENARIOS.
 FIRST_TESTS = {
-    "vote-needs-expired-request": f"{COMPONENTS} vote_needs_no_request",
-    "signing-without-a-session": "--workspace --test scripted without_a_session",
     "next-record-counts-as-synced": f"{COMPONENTS} safety_rules",
     "empty-disk-votes-at-once": f"{SIMULATION} empty_disk_does_not_vote",
     "skipped-views-not-durable": f"{SIMULATION} no_vote_in_the_skipped_views",

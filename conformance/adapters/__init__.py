@@ -14,6 +14,3 @@ ADAPTERS: dict[str, type[Adapter]] = {
     "websocket": WebSocketAdapter,
     "fix": FixAdapter,
 }
-GATEWAY_ACCOUNTS = {
-    name: account for account, name in enumerate(ADAPTERS, 1) if ADAPTERS[name].uses_gateway
-}

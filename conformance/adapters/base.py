@@ -44,8 +44,7 @@ class PendingCalls:
         self._futures[key] = asyncio.get_running_loop().create_future()
         try:
             await send
-            async with asyncio.timeout(timeout_s):
-                return await self._futures[key]
+            return await asyncio.wait_for(self._futures[key], timeout_s)
         except CONNECTION_ERRORS as error:
             return Answer(Status.DISCONNECTED, message=repr(error))
         finally:

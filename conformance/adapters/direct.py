@@ -9,16 +9,7 @@ from contextlib import AsyncExitStack
 from dataclasses import asdict
 
 import qcx
-from record import (
-    PAIRS,
-    Answer,
-    Json,
-    Request,
-    Status,
-    extract_values,
-    format_decimal,
-    to_microseconds,
-)
+from record import PAIRS, Answer, Json, Request, Status, extract_values, format_decimal
 from venue import REQUEST_TIMEOUT_S, STEP_TIMEOUT_S, kill_process
 
 from .base import Adapter, PendingCalls, stop_task
@@ -91,17 +82,9 @@ class PythonAdapter(Adapter):
                     time_in_force=request.time_in_force,
                     number=number,
                 )
-            case "buy_with_quote":
-                execution = await account.buy_with_quote(pair, quantity, number=number)
-            case "replace" | "conditional_replace":
+            case "replace":
                 execution = await account.replace_order(
-                    pair,
-                    request.target,
-                    side,
-                    quantity,
-                    price=price,
-                    expected_open_quantity=request.expected_open_quantity or None,
-                    number=number,
+                    pair, request.target, side, quantity, price=price, number=number
                 )
             case "cancel":
                 execution = await account.cancel_order(pair, request.target, number=number)
@@ -121,22 +104,17 @@ class PythonAdapter(Adapter):
                 quantities = {order.number: order.open_quantity for order in orders}
                 return {"open_quantity": format_decimal(quantities.get(request.target, "0"))}
         fills = execution.fills
-        times = {"time_us": to_microseconds(fills[0].time)} if fills else {}
         return {
-            **times,
             "sequence": execution.sequence,
             "is_rejected": execution.reject_reason is not None,
             "fills": [
-                [format_decimal(fill.price), format_decimal(fill.quantity), fill.trade_id]
-                for fill in fills
+                [format_decimal(fill.price), format_decimal(fill.quantity)] for fill in fills
             ],
             "open_quantity": format_decimal(execution.open_quantity),
         }
 
 
 class CliAdapter(Adapter):
-    unsupported_kinds = ("buy_with_quote", "conditional_replace")
-
     async def open_resources(self, stack: AsyncExitStack) -> None:
         """Each attempt is a new process."""
 

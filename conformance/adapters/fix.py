@@ -3,13 +3,12 @@
 import asyncio
 import itertools
 from contextlib import AsyncExitStack
-from datetime import datetime
 from enum import IntEnum
 from typing import TypeAlias
 
 import simplefix
 
-from record import Answer, Json, Request, Status, create_streamed_fill, format_decimal
+from record import Answer, Json, Request, Status, StreamedFill, format_decimal
 
 from .base import GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
 
@@ -47,9 +46,7 @@ class Tag(IntEnum):
     RESET_SEQ_NUM_FLAG = 141
     EXEC_TYPE = 150
     LEAVES_QTY = 151
-    CASH_ORDER_QTY = 152
     REF_MSG_TYPE = 372
-    COMPLIANCE_ID = 376
     BUSINESS_REJECT_REF_ID = 379
     BUSINESS_REJECT_REASON = 380
     SECONDARY_EXEC_ID = 527
@@ -84,7 +81,6 @@ def create_message(request: Request) -> tuple[str, Fields]:
     query: Fields = {Tag.CL_ORD_ID: str(request.target), Tag.ORD_STATUS_REQ_ID: str(request.number)}
     return {
         "place": ("D", fields | terms),
-        "buy_with_quote": ("D", fields | {Tag.ORD_TYPE: "1", Tag.CASH_ORDER_QTY: request.quantity}),
         "replace": ("G", fields | terms | target),
         "cancel": ("F", fields | target),
         "read": ("H", fields | query),
@@ -117,8 +113,7 @@ def classify_message(fields: Fields) -> tuple[Status, Json]:
 
 
 class FixAdapter(Adapter):
-    # The gateway makes every FIX replace conditional.
-    unsupported_kinds = ("conditional_replace", "withdraw", "transfer")
+    unsupported_kinds = ("withdraw", "transfer")
     uses_gateway = True
     streams_fills = True
 
@@ -142,9 +137,8 @@ class FixAdapter(Adapter):
         parser = simplefix.FixParser()
         try:
             await self._send_message("A", logon)
-            while not reader.at_eof():
-                async with asyncio.timeout(GATEWAY_TIMEOUT_S):
-                    parser.append_buffer(await reader.read(1 << 16))
+            while data := await asyncio.wait_for(reader.read(1 << 16), GATEWAY_TIMEOUT_S):
+                parser.append_buffer(data)
                 while (message := parser.get_message()) is not None:
                     await self._handle_message(
                         {int(tag): text.decode() for tag, text in message.pairs}
@@ -207,14 +201,7 @@ class FixAdapter(Adapter):
 
     def _record_fill(self, fields: Fields) -> None:
         price, quantity = (format_decimal(fields[tag]) for tag in (Tag.LAST_PX, Tag.LAST_QTY))
-        time = datetime.strptime(f"{fields[Tag.TRANSACT_TIME]}Z", "%Y%m%d-%H:%M:%S.%f%z")
-        fill = {
-            "price": price,
-            "quantity": quantity,
-            "trade_id": fields[Tag.COMPLIANCE_ID],
-            "time": time,
-        }
-        self.streamed_fills.append(create_streamed_fill(fields[Tag.SECONDARY_EXEC_ID], fill))
+        self.streamed_fills.append(StreamedFill(fields[Tag.SECONDARY_EXEC_ID], price, quantity))
 
     async def send_request(self, request: Request) -> Answer:
         if not self._is_logged_on:

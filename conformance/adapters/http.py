@@ -6,16 +6,7 @@ from contextlib import AsyncExitStack
 
 import aiohttp
 
-from record import (
-    PAIRS,
-    Answer,
-    Json,
-    Request,
-    Status,
-    create_streamed_fill,
-    list_fills,
-    to_microseconds,
-)
+from record import PAIRS, Answer, Json, Request, Status, StreamedFill, list_fills
 
 from .base import CONNECTION_ERRORS, GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
 
@@ -26,8 +17,6 @@ STATUS_BY_ERROR_CODE = {
     "unavailable": Status.UNAVAILABLE,
     "unknown": Status.UNKNOWN,
 }
-# The kinds that are a parameter of another method.
-METHOD_BY_KIND = {"buy_with_quote": "place", "conditional_replace": "replace"}
 
 
 def create_parameters(request: Request) -> Json:
@@ -37,14 +26,7 @@ def create_parameters(request: Request) -> Json:
     shards = {"source_shard": request.shard, "destination_shard": request.destination_shard}
     parameters: dict[str, Json] = {
         "place": {**size, **terms},
-        "buy_with_quote": {
-            "pair": request.pair,
-            "side": "buy",
-            "type": "market",
-            "quote_amount": request.quantity,
-        },
         "replace": size,
-        "conditional_replace": {**size, "expected_open_quantity": request.expected_open_quantity},
         "withdraw": {**funds, "shard": request.shard, "address": "address"},
         "transfer": {**funds, **shards},
     }
@@ -61,8 +43,6 @@ def parse_answer(body: Json) -> Answer:
     values = {"reason": None, "receipt_id": body["receipt_id"]}
     if order := body.get("order"):
         values |= {"open_quantity": order["open_quantity"], "fills": list_fills(body["fills"])}
-    if fills := body.get("fills"):
-        values["time_us"] = to_microseconds(fills[0]["time"])
     return Answer(Status.FINAL, values)
 
 
@@ -88,7 +68,7 @@ class RestAdapter(Adapter):
             "withdraw": ("POST", "withdrawals"),
             "transfer": ("POST", "transfers"),
             "read": ("GET", target),
-        }[METHOD_BY_KIND.get(request.kind, request.kind)]
+        }[request.kind]
         body = create_parameters(request) if method == "POST" else None
         try:
             async with self._session.request(method, self._get_url(path), json=body) as response:
@@ -134,7 +114,7 @@ class WebSocketAdapter(RestAdapter):
             self.protocol_errors.append(f"expected feed_index {expected_index}: {update}")
         self._feed_indexes[update["shard"]] = update["feed_index"]
         self.streamed_fills += [
-            create_streamed_fill(update["receipt_id"], fill)
+            StreamedFill(update["receipt_id"], fill["price"], fill["quantity"])
             for report in update["reports"]
             if (fill := report["fill"])
         ]
@@ -146,7 +126,7 @@ class WebSocketAdapter(RestAdapter):
             return Answer(Status.UNAVAILABLE, message="the WebSocket is not connected")
         call: Json = {
             "id": next(self._call_ids),
-            "method": f"{METHOD_BY_KIND.get(request.kind, request.kind)}_order",
+            "method": f"{request.kind}_order",
             "params": create_parameters(request),
         }
         if request.target:

@@ -42,8 +42,7 @@ class MarketMaker:
                     await self.submit_until_final(partial(set_switch, DEAD_MAN_DELAY))
                     await asyncio.gather(*map(self.update_quote, qcx.Side))
                     with suppress(TimeoutError):
-                        async with asyncio.timeout(REFRESH_INTERVAL_SECONDS):
-                            await self.wait_for_fill(feed)
+                        await asyncio.wait_for(self.wait_for_fill(feed), REFRESH_INTERVAL_SECONDS)
             finally:
                 # The switch stays armed unless the cancellation succeeded.
                 if (await cancel_all()).reject_reason is None:

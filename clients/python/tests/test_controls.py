@@ -32,20 +32,3 @@ async def test_clients_follow_a_new_tick_size(cluster, maker):
         execution = await maker.place_order(PAIR, "sell", 1, price=100)
         assert execution.reject_reason == expected_reason
     assert [order.price for order in await maker.get_open_orders(PAIR)] == [Decimal("100.001"), 100]
-
-
-async def test_subscriptions_fail_once_a_new_listing_has_an_order(cluster, client, maker):
-    async with client.open_book(PAIR) as book, client.open_market_feed(PAIR) as market_feed:
-        cluster.run_command("admin set-tick-size ETH-USD 0.5")
-        cluster.run_command("deposit 1 ETH -a 1")
-        cluster.run_command("order sell 1 ETH-USD -p 100.5 -a 1")
-        await maker.place_order(PAIR, "sell", 1, price=100)
-        cluster.run_command(f"admin set-tick-size {PAIR} 0.5")
-        cluster.run_command(f"order sell 1 {PAIR} -p 100.5 -a 1")
-        for feed in [book, market_feed]:
-            for expected_kind in ["added", "removed"]:
-                assert (await anext(feed)).changes[0].kind == expected_kind
-            with pytest.raises(qcx.PairReplacedError):
-                await anext(feed)
-    async with client.open_book(PAIR) as book:
-        assert book.get_depth().asks[0].price == Decimal("100.5")

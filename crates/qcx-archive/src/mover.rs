@@ -2,8 +2,6 @@
 
 use crate::catalog::Catalog;
 use crate::{ArchiveConfig, ObjectDirectory};
-use qcx_protocol::Timestamp;
-use qcx_protocol::rate_limit::{Pacer, RateLimit};
 use qcx_storage::Disk;
 use qcx_storage::names::FileName;
 use std::io;
@@ -47,16 +45,17 @@ impl Mover {
     }
 
     fn move_files(&self) -> io::Result<()> {
-        let limit = RateLimit { per_second: self.config.upload_bytes_per_second.get(), burst: 0 };
-        let (mut pacer, started_at) = (Pacer::new(limit, 0), Instant::now());
+        let mut next_part_at = Instant::now();
         for (name, size) in self.select_files()? {
             self.archive.upload_file(
                 &name,
                 &*self.local.open_reader(&name)?,
                 size,
                 |part_size| {
-                    self.wait_until(started_at + (pacer.ready_at() - Timestamp::ZERO))?;
-                    pacer.charge_cost(part_size as usize, Timestamp::ZERO + started_at.elapsed());
+                    self.wait_until(next_part_at)?;
+                    let seconds =
+                        part_size as f64 / self.config.upload_bytes_per_second.get() as f64;
+                    next_part_at = Instant::now() + Duration::from_secs_f64(seconds);
                     Ok(())
                 },
             )?;

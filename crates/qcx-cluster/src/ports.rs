@@ -16,7 +16,6 @@ pub struct PortReservation {
 }
 
 /// Reserves ports outside the ephemeral range, so that no outgoing connection takes one.
-/// The environment variable `QCX_CLUSTER_PORTS` selects another range.
 pub fn reserve_ports(count: usize) -> Result<Vec<PortReservation>, ClusterError> {
     let list_ports = |(first, last): (u16, u16)| -> Vec<u16> {
         (FIRST_PORT..=u16::MAX).filter(|port| !(first..=last).contains(port)).collect()
@@ -25,12 +24,6 @@ pub fn reserve_ports(count: usize) -> Result<Vec<PortReservation>, ClusterError>
     let mut candidates = (read_ephemeral_range().map(list_ports))
         .filter(|ports| ports.len() >= 4 * count.max(1))
         .unwrap_or_else(|| list_ports(DEFAULT_EPHEMERAL_PORTS));
-    if let Ok(text) = std::env::var("QCX_CLUSTER_PORTS") {
-        candidates = parse_port_range(&text).ok_or_else(|| {
-            let cause = format!("QCX_CLUSTER_PORTS {text:?} is not a range such as 20000-20999");
-            ClusterError::NoFreePorts { count, cause: io::Error::other(cause) }
-        })?;
-    }
     // A random start makes it unlikely to take the ports of a cluster that is stopped.
     let start_index = rand::random_range(0..candidates.len());
     candidates.rotate_left(start_index);
@@ -51,12 +44,6 @@ pub fn reserve_ports(count: usize) -> Result<Vec<PortReservation>, ClusterError>
     Ok(reservations)
 }
 
-fn parse_port_range(text: &str) -> Option<Vec<u16>> {
-    let (first, last) = text.split_once('-')?;
-    let (first, last) = (first.parse().ok()?, last.parse().ok()?);
-    (1..=last).contains(&first).then(|| (first..=last).collect())
-}
-
 fn reserve_port(port: u16) -> io::Result<PortReservation> {
     let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
     let lock = UdpSocket::bind(address)?;
@@ -73,14 +60,6 @@ fn read_ephemeral_range() -> Option<(u16, u16)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_port_range_is_inclusive_and_not_empty() {
-        assert_eq!(parse_port_range("7-9"), Some(vec![7, 8, 9]));
-        for text in ["", "7", "9-7", "0-7", "7-65536"] {
-            assert_eq!(parse_port_range(text), None, "{text}");
-        }
-    }
 
     #[test]
     fn a_reserved_port_is_free_for_tcp_but_not_for_another_reservation() {

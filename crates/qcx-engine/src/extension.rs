@@ -4,8 +4,7 @@
 //! format 1, so every field keeps its default value until the activation.
 
 use crate::controls::{AccountControlState, ShardControlState};
-use crate::denied_requests::DeniedRequests;
-use crate::metering::ScanState;
+use crate::metering::{AccountScanBudget, ShardScanBudget};
 use crate::number_zones::ZoneState;
 use crate::tags::RecentTags;
 use qcx_protocol::Timestamp;
@@ -18,11 +17,10 @@ use std::collections::BTreeMap;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ShardExtension {
     pub rules_version: RulesVersion,
-    pub scans: ScanState,
+    pub scan_budget: ShardScanBudget,
     /// Whether `Action::MoveShard` has executed.
     pub has_moved: bool,
     pub controls: ShardControlState,
-    pub denied_requests: DeniedRequests,
 }
 
 impl ShardExtension {
@@ -39,6 +37,7 @@ pub(crate) struct AccountExtension {
     /// A new number space gets an entry with its second zone or its first future number.
     pub number_zones: BTreeMap<Authorizer, Box<ZoneState>>,
     pub tags: Option<Box<RecentTags>>,
+    pub scan_budget: AccountScanBudget,
     pub controls: Option<Box<AccountControlState>>,
     /// The armed dead-man switches, by bot.
     pub bot_deadlines: BTreeMap<u8, Timestamp>,

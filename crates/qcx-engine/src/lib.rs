@@ -13,7 +13,6 @@ mod approvals;
 mod book;
 mod collections;
 mod controls;
-mod denied_requests;
 mod engine;
 mod extension;
 mod ledger;
@@ -25,7 +24,6 @@ mod parallel;
 mod snapshot;
 mod state_root;
 mod tags;
-mod transfer_channel;
 mod venue;
 mod waiting;
 
@@ -33,8 +31,9 @@ pub use engine::{
     EVENTS_PER_WINDOW, HistoryExtent, ShardEngine, execute_requests, prefetch_requests,
     split_into_windows,
 };
-pub use metering::{EVENT_WORK, WorkUnits};
+pub use metering::{AccountWork, EVENT_WORK, WorkUnits};
 pub use output::{BatchOutput, EncodedLeaf, KeyChange, LeafBuffer, OutcomeLocation, Recipients};
+pub use parallel::run_pair;
 pub use snapshot::{ShardSnapshot, SnapshotError};
 pub use state_root::StateHasher;
 pub use venue::Venue;

@@ -1,14 +1,13 @@
 //! Counts the work of a batch. The count depends only on the replicated state and the batch, so it
 //! is equal on all replicas, whatever their restart history.
 
-use crate::book::BookSide;
 use qcx_protocol::{AccountId, Sequence};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// One unit is the cost of reading one resting order, roughly 50 ns.
+/// One unit is the cost of reading one resting order or price level, roughly 50 ns.
 pub type WorkUnits = u64;
 
 /// The cost of an event, without its book changes and scans.
@@ -16,45 +15,51 @@ pub const EVENT_WORK: WorkUnits = 16;
 /// The cost of adding, filling, reducing or removing one resting order.
 pub(crate) const BOOK_CHANGE_WORK: WorkUnits = 8;
 pub(crate) const SIGNATURE_WORK: WorkUnits = 512;
-pub(crate) const INDEX_SEARCH_WORK: WorkUnits = 64;
-pub(crate) const INDEX_BUILD_WORK_PER_ORDER: WorkUnits = 4;
-const SCAN_BUDGET: WorkUnits = 1 << 18;
-const SCAN_REFILL_PER_EVENT: WorkUnits = 64;
 /// An event with less work than this costs its sender no more than any other event.
 const MIN_ATTRIBUTED_WORK: WorkUnits = 128;
 const PROGRESS_INTERVAL: WorkUnits = 1024;
 
-/// Decides which sides of the shard's books have a depth index. A scan that ends in a rejection
-/// consumes no order, so it can be repeated without bound. The index makes such checks cheap, but
-/// slows every change of its side, so a side gets one only when those scans exceed a budget.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct ScanState {
-    spent: WorkUnits,
-    updated_at: Sequence,
-    /// The last event that uses each side's index.
-    pub index_expiries: BTreeMap<BookSide, Sequence>,
+/// The work of one account's expensive events in one batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountWork {
+    pub total: WorkUnits,
+    /// The work of the scans that ended in a rejection. Unlike a fill or a removal, such a scan
+    /// consumes no order, so it can be repeated without bound.
+    pub rejected_scans: WorkUnits,
 }
 
-impl ScanState {
-    pub fn get_index_expiry(&self, side: BookSide, sequence: Sequence) -> Option<Sequence> {
-        self.index_expiries.get(&side).copied().filter(|&expires_at| sequence <= expires_at)
+/// Limits rejected scans. The shard's events refill it, rather than time, so the work
+/// between two checkpoints is bounded by their event count.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ScanBudget<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits> {
+    spent: WorkUnits,
+    updated_at: Sequence,
+}
+
+/// Covers the three scans of the largest order that can fill.
+pub(crate) type AccountScanBudget = ScanBudget<{ 1 << 20 }, 64>;
+/// The budgets of four accounts. Spending it takes less than the second for which a shard may lag.
+pub(crate) type ShardScanBudget = ScanBudget<{ 4 << 20 }, 256>;
+
+impl<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits>
+    ScanBudget<CAPACITY, REFILL_PER_EVENT>
+{
+    pub fn get_balance(self, sequence: Sequence) -> WorkUnits {
+        let event_count = sequence.saturating_sub(self.updated_at);
+        let refill = event_count.saturating_mul(REFILL_PER_EVENT);
+        CAPACITY.saturating_sub(self.spent.saturating_sub(refill))
     }
 
-    /// Returns whether `work` has exhausted the budget. The shard's events refill it, rather than
-    /// time, so the work between two checkpoints is bounded by their event count.
-    pub fn spend_budget(&mut self, work: WorkUnits, sequence: Sequence) -> bool {
-        let event_count = sequence.saturating_sub(self.updated_at);
-        let refill = event_count.saturating_mul(SCAN_REFILL_PER_EVENT);
-        self.spent = self.spent.saturating_sub(refill).saturating_add(work).min(SCAN_BUDGET);
-        self.updated_at = sequence;
-        self.spent == SCAN_BUDGET
+    pub fn spend_work(&mut self, work: WorkUnits, sequence: Sequence) {
+        let spent = CAPACITY - self.get_balance(sequence) + work;
+        *self = Self { spent, updated_at: sequence };
     }
 }
 
 #[derive(Default)]
 pub(crate) struct WorkMeter {
     total: WorkUnits,
-    by_account: BTreeMap<AccountId, WorkUnits>,
+    by_account: BTreeMap<AccountId, AccountWork>,
     progress: Arc<AtomicU64>,
     published_total: WorkUnits,
     last_batch_total: WorkUnits,
@@ -85,11 +90,15 @@ impl WorkMeter {
     #[inline]
     pub fn attribute_work(&mut self, account: AccountId, work: WorkUnits) {
         if work >= MIN_ATTRIBUTED_WORK {
-            *self.by_account.entry(account).or_default() += work;
+            self.by_account.entry(account).or_default().total += work;
         }
     }
 
-    pub fn finish_batch(&mut self) -> BTreeMap<AccountId, WorkUnits> {
+    pub fn record_rejected_scan(&mut self, account: AccountId, work: WorkUnits) {
+        self.by_account.entry(account).or_default().rejected_scans += work;
+    }
+
+    pub fn finish_batch(&mut self) -> BTreeMap<AccountId, AccountWork> {
         self.last_batch_total = std::mem::take(&mut self.total);
         self.published_total = 0;
         std::mem::take(&mut self.by_account)

@@ -2,7 +2,7 @@
 
 use crate::account::{AccountIndex, Accounts};
 use crate::engine::CACHED_RECORD_COUNT;
-use crate::metering::WorkUnits;
+use crate::metering::AccountWork;
 use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::market_data::BookChange;
@@ -60,7 +60,7 @@ pub struct LeafBuffer {
     leaves: Vec<LeafRanges>,
     outcomes: Vec<OutcomeLocation>,
     key_changes: Vec<(ShardId, KeyChange)>,
-    pub(crate) account_work: Vec<(ShardId, AccountId, WorkUnits)>,
+    pub(crate) account_work: Vec<(ShardId, AccountId, AccountWork)>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -108,7 +108,7 @@ impl LeafBuffer {
     pub fn list_account_work(
         &self,
         shard: ShardId,
-    ) -> impl Iterator<Item = (AccountId, WorkUnits)> {
+    ) -> impl Iterator<Item = (AccountId, AccountWork)> {
         let entries = self.account_work.iter().filter(move |entry| entry.0 == shard);
         entries.map(|&(_, account, work)| (account, work))
     }

@@ -3,13 +3,12 @@
 use crate::Venue;
 use crate::account::{Account, Accounts, serialize_accounts};
 use crate::book::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
-use crate::collections::PagedVec;
+use crate::collections::{NumberSet, PagedVec};
 use crate::extension::{AccountExtension, ShardExtension};
 use crate::ledger::BalanceEntry;
 use crate::market::{Catalog, MarketIndex, Units};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
 use crate::state_root::RecordVec;
-use crate::transfer_channel::TransferChannel;
 use crate::waiting::{WaitingSlots, get_predecessor};
 use qcx_protocol::codec::{self, DecodeError};
 use qcx_protocol::query::Balance;
@@ -31,6 +30,14 @@ pub enum SnapshotError {
     Decode(#[from] DecodeError),
     #[error("shard snapshot violates an invariant: {0}")]
     Inconsistent(&'static str),
+}
+
+/// The transfers between this shard and one other.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct TransferChannel {
+    pub sent_count: u64,
+    /// Its floor never rises, so a transfer can be credited at any age.
+    pub credited_indexes: NumberSet,
 }
 
 /// Its serialized fields are snapshot format 1. New state belongs in `extension`.
@@ -71,10 +78,6 @@ impl ShardSnapshot {
         self.0.shard
     }
 
-    pub fn sequence(&self) -> Sequence {
-        self.0.sequence
-    }
-
     /// Returns the available and the reserved amount of every balance, including accrued fees.
     pub fn list_holdings(&self) -> impl Iterator<Item = (AssetId, Amount)> {
         self.0.balances.iter().flat_map(|entry| {
@@ -92,22 +95,17 @@ impl ShardSnapshot {
     /// Returns how many transfers the shard has ever debited, and how many it has credited.
     pub fn count_transfers(&self) -> (u64, u64) {
         let channels = || self.0.transfers.values();
-        let credits = channels().map(TransferChannel::count_credits);
-        (channels().map(TransferChannel::count_debits).sum(), credits.sum())
+        let credits =
+            channels().map(|channel| channel.credited_indexes.count_numbers(1..=u64::MAX));
+        (channels().map(|channel| channel.sent_count).sum(), credits.sum())
     }
 
     /// Replicas that executed the same batches return equal bytes, with or without a restore.
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_with_buffer(Vec::new())
-    }
-
-    /// Like `encode`, but reuses the allocation of `bytes`.
-    pub fn encode_with_buffer(&self, mut bytes: Vec<u8>) -> Vec<u8> {
         let state = &self.0;
-        bytes.clear();
         let record_count = state.order_slots.len() as usize + state.balances.len() as usize;
         // Typical sizes. Growing the buffer would copy it about once more.
-        bytes.reserve(32 * record_count + 128 * state.accounts.len() as usize);
+        let mut bytes = Vec::with_capacity(32 * record_count + 128 * state.accounts.len() as usize);
         if state.extension.rules_version == RulesVersion::V1 {
             // A replayed checkpoint must have the digest that release 0.1.0 computed for it.
             codec::encode_into(&(1u32, state), &mut bytes);
@@ -205,7 +203,10 @@ impl ShardState {
         require(venue.genesis.get_group(self.shard).is_some(), "the shard is in the genesis")?;
         require(self.accounts.iter().all(Account::is_valid), "keys and numbers are ordered")?;
         let mut channels = self.transfers.values();
-        require(channels.all(TransferChannel::is_valid), "transfer indexes are ordered")?;
+        require(
+            channels.all(|channel| channel.credited_indexes.is_valid()),
+            "transfer indexes are ordered",
+        )?;
         let mut waiting = self.waiting.list_requests();
         require(
             waiting
@@ -223,9 +224,9 @@ impl ShardState {
         )
     }
 
-    fn validate_pair<A: Send, B: Send>(
+    fn validate_pair<A, B: Send>(
         &self,
-        first: impl FnOnce() -> Validation<A> + Send,
+        first: impl FnOnce() -> Validation<A>,
         second: impl FnOnce() -> Validation<B> + Send,
     ) -> Validation {
         let (first, second) =

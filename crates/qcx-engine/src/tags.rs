@@ -58,10 +58,6 @@ impl RecentTags {
 
     /// Returns the number of tags that the account has used, including this one.
     pub fn insert_tag(&mut self, tagged: &TaggedAction, time: Timestamp) -> u64 {
-        if tagged.tag.is_fence() {
-            *self = Self { first_index: self.count_tags() + 1, ..Self::default() };
-            return self.first_index;
-        }
         let hash = hash_id(tagged);
         self.indexes.insert(hash, self.count_tags());
         self.entries.push_back((hash, time));

@@ -43,7 +43,7 @@ impl<'a> DecodedBatch<'a> {
                     }
                     Record::OrderRemoved { sequence, .. } => (sequence, u64::MAX, None),
                     Record::Tagged { event_tag, .. } => {
-                        next_tag = (!event_tag.is_fence()).then_some(event_tag.id);
+                        next_tag = Some(event_tag.id.to_string());
                         continue;
                     }
                     Record::Skipped { .. } | Record::Bot { .. } => continue,

@@ -1,11 +1,12 @@
 //! `gateway.toml` and token files.
 
+use crate::clients::Clients;
 use qcx_config::ConfigError;
 use qcx_protocol::AccountId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU8, NonZeroU32};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -95,7 +96,7 @@ impl ClientSection {
         })
     }
 
-    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
+    fn resolve_paths(&mut self, directory: &Path) {
         self.key_file = directory.join(&self.key_file);
         self.token_file = directory.join(&self.token_file);
     }
@@ -156,7 +157,26 @@ impl GatewayConfig {
         qcx_config::save_toml(path, self)
     }
 
-    pub(crate) fn validate(&self) -> Result<(), String> {
+    /// Keeps the file's text. It changes nothing if a gateway would refuse the result.
+    pub fn append_client(path: &Path, client: &ClientSection) -> Result<(), ConfigError> {
+        let to_invalid = |cause: String| ConfigError::new_invalid(path, cause);
+        let mut config = Self::load(path)?;
+        config.clients.push_mut(client.clone()).resolve_paths(path.parent().unwrap_or(path));
+        config.validate().map_err(to_invalid)?;
+        Clients::default().load_successor(&config.clients, 0)?;
+        let section = toml::to_string(&BTreeMap::from([("clients", [client])]));
+        let section = format!("\n{}", section.map_err(|cause| to_invalid(cause.to_string()))?);
+        let append_section = || {
+            // An inline array of clients cannot be extended.
+            (fs::read_to_string(path)? + &section)
+                .parse::<toml::Table>()
+                .map_err(io::Error::other)?;
+            File::options().append(true).open(path)?.write_all(section.as_bytes())
+        };
+        append_section().map_err(|cause| ConfigError::Write { path: path.into(), cause })
+    }
+
+    fn validate(&self) -> Result<(), String> {
         let fix_address = self.fix.as_ref().map(|fix| fix.listen_address);
         let public_address = self.public.as_ref().map(|public| public.listen_address);
         for address in fix_address.into_iter().chain(public_address).chain([self.listen_address]) {

@@ -6,7 +6,6 @@
 
 mod clients;
 mod config;
-mod config_edit;
 mod error;
 mod fix;
 mod gateway;

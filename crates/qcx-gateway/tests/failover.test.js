@@ -120,6 +120,17 @@ test("two gateways that receive the same requests at once execute each once", as
       order: { status: "cancelled" },
     });
   }
+
+  // Different requests for different shards can race with one ID. Each keeps its own answer.
+  const pairs = ["BTC-USD", "SOL-USD"];
+  const placeOrder = (target, pair) => target.placeOrder("reused", "buy", "1", "1", { pair });
+  const answers = await Promise.all(pairs.map((pair, index) => placeOrder(venues[index], pair)));
+  for (const target of venues) {
+    await listDollars(target);
+    for (const [index, { httpStatus, receipt_id }] of answers.entries()) {
+      assertIncludes(await placeOrder(target, pairs[index]), { httpStatus, receipt_id });
+    }
+  }
 });
 
 test("another gateway completes the transfers of a killed one", async (context) => {

@@ -82,14 +82,14 @@ export class ChildProcess {
 export class Venue {
   directory = fs.mkdtempSync(path.join(tmpdir(), "qcx-gateway-"));
 
-  static async start(context, editConfig = (text) => text, startCommand = "cluster up") {
+  static async start(context, editConfig = (text) => text) {
     const venue = new Venue();
     context.after(async () => {
       await venue.gateway?.sendSignal("SIGKILL");
       venue.runCommand("cluster down");
       fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
     });
-    venue.runCommand(startCommand);
+    venue.runCommand("cluster up");
     venue.runCommand(`deposit 100 BTC -a ${SELLER}`);
     venue.runCommand(`deposit 1000000 USD --pair BTC-USD -a ${BUYER}`);
     venue.runCommand(`gateway init -a ${SELLER} -a ${BUYER} ${FREE_PORTS}`);

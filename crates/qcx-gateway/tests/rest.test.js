@@ -182,8 +182,8 @@ test("killing the gateway and a node under load duplicates and loses nothing", a
   const statusUrl = `http://${nodeConfig.match(/status_listen_address = "(.+)"/)[1]}/status`;
   const countPendingRequests = async () =>
     (await (await fetch(statusUrl)).json()).groups[0].ordering.pending_request_count;
-  // A restarted gateway sends no order before it owns the account.
-  answers.set(sentCount, await placeBid(sentCount++));
+  // A restarted gateway sends no order before it has read the account's feeds.
+  await venue.sendRequest(BUYER, "GET", "balances");
   await waitUntil(async () => (await countPendingRequests()) === 0);
   venue.signalNode(0, "SIGSTOP");
   const stalledWorker = assert.rejects(sendUntilKilled(), TypeError);

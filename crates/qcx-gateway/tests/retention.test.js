@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import fs from "node:fs";
 import { test } from "node:test";
 import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 
@@ -54,26 +53,4 @@ test("expired_id_retention_s frees the IDs of closed orders only", async (contex
   const { order } = await placeOrder();
   await waitUntil(async () => ((await placeOrder()).order ?? order).order_id !== order.order_id);
   assertIncludes(await venue.placeOrder("a-open", "sell", "100", "1"), { httpStatus: 410 });
-});
-
-test("an account without a client is pruned, also after a restart", async (context) => {
-  const venue = await Venue.start(context);
-  await venue.placeOrder("ask", "sell", "100", "1");
-  await venue.placeOrder("bid", "buy", "100", "1");
-  const countFills = async (account) =>
-    (await venue.sendRequest(account, "GET", "fills")).fills.length;
-  assert.deepEqual([await countFills(SELLER), await countFills(BUYER)], [1, 1]);
-  const configPath = venue.getPath("gateway/gateway.toml");
-  const config = fs.readFileSync(configPath, "utf8");
-  const restartGateway = async (text) => {
-    await venue.gateway.sendSignal("SIGKILL");
-    fs.writeFileSync(configPath, text);
-    await venue.startGateway();
-  };
-  const [settings, , buyerSection] = config.split(/(?=\[\[clients)/);
-  await restartGateway(settings.replace("= 259200", "= 1") + buyerSection);
-  // A scan reaches the lower account number of `SELLER` first.
-  await waitUntil(async () => (await countFills(BUYER)) === 0);
-  await restartGateway(config);
-  assert.equal(await countFills(SELLER), 0);
 });

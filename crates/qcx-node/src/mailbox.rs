@@ -14,9 +14,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-/// A wake-up time that meets every deadline except `Timestamp::ZERO`.
-const IMMINENT: Timestamp = Timestamp(1);
-
 pub(crate) struct Mailbox<T> {
     state: Mutex<MailboxState<T>>,
     metrics: ThreadMetrics,
@@ -189,15 +186,6 @@ impl<T> Inbox<T> {
         self.end_wait();
     }
 
-    /// Waits for an item whose deadline is `Timestamp::ZERO`, and then collects the socket events.
-    pub fn wait_for_urgent_items(&mut self, timeout: Duration) -> io::Result<()> {
-        if self.begin_wait(Some(Sleeper::Parked(thread::current())), Some(IMMINENT)) {
-            thread::park_timeout(timeout);
-        }
-        self.end_wait();
-        self.poller.wait(Some(Timestamp::ZERO))
-    }
-
     /// Returns whether the thread may sleep.
     fn begin_wait(&mut self, sleeper: Option<Sleeper>, deadline: Option<Timestamp>) -> bool {
         if let Some(woken_at) = self.woken_at {
@@ -259,16 +247,6 @@ mod tests {
         inbox.mailbox.push_with_deadline(1, Timestamp(10), &mut wake_list);
         assert!(wake_list.0.is_empty());
         inbox.mailbox.push_with_deadline(2, Timestamp(9), &mut wake_list);
-        assert_eq!(wake_list.0.len(), 1);
-    }
-
-    #[test]
-    fn receiver_that_expects_a_wake_up_is_woken_only_by_an_urgent_item() {
-        let (mut inbox, mut wake_list) = (create_inbox(), WakeList::default());
-        assert!(inbox.begin_wait(Some(Sleeper::Parked(thread::current())), Some(IMMINENT)));
-        inbox.mailbox.push_with_deadline(1, Clock::start().now(), &mut wake_list);
-        assert!(wake_list.0.is_empty());
-        inbox.mailbox.push_with_deadline(2, Timestamp::ZERO, &mut wake_list);
         assert_eq!(wake_list.0.len(), 1);
     }
 

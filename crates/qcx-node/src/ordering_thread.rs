@@ -16,8 +16,6 @@ use std::time::Duration;
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(20);
 /// The output of one stage waits at most this long for the stages that are polled after it.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_micros(250);
-/// While all stages wait for the log, the peers' messages stay unread for at most this long.
-const MAX_SOCKET_DELAY: Duration = Duration::from_millis(1);
 
 pub(crate) type OrderingStage = Box<dyn Stage<Input = OrderingInput>>;
 
@@ -89,9 +87,7 @@ impl ScheduledStage {
 
     /// A paced stage gets the watermark with its next round.
     fn needs_watermark(&self) -> bool {
-        self.active_group_count <= 1
-            && self.watermark < self.latest_received_at
-            && !self.stage.is_awaiting_only_sync()
+        self.active_group_count <= 1 && self.watermark < self.latest_received_at
     }
 }
 
@@ -171,14 +167,9 @@ impl OrderingThread<'_> {
             self.payload.clear();
             codec::encode_into(&(group, &message), &mut self.payload);
             if message.select_lane().select_for_size(self.payload.len()) == Lane::Consensus {
-                self.links.queue_frame(group, recipients, &self.payload, Timestamp::ZERO);
+                self.links.queue_frame(group, recipients, &self.payload, None);
             } else {
-                router.send_to_peers(
-                    group,
-                    recipients,
-                    std::mem::take(&mut self.payload),
-                    Timestamp::ZERO,
-                );
+                router.send_to_peers(group, recipients, std::mem::take(&mut self.payload), None);
             }
         }
         Ok(())
@@ -194,11 +185,6 @@ impl OrderingThread<'_> {
         } else {
             self.stages.iter().map(|stage| stage.deadline).fold(self.links.get_deadline(), Ord::min)
         };
-        let timeout = (deadline - self.shared.clock.now()).min(MAX_SOCKET_DELAY);
-        if !timeout.is_zero() && self.stages.iter().all(|stage| stage.stage.is_awaiting_only_sync())
-        {
-            return Ok(self.inbox.wait_for_urgent_items(timeout)?);
-        }
         Ok(self.inbox.wait(Some(deadline))?)
     }
 

@@ -14,7 +14,6 @@ use qcx_replica::history::HistoryInput;
 use qcx_replica::ordering::OrderingInput;
 use qcx_replica::wal_writer::WalInput;
 use qcx_replica::{ConnectionId, Effect, PeerMessage, ReplicaInput};
-use qcx_transport::EncodedFrame;
 use std::time::Duration;
 
 /// Attestations and header signatures wait this long to share a packet with a vote.
@@ -53,14 +52,12 @@ impl<'a> Router<'a> {
                     group,
                     Recipients::One(peer),
                     codec::encode(&(group, message)),
-                    Timestamp::ZERO,
+                    None,
                 );
             }
             Effect::Broadcast(group, message) => {
-                let deadline = match message {
-                    PeerMessage::Execution(_) => self.shared.clock.now() + MAX_BROADCAST_DELAY,
-                    _ => Timestamp::ZERO,
-                };
+                let is_deferrable = matches!(message, PeerMessage::Execution(_));
+                let deadline = is_deferrable.then(|| self.shared.clock.now() + MAX_BROADCAST_DELAY);
                 self.send_to_peers(
                     group,
                     Recipients::All,
@@ -69,12 +66,7 @@ impl<'a> Router<'a> {
                 );
             }
             Effect::SendToClient(connection, message) => {
-                let frame =
-                    EncodedFrame::encode(&message).expect("stages limit the size of a reply");
-                self.send_to_frontend(connection, FrontendCommand::Send(connection, frame));
-            }
-            Effect::DeliverAfterWrite(connection, group, input) => {
-                let command = FrontendCommand::DeliverAfterWrite(connection, group, input);
+                let command = FrontendCommand::Send(connection, codec::encode(&message));
                 self.send_to_frontend(connection, command);
             }
             Effect::SendToClients(..) | Effect::MarkAccountClient(_) => {
@@ -169,7 +161,7 @@ impl<'a> Router<'a> {
         group: GroupId,
         recipients: Recipients,
         payload: Vec<u8>,
-        deadline: Timestamp,
+        deadline: Option<Timestamp>,
     ) {
         let lane = self.lane.select_for_size(payload.len());
         let command = LinkCommand::Send(group, recipients, payload, deadline);

@@ -231,8 +231,11 @@ impl GroupHandle {
 
 impl ChannelHandle {
     pub fn send_link_command(&self, lane: Lane, command: LinkCommand, wake_list: &mut WakeList) {
-        let deadline =
-            if let LinkCommand::Send(.., time) = command { time } else { Timestamp::ZERO };
+        let deadline = if let LinkCommand::Send(.., Some(deadline)) = command {
+            deadline
+        } else {
+            Timestamp::ZERO
+        };
         match lane {
             Lane::Consensus => self.ordering.push_with_deadline(
                 OrderingCommand::Link(command),

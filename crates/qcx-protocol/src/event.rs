@@ -3,7 +3,7 @@
 use crate::genesis::{Authority, Market};
 use crate::rules::{MarketRules, MarketStatus, RulesVersion};
 use crate::tag::TaggedAction;
-use crate::transfer::{ReturnedTransfer, TransferProof};
+use crate::transfer::TransferProof;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
@@ -166,12 +166,6 @@ pub enum Action {
         #[serde(deserialize_with = "crate::bot::deserialize_bot_action")]
         action: Box<Action>,
     },
-    /// Makes a transfer's destination send it back instead of crediting it. If the account is not
-    /// registered there, the proof alone authorizes this. It executes as a `TransferBack`.
-    ReturnTransfer(Box<TransferProof>),
-    /// A `ReturnTransfer` without its proof. Its receipt gives the proof of a `TransferIn` in the
-    /// source. No key may submit it.
-    TransferBack(Box<ReturnedTransfer>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,8 +219,6 @@ impl Action {
             Self::Withdraw { .. }
             | Self::TransferOut { .. }
             | Self::TransferIn(_)
-            | Self::ReturnTransfer(_)
-            | Self::TransferBack(_)
             | Self::SetKey(_)
             | Self::RevokeKey { .. } => Authorizer::AccountManagement,
             Self::ListAsset { .. }
@@ -251,7 +243,7 @@ impl Action {
     }
 
     pub fn has_transfer_proof(&self) -> bool {
-        matches!(self, Self::TransferIn(_) | Self::ApprovedTransferIn(_) | Self::ReturnTransfer(_))
+        matches!(self, Self::TransferIn(_) | Self::ApprovedTransferIn(_))
     }
 
     /// Whether the action only lowers exposure. Admission control refuses these last.

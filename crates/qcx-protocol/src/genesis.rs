@@ -8,8 +8,6 @@ use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-pub const MAX_SHARD_COUNT: usize = 4096;
-
 /// Versions 1 and 2 have the same fields. They differ in `Genesis::get_initial_rules`.
 pub const GENESIS_FORMAT_VERSION: u32 = 2;
 pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 100_000;
@@ -137,7 +135,7 @@ impl Genesis {
         }
         let groups = self.list_groups();
         let is_dense = groups.last().is_some_and(|last| usize::from(last.0) + 1 == groups.len());
-        if !is_dense || self.shard_groups.len() > MAX_SHARD_COUNT {
+        if !is_dense || self.shard_groups.len() > 4096 {
             return Err(GenesisError::InvalidGroups);
         }
         let keys = self.operators.iter().flat_map(|member| [member.signing_key, member.tls_key]);

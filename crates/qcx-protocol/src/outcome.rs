@@ -80,7 +80,6 @@ pub enum Outcome {
     Applied,
     Rejected(RejectReason),
     /// A `TransferOut`. `transfer_index` counts the transfers between the two shards from 1.
-    /// A `TransferBack` has `transfer::REFUND_INDEX_OFFSET` plus the index of the returned transfer.
     TransferredOut {
         transfer_index: u64,
         /// Identifies the asset, because shards can list different assets under one ID.
@@ -213,6 +212,8 @@ pub enum RejectReason {
     RulesChanged,
     #[error("the shard already applies this rules version or a later one")]
     RulesAlreadyActive,
+    #[error("checking the order exceeds a scan budget; send a smaller order")]
+    ScanLimitExceeded,
     #[error("the shard has already moved, or still applies rules version 1")]
     ShardNotMovable,
     #[error("the action needs rules version 2, which is not active in this shard")]
@@ -227,6 +228,4 @@ pub enum RejectReason {
         "an authority needs 1 to 64 distinct keys, none of small order, and a threshold from 1 to their count"
     )]
     InvalidAuthority,
-    #[error("the transfer has been returned; refund it in its source shard")]
-    TransferReturned,
 }

@@ -50,8 +50,7 @@ pub enum Query {
     /// The venue's status, the current authorities and the delisted pairs.
     Controls,
     /// The index of each account's latest update, or 0 if the key may not read the account.
-    /// A custodian gets 1 for an account with any update. Every key must be logged in on the
-    /// connection.
+    /// Every key must be logged in on the connection.
     FeedIndexes(Vec<FeedReader>),
 }
 

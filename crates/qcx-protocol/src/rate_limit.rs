@@ -25,11 +25,6 @@ impl TokenBucket {
         (self.consumed_tokens - refill).max(0.0)
     }
 
-    /// The available tokens. The value is negative while the bucket is in deficit.
-    pub fn get_balance(&self, limit: RateLimit, now: Timestamp) -> i64 {
-        (limit.burst as f64 - self.count_consumed_tokens(limit, now)).floor() as i64
-    }
-
     pub fn has_tokens(&self, token_count: u64, limit: RateLimit, now: Timestamp) -> bool {
         self.count_consumed_tokens(limit, now) + token_count as f64 <= limit.burst as f64
     }
@@ -61,32 +56,7 @@ impl TokenBucket {
     /// Returns the time from which the bucket has no deficit.
     pub fn compute_ready_time(&self, limit: RateLimit) -> Timestamp {
         let deficit = (self.consumed_tokens - limit.burst as f64).max(0.0);
-        let nanoseconds = (deficit * 1e9 / limit.per_second as f64).round();
-        self.updated_at + Duration::from_nanos(nanoseconds as u64)
-    }
-}
-
-/// A `TokenBucket` with its own `RateLimit`, for operations that wait instead of failing.
-#[derive(Clone, Copy, Debug)]
-pub struct Pacer {
-    limit: RateLimit,
-    /// Every operation costs at least this many tokens, which also limits the rate of empty ones.
-    min_cost: u64,
-    bucket: TokenBucket,
-}
-
-impl Pacer {
-    pub fn new(limit: RateLimit, min_cost: u64) -> Self {
-        Self { limit, min_cost, bucket: TokenBucket::default() }
-    }
-
-    /// The earliest time for the next operation.
-    pub fn ready_at(&self) -> Timestamp {
-        self.bucket.compute_ready_time(self.limit)
-    }
-
-    pub fn charge_cost(&mut self, token_count: usize, now: Timestamp) {
-        self.bucket.consume_tokens(self.min_cost.max(token_count as u64), self.limit, now);
+        self.updated_at + Duration::from_nanos((deficit * 1e9 / limit.per_second as f64) as u64)
     }
 }
 

@@ -5,7 +5,6 @@
 
 use crate::event::{Action, Event};
 use serde::{Deserialize, Deserializer, Serialize};
-use std::borrow::Cow;
 use std::cell::Cell;
 
 pub const MAX_TAG_ID_BYTES: usize = 64;
@@ -16,13 +15,6 @@ pub struct Tag {
     pub id: String,
     /// Opaque to the shard.
     pub metadata: String,
-}
-
-impl Tag {
-    /// After a fence, the shard accepts tags only from senders that have read the fence.
-    pub fn is_fence(&self) -> bool {
-        self.id.is_empty()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +57,7 @@ pub(crate) fn deserialize_wrapped<'de, D: Deserializer<'de>>(
 
 impl TaggedAction {
     pub fn is_valid(&self) -> bool {
-        self.tag.id.len() <= MAX_TAG_ID_BYTES
+        (1..=MAX_TAG_ID_BYTES).contains(&self.tag.id.len())
             && self.tag.metadata.len() <= MAX_TAG_METADATA_BYTES
             && self.action.can_be_tagged()
     }
@@ -77,15 +69,6 @@ impl Action {
     pub fn get_untagged(&self) -> &Self {
         let action = if let Self::Tagged(tagged) = self { &tagged.action } else { self };
         if let Self::Bot { action, .. } = action { action } else { action }
-    }
-
-    /// Returns the action of the `Record::Executed`, which also lacks the proof of a return.
-    #[inline]
-    pub fn to_executed(&self) -> Cow<'_, Self> {
-        match self.get_untagged() {
-            Self::ReturnTransfer(proof) => Cow::Owned(proof.to_transfer_back()),
-            action => Cow::Borrowed(action),
-        }
     }
 
     pub fn can_be_tagged(&self) -> bool {
@@ -107,9 +90,9 @@ impl Action {
 }
 
 impl Event {
-    /// Whether `executed` is this event as a `Record::Executed` holds it.
+    /// Whether `executed`, from a `Record::Executed`, is this event without its tag and its bot.
     pub fn executes_as(&self, executed: &Self) -> bool {
-        self.number == executed.number && *self.action.to_executed() == executed.action
+        self.number == executed.number && *self.action.get_untagged() == executed.action
     }
 }
 

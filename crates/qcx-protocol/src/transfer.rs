@@ -11,20 +11,6 @@ use crate::receipt::Receipt;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
-/// The refund of transfer `i` is a transfer in the opposite direction with this index plus `i`.
-/// Every return of a transfer therefore proves the same refund, which is credited once.
-pub const REFUND_INDEX_OFFSET: u64 = 1 << 62;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReturnedTransfer {
-    pub source: ShardId,
-    pub transfer_index: u64,
-    /// The ID in the source shard.
-    pub asset: AssetId,
-    pub asset_name: String,
-    pub amount: Amount,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TransferProof {
@@ -45,19 +31,12 @@ pub struct TransferProof {
 }
 
 impl TransferProof {
-    /// Returns the destination and the proof, if `receipt` is that of a successful `TransferOut`
-    /// or `ReturnTransfer`.
+    /// Returns the destination and the proof, if `receipt` is that of a successful `TransferOut`.
     pub fn from_receipt(receipt: &Receipt) -> Option<(ShardId, Self)> {
         let [Record::Executed { sequence, event, outcome }] = &receipt.update.records[..] else {
             return None;
         };
-        let (destination, asset, amount) = match event.action {
-            Action::TransferOut { destination, asset, amount } => (destination, asset, amount),
-            Action::TransferBack(ref transfer) => {
-                (transfer.source, transfer.asset, transfer.amount)
-            }
-            _ => return None,
-        };
+        let Action::TransferOut { destination, asset, amount } = event.action else { return None };
         let Outcome::TransferredOut { transfer_index, ref asset_name } = *outcome else {
             return None;
         };
@@ -77,32 +56,9 @@ impl TransferProof {
         Some((destination, proof))
     }
 
-    pub fn is_refund(&self) -> bool {
-        self.transfer_index >= REFUND_INDEX_OFFSET
-    }
-
-    /// Returns the action that a `ReturnTransfer` with this proof executes as.
-    pub fn to_transfer_back(&self) -> Action {
-        self.create_transfer_back(self.source, self.transfer_index)
-    }
-
-    fn create_transfer_back(&self, source: ShardId, transfer_index: u64) -> Action {
-        let (asset, asset_name, amount) = (self.asset, self.asset_name.clone(), self.amount);
-        Action::TransferBack(Box::new(ReturnedTransfer {
-            source,
-            transfer_index,
-            asset,
-            asset_name,
-            amount,
-        }))
-    }
-
     /// Whether `signers` certified this transfer to `account` in `destination`.
     pub fn verify(&self, account: AccountId, destination: ShardId, signers: &Committee) -> bool {
-        let action = match self.transfer_index.checked_sub(REFUND_INDEX_OFFSET) {
-            Some(index) => self.create_transfer_back(destination, index),
-            None => Action::TransferOut { destination, asset: self.asset, amount: self.amount },
-        };
+        let action = Action::TransferOut { destination, asset: self.asset, amount: self.amount };
         let record = Record::Executed {
             sequence: self.sequence,
             event: Event { number: self.number, action },

@@ -278,7 +278,6 @@ impl Client {
     fn start_market_feed(&self, shard: u16, pair: u32, first_index: u64) -> PyResult<Token> {
         self.start_operation(|state| {
             let feed = state.client.subscribe_market(ShardId(shard), first_index);
-            let feed = qcx_client::PairFeed::new(state.client.clone(), feed, PairId(pair));
             Operation::OpeningFeed(std::future::ready(Ok(Feed::Market(feed, PairId(pair)))).boxed())
         })
     }

@@ -3,7 +3,7 @@
 use crate::values::Output;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use qcx_client::{AccountFeed, BookFeed, ClientError, PairFeed};
+use qcx_client::{AccountFeed, BookFeed, ClientError, MarketFeed};
 use qcx_protocol::PairId;
 use qcx_protocol::codec::encode;
 use std::pin::pin;
@@ -20,7 +20,7 @@ pub enum Operation {
 
 pub enum Feed {
     Account(AccountFeed),
-    Market(PairFeed, PairId),
+    Market(MarketFeed, PairId),
     Book(BookFeed),
 }
 
@@ -50,7 +50,7 @@ impl Feed {
     fn get_next_index(&self) -> u64 {
         match self {
             Self::Account(feed) => feed.next_index(),
-            Self::Market(feed, _) => feed.market_feed.next_index(),
+            Self::Market(feed, _) => feed.next_index(),
             Self::Book(feed) => feed.book().feed_index() + 1,
         }
     }
@@ -63,7 +63,7 @@ impl Feed {
             Self::Market(feed, pair) => loop {
                 let changes = feed.next_update().await?.list_pair_changes(*pair);
                 if !changes.is_empty() {
-                    break (changes, feed.market_feed.time());
+                    break (changes, feed.time());
                 }
             },
             Self::Book(feed) => (feed.next_update_with_trade_ids().await?, feed.time()),

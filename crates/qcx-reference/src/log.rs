@@ -26,7 +26,6 @@ pub fn get_event_id(account: AccountId, event: &Event) -> EventId {
 pub fn is_recorded_as(sent: &Event, executed: &Event, bot: Option<u8>) -> bool {
     match sent.action {
         Action::Bot { bot: sent_bot, .. } => bot == Some(sent_bot) && sent.executes_as(executed),
-        Action::ReturnTransfer(_) => sent.executes_as(executed),
         _ => sent == executed && (bot.is_none() || sent.action.authorizer() != Authorizer::Account),
     }
 }

@@ -17,13 +17,12 @@ use qcx_consensus::{
 use qcx_protocol::event::Action;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
-use qcx_protocol::signed_request::RequestClass;
 use qcx_protocol::{
     CommitteeChain, Digest, Epoch, Genesis, GroupId, Height, SignedRequest, Timestamp, codec,
 };
 use qcx_sequencer::{RequestKey, Segment, Sequencer};
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
-use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog, is_data_loss};
+use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -51,7 +50,7 @@ pub struct ChainTip {
     pub source_height: Option<Height>,
 }
 
-/// A credited or returned transfer whose debit the tip of its source group does not include.
+/// A credited transfer whose debit the tip of its source group does not include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnbackedCredit {
     pub height: Height,
@@ -201,17 +200,14 @@ impl ChainTip {
     }
 }
 
-/// Returns the first credit or return on `disk` whose debit `tips` do not include.
+/// Returns the first credit on `disk` whose debit `tips` do not include.
 pub fn find_unbacked_credit(
     disk: Arc<dyn Disk>,
     tips: &BTreeMap<GroupId, &ChainTip>,
     committees: &CommitteeChain,
 ) -> Result<Option<UnbackedCredit>, ReplicaError> {
     let find_credit = |action: &Action, height| {
-        let (Action::TransferIn(proof)
-        | Action::ApprovedTransferIn(proof)
-        | Action::ReturnTransfer(proof)) = action
-        else {
+        let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = action else {
             return None;
         };
         let (debit, signers) = (&proof.certificate, committees.get_committee(proof.signer_epoch));
@@ -223,19 +219,14 @@ pub fn find_unbacked_credit(
     let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
     let records = read_wal_records(&*disk)?;
     let mut store = HistoryStore::open_read_only(disk)?;
-    let find_requested_credit = |requests: &[SignedRequest], height, has_outcomes: bool| {
-        let requests =
-            requests.iter().filter(|request| request.class() == RequestClass::Authenticated);
-        requests.flat_map(SignedRequest::decode_parts).find_map(|part| {
-            // The record of a return omits the debit's proof, so only its request shows the height.
-            (part.events.iter().map(|event| &event.action))
-                .filter(|action| !has_outcomes || matches!(action, Action::ReturnTransfer(_)))
-                .find_map(|action| find_credit(action, height))
+    let find_requested_credit = |requests: &[SignedRequest], height| {
+        (requests.iter().flat_map(SignedRequest::decode_parts)).find_map(|part| {
+            part.events.iter().find_map(|event| find_credit(&event.action, height))
         })
     };
-    let mut first_credit = records.iter().find_map(|record| {
-        find_requested_credit(&record.requests, store.get_last_height() + 1, false)
-    });
+    let mut first_credit = records
+        .iter()
+        .find_map(|record| find_requested_credit(&record.requests, store.get_last_height() + 1));
     let mut last_time = None;
     for height in (1..=store.get_last_height()).rev().take_while(|_| tips.len() > 1) {
         let batch = read_batch(&mut store, height)?;
@@ -244,9 +235,9 @@ pub fn find_unbacked_credit(
             break;
         }
         // The outcome in a lagging shard may be in no stored batch.
-        let has_outcomes = time + MAX_LAG <= *last_time.get_or_insert(time);
-        first_credit =
-            find_requested_credit(&batch.block.requests, height, has_outcomes).or(first_credit);
+        if time + MAX_LAG > *last_time.get_or_insert(time) {
+            first_credit = find_requested_credit(&batch.block.requests, height).or(first_credit);
+        }
         for leaf in &batch.leaves {
             let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
             for record in update.records {
@@ -267,21 +258,9 @@ fn replay_sequencer(
 ) -> io::Result<(Height, Sequencer)> {
     let checkpoints = CheckpointStore::open(disk.clone())?;
     let (mut height, mut sequencer) = Default::default();
-    // A node also starts from its newest intact checkpoint, or else from genesis.
-    for candidate in checkpoints.list_heights() {
-        match checkpoints
-            .open_checkpoint(candidate)
-            .and_then(|file| read_checkpoint(genesis, &file))
-        {
-            Ok(snapshot) => {
-                (height, sequencer) = (candidate, snapshot.ordering.sequencer);
-                break;
-            }
-            Err(error) if is_data_loss(&error) => {
-                tracing::warn!(height = candidate, %error, "ignoring a corrupt checkpoint");
-            }
-            Err(error) => return Err(error),
-        }
+    if let Some(&newest) = checkpoints.list_heights().first() {
+        let snapshot = read_checkpoint(genesis, &checkpoints.open_checkpoint(newest)?)?;
+        (height, sequencer) = (newest, snapshot.ordering.sequencer);
     }
     while height < store.get_last_height() {
         height += 1;

@@ -59,12 +59,6 @@ pub trait Stage: Send {
     /// Does batched and timed work. The driver calls it at start, after each run of `handle` calls
     /// and at the returned deadline, and dispatches the outbox after each call.
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp>;
-
-    /// Whether other inputs can wait briefly for the write-ahead log's next sync, and share its
-    /// wake-up. A driver may ignore this.
-    fn is_awaiting_only_sync(&self) -> bool {
-        false
-    }
 }
 
 pub type Outbox = Vec<Effect>;
@@ -104,9 +98,6 @@ impl std::fmt::Debug for Job {
 pub enum Effect {
     /// Delivers an input to a stage of this node's replica of the group.
     Deliver(GroupId, ReplicaInput),
-    /// Like `Deliver`, once the connection's socket has accepted all earlier messages. The input is
-    /// dropped if the connection closes first.
-    DeliverAfterWrite(ConnectionId, GroupId, Box<ReplicaInput>),
     /// Runs the job on any thread, and delivers its result to this node's replica of the group.
     /// Jobs finish in any order.
     Spawn(GroupId, Job),
@@ -193,5 +184,4 @@ impl PeerMessage {
 pub struct ConnectionId {
     pub frontend_index: u16,
     pub serial: u64,
-    pub address_id: crate::AddressId,
 }

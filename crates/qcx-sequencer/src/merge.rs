@@ -94,6 +94,11 @@ impl Sequencer {
         key.expires_at < self.horizon || self.tombstones.contains(key)
     }
 
+    /// Loads what `is_settled` will read for `keys`.
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        self.tombstones.prefetch_keys(keys);
+    }
+
     /// Whether a committed log holds the request and it is not settled.
     pub fn is_pending(&self, key: &RequestKey) -> bool {
         self.pending.get(key).is_some()
@@ -137,6 +142,9 @@ impl Sequencer {
     /// Applies one segment of a committed block. A log's first timestamp for a request wins.
     pub fn apply_segment(&mut self, author: OperatorId, segment: &Segment) {
         self.previous_complete_until.get_or_insert(self.get_complete_until());
+        let keys = segment.entries().iter().map(|entry| entry.key);
+        self.pending.prefetch_keys(keys.clone());
+        self.tombstones.prefetch_keys(keys);
         for entry in segment.entries() {
             let timestamp = entry.timestamp.min(LATEST);
             if let Some(timestamps) = self.pending.get_mut(&entry.key) {

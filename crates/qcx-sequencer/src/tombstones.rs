@@ -34,6 +34,15 @@ impl Tombstones {
         self.buckets.get(&bucket_number).is_some_and(|bucket| bucket.get(&fingerprint).is_some())
     }
 
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        let locations = Vec::from_iter(keys.map(|key| locate_key(&key)));
+        for run in locations.chunk_by(|left, right| left.0 == right.0) {
+            if let Some(bucket) = self.buckets.get(&run[0].0) {
+                bucket.prefetch_keys(run.iter().map(|&(_, fingerprint)| fingerprint));
+            }
+        }
+    }
+
     pub fn insert_keys<'a>(&mut self, keys: impl Iterator<Item = &'a RequestKey>) {
         let locations: Vec<_> = keys.map(locate_key).collect();
         for run in locations.chunk_by(|left, right| left.0 == right.0) {

@@ -16,8 +16,6 @@ pub struct SimulationConfig {
     pub client_count: usize,
     pub checkpoint_interval: u64,
     pub genesis_format_version: u32,
-    /// Whether returns compete with the credits of transfers.
-    pub has_transfer_returns: bool,
     pub replica: ReplicaConfig,
     /// Per operator: how many active groups its node reports to the replica.
     pub active_group_counts: [usize; qcx_protocol::OPERATOR_COUNT],
@@ -47,7 +45,6 @@ impl SimulationConfig {
             client_count: 2,
             checkpoint_interval: 1000,
             genesis_format_version: GENESIS_FORMAT_VERSION,
-            has_transfer_returns: false,
             replica,
             active_group_counts: [1; _],
             network: NetworkConditions::with_delay(Duration::from_micros(500)),

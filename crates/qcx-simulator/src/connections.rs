@@ -66,7 +66,7 @@ impl Simulation {
 
     fn insert_connection(&mut self, initiator: Initiator, node: NodeIndex) {
         self.connection_count += 1;
-        let id = ConnectionId { frontend_index: 0, serial: self.connection_count, address_id: 0 };
+        let id = ConnectionId { frontend_index: 0, serial: self.connection_count };
         let (to_node, to_client) = Default::default();
         let connection = Connection { initiator, is_logged_in: false, node, to_node, to_client };
         self.connections.insert(id, connection);

@@ -208,30 +208,16 @@ impl Simulation {
         self.crash_client(crashed);
         for record in self.clients[crashed].submissions.clone() {
             self.statistics.add_count("interrupted transfers", record.result.is_none().into());
-            if matches!(record.event.action, Action::TransferOut { .. } | Action::ReturnTransfer(_))
-            {
-                let Submission { index, .. } =
-                    self.submit_event(client, record.shard, record.event, record.options);
-                self.clients[client].submissions[index].may_be_unauthorized =
-                    record.may_be_unauthorized;
+            if matches!(record.event.action, Action::TransferOut { .. }) {
+                self.submit_event(client, record.shard, record.event, record.options);
             }
-        }
-    }
-
-    fn maybe_return_transfer(&mut self, client: usize, shard: ShardId, proof: &TransferProof) {
-        if self.config.has_transfer_returns && self.rng.random_bool(0.5) {
-            let action = Action::ReturnTransfer(Box::new(proof.clone()));
-            let Submission { index, .. } = self.submit_for_account(client, shard, action);
-            self.clients[client].submissions[index].may_be_unauthorized = true;
         }
     }
 
     /// Submits the credit of a debit. Sometimes a second use of the proof competes with it.
     pub(crate) fn credit_transfer(&mut self, client: usize, shard: ShardId, proof: TransferProof) {
         let (owner, mut proof) = (self.clients[client].account.0 as usize, Box::new(proof));
-        self.maybe_return_transfer(client, shard, &proof);
         self.submit_for_account(client, shard, Action::TransferIn(proof.clone()));
-        self.maybe_return_transfer(client, shard, &proof);
         let (mut sender, mut shard) = (owner, shard);
         match self.rng.random_range(0..10) {
             0 => {}

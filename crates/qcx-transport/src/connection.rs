@@ -1,18 +1,20 @@
 //! One framed TLS connection.
 
 use crate::frame_buffer::FrameBuffer;
-use crate::send_queue::{EncodedFrame, SendQueue, SharedFrame};
-use crate::timestamps::{enable_timestamps, read_with_timestamp};
+use crate::send_queue::{SendQueue, SharedFrame};
 use crate::{TlsAcceptor, TlsConnector, TransportError};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use nix::sys::socket::{self, ControlMessageOwned, MsgFlags};
+use nix::sys::time::TimeSpec;
 use qcx_protocol::{PublicKey, Timestamp, codec};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 use serde::Serialize;
 use std::cell::RefCell;
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 /// The most bytes that one system call transfers.
@@ -45,7 +47,6 @@ pub struct Connection {
     outbound: SendQueue,
     /// An upper bound of the encrypted frames that `tls` holds.
     encrypted_size: usize,
-    sent_bytes: usize,
     /// False only if `tls` has nothing to write. It saves an idle connection a cache miss.
     may_have_records: bool,
     is_readable: bool,
@@ -96,7 +97,6 @@ impl Connection {
             inbound: FrameBuffer::default(),
             outbound: SendQueue::default(),
             encrypted_size: 0,
-            sent_bytes: 0,
             may_have_records: true,
             is_readable: false,
             is_writable: false,
@@ -138,11 +138,6 @@ impl Connection {
     /// The size of the queued frames that are not yet encrypted.
     pub fn unsent_bytes(&self) -> usize {
         self.outbound.byte_count()
-    }
-
-    /// The size of all frames that have been encrypted.
-    pub fn sent_bytes(&self) -> usize {
-        self.sent_bytes
     }
 
     /// The memory that this connection alone holds for writing. It excludes shared frames.
@@ -209,7 +204,7 @@ impl Connection {
 
     /// Makes the kernel timestamp incoming packets, for `receive_record`.
     pub fn enable_timestamps(&self) -> io::Result<()> {
-        enable_timestamps(&self.socket)
+        Ok(socket::setsockopt(&self.socket, socket::sockopt::ReceiveTimestampns, &true)?)
     }
 
     /// Like `receive`, for one TLS record. Also returns the wall time at which the last byte that it
@@ -222,8 +217,22 @@ impl Connection {
         let record_size =
             RECORD_HEADER_BYTES + usize::from(u16::from_be_bytes([prefix[3], prefix[4]]));
         CIPHERTEXT.with_borrow_mut(|ciphertext| {
-            let (size, arrived_at) =
-                read_with_timestamp(&self.socket, &mut ciphertext[..record_size])?;
+            let mut slices = [IoSliceMut::new(&mut ciphertext[..record_size])];
+            let (descriptor, mut control) = (self.socket.as_raw_fd(), nix::cmsg_space!(TimeSpec));
+            let message = socket::recvmsg::<()>(
+                descriptor,
+                &mut slices,
+                Some(&mut control),
+                MsgFlags::empty(),
+            )
+            .map_err(io::Error::from)?;
+            let arrived_at = match message.cmsgs().into_iter().flatten().next() {
+                Some(ControlMessageOwned::ScmTimestampns(time)) => {
+                    Some(Timestamp::ZERO + Duration::from(time))
+                }
+                _ => None,
+            };
+            let size = message.bytes;
             self.is_readable =
                 peeked_size > size || peeked_size == PEEK_BYTES || self.is_read_closed;
             self.decrypt_records(&ciphertext[..size])?;
@@ -269,12 +278,6 @@ impl Connection {
         self.outbound.push_frame(|buffer| buffer.extend_from_slice(payload))
     }
 
-    pub fn queue_encoded_frame(&mut self, frame: EncodedFrame) -> Result<(), TransportError> {
-        self.check_write_limit()?;
-        self.outbound.push_encoded_frame(frame);
-        Ok(())
-    }
-
     pub fn queue_shared_frame(&mut self, frame: SharedFrame) -> Result<(), TransportError> {
         self.check_write_limit()?;
         self.outbound.push_shared_frame(frame);
@@ -306,7 +309,6 @@ impl Connection {
                     |bytes: &[u8]| self.tls.writer().write(&bytes[..bytes.len().min(max_bytes)]);
                 self.encrypted_size = self.outbound.write_bytes(encrypt)?;
                 max_bytes -= self.encrypted_size;
-                self.sent_bytes += self.encrypted_size;
             }
             match self.tls.write_tls(&mut RecordWriter(&self.socket)) {
                 Ok(0) => return Err(TransportError::Closed),

@@ -13,10 +13,6 @@ pub(crate) struct FrameBuffer {
 }
 
 impl FrameBuffer {
-    pub fn with_capacity(capacity: usize) -> Self {
-        Self { bytes: Vec::with_capacity(capacity), consumed_size: 0 }
-    }
-
     pub fn as_slice(&self) -> &[u8] {
         &self.bytes[self.consumed_size..]
     }

@@ -19,7 +19,6 @@ mod frame_buffer;
 mod pacer;
 mod poller;
 mod send_queue;
-pub mod timestamps;
 mod tls;
 
 pub use clock::Clock;
@@ -28,5 +27,5 @@ pub use dialer::Dialer;
 pub use error::TransportError;
 pub use pacer::ReadPacer;
 pub use poller::{Poller, has_pending_events};
-pub use send_queue::{EncodedFrame, SharedFrame};
+pub use send_queue::SharedFrame;
 pub use tls::{TlsAcceptor, TlsConnector, TlsIdentity};

@@ -4,29 +4,29 @@
 //! batches of one. Sleeping outside the poller until the next read is due avoids both.
 
 use qcx_protocol::Timestamp;
-use qcx_protocol::rate_limit::{Pacer, RateLimit};
 use std::time::Duration;
 
 /// Reads that may follow each other without delay after an idle period.
-const BURST_READ_COUNT: u64 = 4;
+const BURST_READ_COUNT: u32 = 4;
 
-/// Its tokens are nanoseconds.
 #[derive(Debug)]
-pub struct ReadPacer(Pacer);
+pub struct ReadPacer {
+    interval: Duration,
+    next_read_at: Timestamp,
+}
 
 impl ReadPacer {
     pub fn new(interval: Duration) -> Self {
-        let read_cost = interval.as_nanos() as u64;
-        let burst = read_cost * (BURST_READ_COUNT - 1);
-        Self(Pacer::new(RateLimit { per_second: 1_000_000_000, burst }, read_cost))
+        Self { interval, next_read_at: Timestamp::ZERO }
     }
 
     pub fn next_read_at(&self) -> Timestamp {
-        self.0.ready_at()
+        self.next_read_at
     }
 
     pub fn record_read(&mut self, read_at: Timestamp) {
-        self.0.charge_cost(0, read_at);
+        self.next_read_at =
+            self.next_read_at.max(read_at - self.interval * (BURST_READ_COUNT - 1)) + self.interval;
     }
 }
 

@@ -7,27 +7,15 @@ use serde::Serialize;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A frame that one thread encodes and another queues. A large one is queued without a copy.
-pub struct EncodedFrame(FrameBuffer);
-
-impl EncodedFrame {
-    pub fn encode(message: &impl Serialize) -> Result<Self, TransportError> {
-        let mut buffer = FrameBuffer::with_capacity(INITIAL_FRAME_CAPACITY);
-        buffer.push_frame(|bytes| codec::encode_into(message, bytes))?;
-        if buffer.as_slice().len() > MAX_COPIED_FRAME_BYTES {
-            buffer.shrink_to_fit();
-        }
-        Ok(Self(buffer))
-    }
-}
-
 /// An encoded frame that any number of connections can queue without a copy.
 #[derive(Clone)]
 pub struct SharedFrame(Arc<[u8]>);
 
 impl SharedFrame {
     pub fn encode(message: &impl Serialize) -> Result<Self, TransportError> {
-        Ok(Self(EncodedFrame::encode(message)?.0.as_slice().into()))
+        let mut buffer = FrameBuffer::default();
+        buffer.push_frame(|bytes| codec::encode_into(message, bytes))?;
+        Ok(Self(buffer.as_slice().into()))
     }
 
     pub fn byte_count(&self) -> usize {
@@ -42,8 +30,6 @@ impl SharedFrame {
 
 /// A buffer of this size gets no more frames, so growing or shrinking never copies a long backlog.
 const MAX_BUFFER_BYTES: usize = 256 << 10;
-const INITIAL_FRAME_CAPACITY: usize = 1024;
-const MAX_COPIED_FRAME_BYTES: usize = 16 << 10;
 
 enum Chunk {
     Own(FrameBuffer),
@@ -90,18 +76,6 @@ impl SendQueue {
             self.seal_tail();
         }
         self.tail.push_frame(append_payload)
-    }
-
-    pub fn push_encoded_frame(&mut self, EncodedFrame(buffer): EncodedFrame) {
-        if buffer.as_slice().len() > MAX_COPIED_FRAME_BYTES {
-            self.seal_tail();
-            self.tail = buffer;
-            return self.seal_tail();
-        }
-        self.tail.append_bytes(buffer.as_slice());
-        if self.tail.as_slice().len() >= MAX_BUFFER_BYTES {
-            self.seal_tail();
-        }
     }
 
     pub fn push_shared_frame(&mut self, frame: SharedFrame) {
@@ -155,11 +129,6 @@ mod tests {
             queue.push_frame(append_payload).unwrap();
             assert!(queue.own_capacity() < capacity + MAX_BUFFER_BYTES);
             expected.push_frame(append_payload).unwrap();
-            if byte % 7 == 0 {
-                let message = vec![byte; usize::from(byte) << 9];
-                queue.push_encoded_frame(EncodedFrame::encode(&message).unwrap());
-                expected.push_frame(|buffer| codec::encode_into(&message, buffer)).unwrap();
-            }
             if byte % 40 == 0 {
                 queue.push_shared_frame(SharedFrame::encode(&byte).unwrap());
                 expected.push_frame(|buffer| buffer.push(byte)).unwrap();

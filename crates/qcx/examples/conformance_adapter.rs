@@ -24,9 +24,7 @@ struct Arguments {
 #[serde(rename_all = "snake_case")]
 enum Kind {
     Place,
-    BuyWithQuote,
     Replace,
-    ConditionalReplace,
     Cancel,
     Withdraw,
     Transfer,
@@ -44,7 +42,6 @@ struct Call {
     side: Side,
     price: String,
     quantity: String,
-    expected_open_quantity: String,
     time_in_force: TimeInForce,
 }
 
@@ -58,14 +55,6 @@ fn execute_call(client: &Client, account: &Account, call: &Call) -> Result<Value
     let action = match call.kind {
         Kind::Place => Action::Place(order),
         Kind::Replace => Action::Replace { target, order },
-        Kind::BuyWithQuote => {
-            Action::BuyWithQuote { pair: pair.pair, amount, self_trade: order.self_trade }
-        }
-        Kind::ConditionalReplace => {
-            let expected =
-                pair.create_limit_order(call.side, &call.price, &call.expected_open_quantity)?;
-            Action::ConditionalReplace { target, order, open_quantity: expected.quantity }
-        }
         Kind::Cancel => Action::Cancel { pair: pair.pair, target },
         Kind::Withdraw => {
             let pending = account.withdraw_funds(number, shard, asset, amount, "address".into());
@@ -93,18 +82,13 @@ fn execute_call(client: &Client, account: &Account, call: &Call) -> Result<Value
 }
 
 fn describe_execution(pair: &Pair, execution: &Execution) -> Value {
-    let (sequence, time_us) = (execution.sequence(), execution.update().header().time.0 / 1000);
-    let mut values = json!({"sequence": sequence, "time_us": time_us, "reason": null});
+    let mut values = json!({"sequence": execution.sequence(), "reason": null});
     match execution.outcome() {
         Outcome::Rejected(reason) => values["reason"] = json!(reason),
-        Outcome::Placed { open_quantity, .. } => {
-            let fills = execution.iter_fills().map(|(trade_id, fill)| {
-                [
-                    pair.format_price(fill.price),
-                    pair.format_quantity(fill.quantity),
-                    trade_id.to_string(),
-                ]
-            });
+        Outcome::Placed { fills, open_quantity, .. } => {
+            let fills = fills
+                .iter()
+                .map(|fill| [pair.format_price(fill.price), pair.format_quantity(fill.quantity)]);
             values["fills"] = fills.collect();
             values["open_quantity"] = pair.format_quantity(*open_quantity).into();
         }

@@ -1,6 +1,5 @@
 //! Submits many approved events. Each shard proceeds alone, so an unavailable one delays no other.
 
-use crate::account_owners::AccountOwners;
 use crate::describe::{describe_event, describe_origin, get_variant_name};
 use crate::failure::{Failure, FailureKind};
 use crate::report::Report;
@@ -23,7 +22,6 @@ const MAX_PENDING_ACCOUNTS: usize = 2048;
 pub fn execute_submissions(
     session: &Session,
     submissions: &[Submission],
-    owners: &AccountOwners,
     receipt_directory: Option<&Path>,
 ) -> Result<Report> {
     if let Some(path) = receipt_directory {
@@ -37,7 +35,7 @@ pub fn execute_submissions(
     session.connect_any_shard(&Vec::from_iter(shards.keys().copied()))?;
     let results = join_all(shards.values().map(|accounts| {
         stream::iter(accounts.values())
-            .map(|sequence| execute_sequence(session, sequence, owners, receipt_directory))
+            .map(|sequence| execute_sequence(session, sequence, receipt_directory))
             .buffered(MAX_PENDING_ACCOUNTS.div_ceil(shards.len()))
             .concat()
     }));
@@ -47,7 +45,6 @@ pub fn execute_submissions(
 async fn execute_sequence(
     session: &Session,
     sequence: &[&Submission],
-    owners: &AccountOwners,
     receipt_directory: Option<&Path>,
 ) -> Vec<Report> {
     let mut reports: Vec<Report> = Vec::new();
@@ -56,10 +53,7 @@ async fn execute_sequence(
             Some(kind) => {
                 Err(Failure::new(kind, "not sent, because the account's preceding event failed"))
             }
-            None => match owners.check_submission(submission) {
-                Ok(()) => submission.send_event().await,
-                Err(failure) => Err(failure),
-            },
+            None => submission.send_event().await,
         };
         let result = result.and_then(|execution| {
             receipt_directory

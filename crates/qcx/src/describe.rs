@@ -56,16 +56,6 @@ pub fn describe_event(formatter: &ShardFormatter, event: &Event) -> Report {
     describe!("ID {id}", id, action).merge(": ", describe_action(formatter, &event.action))
 }
 
-/// Whether the events are one command before and after a tick change, which changes the pair's ID.
-pub fn differs_only_in_listing(formatter: &ShardFormatter, left: &Event, right: &Event) -> bool {
-    let get_listing = |event: &Event| match &event.action {
-        Action::Bot { action, .. } => get_pair(action),
-        action => get_pair(action),
-    };
-    get_listing(left) != get_listing(right)
-        && describe_event(formatter, left).json == describe_event(formatter, right).json
-}
-
 fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
     let describe_funds = |verb: &str, asset: AssetId, amount: Amount| {
         let asset = formatter.format_asset(asset);
@@ -103,14 +93,6 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
             let (source, amount, asset) = (proof.source, proof.amount, &proof.asset_name);
             describe!("credit {amount} {asset}", amount, asset)
                 .merge(" ", describe!("from shard {source}", source))
-        }
-        Action::ReturnTransfer(ref proof) => {
-            let (source, transfer_index) = (proof.source, proof.transfer_index);
-            describe!("return transfer {transfer_index} to shard {source}", transfer_index, source)
-        }
-        Action::TransferBack(ref transfer) => {
-            let (source, amount, asset) = (transfer.source, transfer.amount, &transfer.asset_name);
-            describe!("return {amount} {asset} to shard {source}", amount, asset, source)
         }
         Action::SetKey(ApiKey { key, scopes }) => {
             let (scope_list, scopes) = (join_values(list_scopes(scopes)), list_scopes(scopes));
@@ -374,10 +356,6 @@ fn describe_record(formatter: &ShardFormatter, record: &Record) -> Report {
                 cause,
                 sequence
             )
-        }
-        Record::Tagged { number: id, ref event_tag, .. } if event_tag.is_fence() => {
-            let (tag, metadata) = (&event_tag.id, &event_tag.metadata);
-            describe!("ID {id}: carries a fence", id, tag, metadata)
         }
         Record::Tagged { number: id, ref event_tag, .. } => {
             let (tag, metadata) = (event_tag.id.escape_debug().to_string(), &event_tag.metadata);

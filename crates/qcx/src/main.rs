@@ -1,6 +1,5 @@
 //! The `qcx` command. `docs/cli.md` is its manual.
 
-mod account_owners;
 mod arguments;
 mod bulk_submission;
 mod commands;

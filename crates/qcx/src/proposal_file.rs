@@ -1,6 +1,5 @@
 //! What one round of approvals covers: one event for several shards, or an onboarding.
 
-use crate::account_owners::AccountOwners;
 use crate::bulk_submission::execute_submissions;
 use crate::decimals::ShardFormatter;
 use crate::describe::{describe_event, describe_origin};
@@ -171,14 +170,9 @@ impl ProposalFile {
             event: proposal.event.clone(),
             approvals: proposal.list_approvals(proposal.get_authority(genesis).1),
         });
-        let submissions = Vec::from_iter(submissions);
-        let owners = AccountOwners::fetch(session, &submissions, key.public_key())?;
-        match &submissions[..] {
-            [submission] => {
-                owners.check_submission(submission)?;
-                Ok(submission.execute(session, receipt_path)?.0)
-            }
-            submissions => execute_submissions(session, submissions, &owners, receipt_path),
+        match &Vec::from_iter(submissions)[..] {
+            [submission] => Ok(submission.execute(session, receipt_path)?.0),
+            submissions => execute_submissions(session, submissions, receipt_path),
         }
     }
 }

@@ -1,9 +1,7 @@
 //! Submits one event and reports its certified outcome.
 
 use crate::arguments::AccountArguments;
-use crate::describe::{
-    describe_certificate, describe_execution, describe_origin, differs_only_in_listing,
-};
+use crate::describe::{describe_certificate, describe_execution, describe_origin};
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
 use crate::report::{Report, join_values, print_notice};
@@ -148,12 +146,7 @@ impl Submission {
 
     pub fn describe_result(&self, session: &Session, execution: &Execution) -> Report {
         let mut report = describe_receipt(session, execution);
-        let is_conflict = !is_same_command(&execution.event().action, &self.event.action)
-            && !differs_only_in_listing(
-                &session.get_formatter(self.shard),
-                execution.event(),
-                &self.event,
-            );
+        let is_conflict = !is_same_command(&execution.event().action, &self.event.action);
         report.json["is_resubmission"] = json!(execution.is_resubmission || is_conflict);
         report.json["is_id_conflict"] = json!(is_conflict);
         if is_conflict {
@@ -177,11 +170,8 @@ impl Submission {
         let result =
             account.submit_approved(*shard, vec![event.clone()], approvals.clone()).remove(0).await;
         // Once its approvers are replaced, an executed event is also denied to their keys.
-        if let Err(ClientError::Submission {
-            failure:
-                SubmissionFailure::Unauthorized | SubmissionFailure::InsufficientApprovals { .. },
-            ..
-        }) = result
+        if let Err(ClientError::Submission { failure: SubmissionFailure::Unauthorized, .. }) =
+            result
             && !approvals.is_empty()
             && let Err(error) =
                 account.get_outcome(*shard, event.action.authorizer(), event.number).await

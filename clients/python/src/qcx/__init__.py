@@ -6,7 +6,6 @@ from .client import Client
 from .errors import (
     NumberBelowFloorError,
     NumberConflictError,
-    PairReplacedError,
     QcxError,
     RetiredSignersError,
     UnauthorizedError,
@@ -52,7 +51,6 @@ __all__ = [
     "NumberBelowFloorError",
     "NumberConflictError",
     "OpenOrder",
-    "PairReplacedError",
     "QcxError",
     "Receipt",
     "RejectReason",

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import replace
 from decimal import Decimal
 
 from . import wire
@@ -85,38 +84,6 @@ class Catalog:
         if (shard, asset) not in self._asset_names:
             await self._load_shard(shard)
         return self._asset_names[shard, asset]
-
-    def is_same_action(self, market: Market, executed: wire.Action, sent: wire.Action) -> bool:
-        """`executed` may name a listing that a tick change has replaced with `market`."""
-        # An unknown listing, another pair or a price off the new grid cannot equal `sent`.
-        with suppress(KeyError, ValueError):
-            return executed == sent or self._convert_listing(market, executed) == sent
-        return False
-
-    def _convert_listing(self, market: Market, action: wire.Action) -> wire.Action:
-        def convert_pair(pair_id: int) -> int:
-            if self._markets[market.shard, pair_id].name != market.name:
-                raise ValueError(f"pair_id {pair_id} is not a listing of {market.name}")
-            return market.pair_id
-
-        def convert_order(order: wire.Order) -> wire.Order:
-            to_price = self._markets[market.shard, order.pair].to_price
-            price = order.price and market.to_ticks(to_price(order.price))
-            return replace(order, pair=convert_pair(order.pair), price=price)
-
-        match action:
-            case wire.ActionPlace():
-                return wire.ActionPlace(convert_order(action.value))
-            case wire.ActionReplace() | wire.ActionConditionalReplace():
-                return replace(action, order=convert_order(action.order))
-            case (
-                wire.ActionCancel()
-                | wire.ActionReduce()
-                | wire.ActionCancelAll()
-                | wire.ActionBuyWithQuote()
-            ):
-                return replace(action, pair=convert_pair(action.pair))
-        return action
 
     async def convert_order(self, shard: int, order: wire.OpenOrder) -> OpenOrder:
         market = await self._get_market(shard, order.pair)

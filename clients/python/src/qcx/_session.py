@@ -14,7 +14,6 @@ from ._catalog import Catalog
 from .codec import decode, encode
 from .errors import (
     NumberBelowFloorError,
-    PairReplacedError,
     QcxError,
     UnauthorizedError,
     UnavailableError,
@@ -71,7 +70,6 @@ class Session:
             return UnknownOutcomeError(number, message)
         error_types: dict[str, type[QcxError]] = {
             "below_floor": NumberBelowFloorError,
-            "pair_replaced": PairReplacedError,
             "unauthorized": UnauthorizedError,
             "unavailable": UnavailableError,
         }

@@ -262,7 +262,7 @@ class Account:
         )
         location, is_conflict = await session.complete_call(call, self._describe_shard(shard))
         execution = await session.convert_execution(location)
-        if is_conflict or not session.catalog.is_same_action(market, execution.action, action):
+        if is_conflict or execution.action != action:
             raise NumberConflictError(execution)
         return execution
 

@@ -70,17 +70,24 @@ class Client:
 
     async def get_depth(self, pair: str, *, max_levels: int = 20) -> Depth:
         """Reads the best `max_levels` price levels of each side, as two operators signed them."""
-        return convert_depth(*await self._read_current_depth(pair, max_levels), max_levels)
+        market = await self.get_market(pair)
+        depth = await self._read_depth(market, max_levels)
+        if not depth.bids and not depth.asks:  # A change of the tick size empties the old listing.
+            self._session.catalog.invalidate_shard(market.shard)
+            if await self.get_market(pair) is not market:
+                return await self.get_depth(pair, max_levels=max_levels)
+        return convert_depth(market, depth, max_levels)
 
     @asynccontextmanager
     async def open_market_feed(
         self, pair: str, *, first_index: int | None = None
     ) -> AsyncIterator[MarketFeed]:
         """Follows the trades and book changes of `pair` from `first_index`, by default from now."""
+        market = await self.get_market(pair)
         check_first_index(first_index)
-        market, depth = await self._read_current_depth(pair, 1)
+        latest_index = (await self._read_depth(market, 0)).feed_index
         token = self._session.bridge.client.start_market_feed(
-            market.shard, market.pair_id, first_index or depth.feed_index + 1
+            market.shard, market.pair_id, first_index or latest_index + 1
         )
         with closing(MarketFeed(self._session, token, market)) as feed:
             await feed.wait_until_open()
@@ -89,18 +96,12 @@ class Client:
     @asynccontextmanager
     async def open_book(self, pair: str) -> AsyncIterator[BookFeed]:
         """Reads all resting orders of `pair`. Iterating over the result keeps them current."""
-        market, _ = await self._read_current_depth(pair, 1)
+        market = await self.get_market(pair)
         token = self._session.bridge.client.start_book_feed(market.shard, market.pair_id)
         with closing(BookFeed(self._session, token, market)) as book:
             await book.wait_until_open()
             yield book
 
-    async def _read_current_depth(self, pair: str, max_levels: int) -> tuple[Market, wire.Depth]:
-        market, session = await self.get_market(pair), self._session
+    async def _read_depth(self, market: Market, max_levels: int) -> wire.Depth:
         query = wire.QueryDepth(market.pair_id, max_levels)
-        depth = (await session.read_state(market.shard, query, wire.QueryResultDepth)).value
-        if not depth.bids and not depth.asks:  # A change of the tick size empties the old listing.
-            session.catalog.invalidate_shard(market.shard)
-            if await self.get_market(pair) is not market:
-                return await self._read_current_depth(pair, max_levels)
-        return market, depth
+        return (await self._session.read_state(market.shard, query, wire.QueryResultDepth)).value

@@ -39,10 +39,6 @@ class UnknownOutcomeError(QcxError):
         self.number = number
 
 
-class PairReplacedError(QcxError):
-    """A tick change has replaced the listing that the feed follows. Open the feed again."""
-
-
 class NumberBelowFloorError(QcxError):
     """The event's number is unused and below the deduplication floor, so it never executes."""
 

@@ -574,18 +574,6 @@ class ActionBot:
     action: Action
 
 
-@dataclass(frozen=True, slots=True)
-class ActionReturnTransfer:
-    tag: ClassVar[str] = "return_transfer"
-    value: TransferProof
-
-
-@dataclass(frozen=True, slots=True)
-class ActionTransferBack:
-    tag: ClassVar[str] = "transfer_back"
-    value: ReturnedTransfer
-
-
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -619,8 +607,6 @@ Action: TypeAlias = (
     | ActionSetOwnerKey
     | ActionReverseDeposit
     | ActionBot
-    | ActionReturnTransfer
-    | ActionTransferBack
 )
 
 
@@ -749,15 +735,6 @@ class TransferProof:
     proof: MerkleProof
     certificate: SignedHeader
     signer_epoch: U32
-
-
-@dataclass(frozen=True, slots=True)
-class ReturnedTransfer:
-    source: ShardId
-    transfer_index: U64
-    asset: AssetId
-    asset_name: str
-    amount: Amount
 
 
 @dataclass(frozen=True, slots=True)
@@ -1025,13 +1002,13 @@ class RejectReason(StrEnum):
     TOO_MANY_FILLS = "too_many_fills"
     RULES_CHANGED = "rules_changed"
     RULES_ALREADY_ACTIVE = "rules_already_active"
+    SCAN_LIMIT_EXCEEDED = "scan_limit_exceeded"
     SHARD_NOT_MOVABLE = "shard_not_movable"
     UNSUPPORTED_ACTION = "unsupported_action"
     ACCOUNT_FROZEN = "account_frozen"
     PAIR_DELISTED = "pair_delisted"
     SUPERSEDED = "superseded"
     INVALID_AUTHORITY = "invalid_authority"
-    TRANSFER_RETURNED = "transfer_returned"
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,7 +6,7 @@ mod transfer;
 mod worker;
 
 pub use account::{Account, PendingEvent};
-pub use subscription::{AccountFeed, BookFeed, MarketFeed, PairFeed};
+pub use subscription::{AccountFeed, BookFeed, MarketFeed};
 pub use transfer::Transfer;
 
 use crate::*;

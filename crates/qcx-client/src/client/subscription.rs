@@ -7,14 +7,12 @@ use super::worker::Subscriber;
 use super::{Account, Client, Verified, extract_result};
 use crate::{CertifiedUpdate, ClientError, ClientEvent, FeedId, LocalBook, Pair};
 use futures_channel::mpsc;
-use futures_util::future::{BoxFuture, Shared};
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::{Stream, StreamExt};
 use qcx_protocol::event::Side;
 use qcx_protocol::market_data::{BookChange, BookOrders, MarketUpdate};
 use qcx_protocol::query::{MAX_QUERY_ROWS, Query, QueryResult};
 use qcx_protocol::trade::TradeId;
-use qcx_protocol::{PairId, ShardId, Timestamp};
-use std::collections::BTreeSet;
+use qcx_protocol::{ShardId, Timestamp};
 use std::sync::Arc;
 
 const WATCHER_QUEUE_CAPACITY: usize = 64;
@@ -125,67 +123,10 @@ impl MarketFeed {
     }
 }
 
-/// A market feed that fails when a tick change has given its pair's name another ID. Its consumer
-/// would otherwise see an empty book and no trades forever.
-pub struct PairFeed {
-    pub market_feed: MarketFeed,
-    client: Client,
-    pair: PairId,
-    checked_pairs: BTreeSet<PairId>,
-    /// It is stored, so that it continues if a `next_update` future is dropped.
-    pending_check: Option<Shared<BoxFuture<'static, Option<String>>>>,
-    replaced_name: Option<String>,
-}
-
-impl PairFeed {
-    pub fn new(client: Client, market_feed: MarketFeed, pair: PairId) -> Self {
-        let checked_pairs = BTreeSet::from([pair]);
-        Self { market_feed, client, pair, checked_pairs, pending_check: None, replaced_name: None }
-    }
-
-    /// Fails with `PairReplaced` after the first update that changes a successor's book.
-    pub async fn next_update(&mut self) -> Result<Arc<MarketUpdate>, ClientError> {
-        if let Some(check) = &mut self.pending_check {
-            (self.replaced_name, self.pending_check) = (check.await, None);
-        }
-        if let Some(name) = &self.replaced_name {
-            return Err(ClientError::PairReplaced(name.clone()));
-        }
-        let update = self.market_feed.next_update().await?;
-        let pairs = update.changes.iter().map(|change| change.pair);
-        let new_pairs = Vec::from_iter(pairs.filter(|&pair| self.checked_pairs.insert(pair)));
-        if !new_pairs.is_empty() {
-            let check = find_replaced_name(self.client.clone(), update.shard, self.pair, new_pairs);
-            self.pending_check = Some(check.boxed().shared());
-        }
-        Ok(update)
-    }
-}
-
-/// Returns the name of `pair` if that listing is outdated and one of `others` has the same name.
-async fn find_replaced_name(
-    client: Client,
-    shard: ShardId,
-    pair: PairId,
-    others: Vec<PairId>,
-) -> Option<String> {
-    let is_known = |&id: &PairId| client.get_directory().get_pair(shard, id).is_some();
-    if !others.iter().chain([&pair]).all(is_known) {
-        // A feed outlasts an outage.
-        while let Err(ClientError::ReadTimeout(_)) = client.get_markets(shard).await {}
-    }
-    let directory = client.get_directory();
-    let name = &directory.get_pair(shard, pair)?.name;
-    let has_name =
-        |&id: &PairId| directory.get_pair(shard, id).is_some_and(|other| other.name == *name);
-    (others.iter().any(has_name) && directory.find_pair(name).ok()?.pair != pair)
-        .then(|| name.clone())
-}
-
 /// A local book of one pair that follows the market feed.
 pub struct BookFeed {
     book: LocalBook,
-    feed: PairFeed,
+    feed: MarketFeed,
 }
 
 impl BookFeed {
@@ -195,16 +136,16 @@ impl BookFeed {
 
     /// The feed's next update is the next one for `LocalBook::apply_update`.
     pub fn into_parts(self) -> (LocalBook, MarketFeed) {
-        (self.book, self.feed.market_feed)
+        (self.book, self.feed)
     }
 
     /// See `MarketFeed::time`.
     pub fn time(&self) -> Timestamp {
-        self.feed.market_feed.time()
+        self.feed.time()
     }
 
     /// Applies the next update that changes this pair, and returns those changes. The trades are
-    /// the changes of kind `Traded`; their `side` is the maker's. It fails like `PairFeed`.
+    /// the changes of kind `Traded`; their `side` is the maker's.
     pub async fn next_update(&mut self) -> Result<Vec<BookChange>, ClientError> {
         Ok(self.next_update_with_trade_ids().await?.into_iter().map(|(change, _)| change).collect())
     }
@@ -266,7 +207,7 @@ impl Client {
         while !book.is_consistent() {
             book.apply_update(&*feed.next_update().await?)?;
         }
-        Ok(BookFeed { book, feed: PairFeed::new(self.clone(), feed, pair.pair) })
+        Ok(BookFeed { book, feed })
     }
 
     async fn read_book_pages(

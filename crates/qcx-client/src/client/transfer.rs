@@ -91,28 +91,10 @@ impl Account {
         check_accepted(self.submit_credit(receipt).await?)
     }
 
-    /// Credits the `TransferOut` that `receipt` certifies to its source, unless its destination has
-    /// credited it. The destination needs neither the account nor the asset.
-    ///
-    /// After a failure, call it again. If the refund was credited before, the outcome is
-    /// `Rejected(TransferAlreadyCredited)`.
-    pub async fn refund_transfer(&self, receipt: &Receipt) -> Result<Execution, ClientError> {
-        let (shard, proof) = self.extract_proof(receipt)?;
-        let execution = self.submit_action(shard, Action::ReturnTransfer(Box::new(proof))).await?;
-        match *execution.outcome() {
-            Outcome::Rejected(reason) => Err(ClientError::TransferRejected { shard, reason }),
-            _ => self.credit_transfer(&execution.to_receipt()).await,
-        }
-    }
-
-    fn extract_proof(&self, receipt: &Receipt) -> Result<(ShardId, TransferProof), ClientError> {
-        TransferProof::from_receipt(receipt)
-            .filter(|_| receipt.update.account == self.id())
-            .ok_or(ClientError::InvalidTransferReceipt)
-    }
-
     async fn submit_credit(&self, receipt: &Receipt) -> Result<Execution, ClientError> {
-        let (shard, proof) = self.extract_proof(receipt)?;
+        let (shard, proof) = TransferProof::from_receipt(receipt)
+            .filter(|_| receipt.update.account == self.id())
+            .ok_or(ClientError::InvalidTransferReceipt)?;
         self.submit_action(shard, Action::TransferIn(Box::new(proof))).await
     }
 }

@@ -29,7 +29,7 @@ impl Context {
         self.events.push_back(ClientEvent::Completed(id, result));
     }
 
-    /// Returns `denial`, unless `approved` can still execute after consensus time `time`.
+    /// Returns `denial`, or `Unknown` if `approved` can still execute after consensus time `time`.
     pub fn confirm_denial(
         &self,
         denial: SubmissionFailure,
@@ -37,15 +37,13 @@ impl Context {
         space: NumberSpace,
         time: Timestamp,
     ) -> SubmissionFailure {
-        let last_expiry = approved
-            .and_then(|approved| approved.find_last_expiry(&self.sessions.cluster_id, space));
-        match last_expiry.filter(|&expires_at| expires_at >= time) {
-            None => denial,
-            Some(expires_at) if denial == SubmissionFailure::Unauthorized => {
-                SubmissionFailure::InsufficientApprovals { expires_at }
-            }
-            Some(_) => SubmissionFailure::Unknown { last_refusal: None },
-        }
+        let cluster_id = &self.sessions.cluster_id;
+        let can_execute = approved.is_some_and(|approved| {
+            approved.iter_valid_expiries(cluster_id, space).any(|expires_at| expires_at >= time)
+                && (denial != SubmissionFailure::Unauthorized
+                    || approved.may_have_sufficient_subset(cluster_id, space))
+        });
+        if can_execute { SubmissionFailure::Unknown { last_refusal: None } } else { denial }
     }
 
     pub fn report_fault(&mut self, node: NodeIndex, fault: NodeFault) {

@@ -69,54 +69,42 @@ impl ClientCore {
     ) {
         for (record_index, record) in certified.update.records.iter().enumerate() {
             let Record::Executed { event, .. } = record else {
-                let time = certified.header().time;
-                self.on_skipped_record(&certified.update, record, time, DetachCause::Duplicate);
+                self.on_skipped_record(&certified.update, record, DetachCause::Duplicate);
                 continue;
             };
             let id = identify_event(&certified.update, event);
-            self.complete_detached(id, certified, record_index);
+            let create_execution = |is_resubmission, send_times: Option<_>| {
+                let (first_sent_at, sent_at) = send_times.unzip();
+                Ok(Execution {
+                    update: certified.clone(),
+                    record_index,
+                    is_resubmission,
+                    sent_at,
+                    first_sent_at,
+                })
+            };
+            for detached in self.take_detached(id, |_| true) {
+                // After a retry, the duplicate may be a later version of the same submission.
+                let is_resubmission = (detached.cause == DetachCause::Duplicate
+                    && !detached.was_retried)
+                    || detached.event.is_some_and(|submitted| !submitted.executes_as(event));
+                self.context
+                    .complete_submission(detached.id, create_execution(is_resubmission, None));
+            }
             // A leaf that was fetched for another number may be older than a submission in flight.
             // Only that submission's own record shows whether it is a duplicate.
             if !is_outcome_lookup
                 && let Some(SentSubmission { submission, first_sent_at, sent_at, .. }) =
                     self.submissions.take_used(&self.context, id)
             {
-                self.submissions.record_update(id.space, certified);
-                let execution = Execution {
-                    update: certified.clone(),
-                    record_index,
-                    is_resubmission: !submission.event.executes_as(event),
-                    sent_at: Some(sent_at),
-                    first_sent_at: Some(first_sent_at),
-                };
-                self.context.complete_submission(submission.id, Ok(execution));
+                self.context.complete_submission(
+                    submission.id,
+                    create_execution(
+                        !submission.event.executes_as(event),
+                        Some((first_sent_at, sent_at)),
+                    ),
+                );
             }
-        }
-    }
-
-    /// The record at `record_index` is the execution of `id`.
-    fn complete_detached(
-        &mut self,
-        id: EventId,
-        certified: &Arc<CertifiedUpdate>,
-        record_index: usize,
-    ) {
-        let Record::Executed { event, .. } = &certified.update.records[record_index] else {
-            return;
-        };
-        for detached in self.take_detached(id, |_| true) {
-            // After a retry, the duplicate may be a later version of the same submission.
-            let is_resubmission = (detached.cause == DetachCause::Duplicate
-                && !detached.was_retried)
-                || detached.event.is_some_and(|submitted| !submitted.executes_as(event));
-            let execution = Execution {
-                update: certified.clone(),
-                record_index,
-                is_resubmission,
-                sent_at: None,
-                first_sent_at: None,
-            };
-            self.context.complete_submission(detached.id, Ok(execution));
         }
     }
 
@@ -153,17 +141,15 @@ impl ClientCore {
                 Record::Executed { event, .. } => {
                     self.on_number_used(identify_event(update, event), DetachCause::Used);
                 }
-                _ => self.on_skipped_record(update, record, Timestamp::ZERO, DetachCause::Used),
+                _ => self.on_skipped_record(update, record, DetachCause::Used),
             }
         }
     }
 
-    /// Consensus time has reached `time`.
     fn on_skipped_record(
         &mut self,
         update: &AccountUpdate,
         record: &Record,
-        time: Timestamp,
         duplicate_cause: DetachCause,
     ) {
         let Record::Skipped { event, cause, request } = record else { return };
@@ -196,14 +182,13 @@ impl ClientCore {
             }
             SkipCause::Unauthorized => {
                 match self.submissions.take_denied(&self.context, id, *request) {
-                    Some(sent) if sent.was_retried => {
+                    // One expired approval voids a request, although the others may suffice.
+                    Some(sent) if sent.was_retried || self.has_valid_approvals(id, &sent) => {
                         self.start_expiry_check(id, sent, DetachCause::Unauthorized);
                     }
                     Some(sent) => {
-                        let (denial, approved) =
-                            (SubmissionFailure::Unauthorized, sent.submission.approved.as_deref());
-                        let failure = self.context.confirm_denial(denial, approved, id.space, time);
-                        self.context.complete_submission(sent.submission.id, Err(failure));
+                        let result = Err(SubmissionFailure::Unauthorized);
+                        self.context.complete_submission(sent.submission.id, result);
                     }
                     None => {}
                 }
@@ -211,17 +196,18 @@ impl ClientCore {
         }
     }
 
+    fn has_valid_approvals(&self, id: EventId, sent: &SentSubmission) -> bool {
+        sent.submission.approved.as_ref().is_some_and(|approved| {
+            approved.may_have_sufficient_subset(&self.context.sessions.cluster_id, id.space)
+        })
+    }
+
     fn on_number_used(&mut self, id: EventId, cause: DetachCause) {
-        let recent_outcome = self.submissions.find_recent_outcome(id);
         let Some(sent) = self.submissions.take_used(&self.context, id) else { return };
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let timeout_at = deadline + self.context.config.expiry_check_timeout;
-        let key = sent.submission.key;
+        self.start_outcome_lookup(id, sent.submission.key);
         self.detached.entry(id).or_default().push(DetachedSubmission::new(sent, cause, timeout_at));
-        match recent_outcome {
-            Some((certified, record_index)) => self.complete_detached(id, &certified, record_index),
-            None => self.start_outcome_lookup(id, key),
-        }
     }
 
     fn start_outcome_lookup(&mut self, id: EventId, key: KeyId) {

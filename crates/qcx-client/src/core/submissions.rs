@@ -1,6 +1,5 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
-use super::certificate::CertifiedUpdate;
 use super::context::Context;
 use super::pipeline::{DigestIndex, Pipeline, SentSubmission, SignedPart, Submission};
 use super::retry_budget::RetryBudget;
@@ -15,7 +14,6 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// How long after a refused request the client expects further refusals.
@@ -122,8 +120,7 @@ impl Submissions {
         let pipeline = entry.get_mut();
         let result = update(pipeline, &mut self.digests);
         if pipeline.is_empty() {
-            let mut pipeline = entry.remove();
-            pipeline.recent_updates = Default::default();
+            let pipeline = entry.remove();
             if self.spare_pipelines.len() < MAX_SPARE_PIPELINES {
                 self.spare_pipelines.push(pipeline);
             }
@@ -162,17 +159,6 @@ impl Submissions {
     /// Removes the oldest sent submission of a number that is used.
     pub fn take_used(&mut self, context: &Context, event: EventId) -> Option<SentSubmission> {
         self.take_submission(context, event, None)
-    }
-
-    /// Keeps `certified` if the pipeline has further submissions.
-    pub fn record_update(&mut self, space: NumberSpace, certified: &Arc<CertifiedUpdate>) {
-        if let Some(pipeline) = self.pipelines.get_mut(&space) {
-            pipeline.recent_updates.record_update(certified);
-        }
-    }
-
-    pub fn find_recent_outcome(&self, event: EventId) -> Option<(Arc<CertifiedUpdate>, usize)> {
-        self.pipelines.get(&event.space)?.recent_updates.find_outcome(event)
     }
 
     /// Removes a submission that the latest version of its request, `digest`, may not execute.

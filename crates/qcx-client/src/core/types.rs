@@ -242,12 +242,6 @@ pub enum SubmissionFailure {
     /// The shard refused the tag of an `Action::Tagged`, or the bot of an `Action::Bot`.
     #[error(transparent)]
     TagRefused(SkipCause),
-    /// Whoever holds the approvals can submit them again until `expires_at`.
-    #[error(
-        "the approvals do not authorize this event now, but it can still execute until they \
-         expire, if approvals are added or the authority changes; use no other number for it"
-    )]
-    InsufficientApprovals { expires_at: Timestamp },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -149,7 +149,6 @@ impl Books {
             by_expiry,
             by_bot,
             seek_index,
-            depth_indexes: BTreeMap::new(),
         }
     }
 }

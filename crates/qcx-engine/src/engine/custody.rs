@@ -4,12 +4,10 @@ use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::AccountIndex;
 use crate::market::is_valid_text;
 use crate::metering::SIGNATURE_WORK;
-use crate::transfer_channel::{TransferChannel, TransferState};
+use crate::snapshot::TransferChannel;
 use qcx_protocol::outcome::{Outcome, RejectReason};
-use qcx_protocol::request::Request;
-use qcx_protocol::rules::RulesVersion;
-use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, ReturnedTransfer, TransferProof};
-use qcx_protocol::{AccountId, Amount, AssetId, Committee, ShardId};
+use qcx_protocol::transfer::TransferProof;
+use qcx_protocol::{AccountId, Amount, AssetId, ShardId};
 use triomphe::Arc;
 
 impl ShardEngine {
@@ -124,83 +122,24 @@ impl ShardEngine {
     ) -> ActionResult {
         let asset = self.find_asset(&proof.asset_name).ok_or(RejectReason::UnknownAsset)?;
         let account = self.check_credit(index, asset, proof.amount)?;
-        let signers = self.find_signers(proof)?;
-        let is_valid = self.verify_transfer(account, proof, signers);
-        let is_current = self.has_current_signers(proof, signers);
-        self.meter_proof(proof);
-        reject_if(!is_valid, RejectReason::InvalidTransferProof)?;
-        match self.get_transfer_state(proof.source, proof.transfer_index) {
-            TransferState::Open => {}
-            TransferState::Credited => return Err(RejectReason::TransferAlreadyCredited),
-            TransferState::Returned => return Err(RejectReason::TransferReturned),
-        }
-        reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
-        self.ledger.deposit(account, asset, proof.amount.0);
-        self.get_channel_mut(proof.source).record_credit(proof.transfer_index);
-        Ok(Outcome::Applied)
-    }
-
-    fn find_signers(&self, proof: &TransferProof) -> Result<&Committee, RejectReason> {
         let is_wrong_group =
             !self.venue.genesis.is_group_of_shard(proof.certificate.header.group, proof.source);
         reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
-        self.committees.get(proof.signer_epoch as usize).ok_or(RejectReason::FutureTransferEpoch)
-    }
-
-    fn verify_transfer(
-        &self,
-        account: AccountId,
-        proof: &TransferProof,
-        signers: &Committee,
-    ) -> bool {
-        (!proof.is_refund() || self.rules_version() >= RulesVersion::V2)
-            && proof.verify(account, self.shard, signers)
-    }
-
-    fn has_current_signers(&self, proof: &TransferProof, signers: &Committee) -> bool {
-        (self.committees.last()).is_some_and(|current| {
-            signers.has_current_signers(&proof.certificate.signatures, current)
-        })
-    }
-
-    pub(super) fn meter_proof(&mut self, proof: &TransferProof) {
+        let signers = self.committees.get(proof.signer_epoch as usize);
+        let signers = signers.ok_or(RejectReason::FutureTransferEpoch)?;
         self.meter.add_work(proof.certificate.signatures.len() as u64 * SIGNATURE_WORK);
-    }
-
-    fn get_transfer_state(&self, source: ShardId, transfer_index: u64) -> TransferState {
-        let channel = self.transfers.get(&source);
-        channel.map_or(TransferState::Open, |channel| channel.get_state(transfer_index))
-    }
-
-    /// An unregistered account has no key here, and a return can only restore its own escrow.
-    pub(super) fn may_return_transfer(&self, request: &Request, proof: &TransferProof) -> bool {
-        let account = self.find_account(request.account).map(|index| &self.accounts[index]);
-        self.rules_version() >= RulesVersion::V2
-            && !proof.is_refund()
-            && account.is_none_or(|account| {
-                account.owner_key.is_none() || account.get_scopes(&request.key).withdraw
-            })
-            && self.find_signers(proof).is_ok_and(|signers| {
-                self.verify_transfer(request.account, proof, signers)
-                    && self.has_current_signers(proof, signers)
-            })
-    }
-
-    /// It succeeds again for a returned transfer, because an unregistered sender cannot look up a
-    /// receipt that it has lost.
-    pub(super) fn return_transfer(
-        &mut self,
-        index: AccountIndex,
-        transfer: &ReturnedTransfer,
-    ) -> ActionResult {
-        let ReturnedTransfer { source, transfer_index, ref asset_name, .. } = *transfer;
-        reject_if(self.accounts[index].is_frozen, RejectReason::AccountFrozen)?;
+        reject_if(!proof.verify(account, self.shard, signers), RejectReason::InvalidTransferProof)?;
+        let channel = self.transfers.get(&proof.source);
         let is_credited =
-            self.get_transfer_state(source, transfer_index) == TransferState::Credited;
+            channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index));
         reject_if(is_credited, RejectReason::TransferAlreadyCredited)?;
-        self.get_channel_mut(source).record_return(transfer_index);
-        let transfer_index = REFUND_INDEX_OFFSET + transfer_index;
-        Ok(Outcome::TransferredOut { transfer_index, asset_name: asset_name.clone() })
+        let is_current = (self.committees.last()).is_some_and(|current| {
+            signers.has_current_signers(&proof.certificate.signatures, current)
+        });
+        reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
+        self.ledger.deposit(account, asset, proof.amount.0);
+        self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
+        Ok(Outcome::Applied)
     }
 
     pub(super) fn collect_fees(&mut self, index: AccountIndex, asset: AssetId) -> ActionResult {

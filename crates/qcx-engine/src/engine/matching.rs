@@ -13,6 +13,11 @@ use qcx_protocol::outcome::{Fill, Outcome, Record, RejectReason, RemovalCause};
 use qcx_protocol::rules::{MarketRules, RulesVersion};
 use qcx_protocol::trade::TradeId;
 use qcx_protocol::{AccountId, Amount, OrderNumber, Price, Quantity, Timestamp};
+use std::cell::Cell;
+
+/// An outcome cannot be split across leaves. At 39 bytes per fill or fewer, this keeps it below
+/// 10 MiB, far from `MAX_NODE_FRAME_BYTES`. An order that needs more is rejected, never truncated.
+const MAX_FILLS_PER_ORDER: usize = 250_000;
 
 /// An incoming order.
 pub(super) struct Taker<'a> {
@@ -23,8 +28,8 @@ pub(super) struct Taker<'a> {
     /// The most that a `BuyWithQuote` spends.
     pub quote_amount: Option<Amount>,
     /// The order's price, or for a market order the edge of the price band.
-    pub worst_price: Option<Price>,
-    pub fee_ppm: u32,
+    worst_price: Option<Price>,
+    fee_ppm: u32,
 }
 
 impl<'a> Taker<'a> {
@@ -53,7 +58,7 @@ impl<'a> Taker<'a> {
             && !matches!(self.order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
     }
 
-    pub fn accepts_price(&self, price: u64) -> bool {
+    fn accepts_price(&self, price: u64) -> bool {
         self.worst_price.is_none_or(|worst| match self.order.side {
             Side::Buy => price <= worst.0,
             Side::Sell => price >= worst.0,
@@ -61,13 +66,42 @@ impl<'a> Taker<'a> {
     }
 
     /// Limits a market buy to the lots that it can pay for. Other orders were checked in advance.
-    pub fn limit_quantity(&self, units: &Units, price: u64, quantity: u64, available: u128) -> u64 {
+    fn limit_quantity(&self, units: &Units, price: u64, quantity: u64, available: u128) -> u64 {
         match (self.order.side, self.order.price) {
             (Side::Buy, None) => {
                 units.count_affordable_lots(price, quantity, self.fee_ppm, available)
             }
             _ => quantity,
         }
+    }
+}
+
+/// Counts and limits the price levels and resting orders that the checks of one order read.
+#[derive(Default)]
+pub(super) struct Scan {
+    visit_count: Cell<u64>,
+    is_truncated: Cell<bool>,
+}
+
+impl Scan {
+    pub fn visit_count(&self) -> u64 {
+        self.visit_count.get()
+    }
+
+    fn visit_items<T>(
+        &self,
+        items: impl Iterator<Item = T>,
+        limit: u64,
+    ) -> impl Iterator<Item = T> {
+        items.take_while(move |_| {
+            self.is_truncated.set(self.visit_count() == limit);
+            self.visit_count.set(limit.min(self.visit_count() + 1));
+            !self.is_truncated.get()
+        })
+    }
+
+    fn check_completeness(&self) -> Result<(), RejectReason> {
+        reject_if(self.is_truncated.get(), RejectReason::ScanLimitExceeded)
     }
 }
 
@@ -79,6 +113,54 @@ struct Party {
 }
 
 impl ShardEngine {
+    /// Checks `post_only`, `fok` and the fill limit against the book as it would be without `target`.
+    pub(super) fn check_against_book(
+        &self,
+        taker: &Taker,
+        target: Option<&RestingOrder>,
+        available: u128,
+        scan: &Scan,
+    ) -> Result<(), RejectReason> {
+        let list_crossed_orders = || {
+            (self.books.list_orders(taker.market, taker.order.side.opposite(), None))
+                .take_while(|maker| taker.accepts_price(maker.price))
+                .filter(|maker| target.is_none_or(|target| target.sequence != maker.sequence))
+        };
+        // The best price is in the cache, and usually decides without reading an order.
+        let may_cross = || {
+            let best = self.books.levels.get_best_price(taker.market, taker.order.side.opposite());
+            best.is_some_and(|price| taker.accepts_price(price))
+        };
+        let plan_fills = || {
+            let makers = scan.visit_items(list_crossed_orders(), self.get_scan_limit(taker));
+            self.plan_fills(taker, makers, available)
+        };
+        let quantity = taker.order.quantity.0;
+        match taker.order.time_in_force {
+            TimeInForce::PostOnly => {
+                let would_cross = may_cross() && list_crossed_orders().next().is_some();
+                reject_if(would_cross, RejectReason::WouldCross)?;
+            }
+            TimeInForce::Fok => {
+                let can_fill = self.may_fill(taker, available)
+                    && self.has_depth(taker, scan)
+                    && plan_fills().sum::<u64>() == quantity;
+                scan.check_completeness()?;
+                reject_if(!can_fill, RejectReason::InsufficientLiquidity)?;
+            }
+            _ if taker.quote_amount.is_some() => {
+                reject_if(!may_cross(), RejectReason::InsufficientLiquidity)?;
+            }
+            _ => {}
+        }
+        let max_fill_count = quantity.min(self.books.slots.len() as u64);
+        let has_too_many_fills = max_fill_count > MAX_FILLS_PER_ORDER as u64
+            && may_cross()
+            && plan_fills().nth(MAX_FILLS_PER_ORDER).is_some();
+        scan.check_completeness()?;
+        reject_if(has_too_many_fills, RejectReason::TooManyFills)
+    }
+
     /// Checks that a `BuyWithQuote` pays for a lot at the best ask, and returns its required escrow.
     pub(super) fn validate_quote_amount(
         &self,
@@ -89,6 +171,73 @@ impl ShardEngine {
         let units = self.markets.get_units(taker.market);
         let lot_count = taker.limit_quantity(units, best.unwrap_or(1), 1, amount);
         reject_if(lot_count == 0, RejectReason::InvalidQuantity).map(|()| amount)
+    }
+
+    fn get_scan_limit(&self, taker: &Taker) -> u64 {
+        if self.rules_version() < RulesVersion::V2 {
+            return u64::MAX;
+        }
+        let account_budget = self.accounts[taker.account].settings.extension.scan_budget;
+        let shard_balance = self.extension.scan_budget.get_balance(self.sequence);
+        account_budget.get_balance(self.sequence).min(shard_balance)
+    }
+
+    pub(super) fn charge_rejected_scan(&mut self, taker: &Taker, scan: &Scan) {
+        if scan.visit_count() == 0 {
+            return;
+        }
+        self.meter.record_rejected_scan(taker.account_id, scan.visit_count());
+        if self.rules_version() >= RulesVersion::V2 {
+            let extension = &mut self.accounts[taker.account].settings_mut().extension;
+            extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
+            self.extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
+        }
+    }
+
+    /// A necessary condition for a complete fill that takes constant time: the opposite side has
+    /// enough lots, and `available` pays for them at its best price.
+    fn may_fill(&self, taker: &Taker, available: u128) -> bool {
+        let (side, quantity) = (taker.order.side.opposite(), taker.order.quantity.0);
+        let (levels, units) = (&self.books.levels, self.markets.get_units(taker.market));
+        let is_affordable =
+            |price| taker.limit_quantity(units, price, quantity, available) == quantity;
+        levels.count_side_lots(taker.market, side) >= quantity.into()
+            && levels.get_best_price(taker.market, side).is_some_and(is_affordable)
+    }
+
+    /// A necessary condition for a complete fill that reads price levels instead of orders.
+    fn has_depth(&self, taker: &Taker, scan: &Scan) -> bool {
+        let mut depth = 0;
+        let levels = self.books.list_levels(taker.market, taker.order.side.opposite());
+        let crossed_levels = levels.take_while(|&(price, _)| taker.accepts_price(price));
+        scan.visit_items(crossed_levels, self.get_scan_limit(taker)).any(|(_, lot_count)| {
+            depth += lot_count;
+            depth >= u128::from(taker.order.quantity.0)
+        })
+    }
+
+    /// The quantities that `match_order` would fill against `makers`.
+    fn plan_fills<'a>(
+        &self,
+        taker: &Taker,
+        makers: impl Iterator<Item = &'a RestingOrder>,
+        mut available: u128,
+    ) -> impl Iterator<Item = u64> {
+        let units = self.markets.get_units(taker.market);
+        let cancels_maker = taker.order.self_trade == SelfTradePrevention::CancelMaker;
+        let mut makers = makers
+            .take_while(move |maker| cancels_maker || maker.account != taker.account)
+            .filter(|maker| maker.account != taker.account);
+        let mut remaining = taker.order.quantity.0;
+        std::iter::from_fn(move || {
+            let maker = (remaining > 0).then(|| makers.next())??;
+            let quantity =
+                taker.limit_quantity(units, maker.price, remaining.min(maker.quantity), available);
+            let cost = units.compute_escrow(taker.order.side, maker.price, quantity, taker.fee_ppm);
+            available = available.checked_sub(cost?)?;
+            remaining = if quantity < maker.quantity { 0 } else { remaining - quantity };
+            (quantity > 0).then_some(quantity)
+        })
     }
 
     pub(super) fn match_order(

@@ -1,6 +1,5 @@
 //! `ShardEngine`: its state, its construction and the end of a batch.
 
-mod book_checks;
 mod controls;
 mod custody;
 mod deadlines;
@@ -27,8 +26,7 @@ use crate::market::Markets;
 use crate::metering::{WorkMeter, WorkUnits};
 use crate::output::BatchOutput;
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
-use crate::snapshot::ShardState;
-use crate::transfer_channel::TransferChannel;
+use crate::snapshot::{ShardState, TransferChannel};
 use crate::waiting::WaitingRequests;
 use crate::{LeafBuffer, ShardSnapshot, StateHasher, Venue};
 use qcx_protocol::outcome::{Outcome, RejectReason};
@@ -166,9 +164,7 @@ impl ShardEngine {
         if !self.is_frozen {
             self.skip_expired_requests();
         }
-        self.extension.denied_requests.remove_expired(self.time);
         self.is_frozen = self.extension.has_moved && !self.is_in_dedicated_group;
-        self.books.remove_expired_indexes(self.sequence);
         for (account, work) in self.meter.finish_batch() {
             leaves.account_work.push((self.shard, account, work));
         }

@@ -1,6 +1,6 @@
 //! Validation of order events, and cancellation. Every check precedes the first change.
 
-use super::matching::Taker;
+use super::matching::{Scan, Taker};
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::account::AccountIndex;
 use crate::book::{OrderSlot, RestingOrder};
@@ -67,7 +67,10 @@ impl ShardEngine {
             released_escrow + funding_slot.map_or(0, |slot| self.ledger.entries[slot].available);
         reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
         let available = quote_amount.map_or(available, |amount| amount.0);
-        self.check_against_book(&taker, target_slot, available)?;
+        let scan = Scan::default();
+        let result = self.check_against_book(&taker, target, available, &scan);
+        self.meter.add_work(scan.visit_count());
+        result.inspect_err(|_| self.charge_rejected_scan(&taker, &scan))?;
 
         if let Some(slot) = target_slot {
             self.cancel_order(slot);

@@ -66,12 +66,7 @@ impl ShardEngine {
             Query::Controls => Ok(QueryResult::ShardControls(self.get_controls())),
             Query::FeedIndexes(ref readers) => {
                 let get_index = |&FeedReader { account, ref key }| {
-                    let index = self.get_feed_index(Some(account));
-                    if self.can_read(account, key) {
-                        index
-                    } else {
-                        index.min(self.authorities().custodians.keys.contains(key).into())
-                    }
+                    if self.can_read(account, key) { self.get_feed_index(Some(account)) } else { 0 }
                 };
                 Ok(QueryResult::FeedIndexes(readers.iter().map(get_index).collect()))
             }

@@ -62,10 +62,7 @@ impl ShardEngine {
         self.advance_time(time);
         let mut context = self.create_context(request);
         // It leaves no record, like a request that expires before it is ordered.
-        if self.is_expired(request)
-            || (self.is_in_dedicated_group
-                && self.extension.denied_requests.contains_request(request))
-        {
+        if self.is_expired(request) {
             return;
         }
         context.approval_verdicts.extend(approver.map(|version| (version, true)));
@@ -121,14 +118,14 @@ impl ShardEngine {
             Authorizer::Account => {
                 account.is_some_and(|account| account.get_scopes(&request.key).trade)
             }
-            Authorizer::AccountManagement => match action.get_untagged() {
-                Action::Withdraw { .. } | Action::TransferOut { .. } | Action::TransferIn(_) => {
-                    account.is_some_and(|account| account.get_scopes(&request.key).withdraw)
-                }
-                Action::ReturnTransfer(proof) => self.may_return_transfer(request, proof),
-                Action::TransferBack(_) => false,
-                _ => account.is_some_and(|account| account.is_owner(&request.key)),
-            },
+            Authorizer::AccountManagement => {
+                account.is_some_and(|account| match action.get_untagged() {
+                    Action::Withdraw { .. }
+                    | Action::TransferOut { .. }
+                    | Action::TransferIn(_) => account.get_scopes(&request.key).withdraw,
+                    _ => account.is_owner(&request.key),
+                })
+            }
             authorizer => self.check_approvals(context, authorizer),
         };
         is_permitted && request.shard == self.shard
@@ -220,22 +217,8 @@ impl ShardEngine {
     fn skip_events(&mut self, mut context: RequestContext, default_cause: SkipCause) {
         for event in &context.request.events {
             let cause = self.find_skip_cause(&mut context, event).unwrap_or(default_cause);
-            self.skip_event(context.request, event, cause);
+            self.output.push_skipped(context.request, event, cause);
         }
-    }
-
-    #[cold]
-    fn skip_event(&mut self, request: &RequestPart, event: &Event, cause: SkipCause) {
-        if let Action::ReturnTransfer(proof) = event.action.get_untagged() {
-            self.meter_proof(proof);
-        }
-        if matches!(cause, SkipCause::Unauthorized | SkipCause::InvalidTag)
-            && self.rules_version() >= RulesVersion::V2
-            && !self.is_in_dedicated_group
-        {
-            self.extension.denied_requests.insert_request(request);
-        }
-        self.output.push_skipped(request, event, cause);
     }
 
     fn execute_events(
@@ -246,7 +229,7 @@ impl ShardEngine {
         let request = context.request;
         for event in &request.events {
             if let Some(cause) = self.find_skip_cause(&mut context, event) {
-                self.skip_event(request, event, cause);
+                self.output.push_skipped(request, event, cause);
                 continue;
             }
             let account =
@@ -261,10 +244,6 @@ impl ShardEngine {
             assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
             if let Action::Tagged(tagged) = &event.action {
                 let event = self.record_tag(account, event.number, tagged);
-                self.execute_event(request, account, NO_BOT, &event);
-            } else if let Action::ReturnTransfer(proof) = &event.action {
-                self.meter_proof(proof);
-                let event = Event { number: event.number, action: proof.to_transfer_back() };
                 self.execute_event(request, account, NO_BOT, &event);
             } else {
                 self.execute_event(request, account, NO_BOT, event);
@@ -347,10 +326,7 @@ impl ShardEngine {
             Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
             Action::ActivateRules { version } => self.activate_rules(version),
             Action::MoveShard => self.move_shard(),
-            Action::TransferBack(ref transfer) => self.return_transfer(account, transfer),
-            Action::Tagged(_) | Action::Bot { .. } | Action::ReturnTransfer(_) => {
-                unreachable!("the wrappers were removed")
-            }
+            Action::Tagged(_) | Action::Bot { .. } => unreachable!("the wrappers were removed"),
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {
                 self.markets.add_asset(&self.venue, asset, name).map(|()| Outcome::Applied)

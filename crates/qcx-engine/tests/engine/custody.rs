@@ -40,18 +40,10 @@ fn send_asset(
     let other = Action::CancelAll { pair: PAIR };
     let request = source.create_request(A, [other.clone(), action, other]);
     source.execute_block(&[request]);
-    certify_transfer(source, 1, chain)
-}
-
-fn certify_transfer(
-    source: &mut TestShard,
-    leaf_index: usize,
-    chain: &CommitteeChain,
-) -> TransferProof {
     let tree = MerkleTree::new(source.leaves.iter().map(|leaf| hash_leaf(leaf.bytes)));
     let header = Header {
         epoch: chain.epoch(),
-        group: GENESIS.get_group(source.engine.shard()).unwrap(),
+        group: GroupId(0),
         height: 1,
         parent: Digest::ZERO,
         block: Digest::ZERO,
@@ -63,8 +55,8 @@ fn certify_transfer(
     let signatures = sign_as_test_committee(chain, &OperatorId::ALL[..3], &header);
     let receipt = Receipt {
         format_version: RECEIPT_FORMAT_VERSION,
-        update: source.updates[leaf_index].clone(),
-        proof: tree.prove_leaf(leaf_index as _),
+        update: source.updates[1].clone(),
+        proof: tree.prove_leaf(1),
         certificate: SignedHeader { header, signatures },
         committee_changes: chain.changes().to_vec(),
     };
@@ -321,57 +313,4 @@ fn key_of_small_order_is_neither_an_owner_key_nor_an_api_key() {
     shard.assert_rejected(C, Action::Register { owner_key: key }, InvalidKey);
     let scopes = Scopes { read: true, ..Scopes::default() };
     shard.assert_rejected(A, Action::SetKey(ApiKey { key, scopes }), InvalidKey);
-}
-
-fn create_return(proof: &TransferProof) -> Action {
-    Action::ReturnTransfer(Box::new(proof.clone()))
-}
-
-/// Returns the proof of the refund.
-fn return_transfer(destination: &mut TestShard, proof: &TransferProof) -> TransferProof {
-    destination.execute_action(A, create_return(proof));
-    certify_transfer(destination, 0, &create_chain(&[]))
-}
-
-#[test]
-fn transfer_is_either_credited_or_refunded_once() {
-    let (mut source, mut destination) = (create_shard(0), TestShard::new(&GENESIS, 1));
-    let [returned, credited] = [100, 10].map(|amount| send_transfer(&mut source, amount, 0));
-    let refunds = [(); 2].map(|()| return_transfer(&mut destination, &returned));
-    let inflated = TransferProof { amount: Amount(101), ..refunds[0].clone() };
-    source.assert_rejected(A, create_claim(&inflated), InvalidTransferProof);
-    source.assert_rejected(B, create_claim(&refunds[0]), InvalidTransferProof);
-    source.assert_applied(A, create_claim(&refunds[1]));
-    source.assert_rejected(A, create_claim(&refunds[0]), TransferAlreadyCredited);
-
-    destination.register_account(A, &[]);
-    destination.assert_rejected(A, create_claim(&returned), TransferReturned);
-    destination.assert_rejected(A, create_claim(&refunds[0]), InvalidTransferProof);
-    destination.assert_applied(A, create_claim(&credited));
-    destination.assert_rejected(A, create_return(&credited), TransferAlreadyCredited);
-    let shards = [&source, &destination];
-    assert_eq!(shards.map(|shard| shard.get_balance(A, QUOTE).0), [990, 10]);
-    let counts = shards.map(|shard| shard.engine.create_snapshot().count_transfers());
-    assert_eq!(counts, [(2, 1), (1, 2)]);
-}
-
-#[test]
-fn return_needs_a_valid_debit_and_the_key_of_a_registered_account() {
-    let (mut source, mut destination) = (create_shard(0), TestShard::new(&GENESIS, 1));
-    let proof = send_transfer(&mut source, 100, 0);
-    let assert_denied = |shard: &mut TestShard, account, signer, action| {
-        let result = shard.execute_with_key(account, get_owner_key(signer), action);
-        assert_eq!(result, Err(SkipCause::Unauthorized));
-    };
-    let inflated = TransferProof { amount: Amount(101), ..proof.clone() };
-    assert_denied(&mut destination, A, A, create_return(&inflated));
-    assert_denied(&mut destination, B, B, create_return(&proof));
-    assert_denied(&mut source, A, A, create_return(&proof));
-    destination.register_account(A, &[]);
-    assert_denied(&mut destination, A, B, create_return(&proof));
-    assert_denied(&mut destination, A, A, proof.to_transfer_back());
-    let refund = return_transfer(&mut destination, &proof);
-    assert_denied(&mut source, A, A, create_return(&refund));
-    set_chain(&mut destination, &[0, 1]);
-    assert_denied(&mut destination, A, A, create_return(&proof));
 }

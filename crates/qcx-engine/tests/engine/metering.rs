@@ -28,7 +28,12 @@ fn rejected_scans_are_bounded_and_leave_other_accounts_their_sweeps() {
     place_orders(&mut shard, A, &vec![create_sell(1, 100); 30_000]);
     let (outcomes, work) = place_orders(&mut shard, A, &vec![create_fok_buy(1, 100); 10_000]);
     assert!(work < 2_000_000, "{work}");
-    assert!(outcomes == vec![Outcome::Rejected(InsufficientLiquidity); 10_000]);
+    assert_eq!(outcomes[0], Outcome::Rejected(InsufficientLiquidity));
+    assert_eq!(outcomes[9_999], Outcome::Rejected(ScanLimitExceeded));
+    let charges = Vec::from_iter(shard.leaves.list_account_work(ShardId(0)));
+    assert!(
+        matches!(charges[..], [(A, charge)] if charge.rejected_scans == work - 10_000 * EVENT_WORK)
+    );
     assert_eq!(place_orders(&mut shard, A, &[create_fok_buy(1, 100)]).1, EVENT_WORK + 64);
 
     let (outcomes, _) = place_orders(&mut shard, B, &[create_fok_buy(20_000, 100)]);
@@ -64,7 +69,36 @@ fn open_orders_have_a_default_limit() {
 }
 
 #[test]
-fn rejected_scans_of_many_accounts_are_bounded_and_refuse_no_other_order() {
+fn scan_budget_matches_the_reference_matcher() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    let mut actions = Vec::new();
+    for account in [A, B] {
+        actions.push((account, Action::Register { owner_key: get_owner_key(account) }));
+        actions.extend(
+            [QUOTE, BASE]
+                .map(|asset| (account, Action::Deposit { asset, amount: Amount(1 << 60) })),
+        );
+    }
+    actions.extend((1..=3000).map(|price| (B, Action::Place(create_sell(1, price)))));
+    actions.extend(vec![(A, Action::Place(create_fok_buy(3000, 2999))); 400]);
+    for index in 0..600 {
+        let order = create_fok_buy(1 + index * 37 % 70, 1 + index * 2);
+        actions.push((A, Action::Place(order)));
+        actions.extend((index % 7 == 0).then(|| (A, Action::Place(create_sell(9, 5 + index)))));
+    }
+    let mut reference = ReferenceShard::new(&GENESIS, ShardId(0));
+    let (mut requests, mut expected) = (Vec::new(), Vec::new());
+    for (account, action) in actions {
+        let request = shard.create_request(account, [action]);
+        expected.push(Ok(reference.execute_event(account, &request.events[0]).unwrap().outcome));
+        requests.push(request);
+    }
+    assert!(expected.contains(&Ok(Outcome::Rejected(ScanLimitExceeded))));
+    assert!(shard.execute_block(&requests) == expected);
+}
+
+#[test]
+fn rejected_scans_of_many_accounts_share_the_budget_of_the_shard() {
     let mut shard = TestShard::new(&GENESIS, 0);
     let mut reference = ReferenceShard::new(&GENESIS, ShardId(0));
     let (mut requests, mut expected) = (Vec::new(), Vec::new());
@@ -86,12 +120,11 @@ fn rejected_scans_of_many_accounts_are_bounded_and_refuse_no_other_order() {
     }
     assert!(shard.execute_block(&requests) == expected);
     let work = shard.engine.last_batch_work();
-    assert!(work < 1_000_000, "{work}");
+    assert!(work < 5_000_000, "{work}");
     shard.engine = shard.restore_engine();
     let (outcomes, work) = place_orders(&mut shard, B, &[create_fok_buy(20_000, 19_999)]);
-    assert_eq!((outcomes, work), (vec![Outcome::Rejected(InsufficientLiquidity)], EVENT_WORK + 64));
-    let fills = Vec::from_iter((1..=20_000).map(|price| (1, price)));
-    assert!(shard.place_order(B, create_fok_buy(20_000, 20_000)) == create_placed(&fills, 0, 0));
+    assert_eq!((outcomes, work), (vec![Outcome::Rejected(ScanLimitExceeded)], EVENT_WORK + 256));
+    assert_eq!(shard.place_order(B, create_fok_buy(1, 1)), create_placed(&[(1, 1)], 0, 0));
 }
 
 #[test]
@@ -102,10 +135,11 @@ fn expiry_and_dead_man_switch_are_charged_to_the_owner_of_the_orders() {
     place_orders(&mut shard, B, &[create_sell(1, 100); 500]);
     shard.assert_applied(B, Action::SetDeadManSwitch { timeout_ms: Some(1000) });
     shard.advance_time(Duration::from_secs(2));
-    let charges = Vec::from_iter(shard.leaves.list_account_work(ShardId(0)));
+    let charges = shard.leaves.list_account_work(ShardId(0));
+    let charges = Vec::from_iter(charges.map(|(account, work)| (account, work.total)));
     assert_eq!(charges, [(A, 8000), (B, 4000)]);
 
     place_orders(&mut shard, B, &[create_sell(1, 100); 500]);
     shard.assert_applied(B, Action::SetDeadManSwitch { timeout_ms: Some(0) });
-    assert!(shard.leaves.list_account_work(ShardId(0)).map(|(_, work)| work).eq([4000]));
+    assert!(shard.leaves.list_account_work(ShardId(0)).map(|(_, work)| work.total).eq([4000]));
 }

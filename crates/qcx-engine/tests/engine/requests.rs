@@ -235,19 +235,3 @@ fn expired_request_uses_no_number_whether_it_is_new_or_waiting() {
     assert_eq!(shard.execute_block(&[late, predecessor]), [EXECUTED, Err(PredecessorMissing)]);
     assert_eq!(shard.execute_block(&requests), [EXECUTED; 2]);
 }
-
-#[test]
-fn denied_request_does_not_execute_in_the_dedicated_group() {
-    let mut shard = TestShard::with_escrow(100);
-    let [denied, fresh] =
-        [(); 2].map(|()| shard.create_request(AccountId(99), [Action::CancelAll { pair: PAIR }]));
-    assert_eq!(shard.execute_block(std::slice::from_ref(&denied)), [Err(Unauthorized)]);
-    shard.register_account(denied.account, &[]);
-    shard.assert_applied(A, Action::MoveShard);
-    let mut engine = shard.restore_engine();
-    engine.resume_after_move();
-    for (request, executed_count) in [(denied, 0), (fresh, 1)] {
-        engine.execute_request(&encode_request(&request), shard.time);
-        assert_eq!(engine.sequence(), shard.engine.sequence() + executed_count);
-    }
-}

@@ -35,21 +35,6 @@ fn tag_is_refused_as_a_duplicate_and_after_its_eviction_as_stale() {
 }
 
 #[test]
-fn fence_stops_the_tags_and_fences_of_senders_that_have_not_read_it() {
-    let mut shard = TestShard::with_escrow(100);
-    assert_eq!(send_tag(&mut shard, "first", 0), EXECUTED);
-    assert_eq!(send_tag(&mut shard, "", 0), EXECUTED);
-    shard.engine = shard.restore_engine();
-    for id in ["first", "second", ""] {
-        assert_eq!(send_tag(&mut shard, id, 1), Err(StaleTagCount));
-    }
-    assert_eq!(send_tag(&mut shard, "second", 2), EXECUTED);
-    assert_eq!(send_tag(&mut shard, "second", 2), Err(DuplicateTag));
-    assert_eq!(send_tag(&mut shard, "", 2), EXECUTED);
-    assert_eq!(send_tag(&mut shard, "third", 3), Err(StaleTagCount));
-}
-
-#[test]
 fn unread_tags_are_bounded() {
     let mut shard = TestShard::with_escrow(100);
     let mut requests = Vec::new();
@@ -65,6 +50,7 @@ fn unread_tags_are_bounded() {
 #[test]
 fn invalid_or_unauthorized_tag_is_skipped() {
     let mut shard = TestShard::with_escrow(100);
+    assert_eq!(send_tag(&mut shard, "", 0), Err(InvalidTag));
     assert_eq!(send_tag(&mut shard, "x".repeat(65), 0), Err(InvalidTag));
     assert_eq!(send_tag(&mut shard, "ahead", 1), Err(InvalidTag));
     let key = PublicKey([77; 32]);

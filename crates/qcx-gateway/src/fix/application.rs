@@ -113,9 +113,8 @@ impl Application {
             return Ok(());
         };
         let directory = self.sdk.get_directory();
-        // A tick change gives the name another pair ID.
-        let names = directory.get_pair(id.shard, order.pair).zip(echo.symbol.as_ref());
-        let field = if names.is_none_or(|(pair, symbol)| !pair.name.eq_ignore_ascii_case(symbol)) {
+        let pair = echo.symbol.as_ref().and_then(|symbol| directory.find_pair(symbol).ok());
+        let field = if pair.is_none_or(|pair| (pair.shard, pair.pair) != (id.shard, order.pair)) {
             "Symbol(55)"
         } else if echo.side != Some(order.side) {
             "Side(54)"

@@ -1,16 +1,15 @@
 //! Turns a request into an event with a new number, or recognizes it as a repetition.
 
-use super::call::Call;
 use super::command::*;
 use super::keys::Key;
-use super::label::{CARRIER_ACTION, Label, create_anonymous_tag};
+use super::label::{CARRIER_ACTION, Label};
 use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::*;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, scale_step};
 use qcx_client::{Client, MarketDirectory, Pair};
 use qcx_protocol::event::{Action, Event, MAX_TEXT_BYTES, Order};
-use qcx_protocol::tag::{Tag, TaggedAction};
+use qcx_protocol::tag::TaggedAction;
 use qcx_protocol::{Amount, PairId, Quantity, ShardId};
 
 pub enum Admission {
@@ -82,34 +81,29 @@ impl State {
         summarize_reports(update.receipt_id, found.ok_or(StoreError::MissingRecord)?.1)
     }
 
-    pub fn create_event(
-        &mut self,
-        call: &Call,
-        OrderId { shard, number }: OrderId,
-        mut action: Action,
-    ) -> Result<Event, StoreError> {
+    pub fn create_event(&mut self, sdk: &Client, call: &Call) -> ApiResult<(OrderId, Event)> {
         let Request { client_order_id, command } = &call.request;
+        let (shard, mut action) = self.create_action(sdk, command)?;
         if let Some(bot) = call.bot {
             action = action.with_bot(bot);
         }
         if let Some(id) = client_order_id {
             let label = Label::new(id.clone(), call.source.clone(), command);
-            action = self.add_tag(shard, label.into_tag(), action)?;
-        } else if !self.pending.is_empty() && self.ownership.owned_shards.contains(&shard) {
-            // Otherwise it would overtake the earlier events that a fence stops.
-            action = self.add_tag(shard, create_anonymous_tag(number), action)?;
+            action = self.add_tag(shard, label, action)?;
         }
-        Ok(Event { number, action })
+        let number = sdk.allocate_number();
+        Ok((OrderId { shard, number }, Event { number, action }))
     }
 
-    /// The caller has checked `tag` against the store without releasing the account's lock.
+    /// The caller has checked `label` against the store without releasing the account's lock.
     pub fn add_tag(
         &mut self,
         shard: ShardId,
-        tag: Tag,
+        label: Label,
         action: Action,
     ) -> Result<Action, StoreError> {
         let known_tag_count = self.store.get(Key::TagCount(self.account, shard))?.unwrap_or(0);
+        let tag = label.into_tag();
         Ok(Action::Tagged(Box::new(TaggedAction { tag, known_tag_count, action })))
     }
 
@@ -129,11 +123,7 @@ impl State {
         }
     }
 
-    pub fn create_action(
-        &mut self,
-        sdk: &Client,
-        command: &Command,
-    ) -> ApiResult<(ShardId, Action)> {
+    fn create_action(&mut self, sdk: &Client, command: &Command) -> ApiResult<(ShardId, Action)> {
         let directory = sdk.get_directory();
         let mut find_target = |reference| -> ApiResult<_> {
             let (id, order) = self.find_target(&directory, reference)?;

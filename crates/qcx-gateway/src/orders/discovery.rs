@@ -3,7 +3,7 @@
 //! Most accounts use few shards. The other shards get no task and no subscription, and the accounts
 //! that start together share their reads.
 
-use super::entry::{Activation, IndexRequest, OrderEntry};
+use super::entry::{Activation, OrderEntry};
 use crate::error::{ApiResult, ErrorCode, GatewayError};
 use crate::values::iter_shards;
 use futures_util::stream::FuturesUnordered;
@@ -18,6 +18,8 @@ use tokio::sync::{mpsc, oneshot};
 
 const MAX_BATCH_SIZE: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub type IndexRequest = (FeedReader, oneshot::Sender<u64>);
 
 /// Answers each request from a read that starts after it. It retries while a caller waits.
 pub async fn serve_index_requests(
@@ -52,7 +54,8 @@ impl OrderEntry {
         shard: ShardId,
     ) -> ApiResult<u64> {
         self.activate_account(account);
-        let (key, (reply, index)) = (self.get_key(account).public_key(), oneshot::channel());
+        let (key, (reply, index)) =
+            (self.accounts[&account].key.borrow().public_key(), oneshot::channel());
         // A failure drops `reply`.
         let _ =
             self.index_requests[usize::from(shard.0)].send((FeedReader { account, key }, reply));

@@ -2,6 +2,7 @@
 
 use super::accounts::AccountTable;
 use super::database::Database;
+use super::discovery::IndexRequest;
 use super::keys::Key;
 use super::report::FeedUpdate;
 use super::state::State;
@@ -9,7 +10,6 @@ use crate::error::{ApiResult, StoreError};
 use crate::metrics::METRICS;
 use parking_lot::{Mutex, MutexGuard};
 use qcx_client::{Account, CertifiedUpdate, Client};
-use qcx_protocol::message::FeedReader;
 use qcx_protocol::query::AccountSummary;
 use qcx_protocol::{AccountId, SecretKey, ShardId};
 use qcx_storage::DirectoryDisk;
@@ -19,9 +19,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
+use tokio::sync::{Notify, broadcast, mpsc, watch};
 
-pub(super) type IndexRequest = (FeedReader, oneshot::Sender<u64>);
 type SummaryRead = (Instant, ApiResult<Option<AccountSummary>>);
 
 /// One account's feed in one shard.
@@ -71,10 +70,7 @@ impl ShardFeed {
 }
 
 pub(super) struct AccountEntry {
-    /// The last configured key. `None` if the account is known only from the store.
-    pub key: watch::Sender<Option<SecretKey>>,
-    /// Whether a client has this account. Otherwise its feeds are not followed.
-    pub is_configured: watch::Sender<bool>,
+    pub key: watch::Sender<SecretKey>,
     /// Set at the first use. Until then, the account has no login, subscription or task.
     pub account: Mutex<Option<Account>>,
     /// Whether the feeds of the reachable shards have been read once.
@@ -82,8 +78,6 @@ pub(super) struct AccountEntry {
     /// The shards that have revoked or replaced `key`.
     pub forbidden_shards: watch::Sender<BTreeSet<ShardId>>,
     pub state: Mutex<State>,
-    /// Held during a claim. See `ownership`.
-    pub claim_lock: tokio::sync::Mutex<()>,
     pub updates: broadcast::Sender<Arc<FeedUpdate>>,
     pub shards: Vec<ShardFeed>,
 }
@@ -107,7 +101,7 @@ pub(super) enum Activation {
 
 pub struct OrderEntry {
     pub(super) sdk: Client,
-    pub(super) accounts: AccountTable<AccountEntry>,
+    pub(super) accounts: AccountTable,
     pub(super) activations: mpsc::UnboundedSender<Activation>,
     /// By shard.
     pub(super) index_requests: Vec<mpsc::UnboundedSender<IndexRequest>>,
@@ -128,7 +122,7 @@ impl OrderEntry {
     }
 
     pub fn get_key(&self, id: AccountId) -> SecretKey {
-        self.accounts[&id].key.borrow().clone().expect("an account gets its key before its clients")
+        self.accounts[&id].key.borrow().clone()
     }
 
     pub fn get_account(&self, id: AccountId) -> Account {
@@ -162,13 +156,10 @@ impl OrderEntry {
     pub fn update_metrics(&self) {
         let count_pending = |account| {
             let state = self.lock_state(account);
-            let queued_count =
-                state.startup_queue.as_ref().map_or(0, Vec::len) + state.waiting.count_calls();
+            let queued_count = state.startup_queue.as_ref().map_or(0, Vec::len);
             (state.pending.len() + state.deferred_count + queued_count) as i64
         };
-        let followed =
-            self.iter_active_accounts().filter(|id| *self.accounts[id].is_configured.borrow());
-        METRICS.followed_account_count.set(followed.count() as i64);
+        METRICS.followed_account_count.set(self.iter_active_accounts().count() as i64);
         METRICS.pending_request_count.set(self.iter_active_accounts().map(count_pending).sum());
     }
 

@@ -43,7 +43,7 @@ fn needs_listings(record: &Record, shard: ShardId, directory: &MarketDirectory) 
 
 impl OrderEntry {
     pub(super) async fn follow_feed(
-        self: &Arc<Self>,
+        &self,
         account: AccountId,
         shard: ShardId,
     ) -> Result<(), GatewayError> {
@@ -66,11 +66,7 @@ impl OrderEntry {
         }
     }
 
-    async fn apply_updates(
-        self: &Arc<Self>,
-        id: AccountId,
-        shard: ShardId,
-    ) -> Result<(), GatewayError> {
+    async fn apply_updates(&self, id: AccountId, shard: ShardId) -> Result<(), GatewayError> {
         let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
         let first_index = feed.get_index() + 1;
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
@@ -90,7 +86,7 @@ impl OrderEntry {
     }
 
     fn apply_update(
-        self: &Arc<Self>,
+        &self,
         account: AccountId,
         id: ReceiptId,
         certified: Arc<CertifiedUpdate>,
@@ -105,7 +101,6 @@ impl OrderEntry {
         let mut state = self.lock_state(account);
         let mut tracker = Tracker::new(&mut state, &directory, id, time);
         let result = tracker.apply_records(&certified.update.records);
-        let (has_fence, mut answers) = (tracker.has_fence, Vec::new());
         let (update, mut completed) = (Arc::new(tracker.update), tracker.completed);
         state.is_poisoned |= result.is_err();
         result?;
@@ -114,9 +109,6 @@ impl OrderEntry {
         state.store.insert(Key::FeedIndex(account, id.shard), &id.feed_index);
         // Under the lock, so that no order state is visible before the reports that led to it.
         feed.set_index(id.feed_index);
-        if has_fence {
-            self.readmit_fenced_calls(&mut state, id.shard, &mut answers);
-        }
         drop(state);
 
         // This fails only if the account has no subscriber.
@@ -126,7 +118,6 @@ impl OrderEntry {
                 call.send_result(summarize_reports(id, reports));
             }
         }
-        answers.into_iter().for_each(|(call, result)| call.send_result(result));
         Ok(())
     }
 

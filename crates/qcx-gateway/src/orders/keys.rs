@@ -41,8 +41,6 @@ pub enum Key<'a> {
     Identity,
     /// The `tag_count` of the last tag applied.
     TagCount(AccountId, ShardId),
-    /// The set of shards that any fence has named.
-    ClaimedShards(AccountId),
     /// The `Label` of an imported client order ID that the venue's history lacks.
     UnpublishedId(AccountId, &'a str),
     /// `EventLabel`.
@@ -99,7 +97,6 @@ impl<'a> Key<'a> {
             Self::Identity => (0x11, no_account, no_shard, 0, ""),
             Self::ConflictingRequest(account, id, hash) => (0x01, account, no_shard, hash, id),
             Self::TagCount(account, shard) => (0x12, account, shard, 0, ""),
-            Self::ClaimedShards(account) => (0x1d, account, no_shard, 0, ""),
             Self::UnpublishedId(account, id) => (UNPUBLISHED_ID_TAG, account, no_shard, 0, id),
             Self::EventLabel(account, id) => (0x14, account, id.shard, id.number.0, ""),
             Self::Order(account, id) => (0x15, account, id.shard, id.number.0, ""),

@@ -4,12 +4,10 @@
 use super::command::{Command, Source, check_client_order_id};
 use crate::clients::Protocol;
 use qcx_protocol::event::Action;
-use qcx_protocol::genesis::MAX_SHARD_COUNT;
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::tag::Tag;
-use qcx_protocol::{Amount, AssetId, OrderNumber, PairId, Quantity, ShardId};
+use qcx_protocol::{OrderNumber, PairId, Quantity};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Carries a tag and changes nothing, because a reduction by zero is always rejected.
@@ -27,54 +25,6 @@ pub fn derive_part_id(parent_id: &str, pair: &str) -> Arc<str> {
 
 pub fn is_part_id(id: &str) -> bool {
     id.starts_with(PART_ID_PREFIX)
-}
-
-/// The tag of an event that has no client order ID, but must not pass a fence.
-pub fn create_anonymous_tag(number: OrderNumber) -> Tag {
-    Tag { id: format!("event {number}"), metadata: String::new() }
-}
-
-/// The actions that can carry a fence: one for the trade scope, and one for the withdraw scope.
-pub fn list_fence_actions() -> [Action; 2] {
-    let address = String::new();
-    [CARRIER_ACTION, Action::Withdraw { asset: AssetId(0), amount: Amount::ZERO, address }]
-}
-
-/// Shard `i` has the bit `i` modulo this count. A shard that is named in error only costs a read.
-const SHARD_BIT_COUNT: usize = 1024;
-
-/// `Tag::metadata` is a JSON array of `sender_id` and the hexadecimal bitmap of `shards`.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct FenceLabel {
-    pub sender_id: u64,
-    pub shards: BTreeSet<ShardId>,
-}
-
-fn locate_bit(shard: ShardId) -> (usize, u8) {
-    (usize::from(shard.0) % SHARD_BIT_COUNT / 8, 1 << (shard.0 % 8))
-}
-
-impl FenceLabel {
-    pub fn into_tag(self) -> Tag {
-        let mut bitmap = Vec::new();
-        for (index, mask) in self.shards.into_iter().map(locate_bit) {
-            bitmap.resize(bitmap.len().max(index + 1), 0);
-            bitmap[index] |= mask;
-        }
-        let metadata = serde_json::json!([self.sender_id, hex::encode(bitmap)]).to_string();
-        Tag { id: String::new(), metadata }
-    }
-
-    /// Returns `None` for another program's metadata.
-    pub fn from_tag(tag: &Tag) -> Option<Self> {
-        let (sender_id, bitmap): (u64, &str) = serde_json::from_str(&tag.metadata).ok()?;
-        let bitmap = hex::decode(bitmap).ok()?;
-        let shards = (0..MAX_SHARD_COUNT as u16).map(ShardId).filter(|&shard| {
-            let (index, mask) = locate_bit(shard);
-            bitmap.get(index).is_some_and(|byte| byte & mask != 0)
-        });
-        Some(Self { sender_id, shards: shards.collect() })
-    }
 }
 
 /// The parts of a request that its event lacks.
@@ -147,16 +97,5 @@ mod tests {
         let tag = label.clone().into_tag();
         assert_eq!(tag.metadata, r#"[["desk","fix"],14119501599925929926,"ask",null]"#);
         assert_eq!(Label::from_tag(&tag), Some(label));
-    }
-
-    #[test]
-    fn fence_format_is_stable_and_fits_a_tag() {
-        let tag = FenceLabel { sender_id: 7, shards: [0, 9].map(ShardId).into() }.into_tag();
-        assert_eq!(tag.metadata, r#"[7,"0102"]"#);
-        let shards = [0, 9, 1024, 1033, 2048, 2057, 3072, 3081].map(ShardId).into();
-        assert_eq!(FenceLabel::from_tag(&tag), Some(FenceLabel { sender_id: 7, shards }));
-        let shards = (0..MAX_SHARD_COUNT as u16).map(ShardId).collect();
-        let largest = FenceLabel { sender_id: u64::MAX, shards }.into_tag();
-        assert!(largest.metadata.len() <= qcx_protocol::tag::MAX_TAG_METADATA_BYTES);
     }
 }

@@ -1,7 +1,7 @@
 //! Order entry for all protocols.
 //!
 //! 1. `admission` turns a request into an event that carries the client order ID as a tag. A shard
-//!    executes a tag at most once, whichever gateway sends it. `ownership` extends that to all shards.
+//!    executes a tag at most once, whichever gateway sends it.
 //! 2. `submission` sends the event, and confirms every refusal against the account's feed.
 //! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
 //!    Every answer comes from those reports, so none precedes its receipt.
@@ -11,7 +11,6 @@
 mod accounts;
 mod admission;
 mod cache;
-mod call;
 mod changes;
 mod command;
 mod database;
@@ -23,7 +22,6 @@ mod keys;
 mod label;
 mod mass_cancel;
 mod migration;
-mod ownership;
 mod pruning;
 mod publication;
 mod reads;
@@ -34,7 +32,6 @@ mod state;
 mod store;
 mod submission;
 mod tracker;
-mod waiting;
 mod writer;
 
 pub use command::*;

@@ -81,10 +81,11 @@ impl Pruner {
                 return Ok(Some(encoded_key));
             }
             if let Some((account, key)) = Key::decode_prunable(&encoded_key)
+                && self.entry.accounts.get(account).is_some()
                 && let (commit_time, value) = split_value(&value)?
                 && compute_age_s(commit_time) > self.find_period_s(key, value)?
             {
-                let state = &mut *self.entry.load_account(account)?.state.lock();
+                let state = &mut *self.entry.lock_state(account);
                 if state.store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
                     return Ok(Some(encoded_key));
                 }

@@ -73,11 +73,7 @@ impl OrderEntry {
                     order: order_id.map(|id| id.number),
                     feed_index: receipt_id.feed_index,
                 });
-                state.add_tag(
-                    receipt_id.shard,
-                    Label { import, ..label }.into_tag(),
-                    CARRIER_ACTION,
-                )?
+                state.add_tag(receipt_id.shard, Label { import, ..label }, CARRIER_ACTION)?
             };
             let sender = self.get_account(account).without_chaining();
             if let Err(error) = sender.submit_action(receipt_id.shard, action).await {

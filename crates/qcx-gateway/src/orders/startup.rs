@@ -16,10 +16,9 @@ use qcx_client::Client;
 use qcx_protocol::{AccountId, SecretKey};
 use qcx_storage::disk::{DirectoryDisk, make_private_directory};
 use std::collections::BTreeMap;
-use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{broadcast, mpsc, watch};
 
 const UPDATE_QUEUE_CAPACITY: usize = 256;
 const MIN_DISCOVERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,62 +61,52 @@ impl OrderEntry {
         Ok(entry)
     }
 
-    /// Applies new, changed and removed keys. Calls must not be concurrent.
+    /// Adds the new accounts, and applies the changed keys. Calls must not be concurrent.
     pub fn set_account_keys(
         &self,
         keys: &BTreeMap<AccountId, SecretKey>,
     ) -> Result<(), StoreError> {
         for (&id, key) in keys {
-            let entry = self.load_account(id)?;
-            let previous_key = entry.key.borrow().as_ref().map(SecretKey::public_key);
-            if previous_key != Some(key.public_key()) {
+            let Some(entry) = self.accounts.get(id) else {
+                self.add_account(id, key.clone())?;
+                continue;
+            };
+            if self.get_key(id).public_key() != key.public_key() {
                 let mut account = entry.account.lock();
                 *account = account.take().map(|_| self.sdk.open_account(id, key.clone()));
-                entry.key.send_replace(Some(key.clone()));
+                entry.key.send_replace(key.clone());
             }
-            if previous_key.is_none() && !self.list_unpublished_labels(id)?.is_empty() {
-                self.activate_account(id);
-            }
-        }
-        for (id, entry) in self.accounts.iter() {
-            let value = keys.contains_key(&id);
-            entry.is_configured.send_if_modified(|current| replace(current, value) != value);
         }
         Ok(())
     }
 
-    /// Returns the account's entry, which the first call reads from the store.
-    pub(super) fn load_account(&self, id: AccountId) -> Result<&AccountEntry, StoreError> {
-        if let Some(entry) = self.accounts.get(id) {
-            return Ok(entry);
-        }
+    fn add_account(&self, id: AccountId, key: SecretKey) -> Result<(), StoreError> {
         let (mut state, mut shards) = (State::load(&self.database, id)?, Vec::new());
         for shard in iter_shards(&self.sdk) {
             let index = state.store.get(Key::FeedIndex(id, shard))?.unwrap_or(0);
             shards.push_mut(ShardFeed::default()).set_index(index);
         }
         let entry = AccountEntry {
-            key: Default::default(),
-            is_configured: Default::default(),
+            key: watch::Sender::new(key),
             account: Default::default(),
             is_started: Default::default(),
             forbidden_shards: Default::default(),
             state: state.into(),
-            claim_lock: Default::default(),
             updates: broadcast::Sender::new(UPDATE_QUEUE_CAPACITY),
             shards,
         };
         self.accounts.insert(id, entry);
-        Ok(&self.accounts[&id])
+        if !self.list_unpublished_labels(id)?.is_empty() {
+            self.activate_account(id);
+        }
+        Ok(())
     }
 
-    /// Starts again whenever the account's key changes, and pauses while no client has the account.
+    /// Starts again whenever the account's key changes.
     async fn run_activation(self: Arc<Self>, activation: Activation) -> Result<(), GatewayError> {
         let (Activation::Account(account) | Activation::Feed(account, _)) = activation;
         let mut key = self.accounts[&account].key.subscribe();
-        let mut is_configured = self.accounts[&account].is_configured.subscribe();
         loop {
-            is_configured.wait_for(|&value| value).await.expect("self has the sender");
             let task = async {
                 match activation {
                     Activation::Feed(_, shard) => self.follow_feed(account, shard).await,
@@ -132,7 +121,6 @@ impl OrderEntry {
             tokio::select! {
                 result = task => return result,
                 _ = key.changed() => {}
-                _ = is_configured.changed() => {}
             }
         }
     }
@@ -156,7 +144,7 @@ impl OrderEntry {
     }
 
     /// Holds the account's requests until it has read the feeds of all reachable shards, so that a
-    /// repetition is answered without a claim.
+    /// client order ID of one shard is not accepted for another.
     async fn start_account(self: Arc<Self>, account: AccountId) {
         let feeds = &self.accounts[&account].shards;
         let wait_for_answers = || {

@@ -1,19 +1,18 @@
 //! One account's requests, orders and pending events.
 
-use super::call::Call;
 use super::command::*;
 use super::database::Database;
 use super::keys::Key;
 use super::label::Label;
 use super::report::{Completion, FeedUpdate, OrderState};
 use super::store::Store;
-use super::waiting::WaitingCalls;
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
 use qcx_protocol::{AccountId, OrderNumber, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -71,6 +70,35 @@ pub fn find_terms(action: &Action) -> Option<Order> {
     }
 }
 
+pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
+
+/// A request and the clients that wait for it.
+pub struct Call {
+    pub request: Request,
+    pub source: Source,
+    pub bot: Option<NonZeroU8>,
+    pub replies: Vec<Reply>,
+    /// The request's event expires at this time.
+    pub deadline: Instant,
+    /// The answer, unless the request turns out to be a repetition.
+    pub denial: Option<ApiError>,
+    /// Whether the feed of the request's shard has been synchronized for this call.
+    pub is_feed_current: bool,
+}
+
+impl Call {
+    pub fn send_result(self, result: ApiResult<Completion>) {
+        let results = std::iter::repeat_n(result, self.replies.len());
+        self.replies.into_iter().zip(results).for_each(|(reply, result)| reply(result));
+    }
+
+    /// Moves the replies to a copy of the call.
+    pub fn take_replies(&mut self) -> Self {
+        let (request, source) = (self.request.clone(), self.source.clone());
+        Self { request, source, replies: std::mem::take(&mut self.replies), denial: None, ..*self }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum EventPhase {
     InFlight,
@@ -107,18 +135,6 @@ impl PendingEvent {
     }
 }
 
-/// See `ownership`.
-#[derive(Default)]
-pub struct Ownership {
-    /// Marks the fences of this process. It is random, and set at the first claim.
-    pub sender_id: Option<u64>,
-    /// The shards of a complete claim that no other gateway has fenced since.
-    pub owned_shards: BTreeSet<ShardId>,
-    /// The shards whose last fence is this process's.
-    pub fenced_shards: BTreeSet<ShardId>,
-    pub foreign_fence_at: Option<Instant>,
-}
-
 pub struct State {
     pub account: AccountId,
     pub store: Store,
@@ -130,8 +146,6 @@ pub struct State {
     pub mass_cancel_counts: foldhash::HashMap<Arc<str>, usize>,
     /// Holds requests in arrival order until the account's feeds have been read once.
     pub startup_queue: Option<Vec<Call>>,
-    pub ownership: Ownership,
-    pub waiting: WaitingCalls,
     /// The number of refused requests that wait for a synchronization.
     pub deferred_count: usize,
     /// An update was applied partly, so nothing may be committed any more.
@@ -158,8 +172,6 @@ impl State {
             pending_ids: Default::default(),
             mass_cancel_counts: Default::default(),
             startup_queue: Some(Vec::new()),
-            ownership: Default::default(),
-            waiting: Default::default(),
             deferred_count: 0,
             is_poisoned: false,
         }
@@ -182,7 +194,6 @@ impl State {
     pub fn is_bound(&mut self, client_order_id: &str) -> Result<bool, StoreError> {
         let key = Key::Request(self.account, client_order_id);
         Ok(self.pending_ids.contains_key(client_order_id)
-            || self.waiting.contains_id(client_order_id)
             || self.store.read_bytes(key, |_| ())?.is_some())
     }
 
@@ -287,9 +298,6 @@ impl State {
             Some(
                 Binding::Active(StoredRequest { order_id, .. }) | Binding::Expired { order_id, .. },
             ) => order_id.map(|id| (id, None)),
-            None if self.waiting.contains_id(id) => {
-                return Err(describe_unknown_outcome("the request has not been sent yet"));
-            }
             None => self.pending_ids.get(id).and_then(find_pending),
         };
         order.ok_or_else(|| describe_unknown_order(format_args!("client:{id}")))
@@ -318,12 +326,6 @@ pub fn describe_expired_request(id: &str, receipt_id: Option<ReceiptId>) -> ApiE
         "client_order_id {id:?} belongs to a request older than history_retention_s; nothing was sent"
     );
     ApiError { receipt_id, duplicate: true, ..ErrorCode::Expired.with_message(message) }
-}
-
-pub fn describe_missing_scope(account: AccountId, shard: ShardId) -> ApiError {
-    ErrorCode::Forbidden.with_message(format!(
-        "account {account} is not registered in shard {shard}, or its key lacks the scope there"
-    ))
 }
 
 pub fn describe_unknown_order(reference: impl std::fmt::Display) -> ApiError {

@@ -4,19 +4,15 @@
 //! request is therefore admitted again once the account's feed is current, and only then refused.
 
 use super::admission::Admission;
-use super::call::Call;
 use super::command::{Command, Request, Source, check_client_order_id};
 use super::entry::OrderEntry;
 use super::report::Completion;
-use super::state::{
-    EventPhase, PendingEvent, State, describe_missing_scope, describe_unknown_outcome,
-};
+use super::state::{Call, EventPhase, PendingEvent, State, describe_unknown_outcome};
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode, GatewayError};
 use crate::metrics::METRICS;
 use crate::values::OrderId;
 use qcx_client::{ClientError, SubmissionFailure};
-use qcx_protocol::event::{Action, Event};
 use qcx_protocol::outcome::SkipCause;
 use qcx_protocol::{AccountId, ShardId};
 use std::sync::Arc;
@@ -32,13 +28,7 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SETTLEMENT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Results that are sent once the account's lock is released.
-pub(super) type Answers = Vec<(Call, ApiResult<Completion>)>;
-
-enum Route {
-    Send(OrderId, Event),
-    /// The call waits until this gateway owns the shard.
-    Wait(ShardId),
-}
+type Answers = Vec<(Call, ApiResult<Completion>)>;
 
 impl OrderEntry {
     /// Calls `reply` exactly once. New requests of an account execute in call order within a shard.
@@ -98,11 +88,7 @@ impl OrderEntry {
         async { receiver.await.map_err(|_| describe_unknown_outcome("the gateway is stopping"))? }
     }
 
-    pub(super) fn update_state(
-        &self,
-        account: AccountId,
-        update: impl FnOnce(&mut State, &mut Answers),
-    ) {
+    fn update_state(&self, account: AccountId, update: impl FnOnce(&mut State, &mut Answers)) {
         let mut answers = Answers::new();
         update(&mut self.lock_state(account), &mut answers);
         answers.into_iter().for_each(|(call, result)| call.send_result(result));
@@ -116,12 +102,7 @@ impl OrderEntry {
         });
     }
 
-    pub(super) fn admit_call(
-        self: &Arc<Self>,
-        state: &mut State,
-        mut call: Call,
-        answers: &mut Answers,
-    ) {
+    fn admit_call(self: &Arc<Self>, state: &mut State, mut call: Call, answers: &mut Answers) {
         let error = match state.recognize_repetition(&call.request) {
             Ok(Admission::Executed(original)) => return answers.push((call, *original)),
             Err(error) => return answers.push((call, Err(error))),
@@ -132,20 +113,17 @@ impl OrderEntry {
                 }
                 return;
             }
-            Ok(Admission::New) => match self.route_call(state, &call) {
-                Ok(Route::Send(id, event)) => {
-                    let pending = PendingEvent::new(call, event);
-                    self.send_event(state.account, id, &pending);
-                    return state.insert_pending(id, pending);
-                }
-                Ok(Route::Wait(shard)) => {
-                    if state.waiting.push_call(shard, call) {
-                        tokio::spawn(self.clone().acquire_shard(state.account, shard));
+            Ok(Admission::New) => {
+                let result = self.check_admission(state, &call);
+                match result.and_then(|()| state.create_event(&self.sdk, &call)) {
+                    Ok((id, event)) => {
+                        let pending = PendingEvent::new(call, event);
+                        self.send_event(state.account, id, &pending);
+                        return state.insert_pending(id, pending);
                     }
-                    return;
+                    Err(error) => error,
                 }
-                Err(error) => error,
-            },
+            }
         };
         let depends_on_feed = call.request.client_order_id.is_some()
             || matches!(error.code, ErrorCode::UnknownOrder | ErrorCode::Unavailable);
@@ -155,48 +133,9 @@ impl OrderEntry {
             answers.push((call, Err(describe_unknown_outcome(error.message))));
         } else {
             state.deferred_count += 1;
-            call.denial =
-                call.denial.or(Some(error).filter(|error| error.code == ErrorCode::Overloaded));
+            call.denial = Some(error).filter(|error| error.code == ErrorCode::Overloaded);
             tokio::spawn(self.clone().admit_after_synchronization(state.account, call));
         }
-    }
-
-    fn route_call(&self, state: &mut State, call: &Call) -> ApiResult<Route> {
-        if let Some(shard) = state.waiting.find_dependency(call) {
-            return Ok(Route::Wait(shard));
-        }
-        self.check_admission(state, call)?;
-        let Request { client_order_id, command } = &call.request;
-        let (shard, action) = state.create_action(&self.sdk, command)?;
-        // A mass cancel has a part for every pair, also in the shards that lack the account.
-        let needs_claim = client_order_id.is_some()
-            && !state.ownership.owned_shards.contains(&shard)
-            && (!matches!(command, Command::MassCancelPart { .. })
-                || self.is_registered(state.account, shard));
-        if (needs_claim || state.waiting.has_calls(shard))
-            && !state.waiting.try_overtake(shard, command)
-        {
-            return Ok(Route::Wait(shard));
-        }
-        let id = OrderId { shard, number: self.sdk.allocate_number() };
-        Ok(Route::Send(id, state.create_event(call, id, action)?))
-    }
-
-    /// Call it after reading a fence. The shard's pending tags precede it, so they never execute.
-    pub(super) fn readmit_fenced_calls(
-        self: &Arc<Self>,
-        state: &mut State,
-        shard: ShardId,
-        answers: &mut Answers,
-    ) {
-        let fenced = state.pending.iter().filter(|(id, pending)| {
-            id.shard == shard && matches!(pending.event.action, Action::Tagged(_))
-        });
-        let mut ids = Vec::from_iter(fenced.map(|(&id, _)| id));
-        ids.sort_unstable();
-        let mut calls = Vec::from_iter(ids.into_iter().filter_map(|id| state.remove_pending(id)));
-        calls.extend(state.waiting.take_calls(shard));
-        calls.into_iter().for_each(|call| self.admit_call(state, call, answers));
     }
 
     fn check_admission(&self, state: &mut State, call: &Call) -> ApiResult<()> {
@@ -343,16 +282,6 @@ impl OrderEntry {
             let overdue = queue.extract_if(.., |call| call.deadline <= now);
             answers.extend(overdue.map(|call| (call, Err(describe_unknown_outcome(cause)))));
         }
-        for shard in state.waiting.list_shards() {
-            for call in state.waiting.take_calls(shard) {
-                if now < call.deadline {
-                    self.admit_call(state, call, answers);
-                } else {
-                    let cause = "the gateway could not check the ID in all shards of the account";
-                    answers.push((call, Err(describe_unknown_outcome(cause))));
-                }
-            }
-        }
         let mut conflicting_ids = Vec::new();
         for (&id, PendingEvent { call, phase, .. }) in &mut state.pending {
             if let EventPhase::NumberUsed(feed_index) = *phase
@@ -381,7 +310,9 @@ fn describe_denial(
         return Some(describe_unknown_outcome(error));
     };
     Some(match failure {
-        Unauthorized => describe_missing_scope(account, shard),
+        Unauthorized => ErrorCode::Forbidden.with_message(format!(
+            "account {account} is not registered in shard {shard}, or its key lacks the scope there"
+        )),
         Unknown { .. } | TagRefused(_) if !is_feed_readable => {
             describe_unknown_outcome(format!("the key may not read the feed of shard {shard}"))
         }

@@ -2,13 +2,10 @@
 //!
 //! The result depends only on the feed, so every gateway derives the same reports.
 
-use super::call::Call;
 use super::keys::Key;
-use super::label::{
-    CARRIER_ACTION, FenceLabel, ImportedEvent, Label, is_part_id, list_fence_actions,
-};
+use super::label::{CARRIER_ACTION, ImportedEvent, Label, is_part_id};
 use super::report::*;
-use super::state::{Binding, EventLabel, State, StoredRequest, find_event_order, find_terms};
+use super::state::{Binding, Call, EventLabel, State, StoredRequest, find_event_order, find_terms};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time, scale_step};
 use qcx_client::MarketDirectory;
@@ -25,7 +22,6 @@ pub struct Tracker<'a> {
     /// The label of the next event, and the number of that event.
     label: Option<(OrderNumber, EventLabel)>,
     known_tag_count: Option<u64>,
-    pub has_fence: bool,
     pub update: FeedUpdate,
     /// The pending events that the update settles, in record order.
     pub completed: VecDeque<(OrderId, Call)>,
@@ -45,7 +41,6 @@ impl<'a> Tracker<'a> {
             request: None,
             label: None,
             known_tag_count: None,
-            has_fence: false,
             update,
             completed: VecDeque::new(),
         }
@@ -90,11 +85,6 @@ impl<'a> Tracker<'a> {
         self.request = None;
         match record {
             &Record::Tagged { number, ref event_tag, tag_count } => {
-                if event_tag.is_fence() {
-                    let label = FenceLabel::from_tag(event_tag).unwrap_or_default();
-                    self.state.record_fence(self.update.receipt_id.shard, label)?;
-                    self.has_fence = true;
-                }
                 match Label::from_tag(event_tag) {
                     Some(label) => {
                         let label = EventLabel { label, event: None, tag_count: Some(tag_count) };
@@ -111,9 +101,6 @@ impl<'a> Tracker<'a> {
                         if matches!(outcome, Outcome::Rejected(_)) {
                             return Ok(());
                         }
-                    }
-                    if label.is_none() && list_fence_actions().contains(&event.action) {
-                        return Ok(());
                     }
                     let is_carrier = label.is_some() && event.action == CARRIER_ACTION;
                     self.request = Some(self.record_execution(event, label)?);
@@ -187,7 +174,7 @@ impl<'a> Tracker<'a> {
 
     fn bind_request(&mut self, id: &str, request: StoredRequest) -> Result<(), StoreError> {
         let State { account, store, .. } = &mut *self.state;
-        // During an outage, a cancellation is sent without a check of the other shards.
+        // Two gateways can accept different requests with one ID for different shards at once.
         if let Some(Binding::Active(other)) = store.get(Key::Request(*account, id))?
             && other.receipt_id.shard != request.receipt_id.shard
         {

@@ -19,9 +19,7 @@ pub fn run(Arguments { simulator, adversary }: Arguments) -> Result<()> {
     command::run_with(simulator, |seed| {
         let mut totals = Statistics::default();
         for &strategy in &strategies {
-            let statistics = qcx_adversary::run_seed(strategy, seed)?;
-            totals.recovery_time = totals.recovery_time.max(statistics.recovery_time);
-            for (name, count) in statistics.counters {
+            for (name, count) in qcx_adversary::run_seed(strategy, seed)?.counters {
                 totals.add_count(name, count);
             }
         }

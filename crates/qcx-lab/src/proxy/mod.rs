@@ -2,18 +2,18 @@
 
 mod pipe;
 
-pub use pipe::{Lateness, LinkConditions};
+pub use pipe::LinkConditions;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Token, Waker};
 use pipe::Pipe;
-use qcx_transport::timestamps::{enable_timestamps, read_with_timestamp};
+use qcx_protocol::Timestamp;
 use qcx_transport::{Clock, Poller};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
 
 pub const THREAD_NAME: &str = "proxy";
 /// The streams of connection `i`, starting at 1, have the tokens `2 × i` and `2 × i + 1`.
@@ -23,13 +23,6 @@ struct Control {
     is_blocked: AtomicBool,
     is_stopped: AtomicBool,
     waker: Arc<Waker>,
-    lateness: Mutex<Lateness>,
-}
-
-impl Control {
-    fn lock_lateness(&self) -> MutexGuard<'_, Lateness> {
-        self.lateness.lock().expect("the proxy's thread does not panic")
-    }
 }
 
 /// Forwards the connections to `address` on its own thread until it is dropped.
@@ -49,7 +42,6 @@ impl Proxy {
             is_blocked: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
             waker: poller.waker(),
-            lateness: Mutex::default(),
         });
         let connections = BTreeMap::new();
         let relay =
@@ -61,11 +53,6 @@ impl Proxy {
             }
         })?;
         Ok(Self { address, control })
-    }
-
-    /// Since the previous call.
-    pub fn take_lateness(&self) -> Lateness {
-        std::mem::take(&mut self.control.lock_lateness())
     }
 
     /// While blocked, connections stay open and deliver nothing, as in a network partition.
@@ -95,19 +82,11 @@ impl Connection {
         &mut self,
         buffer: &mut [u8],
         conditions: &LinkConditions,
-        clock: Clock,
-        lateness: &mut Lateness,
+        now: Timestamp,
     ) -> bool {
-        let now = clock.now();
         self.pipes.iter_mut().enumerate().all(|(index, pipe)| {
-            let result = pipe.write_due_bytes(&self.streams[1 - index], now, lateness);
-            // The kernel's timestamp keeps the wait for this read out of the delay.
-            let convert_time = |time| clock.convert_wall_time(time);
-            let read_bytes = |buffer: &mut [u8]| {
-                let (byte_count, time) = read_with_timestamp(&self.streams[index], buffer)?;
-                Ok((byte_count, time.map_or_else(|| clock.now(), convert_time)))
-            };
-            pipe.read_source(read_bytes, buffer, conditions);
+            let result = pipe.write_due_bytes(&self.streams[1 - index], now);
+            pipe.read_source(&self.streams[index], buffer, conditions, now);
             result.is_ok() && !pipe.is_finished()
         })
     }
@@ -141,9 +120,8 @@ impl Relay {
                 self.accept_connections()?;
             }
             if !control.is_blocked.load(Ordering::SeqCst) {
-                let lateness = &mut *control.lock_lateness();
                 self.connections.retain(|_, connection| {
-                    connection.transfer_bytes(&mut buffer, &self.conditions, self.clock, lateness)
+                    connection.transfer_bytes(&mut buffer, &self.conditions, self.clock.now())
                 });
                 let pipes = self.connections.values().flat_map(|connection| &connection.pipes);
                 deadline = pipes.filter_map(Pipe::get_deadline).min();
@@ -159,7 +137,6 @@ impl Relay {
             let mut streams = [incoming, outgoing];
             for (index, stream) in streams.iter_mut().enumerate() {
                 stream.set_nodelay(true)?;
-                enable_timestamps(stream)?;
                 let token = Token(2 * self.next_id + index);
                 let interest = Interest::READABLE | Interest::WRITABLE;
                 self.poller.registry().register(stream, token, interest)?;

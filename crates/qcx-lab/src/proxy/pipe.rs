@@ -3,7 +3,7 @@
 use qcx_protocol::Timestamp;
 use rand::RngExt;
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
 /// The payload of a TCP segment at an MTU of 1,500 bytes.
@@ -35,13 +35,6 @@ impl LinkConditions {
     }
 }
 
-/// The delay that a proxy has added beyond its `LinkConditions`.
-#[derive(Debug, Default, PartialEq)]
-pub struct Lateness {
-    pub total: Duration,
-    pub delivery_count: u64,
-}
-
 #[derive(Default)]
 pub struct Pipe {
     bytes: VecDeque<u8>,
@@ -49,33 +42,29 @@ pub struct Pipe {
     in_transit: VecDeque<(Timestamp, usize)>,
     /// The length of the prefix of `bytes` that is due at the receiver.
     due_byte_count: usize,
-    last_due_at: Timestamp,
     last_read_at: Option<Timestamp>,
     is_source_closed: bool,
     pub is_source_readable: bool,
 }
 
 impl Pipe {
-    /// `read_bytes` returns a byte count, and when the last of those bytes arrived.
     pub fn read_source(
         &mut self,
-        mut read_bytes: impl FnMut(&mut [u8]) -> io::Result<(usize, Timestamp)>,
+        mut source: impl Read,
         buffer: &mut [u8],
         conditions: &LinkConditions,
+        now: Timestamp,
     ) {
         while self.is_source_readable && self.bytes.len() < MAX_QUEUED_BYTES {
-            match read_bytes(buffer) {
+            match source.read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.is_source_readable = false;
                 }
-                Ok((0, _)) | Err(_) => {
-                    (self.is_source_closed, self.is_source_readable) = (true, false)
-                }
-                Ok((byte_count, arrived_at)) => {
-                    let idle_time =
-                        arrived_at - self.last_read_at.replace(arrived_at).unwrap_or(arrived_at);
+                Ok(0) | Err(_) => (self.is_source_closed, self.is_source_readable) = (true, false),
+                Ok(byte_count) => {
+                    let idle_time = now - self.last_read_at.replace(now).unwrap_or(now);
                     let delay = conditions.sample_delay(byte_count, idle_time);
-                    self.in_transit.push_back((arrived_at + delay, byte_count));
+                    self.in_transit.push_back((now + delay, byte_count));
                     self.bytes.extend(&buffer[..byte_count]);
                 }
             }
@@ -86,15 +75,8 @@ impl Pipe {
         &mut self,
         mut destination: impl Write,
         now: Timestamp,
-        lateness: &mut Lateness,
     ) -> io::Result<()> {
-        while let Some((due_at, length)) =
-            self.in_transit.pop_front_if(|(due_at, _)| *due_at <= now)
-        {
-            // Bytes behind a lost segment are due with it.
-            self.last_due_at = self.last_due_at.max(due_at);
-            lateness.total += now - self.last_due_at;
-            lateness.delivery_count += 1;
+        while let Some((_, length)) = self.in_transit.pop_front_if(|(due_at, _)| *due_at <= now) {
             self.due_byte_count += length;
         }
         while self.due_byte_count > 0 {
@@ -123,7 +105,6 @@ impl Pipe {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::io::Read;
 
     #[test]
     fn loss_stalls_later_bytes_and_preserves_order() {
@@ -133,40 +114,13 @@ mod tests {
         for (bytes, loss_probability) in [(b"a", 0.0), (b"b", 1.0), (b"c", 0.0)] {
             pipe.is_source_readable = true;
             let conditions = LinkConditions { round_trip, loss_probability };
-            let mut source = &bytes[..];
-            let read_bytes = |buffer: &mut [u8]| Ok((source.read(buffer)?, start));
-            pipe.read_source(read_bytes, &mut [0; 8], &conditions);
+            pipe.read_source(&bytes[..], &mut [0; 8], &conditions, start);
         }
-        let (mut output, mut lateness) = (Vec::new(), Lateness::default());
+        let mut output = Vec::new();
         for (elapsed_ms, expected) in [(19, ""), (20, "a"), (69, "a"), (70, "abc")] {
-            pipe.write_due_bytes(
-                &mut output,
-                start + Duration::from_millis(elapsed_ms),
-                &mut lateness,
-            )
-            .unwrap();
+            pipe.write_due_bytes(&mut output, start + Duration::from_millis(elapsed_ms)).unwrap();
             assert_eq!(output, expected.as_bytes());
         }
         assert!(pipe.is_finished());
-        assert_eq!(lateness, Lateness { total: Duration::ZERO, delivery_count: 3 });
-    }
-
-    #[test]
-    fn delay_starts_at_the_arrival_and_a_late_write_is_reported() {
-        let (mut pipe, mut source) =
-            (Pipe { is_source_readable: true, ..Pipe::default() }, &b"a"[..]);
-        let conditions =
-            LinkConditions { round_trip: Duration::from_nanos(20), loss_probability: 0.0 };
-        pipe.read_source(
-            |buffer| Ok((source.read(buffer)?, Timestamp(100))),
-            &mut [0; 8],
-            &conditions,
-        );
-        let (mut output, mut lateness) = (Vec::new(), Lateness::default());
-        for (now, expected) in [(109, ""), (113, "a")] {
-            pipe.write_due_bytes(&mut output, Timestamp(now), &mut lateness).unwrap();
-            assert_eq!(output, expected.as_bytes());
-        }
-        assert_eq!(lateness, Lateness { total: Duration::from_nanos(3), delivery_count: 1 });
     }
 }

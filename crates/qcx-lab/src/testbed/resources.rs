@@ -35,8 +35,6 @@ pub struct ResourceReport {
     pub steal_percent: Option<f64>,
     pub busiest_node_thread: (String, f64),
     pub proxy_cpu_cores: f64,
-    /// The mean time by which the proxies exceeded the configured delay.
-    pub proxy_lateness_ms: f64,
     /// The peak resident memory of one operator.
     pub node_memory_bytes: u64,
     pub node_memory_bytes_by_second: Vec<u64>,
@@ -120,21 +118,12 @@ fn sample_threads(process: &Process, threads: &mut BTreeMap<i32, ThreadUsage>, i
     }
 }
 
-/// The mean since the previous call.
-fn take_proxy_lateness_ms(testbed: &Testbed) -> f64 {
-    let parts = Vec::from_iter(testbed.proxies.iter().map(|(_, proxy)| proxy.take_lateness()));
-    let total: Duration = parts.iter().map(|part| part.total).sum();
-    let delivery_count: u64 = parts.iter().map(|part| part.delivery_count).sum();
-    1000.0 * total.as_secs_f64() / delivery_count.max(1) as f64
-}
-
 impl ResourceMonitor {
     pub fn start(
         testbed: &mut Testbed,
         observed_operator: OperatorId,
         counts_system_calls: bool,
     ) -> Result<Self> {
-        take_proxy_lateness_ms(testbed);
         let cluster = &mut testbed.cluster;
         let process_ids = cluster.nodes.iter_mut().filter_map(open_process).map(|node| node.pid);
         let system_call_counter =
@@ -185,7 +174,6 @@ impl ResourceMonitor {
     }
 
     pub fn finish(mut self, testbed: &mut Testbed, event_count: u64) -> Result<ResourceReport> {
-        let proxy_lateness_ms = take_proxy_lateness_ms(testbed);
         let (cluster, seconds) = (&mut testbed.cluster, self.started_at.elapsed().as_secs_f64());
         let steal_ticks = read_steal_ticks().zip(self.initial_steal_ticks);
         let ticks_per_core = seconds * procfs::ticks_per_second() as f64;
@@ -238,7 +226,6 @@ impl ResourceMonitor {
             node_cpu_cores_by_thread: cores_by_thread,
             node_run_queue_length_by_thread: run_queue_lengths,
             busiest_node_thread,
-            proxy_lateness_ms,
             proxy_cpu_cores: proxies.map(compute_cores).fold(0.0, |sum, cores| sum + cores),
             node_memory_bytes: self.memory_samples.iter().copied().max().unwrap_or(0),
             node_memory_bytes_by_second: self.memory_samples,

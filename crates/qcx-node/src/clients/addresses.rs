@@ -2,20 +2,15 @@
 
 use crate::handshake_table::get_address_prefix;
 use foldhash::HashMap;
-use qcx_replica::AddressId;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 
 /// Counts as one connection until it is dropped.
-pub(crate) struct AddressPermit {
-    pub(super) address_id: Arc<AddressId>,
-    _total: Arc<()>,
-}
+pub(crate) type AddressPermit = [Arc<()>; 2];
 
 #[derive(Default)]
 pub(super) struct AddressCounts {
-    by_prefix: HashMap<IpAddr, Weak<AddressId>>,
-    last_address_id: AddressId,
+    by_prefix: HashMap<IpAddr, Weak<()>>,
     total: Arc<()>,
 }
 
@@ -31,10 +26,9 @@ impl AddressCounts {
         }
         let permits = self.by_prefix.entry(get_address_prefix(address)).or_default();
         (permits.strong_count() < max_count).then(|| {
-            self.last_address_id = self.last_address_id.wrapping_add(1);
-            let address_id = permits.upgrade().unwrap_or_else(|| Arc::new(self.last_address_id));
-            *permits = Arc::downgrade(&address_id);
-            AddressPermit { address_id, _total: self.total.clone() }
+            let permit = permits.upgrade().unwrap_or_default();
+            *permits = Arc::downgrade(&permit);
+            [permit, self.total.clone()]
         })
     }
 }

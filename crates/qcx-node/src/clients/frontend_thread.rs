@@ -15,7 +15,7 @@ use qcx_replica::execution::ExecutionInput;
 use qcx_replica::frontend::{FrontendInput, FrontendNotice};
 use qcx_replica::stage::StageReport;
 use qcx_replica::{ConnectionId, Effect, Outbox, ReplicaInput};
-use qcx_transport::{Connection, EncodedFrame, ReadPacer};
+use qcx_transport::{Connection, ReadPacer};
 use std::time::Duration;
 
 /// Also bounds how long deferred notices accumulate in the mailbox.
@@ -28,8 +28,7 @@ pub(crate) enum FrontendCommand {
     Adopt(Connection, AddressPermit),
     Notice(GroupId, FrontendNotice),
     /// An encoded `NodeMessage`.
-    Send(ConnectionId, EncodedFrame),
-    DeliverAfterWrite(ConnectionId, GroupId, Box<ReplicaInput>),
+    Send(ConnectionId, Vec<u8>),
     Close(ConnectionId),
 }
 
@@ -96,15 +95,15 @@ pub(crate) fn run_frontend_thread(
     Ok(())
 }
 
-/// Returns the connection, the call and the weight of a read or lookup.
-fn describe_call(input: &ReplicaInput) -> Option<(ConnectionId, CallId, usize)> {
+/// Returns the connection's serial, the call and the weight of a read or lookup.
+fn describe_call(input: &ReplicaInput) -> Option<(u64, CallId, usize)> {
     let ReplicaInput::Execution(input) = input else { return None };
     match input {
         ExecutionInput::Lookup { connection, call, lookup: Lookup::Feeds(ranges) } => {
-            Some((*connection, *call, 1 + ranges.len() / FEED_RANGES_PER_WEIGHT))
+            Some((connection.serial, *call, 1 + ranges.len() / FEED_RANGES_PER_WEIGHT))
         }
         ExecutionInput::Lookup { connection, call, .. }
-        | ExecutionInput::Read { connection, call, .. } => Some((*connection, *call, 1)),
+        | ExecutionInput::Read { connection, call, .. } => Some((connection.serial, *call, 1)),
         _ => None,
     }
 }
@@ -151,13 +150,8 @@ impl<'a> FrontendThread<'a> {
                 FrontendInput::Connected(self.clients.add_client(connection, permit))
             }
             FrontendCommand::Notice(group, notice) => FrontendInput::Notice(group, notice),
-            FrontendCommand::Send(id, frame) => {
-                return self
-                    .clients
-                    .queue_output(id.serial, |client| client.queue_encoded_frame(frame));
-            }
-            FrontendCommand::DeliverAfterWrite(id, group, input) => {
-                return self.clients.deliver_after_write(id.serial, group, input);
+            FrontendCommand::Send(id, payload) => {
+                return self.clients.queue_output(id.serial, |client| client.queue_frame(&payload));
             }
             FrontendCommand::Close(id) => return self.clients.close_client(id.serial),
         };
@@ -199,17 +193,16 @@ impl<'a> FrontendThread<'a> {
         for effect in self.outbox.drain(..) {
             match effect {
                 Effect::Deliver(group, input) => {
-                    let Some((id, call, weight)) = describe_call(&input) else {
+                    let Some((serial, call, weight)) = describe_call(&input) else {
                         router.deliver_input(group, input, None);
                         continue;
                     };
-                    if let Some(permit) = self.call_quota.acquire_permit(group, id, weight) {
+                    if let Some(permit) = self.call_quota.acquire_permit(group, serial, weight) {
                         router.deliver_input(group, input, Some(permit));
                     } else {
                         let refusal =
                             NodeMessage::CallRefused { call, cause: RefusalCause::Overloaded };
-                        self.clients
-                            .queue_output(id.serial, |client| client.queue_message(&refusal));
+                        self.clients.queue_output(serial, |client| client.queue_message(&refusal));
                     }
                 }
                 Effect::SendToClient(id, message) if id.frontend_index == self.index => {

@@ -2,16 +2,14 @@
 //! connections, not the number of open ones.
 
 use super::addresses::AddressPermit;
-use crate::peers::Lane;
-use crate::router::Router;
 use crate::shared::Shared;
 use foldhash::HashMap;
 use mio::event::Event;
 use mio::{Registry, Token};
 use qcx_protocol::codec;
 use qcx_protocol::message::{ClientMessage, NodeMessage};
-use qcx_protocol::{GroupId, Timestamp, UnhashedRequest};
-use qcx_replica::{ConnectionId, FairQueue, ReplicaInput};
+use qcx_protocol::{Timestamp, UnhashedRequest};
+use qcx_replica::ConnectionId;
 use qcx_transport::{Connection, SharedFrame, TransportError};
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,7 +39,6 @@ pub(super) enum ClientFrame {
 }
 
 struct Client {
-    id: ConnectionId,
     connection: Connection,
     address_permit: AddressPermit,
     last_read_at: Timestamp,
@@ -54,8 +51,6 @@ struct Client {
     close_deadline: Option<Timestamp>,
     is_write_closed: bool,
     has_filled_socket: bool,
-    /// Inputs to deliver when `Connection::sent_bytes` reaches their offsets.
-    write_markers: VecDeque<(usize, GroupId, Box<ReplicaInput>)>,
 }
 
 pub(super) struct ClientTable<'a> {
@@ -68,10 +63,10 @@ pub(super) struct ClientTable<'a> {
     /// Served round-robin.
     read_queue: VecDeque<u64>,
     /// Clients with frames that are read but not decoded. Served round-robin, and not read.
-    call_queue: FairQueue<u64>,
+    call_queue: VecDeque<u64>,
     flush_queue: VecDeque<u64>,
     /// Clients with shared frames or a backlog to write. Served round-robin.
-    bulk_queue: FairQueue<u64>,
+    bulk_queue: VecDeque<u64>,
     shared_frames: Vec<SharedFrame>,
     /// An upper bound of the memory in write buffers and `shared_frames`.
     buffered_bytes: usize,
@@ -90,15 +85,19 @@ impl<'a> ClientTable<'a> {
             clients: HashMap::default(),
             next_serial: 0,
             read_queue: VecDeque::new(),
-            call_queue: FairQueue::default(),
+            call_queue: VecDeque::new(),
             flush_queue: VecDeque::new(),
-            bulk_queue: FairQueue::default(),
+            bulk_queue: VecDeque::new(),
             shared_frames: Vec::new(),
             buffered_bytes: 0,
             max_buffered_bytes: shared.config.network.max_total_client_unsent_bytes
                 / shared.frontends.len(),
             disconnected: Vec::new(),
         }
+    }
+
+    fn to_connection_id(&self, serial: u64) -> ConnectionId {
+        ConnectionId { frontend_index: self.frontend_index, serial }
     }
 
     pub fn add_client(
@@ -112,10 +111,7 @@ impl<'a> ClientTable<'a> {
         if self.shared.config.network.kernel_timestamps {
             registration = registration.and_then(|()| connection.enable_timestamps());
         }
-        let address_id = *address_permit.address_id;
-        let id = ConnectionId { frontend_index: self.frontend_index, serial, address_id };
         let client = Client {
-            id,
             connection,
             address_permit,
             last_read_at: self.shared.clock.now(),
@@ -127,14 +123,13 @@ impl<'a> ClientTable<'a> {
             close_deadline: None,
             is_write_closed: false,
             has_filled_socket: false,
-            write_markers: VecDeque::new(),
         };
         self.clients.insert(serial, client);
         self.read_queue.push_back(serial);
         if let Err(error) = registration {
             self.remove_client(serial, &error.into());
         }
-        id
+        self.to_connection_id(serial)
     }
 
     fn remove_client(&mut self, serial: u64, error: &TransportError) {
@@ -146,7 +141,7 @@ impl<'a> ClientTable<'a> {
             self.shared.client_metrics.slow_client_count.inc();
         }
         if client.close_deadline.is_none() {
-            self.disconnected.push(client.id);
+            self.disconnected.push(self.to_connection_id(serial));
         }
     }
 
@@ -159,11 +154,10 @@ impl<'a> ClientTable<'a> {
     /// Closes the connection after its queued frames.
     pub fn close_client(&mut self, serial: u64) {
         self.queue_output(serial, |_| Ok(()));
-        if let Some(Client { id, close_deadline: deadline @ None, .. }) =
-            self.clients.get_mut(&serial)
+        if let Some(Client { close_deadline: deadline @ None, .. }) = self.clients.get_mut(&serial)
         {
             *deadline = Some(self.shared.clock.now() + CLOSE_TIMEOUT);
-            self.disconnected.push(*id);
+            self.disconnected.push(self.to_connection_id(serial));
         }
     }
 
@@ -184,13 +178,12 @@ impl<'a> ClientTable<'a> {
             enqueue_once(&mut self.read_queue, &mut client.is_in_read_queue, serial);
         }
         if !client.connection.is_flushed() {
-            client.schedule_bulk_write(&mut self.bulk_queue);
+            enqueue_once(&mut self.bulk_queue, &mut client.is_in_bulk_queue, serial);
         }
     }
 
     pub fn has_input(&self) -> bool {
-        let is_idle = self.read_queue.is_empty() && self.call_queue.is_empty();
-        !is_idle && !self.shared.lifecycle.is_draining()
+        self.read_queue.len() + self.call_queue.len() > 0 && !self.shared.lifecycle.is_draining()
     }
 
     /// Reads each readable client at most once, and passes each message with its receive time.
@@ -208,11 +201,11 @@ impl<'a> ClientTable<'a> {
         }
         self.shared.client_metrics.received_bytes.inc_by(total_size as u64);
         for _ in 0..MAX_CALL_TURNS_PER_ITERATION {
-            let Some(serial) = self.call_queue.pop() else { break };
+            let Some(serial) = self.call_queue.pop_front() else { break };
+            let (id, now) = (self.to_connection_id(serial), self.shared.clock.now());
             if let Some(client @ Client { close_deadline: None, .. }) =
                 self.clients.get_mut(&serial)
             {
-                let (id, now) = (client.id, self.shared.clock.now());
                 let result =
                     client.decode_messages(&mut 0, |message| handle_message(id, message, now));
                 self.finish_turn(serial, result);
@@ -226,7 +219,7 @@ impl<'a> ClientTable<'a> {
         match decode_result {
             Ok(true) if client.connection.is_readable() => self.read_queue.push_back(serial),
             Ok(true) => client.is_in_read_queue = false,
-            Ok(false) => self.call_queue.push(client.id.address_id, serial),
+            Ok(false) => self.call_queue.push_back(serial),
             Err(description) => {
                 self.shared.client_metrics.invalid_frame_count.inc();
                 self.close_with_error(serial, description);
@@ -240,11 +233,11 @@ impl<'a> ClientTable<'a> {
         serial: u64,
         mut handle_message: impl FnMut(ConnectionId, ClientFrame, Timestamp),
     ) -> usize {
+        let connection_id = self.to_connection_id(serial);
         let Some(client @ Client { close_deadline: None, .. }) = self.clients.get_mut(&serial)
         else {
             return 0;
         };
-        let connection_id = client.id;
         let progress = &self.shared.intake.read_progress[usize::from(self.frontend_index)];
         client.last_read_at = self.shared.clock.now();
         let is_late = client.last_read_at > progress.get_deadline();
@@ -297,14 +290,6 @@ impl<'a> ClientTable<'a> {
         }
     }
 
-    pub fn deliver_after_write(&mut self, serial: u64, group: GroupId, input: Box<ReplicaInput>) {
-        if let Some(Client { connection, write_markers, .. }) = self.clients.get_mut(&serial) {
-            let offset = connection.sent_bytes() + connection.unsent_bytes();
-            write_markers.push_back((offset, group, input));
-            self.queue_output(serial, |_| Ok(()));
-        }
-    }
-
     /// Encodes `message` once, and queues it for each connection that has not ended.
     pub fn queue_shared_message(&mut self, connections: &[ConnectionId], message: &NodeMessage) {
         let frame = SharedFrame::encode(message).expect("the stage limits the size of a message");
@@ -315,7 +300,7 @@ impl<'a> ClientTable<'a> {
                 self.clients.get_mut(&serial)
             {
                 let result = client.connection.queue_shared_frame(frame.clone());
-                client.schedule_bulk_write(&mut self.bulk_queue);
+                enqueue_once(&mut self.bulk_queue, &mut client.is_in_bulk_queue, serial);
                 self.check_output(serial, result);
             }
         }
@@ -340,7 +325,7 @@ impl<'a> ClientTable<'a> {
             self.flush_client(serial, |client| client.is_in_flush_queue = false);
         }
         for _ in 0..MAX_BULK_WRITES_PER_ITERATION {
-            let Some(serial) = self.bulk_queue.pop() else { break };
+            let Some(serial) = self.bulk_queue.pop_front() else { break };
             self.flush_client(serial, |client| client.is_in_bulk_queue = false);
         }
     }
@@ -349,14 +334,8 @@ impl<'a> ClientTable<'a> {
         let Some(client) = self.clients.get_mut(&serial) else { return };
         mark_dequeued(client);
         let result = client.track_growth(&mut self.buffered_bytes, Client::flush);
-        let sent_bytes = client.connection.sent_bytes();
-        while let Some((_, group, input)) =
-            client.write_markers.pop_front_if(|(offset, ..)| *offset <= sent_bytes)
-        {
-            Router::new(self.shared, Lane::Consensus).deliver_input(group, *input, None);
-        }
         if client.connection.can_flush() {
-            client.schedule_bulk_write(&mut self.bulk_queue);
+            enqueue_once(&mut self.bulk_queue, &mut client.is_in_bulk_queue, serial);
         }
         self.check_output(serial, result);
     }
@@ -427,12 +406,6 @@ impl<'a> ClientTable<'a> {
 }
 
 impl Client {
-    fn schedule_bulk_write(&mut self, bulk_queue: &mut FairQueue<u64>) {
-        if !std::mem::replace(&mut self.is_in_bulk_queue, true) {
-            bulk_queue.push(self.id.address_id, self.id.serial);
-        }
-    }
-
     /// Adds to `total_size` the bytes by which `operation` grows the write buffers.
     fn track_growth<T>(
         &mut self,

@@ -307,14 +307,14 @@ impl<'a> Link<'a> {
     }
 
     /// Drops the frame unless a session carries `group`. Until `deadline`, the frame may wait to share
-    /// a packet with another one. As in a mailbox, `Timestamp::ZERO` permits no wait.
-    pub fn queue_frame(&mut self, group: GroupId, payload: &[u8], deadline: Timestamp) {
+    /// a packet with another one.
+    pub fn queue_frame(&mut self, group: GroupId, payload: &[u8], deadline: Option<Timestamp>) {
         let Some(session) = &mut self.session else { return };
         let Some(route) = find_route(&session.routes, group) else { return };
         session.flush_deadline = if session.connection.is_flushed() {
-            Some(deadline)
+            deadline
         } else {
-            Some(deadline).min(session.flush_deadline)
+            deadline.min(session.flush_deadline)
         };
         match session.connection.queue_frame(payload) {
             Ok(()) => route.accounting.metrics.sent_bytes.inc_by(payload.len() as u64),

@@ -22,7 +22,7 @@ pub(crate) enum Recipients {
 
 pub(crate) enum LinkCommand {
     /// An encoded `(GroupId, PeerMessage)`, and the `deadline` of `Link::queue_frame`.
-    Send(GroupId, Recipients, Vec<u8>, Timestamp),
+    Send(GroupId, Recipients, Vec<u8>, Option<Timestamp>),
     /// An authenticated incoming connection, for these groups of the channel, in ascending order.
     Adopt(OperatorId, Vec<GroupId>, Connection),
     SetTopology(Arc<Topology>),
@@ -167,7 +167,7 @@ impl<'a> PeerLinks<'a> {
         group: GroupId,
         recipients: Recipients,
         payload: &[u8],
-        deadline: Timestamp,
+        deadline: Option<Timestamp>,
     ) {
         for link in &mut self.links {
             if recipients == Recipients::All || recipients == Recipients::One(link.peer) {

@@ -147,22 +147,6 @@ impl History {
         }
     }
 
-    /// Returns, for each of `times`, the highest header of an event whose receipt preceded it.
-    pub fn list_received_heights(&self, times: Vec<Timestamp>) -> Vec<Height> {
-        let mut receipts: Vec<(Timestamp, Height)> = Vec::new();
-        for executed in &self.events {
-            while receipts.pop_if(|(time, _)| *time >= executed.received_at).is_some() {}
-            if receipts.last().is_none_or(|&(_, height)| height < executed.height) {
-                receipts.push((executed.received_at, executed.height));
-            }
-        }
-        let find_height = |time| {
-            let end = receipts.partition_point(|&(received_at, _)| received_at < time);
-            receipts[..end].last().map_or(0, |&(_, height)| height)
-        };
-        times.into_iter().map(find_height).collect()
-    }
-
     /// Joins each maker's fill with the taker's fill at the same sequence and `fill_index`.
     pub fn join_trades(&self) -> Vec<Trade> {
         let join_fill = |notification: &Notification| {

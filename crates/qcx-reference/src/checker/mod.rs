@@ -29,8 +29,8 @@ pub struct CheckOptions {
     pub fair_order_window: Option<Duration>,
     /// The largest difference between the clocks that recorded the log.
     pub clock_tolerance: Duration,
-    /// The longest time by which a shard lagged behind its group's headers. Lag can move an event's
-    /// block this far before its header, but not before a receipt that preceded its submission.
+    /// The longest time by which a shard lagged behind its group's headers. A timer must fire
+    /// before an event only if it was due this long before the preceding header.
     pub max_shard_lag: Duration,
     pub collect_trades: bool,
     pub collect_events: bool,
@@ -66,14 +66,14 @@ fn check_shard(
 ) -> CheckReport {
     let mut report = CheckReport::default();
     let history = History::assemble(log, &mut report);
-    let send_times = order::check_submissions(log, &history, options, &mut report);
+    order::check_submissions(log, &history, options, &mut report);
     reads::check_monotonicity(log, &history.reads, &mut report);
     if let Some(height) = history.move_height {
         times.apply_move(height);
     }
     let max_lag = options.max_shard_lag;
     Replay { reference, history: &history, times: &times, max_lag, report: &mut report }
-        .check_history(history.list_received_heights(send_times));
+        .check_history();
     if options.collect_trades {
         report.trades = history.join_trades();
     }

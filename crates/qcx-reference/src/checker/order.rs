@@ -41,17 +41,15 @@ fn index_submissions(log: &ShardLog, capacity: usize) -> HashMap<EventId, Submis
     submissions
 }
 
-/// Returns, for each event of `history`, a time before which it had not been sequenced.
 pub fn check_submissions(
     log: &ShardLog,
     history: &History,
     options: &CheckOptions,
     report: &mut CheckReport,
-) -> Vec<Timestamp> {
-    let mut send_times = vec![Timestamp::ZERO; history.events.len()];
+) {
     let mut submissions = index_submissions(log, history.events.len());
     let mut latest_send = (Timestamp::ZERO, 0);
-    for (executed, send_time) in history.events.iter().zip(&mut send_times) {
+    for executed in &history.events {
         let submission = submissions.get_mut(&get_event_id(executed.account, &executed.event));
         let bot = history.bots.get(&(executed.account, executed.event.number)).copied();
         let Some(submission) = submission.filter(|sent| {
@@ -72,10 +70,8 @@ pub fn check_submissions(
         let interval = submission.first_interval;
         check_overtake(executed, interval, latest_send, options, report);
         latest_send = latest_send.max((interval.started_at, executed.sequence));
-        *send_time = latest_send.0 - options.clock_tolerance;
     }
     check_duplicates(history, report);
-    send_times
 }
 
 /// `latest_send` is the send time and sequence of the last-sent event that precedes `executed`.

@@ -58,17 +58,14 @@ fn is_timer_removal(notification: &&Notification) -> bool {
 }
 
 impl Replay<'_> {
-    /// `received_heights` has, for each event, a height that was certified before it was sent.
-    pub fn check_history(mut self, received_heights: Vec<Height>) {
+    pub fn check_history(mut self) {
         for (&(account, number), &bot) in &self.history.bots {
             self.reference.assign_bot(account, number, bot);
         }
         let (mut notifications, mut reads) =
             (&self.history.notifications[..], &self.history.reads[..]);
         self.check_interval(Vec::new(), take_prefix(&mut reads, |read| read.answer.sequence == 0));
-        for ((sequence, executed), received_height) in
-            (1..).zip(&self.history.events).zip(received_heights)
-        {
+        for (sequence, executed) in (1..).zip(&self.history.events) {
             if executed.sequence != sequence {
                 return report_violation!(
                     self.report,
@@ -79,9 +76,7 @@ impl Replay<'_> {
             let due = take_prefix(&mut notifications, |received| received.sequence <= sequence);
             let (removals, effects): (_, Vec<_>) = due.iter().partition(is_timer_removal);
             // `check_submissions` reports a duplicate. The sequence numbers after it cannot match.
-            let Some(expected_effects) = self.check_event(executed, received_height) else {
-                return;
-            };
+            let Some(expected_effects) = self.check_event(executed) else { return };
             self.compare_notifications(expected_effects, &effects);
             self.check_interval(
                 removals,
@@ -102,13 +97,8 @@ impl Replay<'_> {
     }
 
     /// Returns the expected notifications, or `None` if the event's number is already used.
-    fn check_event(
-        &mut self,
-        executed: &ExecutedEvent,
-        received_height: Height,
-    ) -> Option<Vec<(AccountId, Record)>> {
+    fn check_event(&mut self, executed: &ExecutedEvent) -> Option<Vec<(AccountId, Record)>> {
         let min_time = self.times.find_time(executed.height.saturating_sub(1)) - self.max_lag;
-        let min_time = min_time.max(self.times.find_time(received_height));
         self.check_expiries(min_time);
         self.reference.set_time(match executed.outcome {
             Outcome::Rejected(RejectReason::AlreadyExpired) => {

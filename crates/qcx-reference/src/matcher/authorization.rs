@@ -1,7 +1,6 @@
 //! Which requests may carry an action.
 
 use super::ReferenceShard;
-use qcx_protocol::WEAK_QUORUM;
 use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{ApprovalStatement, Request};
@@ -21,15 +20,6 @@ impl ReferenceShard {
             }
             (Authorizer::Administrators, _) => {
                 self.is_approved(&self.controls.authorities.administrators, request)
-            }
-            (_, Action::TransferBack(_)) => false,
-            (_, Action::ReturnTransfer(proof)) => {
-                self.rules_version >= RulesVersion::V2
-                    && (keys.is_none() || is_owner || scopes.withdraw)
-                    && !proof.is_refund()
-                    && self
-                        .verify_transfer(request.account, proof)
-                        .is_ok_and(|count| count >= WEAK_QUORUM)
             }
             (_, Action::SetKey(_) | Action::RevokeKey { .. }) => is_owner,
             (Authorizer::AccountManagement, _) => is_owner || scopes.withdraw,

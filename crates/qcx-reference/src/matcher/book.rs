@@ -35,6 +35,7 @@ pub struct Book {
     ids_by_pair: BTreeSet<(PairId, OrderId)>,
     ids_by_expiry: BTreeMap<(Timestamp, Sequence), OrderId>,
     order_counts: HashMap<AccountId, u64>,
+    pub peak_order_count: usize,
 }
 
 impl Book {
@@ -62,6 +63,7 @@ impl Book {
         let OpenOrder { number, pair, side, price, sequence, .. } = resting.order;
         let id = (account, number);
         self.orders.insert(id, resting);
+        self.peak_order_count = self.peak_order_count.max(self.orders.len());
         let queue = self.queues.entry((pair, side)).or_default();
         queue.insert(compute_priority(side, price, sequence), id);
         self.ids_by_pair.insert((pair, id));

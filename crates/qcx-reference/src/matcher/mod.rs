@@ -58,11 +58,13 @@ pub struct ReferenceShard {
     tag_ids: HashMap<AccountId, Vec<String>>,
     sent_transfer_counts: HashMap<ShardId, u64>,
     received_transfers: BTreeSet<(ShardId, u64)>,
-    returned_transfers: BTreeSet<(ShardId, u64)>,
     /// By account and bot. The switch without a bot covers the whole account.
     dead_man_deadlines: BTreeMap<(AccountId, Option<u8>), Timestamp>,
     /// The bot of each executed event that names one.
     bots: HashMap<OrderId, u8>,
+    /// The balance of each used scan budget, after the event with this sequence number.
+    /// `None` is the key of the shard's budget.
+    scan_balances: HashMap<Option<AccountId>, (u64, Sequence)>,
     time: Timestamp,
     sequence: Sequence,
     notifications: Vec<(AccountId, Record)>,
@@ -91,9 +93,9 @@ impl ReferenceShard {
             tag_ids: HashMap::default(),
             sent_transfer_counts: HashMap::default(),
             received_transfers: BTreeSet::new(),
-            returned_transfers: BTreeSet::new(),
             dead_man_deadlines: BTreeMap::new(),
             bots: HashMap::default(),
+            scan_balances: HashMap::default(),
             time: Timestamp::ZERO,
             sequence: 0,
             notifications: Vec::new(),
@@ -157,16 +159,7 @@ impl ReferenceShard {
                 let asset_name = self.assets[&asset].clone();
                 return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
-            Action::TransferBack(ref transfer) => {
-                let transfer_index = self.return_transfer(account, transfer)?;
-                return Ok(Outcome::TransferredOut {
-                    transfer_index,
-                    asset_name: transfer.asset_name.clone(),
-                });
-            }
-            Action::Tagged(_) | Action::Bot { .. } | Action::ReturnTransfer(_) => {
-                unreachable!("the caller unwraps the action")
-            }
+            Action::Tagged(_) | Action::Bot { .. } => unreachable!("the caller unwraps the action"),
             Action::CollectFees { asset } => {
                 return Ok(Outcome::FeesCollected { amount: self.collect_fees(account, asset)? });
             }

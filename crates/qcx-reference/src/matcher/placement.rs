@@ -12,6 +12,10 @@ use qcx_protocol::rules::{DEFAULT_MAX_OPEN_ORDERS, MarketStatus, RulesVersion};
 use qcx_protocol::*;
 
 const MAX_FILLS_PER_ORDER: usize = 250_000;
+const MAX_SCAN_BALANCE: u64 = 1_048_576;
+const SCAN_REFILL_PER_EVENT: u64 = 64;
+/// The shard's scan budget is this many times an account's.
+const SHARD_SCAN_FACTOR: u64 = 4;
 
 /// An incoming order with everything that its validation and planning depend on.
 struct Taker {
@@ -43,6 +47,9 @@ struct Plan {
     steps: Vec<Step>,
     remainder: Quantity,
     is_taker_cancelled: bool,
+    /// The resting orders that were read, in total and until the first trade above the limit.
+    read_count: u64,
+    read_count_until_fill_limit: u64,
     trade_count: usize,
 }
 
@@ -65,9 +72,7 @@ impl ReferenceShard {
             None => self.validate_order(&taker)?,
         }
         let plan = self.plan_matching(&taker);
-        let may_remain = order.time_in_force != TimeInForce::Fok;
-        require_that(may_remain || plan.remainder.0 == 0, RejectReason::InsufficientLiquidity)?;
-        require_that(plan.trade_count <= MAX_FILLS_PER_ORDER, RejectReason::TooManyFills)?;
+        self.check_plan(&taker, &plan)?;
 
         if let Some(target) = replaced {
             self.remove_quantity((account, target.number), target.open_quantity);
@@ -93,6 +98,71 @@ impl ReferenceShard {
             _ => (Quantity(0), plan.remainder),
         };
         Ok(Outcome::Placed { fills, open_quantity, cancelled_quantity })
+    }
+
+    /// A rejection changes only the scan budgets.
+    fn check_plan(&mut self, taker: &Taker, plan: &Plan) -> Result<(), RejectReason> {
+        let may_remain = taker.order.time_in_force != TimeInForce::Fok;
+        let result =
+            require_that(may_remain || plan.remainder.0 == 0, RejectReason::InsufficientLiquidity)
+                .and(require_that(
+                    plan.trade_count <= MAX_FILLS_PER_ORDER,
+                    RejectReason::TooManyFills,
+                ));
+        if self.rules_version < RulesVersion::V2 {
+            return result;
+        }
+        let balances =
+            [(Some(taker.account), 1), (None, SHARD_SCAN_FACTOR)].map(|(key, factor)| {
+                let (capacity, refill) =
+                    (factor * MAX_SCAN_BALANCE, factor * SCAN_REFILL_PER_EVENT);
+                let (balance, sequence) =
+                    self.scan_balances.get(&key).copied().unwrap_or((capacity, 0));
+                (key, capacity.min(balance + (self.sequence - sequence) * refill))
+            });
+        let (length, limit) =
+            (self.compute_scan_length(taker, plan), balances[0].1.min(balances[1].1));
+        require_that(length <= limit, RejectReason::ScanLimitExceeded).and(result).inspect_err(
+            |_| {
+                for (key, balance) in balances {
+                    self.scan_balances.insert(key, (balance - length.min(limit), self.sequence));
+                }
+            },
+        )
+    }
+
+    /// Follows the steps under "Work limits" in `docs/matching.md`.
+    fn compute_scan_length(&self, taker: &Taker, plan: &Plan) -> u64 {
+        let Order { pair, side, price, quantity, time_in_force, .. } = taker.order;
+        let mut length = 0;
+        if time_in_force == TimeInForce::Fok {
+            let (mut prices, mut missing_lots) = (Vec::new(), quantity.0);
+            let mut orders = self.book.iter_side(pair, side.opposite(), None);
+            while missing_lots > 0 {
+                let Some((_, resting)) = orders.next() else { return 0 };
+                prices.push(resting.price);
+                missing_lots = missing_lots.saturating_sub(resting.open_quantity.0);
+            }
+            prices.dedup();
+            let mut escrow = self.compute_available_escrow(taker);
+            if (side, price) == (Side::Buy, None)
+                && buy_affordable_lots(&taker.listing, prices[0], quantity, &mut escrow) < quantity
+            {
+                return 0;
+            }
+            length = prices.iter().filter(|&&price| taker.accepts_price(price)).count() as u64;
+            if length < prices.len() as u64 {
+                return length;
+            }
+            length += plan.read_count;
+            if plan.remainder.0 > 0 {
+                return length;
+            }
+        }
+        if quantity.0.min(self.book.peak_order_count as u64) > MAX_FILLS_PER_ORDER as u64 {
+            length += plan.read_count_until_fill_limit;
+        }
+        length
     }
 
     fn validate_order(&self, taker: &Taker) -> Result<(), RejectReason> {
@@ -169,6 +239,8 @@ impl ReferenceShard {
             steps: Vec::new(),
             remainder: order.quantity,
             is_taker_cancelled: false,
+            read_count: 0,
+            read_count_until_fill_limit: 0,
             trade_count: 0,
         };
         for (maker, resting) in self.iter_crossing_orders(taker) {
@@ -176,6 +248,8 @@ impl ReferenceShard {
                 break;
             }
             last_price = resting.price;
+            plan.read_count += 1;
+            plan.read_count_until_fill_limit += u64::from(plan.trade_count <= MAX_FILLS_PER_ORDER);
             if maker == taker.account {
                 if order.self_trade != SelfTradePrevention::CancelTaker {
                     plan.steps.push(Step::CancelOwnOrder(resting));

@@ -27,12 +27,8 @@ impl ReferenceShard {
         }
         let ids = self.tag_ids.entry(account).or_default();
         let unknown_ids = ids.get(tagged.known_tag_count as usize..).filter(|_| tagged.is_valid());
-        for id in unknown_ids.ok_or(SkipCause::InvalidTag)?.iter().rev() {
-            if id.is_empty() {
-                return Err(SkipCause::StaleTagCount);
-            } else if *id == tagged.tag.id {
-                return Err(SkipCause::DuplicateTag);
-            }
+        if unknown_ids.ok_or(SkipCause::InvalidTag)?.contains(&tagged.tag.id) {
+            return Err(SkipCause::DuplicateTag);
         }
         ids.push(tagged.tag.id.clone());
         let record =

@@ -5,8 +5,8 @@ use super::listing::Listing;
 use qcx_protocol::event::{ApiKey, MAX_API_KEYS, MAX_TEXT_BYTES, Scopes};
 use qcx_protocol::genesis::Market;
 use qcx_protocol::outcome::RejectReason::{self, *};
-use qcx_protocol::rules::{MarketRules, RulesVersion};
-use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, ReturnedTransfer, TransferProof};
+use qcx_protocol::rules::MarketRules;
+use qcx_protocol::transfer::TransferProof;
 use qcx_protocol::*;
 use std::collections::BTreeMap;
 
@@ -119,22 +119,6 @@ impl ReferenceShard {
             self.assets.iter().find(|(_, name)| name.eq_ignore_ascii_case(&proof.asset_name));
         let asset = *listed.ok_or(UnknownAsset)?.0;
         self.check_credit(account, asset, proof.amount)?;
-        let current_signer_count = self.verify_transfer(account, proof)?;
-        let id = (proof.source, proof.transfer_index);
-        require_that(!self.received_transfers.contains(&id), TransferAlreadyCredited)?;
-        require_that(!self.returned_transfers.contains(&id), TransferReturned)?;
-        require_that(current_signer_count >= min_current_signers, RetiredTransferSigners)?;
-        self.received_transfers.insert(id);
-        self.ledger.credit(account, asset, proof.amount.0);
-        Ok(())
-    }
-
-    /// Returns how many signers of `proof` are in the current committee.
-    pub(super) fn verify_transfer(
-        &self,
-        account: AccountId,
-        proof: &TransferProof,
-    ) -> Result<usize, RejectReason> {
         let source_group = self.shard_groups.get(usize::from(proof.source.0));
         let groups =
             [*source_group.ok_or(InvalidTransferProof)?, proof.source.to_dedicated_group()];
@@ -142,27 +126,15 @@ impl ReferenceShard {
         let signers =
             self.committees.get(proof.signer_epoch as usize).ok_or(FutureTransferEpoch)?;
         require_that(proof.verify(account, self.shard, signers), InvalidTransferProof)?;
-        require_that(
-            !proof.is_refund() || self.rules_version >= RulesVersion::V2,
-            InvalidTransferProof,
-        )?;
+        let id = (proof.source, proof.transfer_index);
+        require_that(!self.received_transfers.contains(&id), TransferAlreadyCredited)?;
         let current = &self.committees[self.committees.len() - 1].operators;
         let current_signers = (proof.certificate.signatures.iter())
             .filter(|share| current.contains(&signers.operators[share.operator.index()]));
-        Ok(current_signers.count())
-    }
-
-    /// Returns the index of the refund.
-    pub(super) fn return_transfer(
-        &mut self,
-        account: AccountId,
-        transfer: &ReturnedTransfer,
-    ) -> Result<u64, RejectReason> {
-        self.check_not_frozen(account)?;
-        let id = (transfer.source, transfer.transfer_index);
-        require_that(!self.received_transfers.contains(&id), TransferAlreadyCredited)?;
-        self.returned_transfers.insert(id);
-        Ok(REFUND_INDEX_OFFSET + transfer.transfer_index)
+        require_that(current_signers.count() >= min_current_signers, RetiredTransferSigners)?;
+        self.received_transfers.insert(id);
+        self.ledger.credit(account, asset, proof.amount.0);
+        Ok(())
     }
 
     pub(super) fn collect_fees(

@@ -267,18 +267,14 @@ fn bounds_expiry_by_header_times() {
 }
 
 /// B's buy fills A's sell, although the header before the buy is 5 ms later than the sell's expiry.
-/// Lag explains that only if the buy was sent before the receipt with that header, at 75 ms.
 #[test]
 fn accepts_fill_after_expiry_only_within_the_shard_lag() {
-    for case @ (lag_ms, sent_at_ms, is_accepted) in
-        [(0, 75, false), (5, 75, false), (6, 75, true), (1000, 76, false)]
-    {
+    for (lag_ms, is_accepted) in [(0, false), (5, false), (6, true)] {
         let max_shard_lag = Duration::from_millis(lag_ms);
         // A lagging shard answers no read.
-        let mut scenario =
+        let scenario =
             Scenario { max_shard_lag, reads: Vec::new(), ..create_expiring_scenario(65) };
-        scenario.sends[7].0 = Timestamp(sent_at_ms * MILLISECOND);
         let report = scenario.check_record();
-        assert_eq!(report.violations.is_empty(), is_accepted, "{case:?}");
+        assert_eq!(report.violations.is_empty(), is_accepted, "lag_ms {lag_ms}");
     }
 }

@@ -73,3 +73,12 @@ impl Manifest {
         Ok(Snapshot { ordering: ordering?, execution: execution.map_err(io::Error::other)? })
     }
 }
+
+impl Snapshot {
+    pub(super) fn into_encoded_parts(self) -> Vec<Bytes> {
+        std::iter::once(codec::encode(&self.ordering))
+            .chain(self.execution.into_encoded_parts())
+            .map(Bytes::from)
+            .collect()
+    }
+}

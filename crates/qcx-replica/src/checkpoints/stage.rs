@@ -11,12 +11,10 @@ use crate::history::HistoryInput;
 use crate::ordering::OrderingInput;
 use crate::stage::StageReport;
 use crate::status_reporter::StatusReporter;
-use crate::transfer::{RequestQueues, create_pacer};
+use crate::transfer::{RateLimiter, RequestQueues};
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
-use qcx_protocol::rate_limit::Pacer;
-use qcx_protocol::{Digest, Height, OperatorId, Sequence, ShardId, Timestamp};
+use qcx_protocol::{Digest, Height, OperatorId, Timestamp};
 use qcx_storage::Disk;
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,9 +35,7 @@ pub struct CheckpointStage {
     published: PublishedCheckpoints,
     snapshot_queue: SnapshotQueue,
     writer: Option<SnapshotWriter>,
-    /// Of the last snapshot that a writer received.
-    shard_sequences: BTreeMap<ShardId, Sequence>,
-    write_limiter: Pacer,
+    write_limiter: RateLimiter,
     stored_height: Height,
     /// The highest height that this replica is known to have reached without a download.
     committed_height: Height,
@@ -68,8 +64,7 @@ impl CheckpointStage {
             min_free_bytes: config.min_free_bytes,
             snapshot_queue: SnapshotQueue::default(),
             writer: None,
-            shard_sequences: BTreeMap::new(),
-            write_limiter: create_pacer(config.write_bytes_per_second),
+            write_limiter: RateLimiter::new(config.write_bytes_per_second),
             stored_height: 0,
             committed_height: published.get_newest_height(),
             published,
@@ -127,8 +122,8 @@ impl CheckpointStage {
             && let Some(snapshot) = self.snapshot_queue.pop()
             && snapshot.ordering.height > newest_height
         {
-            let (sequences, store) = (&mut self.shard_sequences, &mut self.published.store);
-            self.writer = Some(SnapshotWriter::create(&self.context, *snapshot, sequences, store)?);
+            let store = &mut self.published.store;
+            self.writer = Some(SnapshotWriter::create(&self.context, *snapshot, store)?);
         }
         let Some(mut writer) = self.writer.take() else { return Ok(None) };
         if !writer.is_complete() && now >= self.write_limiter.ready_at() {
@@ -136,7 +131,7 @@ impl CheckpointStage {
                 self.status.skipped_count += 1;
                 return self.published.store.discard_unpublished().map(|()| Some(now));
             }
-            self.write_limiter.charge_cost(writer.write_chunks()?, now);
+            self.write_limiter.charge_bytes(writer.write_chunks()?, now);
         }
         // A restart does not replay the batches below its checkpoint. If all replicas lost power
         // before their history held those batches, no replica could supply them again.

@@ -7,7 +7,7 @@ use crate::ordering::{CertifiedBlock, CommittedBlock};
 use crate::shard_move::{DedicatedInput, SourceInput};
 use crate::verification::Verdicts;
 use bytes::Bytes;
-use qcx_engine::{OutcomeLocation, WorkUnits};
+use qcx_engine::{AccountWork, OutcomeLocation};
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::merkle::MerkleTree;
 use qcx_protocol::message::{CallId, Lookup};
@@ -40,8 +40,6 @@ pub enum ExecutionInput {
     },
     /// From a frontend: a connection that sent reads or lookups has closed.
     Disconnected(ConnectionId),
-    /// From this stage, through a frontend.
-    Written(crate::Acknowledgement),
     /// From checkpoints. Ignored unless it is above the executed height.
     Install(Box<ExecutionSnapshot>),
     /// From history, at start: the newest header that it stores. Blocks up to that height are
@@ -85,7 +83,7 @@ pub struct ExecutedBatch {
     pub outcomes: Vec<OutcomeLocation>,
     pub key_changes: Vec<KeyChange>,
     /// The accounts that sent expensive events, once for each shard.
-    pub account_work: Vec<(AccountId, WorkUnits)>,
+    pub account_work: Vec<(AccountId, AccountWork)>,
     /// The shards that are noticeably behind the latest queued block, in consensus time.
     pub shard_delays: Vec<(ShardId, std::time::Duration)>,
     /// Number of events in the block's requests.

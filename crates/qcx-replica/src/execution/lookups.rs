@@ -3,15 +3,14 @@
 use super::GroupState;
 use super::reads::Caller;
 use crate::history::LookupInput;
-use crate::{AddressWeights, ConnectionId, Effect, Outbox, ReplicaInput};
+use crate::{ConnectionId, Effect, Outbox, ReplicaInput};
 use qcx_engine::ShardEngine;
 use qcx_protocol::message::{FeedRange, Lookup, MAX_FEED_RANGES, NodeMessage, RefusalCause};
 use qcx_protocol::{GroupId, ShardId};
 use std::collections::BTreeMap;
 
 /// A lookup waits for one job only, so the limit is reached only behind a very long one.
-/// One address gets at most half.
-const MAX_WAITING_PER_SHARD: usize = 8192;
+const MAX_WAITING_PER_SHARD: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LookupOrigin {
@@ -39,7 +38,7 @@ enum Decision {
 
 pub struct LookupAuthorizer {
     group: GroupId,
-    waiting: BTreeMap<ShardId, (Vec<WaitingLookup>, AddressWeights)>,
+    waiting: BTreeMap<ShardId, Vec<WaitingLookup>>,
 }
 
 impl LookupAuthorizer {
@@ -68,7 +67,7 @@ impl LookupAuthorizer {
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId, outbox: &mut Outbox) {
-        for (lookups, _) in self.waiting.values_mut() {
+        for lookups in self.waiting.values_mut() {
             lookups.retain(|waiting| waiting.caller.connection != connection);
         }
         let input = ReplicaInput::Lookup(LookupInput::Disconnected(connection));
@@ -79,7 +78,7 @@ impl LookupAuthorizer {
     pub fn resume_lookups(&mut self, state: &GroupState, outbox: &mut Outbox) {
         let ready =
             self.waiting.extract_if(.., |&shard, _| state.find_latest_engine(shard).is_some());
-        for waiting in Vec::from_iter(ready.flat_map(|(_, (lookups, _))| lookups)) {
+        for waiting in Vec::from_iter(ready.flat_map(|(_, lookups)| lookups)) {
             self.process_lookup(waiting, state, outbox);
         }
     }
@@ -103,12 +102,7 @@ impl LookupAuthorizer {
             }
             Decision::Refuse(cause) => caller.refuse_call(cause, outbox),
             Decision::WaitFor(shard) => match self.waiting.entry(shard).or_default() {
-                (lookups, weights)
-                    if weights.has_room(connection.address_id, 1, MAX_WAITING_PER_SHARD) =>
-                {
-                    weights.add_weight(connection.address_id, 1);
-                    lookups.push(waiting);
-                }
+                lookups if lookups.len() < MAX_WAITING_PER_SHARD => lookups.push(waiting),
                 _ => caller.refuse_call(RefusalCause::Overloaded, outbox),
             },
         }

@@ -3,23 +3,17 @@
 //! An answer is computed right after the block that satisfies its read, so that replicas answer at
 //! the same height. It is signed later, a few at a time, so that reads do not delay blocks.
 //!
-//! Addresses share the work by weighted fair queueing: a satisfied read gets a virtual finish
+//! Connections share the work by weighted fair queueing: a satisfied read gets a virtual finish
 //! time from its connection's backlog and its own size, and the earliest one is answered next.
-//! The size counts once for each connection of the address that has reads.
 
-use super::{ExecutionConfig, ExecutionInput, GroupState};
-use crate::reply_window::ReplyWindows;
-use crate::{
-    Acknowledgement, AddressId, AddressWeights, ConnectionId, Effect, Outbox, ReplicaContext,
-    ReplicaInput,
-};
+use super::{ExecutionConfig, GroupState};
+use crate::{ConnectionId, Effect, Outbox, ReplicaContext};
 use foldhash::HashMap;
 use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
 use qcx_protocol::query::{AccountQuery, MAX_QUERY_ROWS, Query, Read, ReadAnswer};
 use qcx_protocol::request::MAX_REQUEST_LIFETIME;
 use qcx_protocol::signature::Statement;
 use qcx_protocol::{Epoch, Height, ShardId, Timestamp, codec};
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -35,7 +29,7 @@ const ROW_COST: VirtualTime = 100;
 const ROWS_PER_ACCOUNT_SEARCH: u32 = 4;
 /// Under the limits on waiting reads, this many keys of a query count as one more read.
 const KEYS_PER_WAITING_READ: usize = 16;
-/// A read behind this much work of its own address is a background read. Its finish time is
+/// A read behind this much work of its own connection is a background read. Its finish time is
 /// raised by `BACKGROUND_OFFSET`, so it follows all others.
 const MAX_FOREGROUND_COST: VirtualTime = 100_000_000;
 const BACKGROUND_OFFSET: VirtualTime = 1 << 63;
@@ -58,7 +52,7 @@ impl Caller {
 
 /// Numbers reads in arrival order.
 type ReadSerial = u64;
-/// The estimated nanoseconds of work that an address with a permanent backlog has received.
+/// The estimated nanoseconds of work that a connection with a permanent backlog has received.
 type VirtualTime = u64;
 
 fn estimate_cost(query: &Query) -> VirtualTime {
@@ -78,34 +72,11 @@ fn compute_weight(read: &Read) -> usize {
     1 + read.query.iter_keys().count() / KEYS_PER_WAITING_READ
 }
 
-/// The bit length of a weight. It rarely changes, so most reads update no ordered index.
-type WeightClass = u32;
-
-fn classify_weight(weight: usize) -> WeightClass {
-    usize::BITS - weight.leading_zeros()
-}
-
-/// `index` has no entry for a weight of 0.
-fn update_index<K: Ord>(
-    index: &mut BTreeSet<K>,
-    old_weight: usize,
-    new_weight: usize,
-    create_key: impl Fn(WeightClass) -> K,
-) {
-    let [old_class, new_class] = [old_weight, new_weight].map(classify_weight);
-    if old_class != new_class {
-        index.remove(&create_key(old_class));
-        index.extend((new_class > 0).then(|| create_key(new_class)));
-    }
-}
-
 #[derive(Default)]
 struct ConnectionReads {
     serials: BTreeSet<ReadSerial>,
     weight: usize,
     last_finish_time: VirtualTime,
-    /// The satisfied reads that wait for room in the reply window.
-    paused: BTreeSet<ReadSerial>,
 }
 
 struct WaitingRead {
@@ -124,7 +95,7 @@ struct UnsignedAnswer {
 
 #[derive(Default)]
 pub struct ReadQueue {
-    /// Each read is also in exactly one of the next three sets, or paused.
+    /// Each read is also in exactly one of the next three sets.
     waiting: BTreeMap<ReadSerial, WaitingRead>,
     awaiting_height: BTreeSet<(Height, ReadSerial)>,
     awaiting_time: BTreeSet<(Timestamp, ReadSerial)>,
@@ -135,12 +106,8 @@ pub struct ReadQueue {
     virtual_time: VirtualTime,
     /// No entry is empty.
     connections: HashMap<ConnectionId, ConnectionReads>,
-    connections_by_weight: BTreeSet<(AddressId, Reverse<WeightClass>, Option<ConnectionId>)>,
-    addresses_by_weight: BTreeSet<(WeightClass, AddressId)>,
-    weights: AddressWeights,
-    /// Counts the entries of `connections`.
-    connection_counts: AddressWeights,
-    windows: ReplyWindows,
+    connections_by_weight: BTreeSet<(usize, ConnectionId)>,
+    total_weight: usize,
     unsigned: VecDeque<UnsignedAnswer>,
     unsigned_byte_count: usize,
 }
@@ -154,7 +121,7 @@ impl ReadQueue {
         self.shard_counts.get(&shard).is_some_and(|&count| count > 0)
     }
 
-    /// In a full queue, the read displaces the newest ones of a heavier connection.
+    /// In a full queue, the read displaces the newest ones of the connection that has the most.
     pub fn add_read(
         &mut self,
         caller: Caller,
@@ -169,13 +136,10 @@ impl ReadQueue {
         if connection_weight > config.max_waiting_reads_per_connection {
             return Err(RefusalCause::Overloaded);
         }
-        while self.weights.total_weight() + weight > config.max_waiting_reads {
-            let heavier = self.find_heavier_connection(
-                caller.connection.address_id,
-                weight,
-                connection_weight,
-            );
-            let serial = heavier.and_then(|connection| self.find_newest_read(connection));
+        while self.total_weight + weight > config.max_waiting_reads {
+            let largest =
+                self.connections_by_weight.last().filter(|(other, _)| *other > connection_weight);
+            let serial = largest.and_then(|&(_, connection)| self.find_newest_read(connection));
             let displaced = self.remove_read(serial.ok_or(RefusalCause::Overloaded)?);
             displaced.caller.refuse_call(RefusalCause::Overloaded, outbox);
         }
@@ -192,27 +156,6 @@ impl ReadQueue {
         Ok(())
     }
 
-    /// Returns a connection of the top class in the heaviest address, or else in `own_address`.
-    fn find_heavier_connection(
-        &self,
-        own_address: AddressId,
-        added_weight: usize,
-        connection_weight: usize,
-    ) -> Option<ConnectionId> {
-        let &(max_class, heaviest_address) = self.addresses_by_weight.last()?;
-        let own_class = classify_weight(self.weights.get_weight(own_address) + added_weight);
-        let (address_id, min_weight) = if max_class > own_class {
-            (heaviest_address, 0)
-        } else {
-            (own_address, connection_weight)
-        };
-        let range = (address_id, Reverse(WeightClass::MAX), None)..(address_id, Reverse(0), None);
-        // The first one may be the caller's own.
-        let mut candidates =
-            self.connections_by_weight.range(range).take(2).filter_map(|key| key.2);
-        candidates.find(|connection| self.connections[connection].weight > min_weight)
-    }
-
     fn find_newest_read(&self, connection: ConnectionId) -> Option<ReadSerial> {
         self.connections.get(&connection)?.serials.last().copied()
     }
@@ -222,47 +165,20 @@ impl ReadQueue {
         connection: ConnectionId,
         update_reads: impl FnOnce(&mut ConnectionReads),
     ) {
-        let address_id = connection.address_id;
-        let reads = self.connections.entry(connection).or_insert_with(|| {
-            self.connection_counts.add_weight(address_id, 1);
-            ConnectionReads::default()
-        });
-        let (old_weight, old_address_weight) = (reads.weight, self.weights.get_weight(address_id));
+        let reads = self.connections.entry(connection).or_default();
+        self.connections_by_weight.remove(&(reads.weight, connection));
+        self.total_weight -= reads.weight;
         update_reads(reads);
-        let address_weight = old_address_weight - old_weight + reads.weight;
-        self.weights.set_weight(address_id, address_weight);
-        update_index(&mut self.addresses_by_weight, old_address_weight, address_weight, |class| {
-            (class, address_id)
-        });
-        update_index(&mut self.connections_by_weight, old_weight, reads.weight, |class| {
-            (address_id, Reverse(class), Some(connection))
-        });
+        self.total_weight += reads.weight;
         if reads.serials.is_empty() {
             self.connections.remove(&connection);
-            self.connection_counts.remove_weight(address_id, 1);
-        }
-    }
-
-    pub fn open_window(&mut self, acknowledgement: &Acknowledgement) {
-        self.windows.apply_acknowledgement(acknowledgement);
-        self.resume_read(acknowledgement.connection);
-    }
-
-    /// Resumes only the oldest paused read, because its answer may fill the window again.
-    fn resume_read(&mut self, connection: ConnectionId) {
-        if let Some(reads) = self.connections.get_mut(&connection)
-            && let Some(serial) = reads.paused.pop_first()
-        {
-            let waiting = &self.waiting[&serial];
-            self.satisfied.insert((waiting.read.shard, waiting.finish_time, serial));
+        } else {
+            self.connections_by_weight.insert((reads.weight, connection));
         }
     }
 
     /// Drops the waiting reads of a closed connection.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.windows.remove_connection(connection);
-        self.unsigned.retain(|answer| answer.caller.connection != connection);
-        self.unsigned_byte_count = self.unsigned.iter().map(|answer| answer.encoding.len()).sum();
         while let Some(serial) = self.find_newest_read(connection) {
             self.remove_read(serial);
         }
@@ -276,10 +192,8 @@ impl ReadQueue {
         *self.shard_counts.entry(waiting.read.shard).or_default() -= 1;
         self.update_connection(waiting.caller.connection, |reads| {
             reads.serials.remove(&serial);
-            reads.paused.remove(&serial);
             reads.weight -= compute_weight(&waiting.read);
         });
-        self.resume_read(waiting.caller.connection);
         waiting
     }
 
@@ -292,10 +206,8 @@ impl ReadQueue {
             let waiting = self.waiting.get_mut(&serial).expect("serial belongs to a waiting read");
             let reads =
                 self.connections.get_mut(&waiting.caller.connection).expect("it has a read");
-            let connection_count =
-                self.connection_counts.get_weight(waiting.caller.connection.address_id);
-            let cost = estimate_cost(&waiting.read.query) * connection_count as u64;
-            waiting.finish_time = reads.last_finish_time.max(self.virtual_time) + cost;
+            waiting.finish_time =
+                reads.last_finish_time.max(self.virtual_time) + estimate_cost(&waiting.read.query);
             reads.last_finish_time = waiting.finish_time;
             if waiting.finish_time > self.virtual_time + MAX_FOREGROUND_COST {
                 waiting.finish_time += BACKGROUND_OFFSET;
@@ -327,14 +239,7 @@ impl ReadQueue {
         self.schedule_satisfied_reads(state);
         self.has_answerable_reads = false;
         while let Some(serial) = self.find_next_read(state) {
-            let WaitingRead { caller, ref read, finish_time, .. } = self.waiting[&serial];
-            if self.windows.is_full(caller.connection) {
-                self.satisfied.remove(&(read.shard, finish_time, serial));
-                let reads = self.connections.get_mut(&caller.connection).expect("it has a read");
-                reads.paused.insert(serial);
-                continue;
-            }
-            let is_background = finish_time >= BACKGROUND_OFFSET;
+            let is_background = self.waiting[&serial].finish_time >= BACKGROUND_OFFSET;
             if is_background && committed_height > height + MAX_BACKGROUND_HEIGHT_LAG {
                 break;
             }
@@ -344,10 +249,10 @@ impl ReadQueue {
                 self.has_answerable_reads = true;
                 break;
             }
-            let address_count = self.weights.address_count() as u64;
-            let read = self.remove_read(serial).read;
+            let connection_count = self.connections.len() as u64;
+            let WaitingRead { caller, read, finish_time, .. } = self.remove_read(serial);
             let cost = estimate_cost(&read.query);
-            self.virtual_time = (self.virtual_time + cost.div_ceil(address_count))
+            self.virtual_time = (self.virtual_time + cost.div_ceil(connection_count))
                 .max(finish_time % BACKGROUND_OFFSET - cost);
             // A frozen state is stale, and would report as unused what the dedicated group executed.
             let Some(engine) = state.find_engine(read.shard).filter(|engine| !engine.is_frozen())
@@ -373,9 +278,6 @@ impl ReadQueue {
                 context.signing_key.sign_bytes(ReadAnswer::DOMAIN, cluster_id, &encoding);
             let reply = NodeMessage::ReadReply { call: caller.call, answer, signature };
             outbox.push(Effect::SendToClient(caller.connection, reply));
-            let create_input = |written| ReplicaInput::Execution(ExecutionInput::Written(written));
-            let (connection, byte_count) = (caller.connection, encoding.len());
-            self.windows.record_reply(connection, byte_count, context.group, create_input, outbox);
         }
         answer_count
     }

@@ -2,7 +2,7 @@
 
 use crate::frontend::KeyChange;
 use bytes::Bytes;
-use qcx_engine::{OutcomeLocation, Recipients, ShardSnapshot, WorkUnits};
+use qcx_engine::{AccountWork, OutcomeLocation, Recipients, ShardSnapshot};
 use qcx_protocol::merkle::hash_leaves;
 use qcx_protocol::{AccountId, Digest, Height, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ pub struct ShardOutput {
     pub summary: OutputSummary,
     pub snapshot: Option<Box<ShardSnapshot>>,
     pub key_changes: Vec<KeyChange>,
-    pub account_work: Vec<(AccountId, WorkUnits)>,
+    pub account_work: Vec<(AccountId, AccountWork)>,
     /// Those of all shards of the job.
     pub leaves: Arc<HashedLeaves>,
     pub leaf_range: Range<usize>,

@@ -53,9 +53,11 @@ impl ExecutionSnapshot {
         }
     }
 
-    /// Returns the sources of all parts but the first.
-    pub fn into_shards(self) -> Vec<ShardSnapshot> {
-        self.shards
+    /// Returns the results of `encode_part`. Each shard is freed once it is encoded, so that
+    /// execution stops copying its pages.
+    pub fn into_encoded_parts(self) -> impl Iterator<Item = Vec<u8>> {
+        std::iter::once(self.encode_part(0))
+            .chain(self.shards.into_iter().map(|shard| shard.encode()))
     }
 
     /// Decodes and validates the results of `encode_part`, which the caller has authenticated.

@@ -35,8 +35,8 @@ const EVENTS_PER_SIGNATURE: usize = 20;
 const MAX_THRESHOLD_EXCESS: f64 = 2.0;
 /// Cancellations per second and sender that are admitted while the disk is nearly full.
 const DISK_FULL_CANCELLATION_RATE: f64 = 1_000.0;
-/// Cancellations take precedence while they exceed the account's orders by no more than this.
-const CANCELLATION_CREDIT: RateLimit = RateLimit { per_second: 10_000, burst: 200_000 };
+/// In work units, for one account in all shards: a few percent of a core.
+const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
 
 /// Orders admitted requests for the case that a frontend cannot process them all. Lowest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -173,8 +173,9 @@ impl Admission {
         for &(account, work) in &batch.account_work {
             let slot = self.senders.find_or_insert_account(account);
             let usage = &mut self.senders.get_account_mut(slot).usage;
-            usage.bucket.consume_tokens(work / EVENT_WORK, self.config.account_limit, now);
-            usage.orders.offered.record_events(work / EVENT_WORK, now);
+            usage.bucket.consume_tokens(work.total / EVENT_WORK, self.config.account_limit, now);
+            usage.scan_bucket.consume_tokens(work.rejected_scans, REJECTED_SCAN_LIMIT, now);
+            usage.orders.offered.record_events(work.total / EVENT_WORK, now);
         }
         if let Some(state) = self.groups.get_mut(&group) {
             state.shard_delays = batch.shard_delays.iter().copied().collect();
@@ -293,7 +294,8 @@ impl Admission {
             return Err(RefusalCause::DiskFull);
         }
         let limit = sender.get_limit(&self.config);
-        if !usage.bucket.has_tokens(cost, limit, now) {
+        let may_scan = || usage.scan_bucket.has_tokens(0, REJECTED_SCAN_LIMIT, now);
+        if !(usage.bucket.has_tokens(cost, limit, now) && (is_cancellation || may_scan())) {
             return Err(RefusalCause::RateLimited);
         }
 
@@ -314,9 +316,7 @@ impl Admission {
             now,
         );
         let allowance = compute_cancellation_allowance(throughput);
-        let credit = &mut usage.cancellation_credit;
-        let has_precedence = is_cancellation && credit.has_tokens(cost, CANCELLATION_CREDIT, now);
-        let threshold = if has_precedence {
+        let threshold = if is_cancellation {
             thresholds.cancellations.min(delay_threshold.max(allowance))
         } else {
             thresholds.orders.min(delay_threshold)
@@ -329,13 +329,8 @@ impl Admission {
         }
 
         usage.bucket.consume_tokens(cost, limit, now);
-        if has_precedence {
-            credit.consume_tokens(cost, CANCELLATION_CREDIT, now);
-        } else if !is_cancellation {
-            credit.refund_tokens(cost);
-        }
         *state.get_unreported_count_mut(sender) += request.event_count() as u64;
-        let is_order = !has_precedence || score > allowance;
+        let is_order = !is_cancellation || score > allowance;
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }
 

@@ -41,7 +41,7 @@ impl Sender {
 #[derive(Default)]
 pub struct SenderUsage {
     pub bucket: TokenBucket,
-    pub cancellation_credit: TokenBucket,
+    pub scan_bucket: TokenBucket,
     pub orders: ClassUsage,
     pub cancellations: ClassUsage,
 }

@@ -8,10 +8,9 @@ use super::HistoryMessage;
 use super::header_chain::HeaderChain;
 use super::{BatchError, record};
 use crate::execution::CertifiedBatch;
-use crate::transfer::create_pacer;
+use crate::transfer::RateLimiter;
 use bytes::Bytes;
 use qcx_protocol::codec::DecodeError;
-use qcx_protocol::rate_limit::Pacer;
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -43,7 +42,7 @@ pub struct Backfill {
     pending: Option<PendingRequest>,
     consecutive_failure_count: usize,
     backoff_until: Timestamp,
-    limiter: Pacer,
+    limiter: RateLimiter,
     deferral_deadline: Timestamp,
 }
 
@@ -57,7 +56,7 @@ impl Backfill {
             pending: None,
             consecutive_failure_count: 0,
             backoff_until: Timestamp::ZERO,
-            limiter: create_pacer(bytes_per_second),
+            limiter: RateLimiter::new(bytes_per_second),
             deferral_deadline: Timestamp::ZERO,
         }
     }
@@ -144,14 +143,14 @@ impl Backfill {
 
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
         self.consecutive_failure_count = 0;
-        self.limiter.charge_cost(byte_count, now);
+        self.limiter.charge_bytes(byte_count, now);
         self.deferral_deadline = self.limiter.ready_at() + MAX_DEFERRAL;
     }
 
     /// New batches count towards the rate, so that a backfill yields to a catch-up or a heavy load.
     pub fn record_new_batch(&mut self, byte_count: usize, now: Timestamp) {
         if self.limiter.ready_at() < self.deferral_deadline {
-            self.limiter.charge_cost(byte_count, now);
+            self.limiter.charge_bytes(byte_count, now);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Hands lookups to jobs. Addresses take turns, and so do the connections of an address.
+//! Hands lookups to jobs. Connections take turns.
 //!
 //! An answer covers every executed batch, and history lacks the newest until they are certified.
 //! A match needs no later batch, so an outcome is first sought among the certified ones.
@@ -6,14 +6,10 @@
 use super::LookupInput;
 use super::lookup::{Progress, Search};
 use super::store::{AppendProgress, StoredHistory};
-use crate::reply_window::ReplyWindows;
-use crate::{
-    Acknowledgement, AddressWeights, ConnectionId, Effect, FairQueue, Job, Outbox, ReplicaInput,
-};
-use foldhash::HashMap;
+use crate::{ConnectionId, Effect, Job, Outbox, ReplicaInput};
 use qcx_protocol::message::{CallId, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::{GroupId, Height, Timestamp};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,11 +19,9 @@ pub const MAX_LOOKUP_JOB_COUNT: usize = 8;
 const JOB_COST: usize = 32;
 /// One connection leaves half of the jobs to the others.
 const MAX_COST_PER_CONNECTION: usize = JOB_COST * MAX_LOOKUP_JOB_COUNT / 2;
-/// For these limits, a lookup counts once for each of its feeds.
+/// For both limits, a lookup counts once for each of its feeds.
 const MAX_LOOKUP_COUNT: usize = 65_536;
 const MAX_LOOKUPS_PER_CONNECTION: usize = 4096;
-/// What a connection may queue even when its address has no room.
-const GUARANTEED_LOOKUP_COUNT: usize = 4;
 /// Limits the partial replies of the lookups that wait for another turn.
 const MAX_SUSPENDED_BYTES: usize = 64 << 20;
 /// A few milliseconds of reads from the page cache. The search then waits for another turn.
@@ -64,47 +58,34 @@ struct ConnectionQueue {
     calls: BTreeSet<CallId>,
     total_weight: usize,
     running_cost: usize,
-    /// Whether the connection is in `LookupQueue::schedule` or `LookupQueue::blocked`.
-    is_scheduled: bool,
-    /// When a lookup that waits for the archive is repeated.
-    retry_at: Timestamp,
+    /// Set while a lookup waits for the archive.
+    retry_at: Option<Timestamp>,
 }
 
+impl ConnectionQueue {
+    /// Returns when the first lookup can start, unless it waits for a job.
+    fn get_due_time(&self) -> Option<Timestamp> {
+        let can_start = !self.waiting.is_empty() && self.running_cost < MAX_COST_PER_CONNECTION;
+        can_start.then_some(self.retry_at.unwrap_or(Timestamp::ZERO))
+    }
+}
+
+#[derive(Default)]
 pub struct LookupQueue {
-    group: GroupId,
     /// Each has a call.
-    queues: HashMap<ConnectionId, ConnectionQueue>,
-    /// The connections with waiting lookups. One that cannot start any loses its entry at its turn,
-    /// and gets a new one when its job ends or its window opens.
-    schedule: FairQueue<ConnectionId>,
-    /// The connections whose turn came before their `retry_at`.
-    blocked: BTreeSet<(Timestamp, ConnectionId)>,
-    windows: ReplyWindows,
+    queues: BTreeMap<ConnectionId, ConnectionQueue>,
+    /// The connections that have waiting lookups, in the order of their turns.
+    schedule: VecDeque<ConnectionId>,
     /// The lookups that wait for the certificate of an executed batch.
     uncertified: Vec<QueuedLookup>,
-    weights: AddressWeights,
+    lookup_count: usize,
     job_count: usize,
     suspended_bytes: usize,
 }
 
 impl LookupQueue {
-    pub fn new(group: GroupId) -> Self {
-        let (queues, schedule, blocked, windows, uncertified, weights) = Default::default();
-        Self {
-            group,
-            queues,
-            schedule,
-            blocked,
-            windows,
-            uncertified,
-            weights,
-            job_count: 0,
-            suspended_bytes: 0,
-        }
-    }
-
     pub fn lookup_count(&self) -> usize {
-        self.weights.total_weight()
+        self.lookup_count
     }
 
     pub fn push_lookup(
@@ -124,18 +105,16 @@ impl LookupQueue {
             executed_height > certified_height && matches!(lookup, Lookup::Outcome { .. });
         let search = Search::new(lookup, if is_early { certified_height } else { executed_height });
         let weight = search.target_count().max(1);
-        // A connection's limit shrinks as its address's share fills.
-        let own_weight = queued_count + weight;
-        let has_room = own_weight <= MAX_LOOKUPS_PER_CONNECTION
-            && self.weights.has_room(connection.address_id, 2 * own_weight, MAX_LOOKUP_COUNT);
-        if !has_room && own_weight > GUARANTEED_LOOKUP_COUNT {
+        // The limit shrinks as the queue fills, so a few connections cannot exclude the others.
+        let limit = MAX_LOOKUPS_PER_CONNECTION.min((MAX_LOOKUP_COUNT - self.lookup_count) / 4);
+        if queued_count + weight > limit {
             let refusal = NodeMessage::CallRefused { call, cause: RefusalCause::Overloaded };
             return outbox.push(Effect::SendToClient(connection, refusal));
         }
         let queue = self.queues.entry(connection).or_default();
         queue.calls.insert(call);
         queue.total_weight += weight;
-        self.weights.add_weight(connection.address_id, weight);
+        self.lookup_count += weight;
         let complete_search = is_early.then(|| (lookup.clone(), executed_height));
         let cost = if search.has_feed() { JOB_COST } else { 1 };
         let expires_at = now + LOOKUP_TIMEOUT;
@@ -149,30 +128,18 @@ impl LookupQueue {
     }
 
     fn schedule_lookup(&mut self, lookup: QueuedLookup) {
-        let connection = lookup.connection;
-        self.suspended_bytes += lookup.search.reply_bytes();
-        self.queues.get_mut(&connection).expect("it has a call").waiting.push_back(lookup);
-        self.schedule_connection(connection);
-    }
-
-    fn schedule_connection(&mut self, connection: ConnectionId) {
-        if let Some(queue) = self.queues.get_mut(&connection)
-            && !queue.waiting.is_empty()
-            && !std::mem::replace(&mut queue.is_scheduled, true)
-        {
-            self.schedule.push(connection.address_id, connection);
+        let queue = self.queues.get_mut(&lookup.connection).expect("it has a call");
+        if queue.waiting.is_empty() {
+            self.schedule.push_back(lookup.connection);
         }
-    }
-
-    pub fn open_window(&mut self, acknowledgement: &Acknowledgement) {
-        self.windows.apply_acknowledgement(acknowledgement);
-        self.schedule_connection(acknowledgement.connection);
+        self.suspended_bytes += lookup.search.reply_bytes();
+        queue.waiting.push_back(lookup);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.windows.remove_connection(connection);
         let Some(queue) = self.queues.remove(&connection) else { return };
-        self.weights.remove_weight(connection.address_id, queue.total_weight);
+        self.lookup_count -= queue.total_weight;
+        self.schedule.retain(|&other| other != connection);
         self.uncertified.retain(|lookup| lookup.connection != connection);
         for lookup in queue.waiting {
             self.suspended_bytes -= lookup.search.reply_bytes();
@@ -198,17 +165,15 @@ impl LookupQueue {
     /// Returns when to call it again, besides after the end of a job.
     pub fn start_jobs(
         &mut self,
+        group: GroupId,
         history: &Arc<StoredHistory>,
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> Option<Timestamp> {
-        for (_, connection) in self.blocked.extract_if(.., |&(retry_at, _)| retry_at <= now) {
-            self.schedule.push(connection.address_id, connection);
-        }
         while self.job_count < MAX_LOOKUP_JOB_COUNT {
             let lookups = self.take_job_lookups(now, outbox);
             if lookups.is_empty() {
-                return self.blocked.first().map(|&(retry_at, _)| retry_at);
+                return self.queues.values().filter_map(ConnectionQueue::get_due_time).min();
             }
             let history = history.clone();
             let job = Job::new_blocking(move || {
@@ -221,7 +186,7 @@ impl LookupQueue {
                 });
                 ReplicaInput::Lookup(LookupInput::Searched(SearchedLookups(results.collect())))
             });
-            outbox.push(Effect::Spawn(self.group, job));
+            outbox.push(Effect::Spawn(group, job));
             self.job_count += 1;
         }
         None
@@ -229,23 +194,21 @@ impl LookupQueue {
 
     /// Also ends the lookups that have timed out.
     fn take_job_lookups(&mut self, now: Timestamp, outbox: &mut Outbox) -> Vec<QueuedLookup> {
-        let (mut lookups, mut cost) = (Vec::new(), 0);
-        while let Some(&connection) = self.schedule.peek() {
-            let queue = self.queues.get_mut(&connection);
-            if queue.as_ref().is_some_and(|queue| cost + queue.waiting[0].cost > JOB_COST) {
+        let (mut lookups, mut cost, mut skipped_count) = (Vec::new(), 0, 0);
+        while skipped_count < self.schedule.len() {
+            let queue = self.queues.get_mut(&self.schedule[0]).expect("it is scheduled");
+            if queue.get_due_time().is_none_or(|time| time > now) {
+                self.schedule.rotate_left(1);
+                skipped_count += 1;
+                continue;
+            }
+            let Some(mut lookup) = queue.waiting.pop_front_if(|next| cost + next.cost <= JOB_COST)
+            else {
                 break;
-            }
-            self.schedule.pop();
-            let Some(queue) = queue else { continue };
-            queue.is_scheduled = queue.retry_at > now;
-            if queue.is_scheduled {
-                self.blocked.insert((queue.retry_at, connection));
-                continue;
-            }
-            if queue.running_cost >= MAX_COST_PER_CONNECTION || self.windows.is_full(connection) {
-                continue;
-            }
-            let mut lookup = queue.waiting.pop_front().expect("it was scheduled");
+            };
+            skipped_count = 0;
+            self.schedule.pop_front();
+            self.schedule.extend(queue.waiting.front().map(|next| next.connection));
             self.suspended_bytes -= lookup.search.reply_bytes();
             if now < lookup.expires_at {
                 queue.running_cost += lookup.cost;
@@ -255,7 +218,6 @@ impl LookupQueue {
                 let progress = lookup.search.abort_search();
                 self.send_reply(&lookup, progress, outbox);
             }
-            self.schedule_connection(connection);
         }
         lookups
     }
@@ -265,16 +227,15 @@ impl LookupQueue {
         for (mut lookup, mut progress) in results.0 {
             let Some(queue) = self.queues.get_mut(&lookup.connection) else { continue };
             queue.running_cost -= lookup.cost;
-            if matches!(progress, Progress::Blocked) {
-                queue.retry_at = now + BLOCKED_RETRY_INTERVAL;
-            }
-            self.schedule_connection(lookup.connection);
             if !matches!(&progress, Progress::Finished(batches) if !batches.is_empty())
                 && let Some((request, executed_height)) = lookup.complete_search.take()
             {
                 let search = Search::new(&request, executed_height);
                 self.uncertified.push(QueuedLookup { search, ..lookup });
                 continue;
+            }
+            if matches!(progress, Progress::Blocked) {
+                queue.retry_at = Some(now + BLOCKED_RETRY_INTERVAL);
             }
             if matches!(progress, Progress::Blocked | Progress::Running) {
                 if self.suspended_bytes + lookup.search.reply_bytes() <= MAX_SUSPENDED_BYTES {
@@ -294,13 +255,10 @@ impl LookupQueue {
             _ => NodeMessage::CallRefused { call, cause: RefusalCause::Unavailable },
         };
         outbox.push(Effect::SendToClient(connection, reply));
-        let create_input = |written| ReplicaInput::Lookup(LookupInput::Written(written));
-        let byte_count = lookup.search.reply_bytes();
-        self.windows.record_reply(connection, byte_count, self.group, create_input, outbox);
         let queue = self.queues.get_mut(&connection).expect("it has a call");
         queue.calls.remove(&call);
         queue.total_weight -= weight;
-        self.weights.remove_weight(connection.address_id, weight);
+        self.lookup_count -= weight;
         if queue.calls.is_empty() {
             self.queues.remove(&connection);
         }

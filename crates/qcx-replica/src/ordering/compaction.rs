@@ -4,14 +4,14 @@
 //! log, the leader attaches that log for a while, so a Byzantine replica that feeds only leaders
 //! delays few views.
 
-use super::message::HeldCounts;
-use super::{CompactProposal, HedgedMessage, OrderingInput, OrderingMessage, Proposal};
+use super::{HedgedMessage, OrderingInput, OrderingMessage, Proposal};
 use crate::execution::ExecutionInput;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use foldhash::HashMap;
 use qcx_consensus::{Block, BlockId, View};
 use qcx_protocol::{Digest, GroupId, OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_sequencer::{MAX_BUFFERED_ENTRIES, MAX_BUFFERED_SEGMENTS, MAX_SEGMENT_ENTRIES, Segment};
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -23,7 +23,16 @@ const FETCH_PENALTY: u32 = 3;
 const MIN_PENALTY: u32 = 6;
 const MAX_PENALTY: u32 = 14;
 
+/// For each log, how many of a proposal's segments the recipient holds.
+pub type HeldCounts = [usize; OPERATOR_COUNT];
 type Extensions = [Vec<Arc<Segment>>; OPERATOR_COUNT];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompactProposal {
+    /// Its block has only the segments that follow those of `segment_digests`.
+    pub proposal: Proposal,
+    pub segment_digests: [Vec<Digest>; OPERATOR_COUNT],
+}
 
 pub(super) fn omit_held_segments(block: &Block, held_counts: HeldCounts) -> Block {
     let extensions = std::array::from_fn(|index| {
@@ -379,9 +388,5 @@ impl Stage for ProposalCompactor {
         let deadline = self.stage.poll(now, &mut self.effects);
         self.forward_effects(outbox);
         deadline
-    }
-
-    fn is_awaiting_only_sync(&self) -> bool {
-        self.stage.is_awaiting_only_sync()
     }
 }

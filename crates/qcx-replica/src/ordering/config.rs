@@ -71,7 +71,7 @@ impl Default for OrderingConfig {
             min_compact_entry_count: 128,
             relay_delay_us: 1000,
             order_votes: true,
-            min_optimistic_round_trip_us: 1800,
+            min_optimistic_round_trip_us: 3000,
             min_hedged_round_trip_us: 8000,
             min_view_timeout_ms: 5,
             lost_peer: None,

@@ -6,10 +6,47 @@
 use super::arrival_logs::ArrivalLogs;
 use super::environment::Environment;
 use super::peer_health::PeerHealth;
+use super::{CompactProposal, OrderingMessage, Proposal};
+use qcx_consensus::{BlockId, Signed, VoteStatement};
+use qcx_protocol::Epoch;
+use qcx_sequencer::SignedSegment;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A segment commits within three round trips. After this many, the links may be congested.
 const CONGESTED_ROUND_TRIP_COUNT: u32 = 6;
+
+/// The variants of `OrderingMessage` that are copied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HedgedMessage {
+    Segment(Box<SignedSegment>),
+    Proposal(Box<Proposal>),
+    CompactProposal(Box<CompactProposal>),
+    Vote(Signed<VoteStatement>),
+    OrderVote { epoch: Epoch, block: BlockId },
+}
+
+impl HedgedMessage {
+    pub(super) fn copy_message(message: &OrderingMessage) -> Option<Self> {
+        Some(match message {
+            OrderingMessage::Segment(signed) => Self::Segment(signed.clone()),
+            OrderingMessage::Proposal(proposal) => Self::Proposal(proposal.clone()),
+            OrderingMessage::Vote(vote) => Self::Vote(*vote),
+            &OrderingMessage::OrderVote { epoch, block, .. } => Self::OrderVote { epoch, block },
+            _ => return None,
+        })
+    }
+
+    pub fn into_original(self, nonce: u64) -> OrderingMessage {
+        match self {
+            Self::Segment(signed) => OrderingMessage::Segment(signed),
+            Self::Proposal(proposal) => OrderingMessage::Proposal(proposal),
+            Self::CompactProposal(compact) => OrderingMessage::CompactProposal(compact),
+            Self::Vote(vote) => OrderingMessage::Vote(vote),
+            Self::OrderVote { epoch, block } => OrderingMessage::OrderVote { epoch, block, nonce },
+        }
+    }
+}
 
 pub(super) fn should_hedge(env: &Environment, health: &PeerHealth, logs: &ArrivalLogs) -> bool {
     let round_trip = health.get_round_trip(env);

@@ -1,9 +1,9 @@
 //! What the ordering stage exchanges with the other stages.
 
-use super::{CertifiedBlock, OrderingMessage};
+use super::OrderingMessage;
 use crate::verification::RelayedRequest;
 use crate::wal_writer::SyncedSequence;
-use qcx_consensus::{BlockId, Evidence, View};
+use qcx_consensus::{Block, BlockId, Evidence, QuorumCertificate, View};
 use qcx_protocol::{Epoch, Height, OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{Cut, LogTip, Sequencer};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,15 @@ pub struct AdmittedRequest {
     pub received_at: Timestamp,
     /// Whether the frontend has verified the signature.
     pub is_verified: bool,
+}
+
+/// A block with its QC, as history stores it and catch-up transfers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertifiedBlock {
+    pub block: Arc<Block>,
+    pub certificate: QuorumCertificate,
+    /// The requests that committing the block sequences, in execution order.
+    pub requests: Vec<SignedRequest>,
 }
 
 /// The output of ordering: one for each height, in order.

@@ -1,10 +1,12 @@
 //! Messages between the ordering stages of a group's replicas.
 
+use super::compaction::HeldCounts;
+use super::{CertifiedBlock, CompactProposal, HedgedMessage};
 use crate::stage::Lane;
 use qcx_consensus::*;
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
 use qcx_protocol::{
-    Digest, Epoch, Height, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
+    Epoch, Height, OPERATOR_COUNT, OperatorId, Signature, SignedRequest, Timestamp,
 };
 use qcx_sequencer::{LogTip, RequestKey, SignedSegment};
 use serde::{Deserialize, Serialize};
@@ -63,57 +65,6 @@ pub enum OrderingMessage {
     Hedged(u64, HedgedMessage),
     /// What an equivocating leader proposed to the sender.
     ConflictingProposal(OperatorId, Signed<ProposalStatement>),
-}
-
-/// A block with its QC, as history stores it and catch-up transfers it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CertifiedBlock {
-    pub block: Arc<Block>,
-    pub certificate: QuorumCertificate,
-    /// The requests that committing the block sequences, in execution order.
-    pub requests: Vec<SignedRequest>,
-}
-
-/// For each log, how many of a proposal's segments the recipient holds.
-pub type HeldCounts = [usize; OPERATOR_COUNT];
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CompactProposal {
-    /// Its block has only the segments that follow those of `segment_digests`.
-    pub proposal: Proposal,
-    pub segment_digests: [Vec<Digest>; OPERATOR_COUNT],
-}
-
-/// The variants of `OrderingMessage` that hedging copies.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum HedgedMessage {
-    Segment(Box<SignedSegment>),
-    Proposal(Box<Proposal>),
-    CompactProposal(Box<CompactProposal>),
-    Vote(Signed<VoteStatement>),
-    OrderVote { epoch: Epoch, block: BlockId },
-}
-
-impl HedgedMessage {
-    pub(super) fn copy_message(message: &OrderingMessage) -> Option<Self> {
-        Some(match message {
-            OrderingMessage::Segment(signed) => Self::Segment(signed.clone()),
-            OrderingMessage::Proposal(proposal) => Self::Proposal(proposal.clone()),
-            OrderingMessage::Vote(vote) => Self::Vote(*vote),
-            &OrderingMessage::OrderVote { epoch, block, .. } => Self::OrderVote { epoch, block },
-            _ => return None,
-        })
-    }
-
-    pub fn into_original(self, nonce: u64) -> OrderingMessage {
-        match self {
-            Self::Segment(signed) => OrderingMessage::Segment(signed),
-            Self::Proposal(proposal) => OrderingMessage::Proposal(proposal),
-            Self::CompactProposal(compact) => OrderingMessage::CompactProposal(compact),
-            Self::Vote(vote) => OrderingMessage::Vote(vote),
-            Self::OrderVote { epoch, block } => OrderingMessage::OrderVote { epoch, block, nonce },
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,11 +41,9 @@ mod stage;
 mod validation;
 
 pub(crate) use committed_chain::compute_replay_cost;
-pub use compaction::ProposalCompactor;
+pub use compaction::{CompactProposal, ProposalCompactor};
 pub use config::{Defence, OrderingConfig};
+pub use hedging::HedgedMessage;
 pub use interface::*;
-pub use message::{
-    CertifiedBlock, CompactProposal, Heartbeat, HedgedMessage, LatestStatements, OrderingMessage,
-    Proposal,
-};
+pub use message::{Heartbeat, LatestStatements, OrderingMessage, Proposal};
 pub use stage::Ordering;

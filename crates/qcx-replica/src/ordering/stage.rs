@@ -134,6 +134,9 @@ impl Ordering {
         self.fetcher.credit_admission(event_counts.sum());
         self.route_events();
         let Self { env, health, chain, store, logs, .. } = self;
+        let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
+        chain.sequencer().prefetch_keys(keys.clone());
+        store.prefetch_keys(keys);
         // Requests of one socket read share a time. Distinct timestamps keep their order.
         for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
             let key = RequestKey::from(&request);
@@ -258,6 +261,7 @@ impl Ordering {
         {
             let Self { env, health, chain, store, logs, fetcher, .. } = self;
             env.pacing.record_peer_segment(env.now);
+            store.prefetch_keys(signed.segment.entries().iter().map(|entry| entry.key));
             let fetch_at = fetcher.compute_fetch_time(env, health, &signed.segment);
             logs.insert_segment(env, health, author, signed, fetch_at);
             let is_available = |key: &_| store.is_available(chain.sequencer(), key);
@@ -462,7 +466,6 @@ impl Ordering {
     fn sweep_requests(&mut self) {
         let (now, horizon) = (self.env.now, self.chain.sequencer().horizon());
         self.store.remove_expired_requests(horizon);
-        self.store.rewrite_old_requests();
         if self.is_accepting() {
             for request in self.store.take_invalid_requests(self.chain.sequencer(), now) {
                 self.log_request(request, now, false);
@@ -502,7 +505,6 @@ impl Stage for Ordering {
                 health[peer].record_disconnect()
             }
             OrderingInput::Durable { sequence } => {
-                self.store.record_sync(sequence.get());
                 consensus.send_durable_statements(borrow_dependencies!(self), sequence)
             }
             OrderingInput::Executed { height, certified_height, deadline } => {
@@ -559,9 +561,5 @@ impl Stage for Ordering {
         reporter.poll_status(env, health, chain, store, consensus, fetcher);
         env.flush_effects(outbox);
         Some(env.next_poll_at())
-    }
-
-    fn is_awaiting_only_sync(&self) -> bool {
-        self.env.pacing.interval().is_some() && self.consensus.is_awaiting_only_sync()
     }
 }

@@ -102,7 +102,6 @@ impl DedicatedExecution {
                     self.load_state(Some(bytes), outbox);
                 }
             }
-            DedicatedInput::Written(acknowledgement) => self.link.open_window(&acknowledgement),
             DedicatedInput::Disconnected => self.link.handle_disconnection(now, outbox),
             DedicatedInput::Loaded(Ok(loaded)) => {
                 let LoadedState { engine, unstored_bytes } = *loaded;
@@ -147,7 +146,6 @@ impl DedicatedExecution {
             // Execution requests missing signatures, and computes missing verdicts.
             ExecutionInput::Peer(..)
             | ExecutionInput::Verdicts(_)
-            | ExecutionInput::Written(_)
             | ExecutionInput::Disconnected(_) => {}
             ExecutionInput::Install(snapshot) => {
                 match GroupState::restore(&self.context.genesis, *snapshot) {

@@ -32,8 +32,6 @@ pub enum SourceInput {
 /// For the execution stage of a dedicated group.
 #[derive(Debug)]
 pub enum DedicatedInput {
-    /// From the link to the source node, through a frontend.
-    Written(crate::Acknowledgement),
     /// From the driver's connection to the source node. It starts with a `Welcome`.
     Message(Box<NodeMessage>),
     Disconnected,

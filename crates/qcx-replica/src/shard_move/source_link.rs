@@ -1,17 +1,13 @@
 //! A dedicated replica's session with its operator's replica of the source group.
 
-use super::DedicatedInput;
-use crate::execution::ExecutionInput;
-use crate::reply_window::ReplyWindows;
-use crate::{
-    Acknowledgement, ConnectionId, Effect, FairQueue, Outbox, ReplicaContext, ReplicaInput,
-};
+use crate::{ConnectionId, Effect, Outbox, ReplicaContext};
 use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause,
 };
 use qcx_protocol::shard_move::SourceRequest;
 use qcx_protocol::{ShardId, Timestamp};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,14 +30,12 @@ pub struct SourceLink {
     shard: ShardId,
     is_connected: bool,
     download: Option<Download>,
-    /// No queue is empty. Each connection is in `schedule` or `paused`.
+    /// No queue is empty. Connections take turns.
     queued_lookups: BTreeMap<ConnectionId, VecDeque<(CallId, Lookup)>>,
     queued_count: usize,
-    schedule: FairQueue<ConnectionId>,
-    paused: BTreeSet<ConnectionId>,
-    windows: ReplyWindows,
-    /// The client's connection and call, for each call to the source node, until it disconnects.
-    sent_lookups: BTreeMap<CallId, Option<(ConnectionId, CallId)>>,
+    last_served: Option<ConnectionId>,
+    /// The client's connection and call, for each call to the source node.
+    sent_lookups: BTreeMap<CallId, (ConnectionId, CallId)>,
     last_call: CallId,
 }
 
@@ -62,9 +56,7 @@ impl SourceLink {
             download: None,
             queued_lookups: BTreeMap::new(),
             queued_count: 0,
-            schedule: FairQueue::default(),
-            paused: BTreeSet::new(),
-            windows: ReplyWindows::default(),
+            last_served: None,
             sent_lookups: BTreeMap::new(),
             last_call: DOWNLOAD_CALL,
         }
@@ -93,25 +85,10 @@ impl SourceLink {
         }
         self.queued_lookups.entry(connection).or_default().push_back((call, lookup));
         self.queued_count += 1;
-        if own_count == 0 {
-            self.schedule.push(connection.address_id, connection);
-        }
-    }
-
-    pub fn open_window(&mut self, acknowledgement: &Acknowledgement) {
-        self.windows.apply_acknowledgement(acknowledgement);
-        if let Some(connection) = self.paused.take(&acknowledgement.connection) {
-            self.schedule.push(connection.address_id, connection);
-        }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queued_count -= self.queued_lookups.remove(&connection).map_or(0, |queue| queue.len());
-        self.paused.remove(&connection);
-        self.windows.remove_connection(connection);
-        for caller in self.sent_lookups.values_mut() {
-            caller.take_if(|(other, _)| *other == connection);
-        }
     }
 
     /// Returns the encoded `FinalState` when its download is complete.
@@ -148,30 +125,14 @@ impl SourceLink {
                 } else {
                     RefusalCause::Unavailable
                 };
-                refuse_call(self.sent_lookups.remove(&call)??, cause, outbox);
+                refuse_call(self.sent_lookups.remove(&call)?, cause, outbox);
             }
             NodeMessage::LookupReply { call, batches } => {
-                let (connection, call) = self.sent_lookups.remove(&call)??;
-                let leaves = batches.iter().flat_map(|batch| &batch.leaves);
-                let byte_count = leaves
-                    .map(|leaf| leaf.bytes.len() + size_of_val(&leaf.proof.siblings[..]))
-                    .sum();
+                let (connection, call) = self.sent_lookups.remove(&call)?;
                 outbox.push(Effect::SendToClient(
                     connection,
                     NodeMessage::LookupReply { call, batches },
                 ));
-                let create_input = |written| {
-                    ReplicaInput::Execution(ExecutionInput::Dedicated(DedicatedInput::Written(
-                        written,
-                    )))
-                };
-                self.windows.record_reply(
-                    connection,
-                    byte_count,
-                    self.context.group,
-                    create_input,
-                    outbox,
-                );
             }
             _ => {}
         }
@@ -184,7 +145,7 @@ impl SourceLink {
         if self.download.is_some() {
             self.start_download(now);
         }
-        for caller in std::mem::take(&mut self.sent_lookups).into_values().flatten() {
+        for caller in std::mem::take(&mut self.sent_lookups).into_values() {
             refuse_call(caller, RefusalCause::Unavailable, outbox);
         }
     }
@@ -196,7 +157,7 @@ impl SourceLink {
         {
             if self.is_connected {
                 self.last_call += 1;
-                self.sent_lookups.insert(self.last_call, Some(caller));
+                self.sent_lookups.insert(self.last_call, caller);
                 self.send_call(self.last_call, SourceRequest::Lookup(lookup), outbox);
             } else {
                 refuse_call(caller, RefusalCause::Unavailable, outbox);
@@ -212,23 +173,16 @@ impl SourceLink {
     }
 
     fn pop_lookup(&mut self) -> Option<((ConnectionId, CallId), Lookup)> {
-        let connection = loop {
-            match self.schedule.pop()? {
-                connection if self.windows.is_full(connection) => {
-                    _ = self.paused.insert(connection)
-                }
-                connection if self.queued_lookups.contains_key(&connection) => break connection,
-                _ => {}
-            }
-        };
+        let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
+        let next = self.queued_lookups.range((start, Bound::Unbounded)).next();
+        let connection = *next.or(self.queued_lookups.first_key_value())?.0;
         let queue = self.queued_lookups.get_mut(&connection)?;
         let (call, lookup) = queue.pop_front()?;
         if queue.is_empty() {
             self.queued_lookups.remove(&connection);
-        } else {
-            self.schedule.push(connection.address_id, connection);
         }
         self.queued_count -= 1;
+        self.last_served = Some(connection);
         Some(((connection, call), lookup))
     }
 

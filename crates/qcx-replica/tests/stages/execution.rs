@@ -217,7 +217,7 @@ fn engine_deadline_is_reported_and_fires_in_an_empty_block() {
 fn send_read(harness: &mut ExecutionHarness, serial: u64, min_height: Height, min_time: Timestamp) {
     let query = Query::Depth { pair: PairId(0), max_levels: 10 };
     let read = Read { shard: ShardId(0), min_height, min_time, query };
-    let connection = ConnectionId { frontend_index: 0, serial, address_id: (serial >> 32) as u32 };
+    let connection = ConnectionId { frontend_index: 0, serial };
     harness.handle_input(0, ExecutionInput::Read { connection, call: 1, read });
 }
 
@@ -283,7 +283,7 @@ fn unsatisfiable_reads_exclude_no_other_connection_and_end_with_their_own() {
     send_read(&mut harness, 0, 0, Timestamp::ZERO);
     assert_eq!(take_replies(&mut harness), [Err(RefusalCause::Overloaded), Ok(0)]);
     for serial in serials {
-        let connection = ConnectionId { frontend_index: 0, serial, address_id: 0 };
+        let connection = ConnectionId { frontend_index: 0, serial };
         harness.handle_input(0, ExecutionInput::Disconnected(connection));
     }
     assert_eq!(harness.replicas[0].stage.get_status().waiting_read_count, 0);
@@ -299,8 +299,7 @@ fn keys_of_waiting_reads_count_towards_the_limits() {
     let read = Read { shard: ShardId(0), min_height: 1, min_time: Timestamp::ZERO, query };
     for (serials, expected_count) in [(vec![1; 3], 2), (Vec::from_iter(2..2000), max_count)] {
         for serial in serials {
-            let (connection, read) =
-                (ConnectionId { frontend_index: 0, serial, address_id: 0 }, read.clone());
+            let (connection, read) = (ConnectionId { frontend_index: 0, serial }, read.clone());
             harness.handle_input(0, ExecutionInput::Read { connection, call: 1, read });
         }
         let actual_count = harness.replicas[0].stage.get_status().waiting_read_count;
@@ -317,7 +316,7 @@ fn small_read_is_answered_before_earlier_large_reads_of_other_connections() {
     for serial in 1..=100 {
         let query = Query::Depth { pair: PairId(0), max_levels: u32::MAX };
         let read = Read { shard: ShardId(0), min_height: 1, min_time: Timestamp::ZERO, query };
-        let connection = ConnectionId { frontend_index: 0, serial, address_id: 0 };
+        let connection = ConnectionId { frontend_index: 0, serial };
         harness.handle_input(0, ExecutionInput::Read { connection, call: 1, read });
     }
     send_read(&mut harness, 0, 1, Timestamp::ZERO);
@@ -328,42 +327,6 @@ fn small_read_is_answered_before_earlier_large_reads_of_other_connections() {
         _ => None,
     });
     assert_eq!(first_serial, Some(0));
-}
-
-#[test]
-fn many_connections_of_one_address_get_one_share_of_the_reads() {
-    const OTHER_SERIAL: u64 = 1 << 32;
-    let mut harness = ExecutionHarness::new();
-    for serial in 0..ExecutionConfig::default().max_waiting_reads as u64 {
-        send_read(&mut harness, serial, 1, Timestamp::ZERO);
-    }
-    (0..MAX_READS_PER_CONNECTION)
-        .for_each(|_| send_read(&mut harness, OTHER_SERIAL, 1, Timestamp::ZERO));
-    harness.execute_empty_blocks(&[0], 1..=1);
-    harness.advance_time(1);
-    let serials = harness.replicas[0].effects.iter().filter_map(|effect| match effect {
-        Effect::SendToClient(connection, NodeMessage::ReadReply { .. }) => Some(connection.serial),
-        _ => None,
-    });
-    assert!(serials.take(MAX_READS_PER_CONNECTION).eq([OTHER_SERIAL; MAX_READS_PER_CONNECTION]));
-}
-
-#[test]
-fn reads_wait_while_their_connection_has_unwritten_replies() {
-    let mut harness = ExecutionHarness::new();
-    (0..30_000).for_each(|_| send_read(&mut harness, 1, 0, Timestamp::ZERO));
-    assert_eq!(take_replies(&mut harness).last(), Some(&Err(RefusalCause::Overloaded)));
-    send_read(&mut harness, 2, 0, Timestamp::ZERO);
-    assert_eq!(take_replies(&mut harness), [Ok(0)]);
-    for effect in std::mem::take(&mut harness.replicas[0].effects) {
-        if let Effect::DeliverAfterWrite(.., input) = effect
-            && let ReplicaInput::Execution(input) = *input
-        {
-            harness.handle_input(0, input);
-        }
-    }
-    harness.advance_time(1);
-    assert_eq!(take_replies(&mut harness), [Ok(0); MAX_READS_PER_CONNECTION]);
 }
 
 #[test]
@@ -385,7 +348,7 @@ fn lookup_needs_a_key_that_may_read_the_account() {
     let order = harness.venue.sign_request(order, &derive_account_key(1));
     harness.execute_block(&[0], &create_block(1, [&registrations[..], &[order]].concat()));
     let (shard, account, connection) =
-        (ShardId(0), AccountId(1), ConnectionId { frontend_index: 0, serial: 1, address_id: 0 });
+        (ShardId(0), AccountId(1), ConnectionId { frontend_index: 0, serial: 1 });
     for (key_owner, expected) in [(1, Ok(1)), (2, Err(RefusalCause::Unauthorized))] {
         let (key, authorizer) =
             (derive_account_key(key_owner).public_key(), event::Authorizer::Account);

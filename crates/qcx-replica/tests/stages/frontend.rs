@@ -250,7 +250,7 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
     assert_eq!(deliveries.collect::<Vec<_>>(), expected);
 }
 
-/// Account 1 rests 2,560 sells and sends `fok_count` buys, each of which crosses them all and fails.
+/// Account 1 rests 2,560 sells and sends `fok_count` buys, each of which reads them all and fails.
 fn send_scanning_batch(harness: &mut FrontendHarness, fok_count: usize) {
     let venue = &harness.venue;
     let mut state = GroupState::new(&venue.genesis, GROUP);
@@ -275,15 +275,15 @@ fn send_scanning_batch(harness: &mut FrontendHarness, fok_count: usize) {
 }
 
 #[test]
-fn expensive_events_spend_only_their_senders_tokens() {
-    let account_limit = RateLimit { per_second: 10_000, burst: 10_000 };
-    let mut harness = FrontendHarness::new(FrontendConfig { account_limit, ..Default::default() });
+fn rejected_scans_suspend_only_their_senders_orders() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
     let [sender, other] = [1, 2].map(|account| harness.connect_registered_account(account));
     send_scanning_batch(&mut harness, 400);
     assert_eq!(
         harness.submit_action(sender, 0, 1, create_place()),
         Err(message::RefusalCause::RateLimited)
     );
+    assert_eq!(harness.submit_action(sender, 0, 1, create_cancel()), Ok(()));
     assert_eq!(harness.submit_action(other, 0, 2, create_place()), Ok(()));
     harness.now = harness.now + std::time::Duration::from_secs(2);
     assert_eq!(harness.submit_action(sender, 0, 1, create_place()), Ok(()));

@@ -59,8 +59,7 @@ impl FrontendHarness {
     /// Returns the connection and its login challenge.
     pub fn open_connection(&mut self) -> (ConnectionId, Digest) {
         self.next_serial += 1;
-        let connection =
-            ConnectionId { frontend_index: 0, serial: self.next_serial, address_id: 0 };
+        let connection = ConnectionId { frontend_index: 0, serial: self.next_serial };
         self.handle_input(FrontendInput::Connected(connection));
         match self.outbox.pop() {
             Some(Effect::SendToClient(_, NodeMessage::Welcome { challenge, .. })) => {

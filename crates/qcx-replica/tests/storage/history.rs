@@ -63,7 +63,7 @@ fn find_stored_height(effects: &[Effect]) -> Option<Height> {
 
 fn send_lookup(history: &mut History, serial: u64, lookup: Lookup) {
     static NEXT_CALL: AtomicU64 = AtomicU64::new(0);
-    let connection = ConnectionId { frontend_index: 0, serial, address_id: serial as u32 / 1000 };
+    let connection = ConnectionId { frontend_index: 0, serial };
     history.send_input(LookupInput::Lookup {
         connection,
         call: NEXT_CALL.fetch_add(1, Ordering::Relaxed),
@@ -296,60 +296,12 @@ fn a_flood_of_lookups_is_refused_and_does_not_delay_another_connection() {
 }
 
 #[test]
-fn many_connections_of_one_address_neither_exclude_nor_delay_another_address() {
-    let mut history = open_history(&MemoryDisk::new());
-    append_batches(&mut history, &BATCHES);
-    (0..70_000).for_each(|index| send_lookup(&mut history, index % 1000, create_outcome_lookup(2)));
-    (0..100).for_each(|_| send_lookup(&mut history, 1000, create_outcome_lookup(3)));
-    let serials =
-        Vec::from_iter(history.advance_time(JOB_DURATION).into_iter().filter_map(|effect| {
-            match effect {
-                Effect::SendToClient(connection, NodeMessage::LookupReply { .. }) => {
-                    Some(connection.serial)
-                }
-                _ => None,
-            }
-        }));
-    assert_eq!(serials.iter().filter(|&&serial| serial == 1000).count(), 100);
-}
-
-#[test]
-fn lookups_are_answered_only_as_fast_as_their_replies_are_written() {
-    let mut history = open_history(&MemoryDisk::new());
-    append_batches(&mut history, &BATCHES);
-    let lookup = Lookup::MarketFeed { shard: SHARD, first_index: 1 };
-    (0..200).for_each(|_| send_lookup(&mut history, 0, lookup.clone()));
-    let mut total_count = 0;
-    while total_count < 200 {
-        let mut reply_count = 0;
-        for effect in history.advance_time(20 * TICK) {
-            match effect {
-                Effect::SendToClient(_, NodeMessage::LookupReply { .. }) => reply_count += 1,
-                Effect::DeliverAfterWrite(.., input) => {
-                    let ReplicaInput::Lookup(input) = *input else {
-                        panic!("expected ReplicaInput::Lookup")
-                    };
-                    history.send_input(input);
-                }
-                _ => {}
-            }
-        }
-        assert!((1..100).contains(&reply_count), "{reply_count}");
-        total_count += reply_count;
-    }
-}
-
-#[test]
 fn lookups_end_with_their_connection() {
     let mut history = open_history(&MemoryDisk::new());
     append_batches(&mut history, &BATCHES);
     (0..1000).for_each(|_| send_lookup(&mut history, 1, create_outcome_lookup(2)));
     history.advance_time(Duration::ZERO);
-    history.send_input(LookupInput::Disconnected(ConnectionId {
-        frontend_index: 0,
-        serial: 1,
-        address_id: 0,
-    }));
+    history.send_input(LookupInput::Disconnected(ConnectionId { frontend_index: 0, serial: 1 }));
     let effects = history.advance_time(SECOND);
     assert!(!effects.iter().any(|effect| matches!(effect, Effect::SendToClient(..))));
     assert_complete(&mut history);

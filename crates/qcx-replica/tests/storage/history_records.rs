@@ -52,7 +52,7 @@ fn check_outcome(history: &mut Driver<HistoryStages>, batch: &CertifiedBatch, in
         authorizer: ACTION.authorizer(),
         number: OrderNumber(0),
     };
-    let connection = ConnectionId { frontend_index: 0, serial: index, address_id: 0 };
+    let connection = ConnectionId { frontend_index: 0, serial: 0 };
     history.send_input(LookupInput::Lookup { connection, call: 0, lookup, executed_height: 1 });
     history.advance_time(SECOND).into_iter().any(|effect| {
         let Effect::SendToClient(_, NodeMessage::LookupReply { batches, .. }) = effect else {

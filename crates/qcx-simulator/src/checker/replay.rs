@@ -209,11 +209,9 @@ impl<'a> Replay<'a> {
                 .flatten();
             let is_authorized =
                 get_requests(account, &event).into_iter().flatten().any(|(_, request)| {
-                    !reference.is_expired(request)
-                        && request.events.iter().any(|signed| {
-                            is_recorded_as(signed, &event, bot)
-                                && reference.is_authorized(request, &signed.action)
-                        })
+                    request.events.iter().any(|signed| is_recorded_as(signed, &event, bot))
+                        && !reference.is_expired(request)
+                        && reference.is_authorized(request, &event.action)
                 });
             require!(
                 is_authorized,
@@ -263,13 +261,6 @@ impl<'a> Replay<'a> {
                 &Outcome::TransferredOut { transfer_index, .. },
             ) => {
                 self.open_transfers.insert((shard, destination, transfer_index), (asset, amount));
-            }
-            (Action::TransferBack(transfer), &Outcome::TransferredOut { transfer_index, .. }) => {
-                // A repeated return finds no debit.
-                let debit =
-                    self.open_transfers.remove(&(transfer.source, shard, transfer.transfer_index));
-                self.open_transfers
-                    .extend(Some((shard, transfer.source, transfer_index)).zip(debit));
             }
             (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof), Outcome::Applied) => {
                 let debit =
@@ -322,13 +313,11 @@ fn get_counter_name(record: &Record) -> Option<&'static str> {
             BelowMinNotional => "rejections by minimum notional",
             TooManyOpenOrders => "rejections by open-order limit",
             TransferAlreadyCredited => "replayed transfer proofs",
-            TransferReturned => "credits of returned transfers",
             InvalidTransferProof => "invalid transfer proofs",
             _ => return None,
         },
         Record::Executed { event, outcome, .. } => match (&event.action, outcome) {
             (Action::Withdraw { .. }, _) => "withdrawals",
-            (Action::TransferIn(proof), _) if proof.is_refund() => "refunds",
             (Action::TransferIn(_) | Action::ApprovedTransferIn(_), _) => "credited transfers",
             (Action::RevokeKey { .. }, _) => "revoked keys",
             (Action::ActivateRules { .. }, _) => "rules activations",

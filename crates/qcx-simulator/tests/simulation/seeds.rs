@@ -64,17 +64,6 @@ fn random_scenarios_keep_the_invariants_and_reach_the_recovery_paths() {
 }
 
 #[test]
-fn returns_that_compete_with_credits_conserve_assets() {
-    let runs = check_seeds((1..60).step_by(2), |seed| {
-        let mut scenario = Scenario::generate(seed);
-        scenario.config.has_transfer_returns = true;
-        scenario.run(None)
-    });
-    assert_reached(&runs, "refunds");
-    assert_reached(&runs, "credits of returned transfers");
-}
-
-#[test]
 fn random_scenarios_with_a_wiped_disk_reach_the_checkpoint_paths() {
     let runs = check_seeds(0..20, |seed| {
         let mut scenario = Scenario::generate(seed);
@@ -164,4 +153,14 @@ fn seeds_whose_venue_operations_found_bugs_pass() {
         [303, 1099, 1961, 2391, 2669, 5010217, 5061277, 7117776, 9798454, 94024027],
         run_seed,
     );
+}
+
+#[test]
+fn voter_that_is_one_commit_behind_needs_no_expired_request() {
+    check_seeds([8109899], run_seed);
+}
+
+#[test]
+fn denial_does_not_wait_for_an_expiry_from_stale_clock_samples() {
+    check_seeds([8106527], run_seed);
 }

@@ -32,7 +32,6 @@ mod order;
 mod orders;
 mod recover;
 mod reduce;
-mod refund_transfer;
 mod register;
 mod replace;
 mod restore;
@@ -93,7 +92,6 @@ define_commands! {
     Onboard => onboard,
     Withdraw => withdraw,
     Transfer => transfer,
-    RefundTransfer => refund_transfer,
     CreditTransfer => credit_transfer,
     Account => account,
     Admin => admin,

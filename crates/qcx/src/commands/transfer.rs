@@ -6,9 +6,10 @@ use crate::report::print_notice;
 use crate::session::Session;
 use crate::submission::{SenderArguments, describe_receipt};
 use anyhow::{Result, bail, ensure};
-use qcx_client::{ClientError, Execution, Transfer, Wait};
+use qcx_client::{Account, ClientError, Transfer, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, RejectReason};
+use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{Amount, ShardId};
 use serde_json::json;
 
@@ -65,28 +66,18 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     if report.failure.is_some() {
         return Ok(report);
     }
-    let result = debit.account.credit_transfer(&receipt).wait();
-    if let Err(ClientError::TransferRejected {
-        reason: reason @ RejectReason::TransferReturned,
-        ..
-    }) = result
-    {
-        let message = format!("{reason} with `qcx refund-transfer {id} --from {source}`");
-        return Err(Failure::new(FailureKind::Rejected, message).into());
-    }
-    let credit = describe_credit(session, result).map_err(|error| Failure {
+    let credit = credit_transfer(session, &debit.account, &receipt).map_err(|error| Failure {
         kind: FailureKind::UnknownOutcome,
         message: format!(
             "shard {source} debited the amount, but the credit in shard {destination} is not \
-             confirmed: {error:#}. Complete the transfer by repeating the command with --id {id}, \
-             or undo it with `qcx refund-transfer {id} --from {source}`"
+             confirmed: {error:#}. Complete the transfer by repeating the command with --id {id}"
         ),
         id: Some(id),
     })?;
     Ok(report.merge("\n", Report::new(credit.text, json!({"credit": credit.json}))))
 }
 
-pub fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {
+fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {
     match text.parse() {
         Ok(shard) => session.check_shard(shard),
         Err(_) => session.resolve_pair_shard(text),
@@ -94,11 +85,8 @@ pub fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {
 }
 
 /// The credit's own ID stays out of errors: repeating the command with it would debit again.
-pub fn describe_credit(
-    session: &Session,
-    result: Result<Execution, ClientError>,
-) -> Result<Report> {
-    let credit = match result {
+fn credit_transfer(session: &Session, account: &Account, receipt: &Receipt) -> Result<Report> {
+    let credit = match account.credit_transfer(receipt).wait() {
         Err(error) if error.is_outcome_unknown() => bail!("no receipt arrived in time"),
         Err(ClientError::Submission { failure, .. }) => bail!(failure),
         result => result?,

@@ -3,7 +3,6 @@
 mod digests;
 mod overtaking;
 mod queue;
-mod recent_updates;
 mod retries;
 mod table;
 mod window;
@@ -172,7 +171,6 @@ pub(super) struct Pipeline {
     window: window::CongestionWindow,
     /// Whether the last flush left chained events queued.
     has_deferred_chain: bool,
-    pub recent_updates: recent_updates::RecentUpdates,
     pub is_flush_scheduled: bool,
     pub is_in_budget_queue: bool,
 }

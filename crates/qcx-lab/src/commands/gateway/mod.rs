@@ -69,8 +69,6 @@ async fn run_rounds(arguments: &Arguments) -> Result<()> {
     .await?;
     let duration = Duration::from_secs(arguments.seconds.get().into());
     println!("interface  events/s  p50 ms  p99 ms  probe p50  probe p99  gateway CPU µs/event");
-    // The gateway sends one fence before the first order of each account.
-    let mut unsent_fence_count = account_count;
     for _ in 0..arguments.round_count.get() {
         for &interface in &arguments.interfaces {
             let accounts =
@@ -83,10 +81,7 @@ async fn run_rounds(arguments: &Arguments) -> Result<()> {
             let cpu_us =
                 (fixture.read_cpu_time()? - cpu_time).as_micros() as u64 / load.event_count;
             let executed_count = fixture.read_sequence().await? - sequence;
-            let mut sent_count = load.event_count + probe.event_count;
-            if !matches!(interface, Interface::Sdk | Interface::Python) {
-                sent_count += std::mem::take(&mut unsent_fence_count);
-            }
+            let sent_count = load.event_count + probe.event_count;
             ensure!(
                 executed_count == sent_count,
                 "{executed_count} of {sent_count} events executed"

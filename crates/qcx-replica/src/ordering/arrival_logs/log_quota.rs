@@ -4,27 +4,30 @@
 //! limit it. Without this quota, a Byzantine replica could fill every block and every history file
 //! with them.
 
-use qcx_protocol::rate_limit::{RateLimit, TokenBucket};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
 use qcx_sequencer::Segment;
 
-/// In entries. The burst covers a peer that logs its whole backlog again after a restart.
-const ENTRY_LIMIT: RateLimit = RateLimit { per_second: 50_000, burst: 300_000 };
+/// In entries, like the other constants.
 const SEGMENT_COST: u64 = 4;
+const NANOSECONDS_PER_FREE_ENTRY: u64 = 20_000;
+/// Covers a peer that logs its whole backlog again after a restart.
+const BURST_ENTRY_COUNT: u64 = 300_000;
 
 #[derive(Default)]
 pub(super) struct LogQuota {
-    buckets: [TokenBucket; OPERATOR_COUNT],
+    credited_count: u64,
+    /// For each operator, the value of the allowance up to which it is spent.
+    spent_counts: [u64; OPERATOR_COUNT],
 }
 
 impl LogQuota {
     /// A request is credited when it is logged and again when it is sequenced.
     pub fn credit_requests(&mut self, request_count: usize) {
-        self.buckets.iter_mut().for_each(|bucket| bucket.refund_tokens(request_count as u64));
+        self.credited_count += request_count as u64;
     }
 
     pub fn reset_seat(&mut self, seat: OperatorId) {
-        self.buckets[seat.index()] = TokenBucket::default();
+        self.spent_counts[seat.index()] = 0;
     }
 
     /// Returns false, and charges nothing, if `segment` exceeds the author's quota.
@@ -34,7 +37,13 @@ impl LogQuota {
         segment: &Segment,
         now: Timestamp,
     ) -> bool {
-        let cost = SEGMENT_COST + segment.entries().len() as u64;
-        self.buckets[author.index()].try_consume_tokens(cost, ENTRY_LIMIT, now)
+        let allowance = self.credited_count + now.0 / NANOSECONDS_PER_FREE_ENTRY;
+        let spent_count = &mut self.spent_counts[author.index()];
+        let total = allowance.max(*spent_count) + SEGMENT_COST + segment.entries().len() as u64;
+        let is_allowed = total <= allowance + BURST_ENTRY_COUNT;
+        if is_allowed {
+            *spent_count = total;
+        }
+        is_allowed
     }
 }

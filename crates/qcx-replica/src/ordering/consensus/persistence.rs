@@ -46,16 +46,6 @@ impl Consensus {
         env.deliver_input(ReplicaInput::Wal(header.into_input(record)));
     }
 
-    /// Whether no peer message can lead to a proposal or a commit much before the next sync.
-    pub fn is_awaiting_only_sync(&self) -> bool {
-        let is_collecting_segments = self.view_state.propose_at.is_some()
-            && !self.safety.may_have_proposed(self.pacemaker.view());
-        let order_vote = self.safety.get_own_order_vote();
-        self.safety.has_unsynced_statement()
-            && !is_collecting_segments
-            && order_vote.is_none_or(|block| block.view <= self.tree.root().view)
-    }
-
     pub fn send_durable_statements(
         &mut self,
         Dependencies { env, health, logs, .. }: &mut Dependencies,

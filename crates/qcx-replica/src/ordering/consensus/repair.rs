@@ -5,8 +5,8 @@
 //! is fetched as soon as an honest vote names it, and a QC that a peer may lack is forwarded.
 
 use super::{Consensus, Environment, PeerHealth};
-use crate::ordering::compaction::omit_held_segments;
-use crate::ordering::message::{HeldCounts, PeerError};
+use crate::ordering::compaction::{HeldCounts, omit_held_segments};
+use crate::ordering::message::PeerError;
 use crate::ordering::{Defence, OrderingMessage};
 use qcx_consensus::{Block, BlockId, Conflict, ProposalStatement, Signed, VoteStatement};
 use qcx_protocol::{OperatorId, WEAK_QUORUM};
@@ -70,9 +70,8 @@ impl Consensus {
             vote.is_none_or(|vote| vote.statement != qc.statement)
                 && (voter == env.operator || health[voter].is_responsive(env.now))
         };
-        // The author is unknown if the block is missing or committed.
-        let author = self.tree.get_block(qc.block()).map(|stored| stored.block.author);
-        OperatorId::ALL.into_iter().filter(|&voter| Some(voter) != author).any(is_vote_missing)
+        (self.tree.get_block(qc.block()))
+            .is_none_or(|stored| stored.block.author.peers().into_iter().any(is_vote_missing))
     }
 
     pub fn serve_block(

@@ -3,7 +3,6 @@
 use super::probes::Probes;
 use crate::ordering::Heartbeat;
 use qcx_consensus::View;
-use qcx_protocol::rate_limit::{RateLimit, TokenBucket};
 use qcx_protocol::{Height, Timestamp};
 use std::time::Duration;
 
@@ -16,9 +15,10 @@ const IGNORE_PERIOD: Duration = Duration::from_secs(1);
 const OVER_QUOTA_COMPLAINT_PERIOD: Duration = Duration::from_millis(200);
 /// A peer this many blocks behind is not fit to lead.
 const MAX_HEIGHT_LAG: Height = 128;
-/// The limit for serving one peer's fetches, in bytes.
-const SERVICE_LIMIT: RateLimit = RateLimit { per_second: 250_000_000, burst: 7_500_000 };
-const MIN_SERVICE_BYTES: u64 = 37_500;
+/// Fetches are served at 250 MB/s for each peer, with this much burst and a minimum cost.
+const SERVICE_NANOSECONDS_PER_BYTE: u64 = 4;
+const SERVICE_BURST: Duration = Duration::from_millis(30);
+const MIN_SERVICE_COST: Duration = Duration::from_micros(150);
 
 #[derive(Default)]
 pub struct Peer {
@@ -32,7 +32,8 @@ pub struct Peer {
     /// Whether its latest heartbeat showed it voting and caught up.
     is_current: bool,
     ignored_until: Timestamp,
-    service_bucket: TokenBucket,
+    /// The time up to which its service budget is spent.
+    served_until: Timestamp,
     is_over_quota: bool,
     /// The latest scan of the request fetcher that found it over its relay quota.
     over_quota_at: Option<Timestamp>,
@@ -112,18 +113,15 @@ impl Peer {
     }
 
     pub fn was_served_since(&self, time: Timestamp) -> bool {
-        self.service_bucket.compute_ready_time(RateLimit { burst: 0, ..SERVICE_LIMIT }) > time
+        self.served_until > time
     }
 
     pub fn has_service_budget(&self, now: Timestamp) -> bool {
-        self.service_bucket.has_tokens(0, SERVICE_LIMIT, now)
+        self.served_until <= now + SERVICE_BURST
     }
 
     pub fn charge_service(&mut self, byte_count: usize, now: Timestamp) {
-        self.service_bucket.consume_tokens(
-            MIN_SERVICE_BYTES.max(byte_count as u64),
-            SERVICE_LIMIT,
-            now,
-        );
+        let cost = Duration::from_nanos(byte_count as u64 * SERVICE_NANOSECONDS_PER_BYTE);
+        self.served_until = self.served_until.max(now) + cost.max(MIN_SERVICE_COST);
     }
 }

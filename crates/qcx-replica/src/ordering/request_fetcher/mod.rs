@@ -130,8 +130,7 @@ impl RequestFetcher {
         }
         let (now, timeout) =
             (dependencies.env.now, consensus.get_fetch_timeout(dependencies.health));
-        self.scanned_at = now;
-        self.quota.set_time(now);
+        self.quota.credit_time(now - std::mem::replace(&mut self.scanned_at, now));
         self.update_quota_suspension(dependencies, timeout);
         self.next_scan_at = None;
         let mut has_fetched = false;

@@ -12,148 +12,134 @@
 //! accounts can do that to an honest peer, so the deficit is cancelled once it stalls the horizon.
 
 use qcx_consensus::View;
-use qcx_protocol::rate_limit::{RateLimit, TokenBucket};
-use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
 use qcx_sequencer::RequestSize;
+use std::time::Duration;
 
-/// The tokens for one unit of `RequestSize`.
-const UNIT: u64 = 4;
-const TOKENS_PER_ADMITTED_EVENT: u64 = 1;
-/// The burst also bounds the deficit from valid requests.
-const RELAY_LIMIT: RateLimit = RateLimit { per_second: 20_000 * UNIT, burst: 100_000 * UNIT };
-const FORGERY_DEFICIT: u64 = 2_000_000 * UNIT;
-const BURST_ALLOWANCE: u64 = 32_768 * UNIT;
-const FORWARDING_COST_FACTOR: u64 = 2;
+/// In the units of `RequestSize`, like the other constants.
+const UNITS_PER_SECOND: f64 = 20_000.0;
+const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
+const FORGERY_DEFICIT: f64 = 2_000_000.0;
+/// Bounds both the balance and the deficit from valid requests.
+const MAX_BALANCE: f64 = 100_000.0;
+const BURST_ALLOWANCE: f64 = 32_768.0;
+const FORWARDED_SHARE: f64 = 0.5;
 
-const INVALID_SIGNATURE_LIMIT: RateLimit = RateLimit { per_second: 16, burst: 128 };
-/// The invalid signatures that a peer is allowed after its deficit is cancelled.
-const RAISED_INVALID_ALLOWANCE: u64 = 2048;
-
-fn compute_cost(size: RequestSize) -> u64 {
-    u64::from(size.unit_count()) * UNIT
-}
-
-fn create_empty_bucket(deficit: u64, now: Timestamp) -> TokenBucket {
-    let mut bucket = TokenBucket::default();
-    bucket.consume_tokens(RELAY_LIMIT.burst + deficit, RELAY_LIMIT, now);
-    bucket
-}
+/// In signatures. Time refills the allowance up to the first value, a cancelled deficit to the second.
+const INVALID_ALLOWANCE: f64 = 128.0;
+const RAISED_INVALID_ALLOWANCE: f64 = 2048.0;
+const INVALID_SIGNATURES_PER_SECOND: f64 = 16.0;
 
 #[derive(Clone, Copy, Default)]
 struct PeerQuota {
-    fetch_bucket: TokenBucket,
-    /// For the peer's requests that this replica logs before the peer's log commits.
-    forwarding_bucket: TokenBucket,
-    /// The undeclared cost that is still accepted for the proposal of `proposal_view`.
-    proposal_allowance: u64,
+    balance: f64,
+    /// The units of the peer's requests that this replica may log before the peer's log commits.
+    forwarding_balance: f64,
+    /// The undeclared units that are still accepted for the proposal of `proposal_view`.
+    proposal_allowance: f64,
     proposal_view: View,
-    invalid_signature_bucket: TokenBucket,
-    /// Spent before `invalid_signature_bucket`.
-    extra_invalid_allowance: u64,
+    invalid_allowance: f64,
 }
 
 impl PeerQuota {
-    fn charge_cost(&mut self, cost: u64, now: Timestamp) {
-        let balance = self.fetch_bucket.get_balance(RELAY_LIMIT, now);
-        let max_cost = RELAY_LIMIT.burst.saturating_add_signed(balance);
-        self.fetch_bucket.consume_tokens(cost.min(max_cost), RELAY_LIMIT, now);
+    fn credit_units(&mut self, unit_count: f64) {
+        self.add_units(unit_count);
+        self.forwarding_balance = (self.forwarding_balance + unit_count * FORWARDED_SHARE)
+            .min(MAX_BALANCE * FORWARDED_SHARE);
+    }
+
+    fn add_units(&mut self, unit_count: f64) {
+        self.balance =
+            (self.balance + unit_count).clamp(self.balance.min(-MAX_BALANCE), MAX_BALANCE);
     }
 }
 
 #[derive(Default)]
 pub(super) struct RelayQuota {
     peers: [PeerQuota; OPERATOR_COUNT],
-    /// The time of the latest scan, so that a deficit ends only when a scan can use the quota.
-    now: Timestamp,
 }
 
 impl RelayQuota {
     pub fn has_deficit(&self, peer: OperatorId) -> bool {
-        !self.peers[peer.index()].fetch_bucket.has_tokens(0, RELAY_LIMIT, self.now)
+        self.peers[peer.index()].balance < 0.0
     }
 
     pub fn reset_seat(&mut self, seat: OperatorId) {
         self.peers[seat.index()] = PeerQuota::default();
     }
 
-    pub fn set_time(&mut self, now: Timestamp) {
-        self.now = now;
+    pub fn credit_time(&mut self, elapsed: Duration) {
+        let seconds = elapsed.as_secs_f64();
+        for quota in &mut self.peers {
+            quota.credit_units(seconds * UNITS_PER_SECOND);
+            let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
+            quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
+        }
     }
 
     /// Under load, the replicas admit different requests. Relays earn no credit, because a
     /// Byzantine replica's requests are relayed between the honest replicas too.
     pub fn credit_admission(&mut self, event_count: usize) {
-        let token_count = event_count as u64 * TOKENS_PER_ADMITTED_EVENT;
-        for quota in &mut self.peers {
-            quota.fetch_bucket.refund_tokens(token_count);
-            quota.forwarding_bucket.refund_tokens(token_count);
-        }
+        let unit_count = event_count as f64 * UNITS_PER_ADMITTED_EVENT;
+        self.peers.iter_mut().for_each(|quota| quota.credit_units(unit_count));
     }
 
     pub fn charge_fetch(&mut self, peer: OperatorId, size: RequestSize) {
-        self.peers[peer.index()].charge_cost(compute_cost(size), self.now);
+        self.peers[peer.index()].add_units(-f64::from(size.unit_count()));
     }
 
     pub fn charge_invalid_signature(&mut self, author: OperatorId) {
-        let (quota, now) = (&mut self.peers[author.index()], self.now);
-        let bucket = &mut quota.invalid_signature_bucket;
-        if quota.extra_invalid_allowance > 0 {
-            quota.extra_invalid_allowance -= 1;
-        } else if !bucket.try_consume_tokens(1, INVALID_SIGNATURE_LIMIT, now) {
-            quota.fetch_bucket = create_empty_bucket(FORGERY_DEFICIT, now);
+        let quota = &mut self.peers[author.index()];
+        if quota.invalid_allowance >= 1.0 {
+            quota.invalid_allowance -= 1.0;
+        } else {
+            quota.balance = -FORGERY_DEFICIT;
         }
     }
 
     pub fn cancel_forgery_deficits(&mut self) {
-        for quota in &mut self.peers {
-            if quota.fetch_bucket.get_balance(RELAY_LIMIT, self.now) < -(RELAY_LIMIT.burst as i64) {
-                quota.fetch_bucket = create_empty_bucket(0, self.now);
-                quota.invalid_signature_bucket = TokenBucket::default();
-                quota.extra_invalid_allowance =
-                    RAISED_INVALID_ALLOWANCE - INVALID_SIGNATURE_LIMIT.burst;
-            }
+        for quota in self.peers.iter_mut().filter(|quota| quota.balance < -MAX_BALANCE) {
+            (quota.balance, quota.invalid_allowance) = (0.0, RAISED_INVALID_ALLOWANCE);
         }
     }
 
     pub fn refund_fetch(&mut self, peer: OperatorId, size: RequestSize) {
-        self.peers[peer.index()].fetch_bucket.refund_tokens(compute_cost(size));
+        self.peers[peer.index()].add_units(size.unit_count().into());
     }
 
     /// Called before a fetch for the peer's proposal in `view`.
     pub fn allow_proposal_bodies(&mut self, peer: OperatorId, view: View) {
         let quota = &mut self.peers[peer.index()];
         if std::mem::replace(&mut quota.proposal_view, view) != view {
-            let balance = quota.fetch_bucket.get_balance(RELAY_LIMIT, self.now);
-            quota.proposal_allowance = balance.max(0) as u64 + BURST_ALLOWANCE;
+            quota.proposal_allowance = quota.balance.max(0.0) + BURST_ALLOWANCE;
         }
     }
 
     /// Returns whether `request`, which only `sender` holds, may be logged at once.
     pub fn charge_forwarding(&mut self, sender: OperatorId, request: &SignedRequest) -> bool {
-        let bucket = &mut self.peers[sender.index()].forwarding_bucket;
-        let is_allowed = bucket.has_tokens(0, RELAY_LIMIT, self.now);
+        let balance = &mut self.peers[sender.index()].forwarding_balance;
+        let is_allowed = *balance >= 0.0;
         if is_allowed {
-            let cost = FORWARDING_COST_FACTOR * compute_cost(request.into());
-            bucket.consume_tokens(cost, RELAY_LIMIT, self.now);
+            *balance -= f64::from(RequestSize::from(request).unit_count());
         }
         is_allowed
     }
 
-    /// Charges the cost of `request` beyond the `charged_size` of its fetch. Returns whether
-    /// it is within the sender's allowance.
+    /// Charges the units of `request` beyond the `charged_size` of its fetch. Returns whether
+    /// they are within the sender's allowance.
     pub fn charge_body(
         &mut self,
         sender: OperatorId,
         request: &SignedRequest,
         charged_size: RequestSize,
     ) -> bool {
-        let quota = &mut self.peers[sender.index()];
-        let excess = compute_cost(request.into()).saturating_sub(compute_cost(charged_size));
+        let (quota, size) = (&mut self.peers[sender.index()], RequestSize::from(request));
+        let excess = f64::from(size.unit_count().saturating_sub(charged_size.unit_count()));
         let is_allowed = excess <= quota.proposal_allowance;
         if is_allowed {
             quota.proposal_allowance -= excess;
         }
-        quota.charge_cost(excess, self.now);
+        quota.add_units(-excess);
         is_allowed
     }
 }
@@ -168,13 +154,14 @@ mod tests {
     #[test]
     fn cancelled_forgery_deficit_takes_many_more_invalid_signatures_to_renew() {
         let (mut quota, author) = (RelayQuota::default(), OperatorId::ALL[1]);
+        quota.credit_time(Duration::from_secs(60));
         for expected_count in [128, 2048] {
             let free_signatures = (0..).take_while(|_| {
                 quota.charge_invalid_signature(author);
                 !quota.has_deficit(author)
             });
             assert_eq!(free_signatures.count(), expected_count);
-            quota.set_time(quota.now + std::time::Duration::from_secs(60));
+            quota.credit_time(Duration::from_secs(60));
             assert!(quota.has_deficit(author));
             quota.cancel_forgery_deficits();
         }
@@ -195,7 +182,6 @@ mod tests {
         };
         let request = SignedRequest::sign(request, &Digest::ZERO, &key).unwrap();
         let (mut quota, leader) = (RelayQuota::default(), OperatorId::ALL[1]);
-        quota.peers[leader.index()].fetch_bucket = create_empty_bucket(0, quota.now);
         assert!(!quota.charge_body(leader, &request, RequestSize::MIN));
         assert!(quota.charge_body(leader, &request, (&request).into()));
         for (view, expected_count) in [(1, 128), (1, 0), (5, 128)] {

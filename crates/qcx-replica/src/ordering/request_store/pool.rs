@@ -138,34 +138,32 @@ impl RequestPool {
         requests.collect()
     }
 
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = RequestKey>) {
+        self.requests.prefetch_keys(keys);
+    }
+
     pub fn remove_requests(&mut self, keys: &[RequestKey]) -> Vec<Option<PooledRequest>> {
+        self.prefetch_keys(keys.iter().copied());
         let removed = Vec::from_iter(keys.iter().map(|key| self.requests.remove(key)));
         // A loop of its own overlaps the cache misses of the requests.
         removed.iter().flatten().for_each(|pooled| self.load.subtract_request(pooled));
         removed
     }
 
-    /// Assigns `new_sequence` to the requests in WAL records before `min_sequence`, and returns them.
-    pub fn move_requests(&mut self, min_sequence: u64, new_sequence: u64) -> Vec<SignedRequest> {
-        let mut moved = Vec::new();
-        self.requests.retain(|_, pooled| {
-            if pooled.wal_sequence < min_sequence {
-                pooled.wal_sequence = new_sequence;
-                moved.push(pooled.request.clone());
-            }
-            true
-        });
-        moved
-    }
-
-    pub fn remove_matching(&mut self, is_match: impl Fn(&RequestKey) -> bool) {
+    pub fn remove_matching(
+        &mut self,
+        is_match: impl Fn(&RequestKey) -> bool,
+    ) -> Vec<(RequestKey, SignedRequest)> {
+        let mut removed = Vec::new();
         self.requests.retain(|key, pooled| {
             let is_removed = is_match(key);
             if is_removed {
                 self.load.subtract_request(pooled);
+                removed.push((*key, pooled.request.clone()));
             }
             !is_removed
         });
+        removed
     }
 
     /// In order of arrival.

@@ -214,10 +214,6 @@ impl SafetyRules {
         Ok(TimeoutAction::Persist(self.queue_record(view, Some(statement))))
     }
 
-    pub fn has_unsynced_statement(&self) -> bool {
-        self.unsynced_records.iter().any(|record| record.statement.is_some())
-    }
-
     /// Returns the next statement whose record is synced.
     pub fn sign_durable_statement(&mut self, synced: SyncedSequence) -> Option<OrderingMessage> {
         assert!(synced.get() < self.next_sequence, "{synced:?} was never appended");

@@ -83,11 +83,6 @@ impl SafetyRules {
         self.ordered_block
     }
 
-    /// The block of the latest order vote that this replica has sent.
-    pub fn get_own_order_vote(&self) -> Option<BlockId> {
-        self.seats[self.context.operator.index()].order_vote.map(|(_, block)| block)
-    }
-
     /// Returns whether `nonce` is new, so that the peer has restarted. It may then have lost its
     /// order vote with its disk, and nobody can prove that vote to it, so the vote no longer counts.
     pub fn record_peer_nonce(&mut self, peer: OperatorId, nonce: u64) -> bool {

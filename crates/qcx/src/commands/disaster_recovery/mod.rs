@@ -129,10 +129,10 @@ impl Recovery {
                 find_unbacked_credit(disk, &tips, &self.chain)?
             {
                 bail!(
-                    "group {group} credited or returned a transfer at height {height}, but its debit \
-                     at height {source_height} of group {source} is lost. Restore a newer backup of \
-                     group {source}, or restore group {group} on all nodes with --below-height \
-                     {height}, and start a new plan"
+                    "group {group} credited a transfer at height {height}, but its debit at height \
+                     {source_height} of group {source} is lost. Restore a newer backup of group \
+                     {source}, or restore group {group} on all nodes with --below-height {height}, \
+                     and start a new plan"
                 );
             }
         }
