@@ -125,6 +125,7 @@ impl Simulation {
         options: SubmitOptions,
     ) -> Submission {
         let number = self.reserve_number(client);
+        let options = SubmitOptions { is_number_new: true, ..options };
         self.submit_event(client, shard, Event { number, action }, options)
     }
 

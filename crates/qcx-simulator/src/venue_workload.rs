@@ -168,7 +168,11 @@ impl Simulation {
         action: Action,
     ) -> Submission {
         let number = self.reserve_number(self.clients[client].account.0 as usize);
-        let options = SubmitOptions { is_chained: self.rng.random(), ..SubmitOptions::default() };
+        let options = SubmitOptions {
+            is_chained: self.rng.random(),
+            is_number_new: true,
+            ..SubmitOptions::default()
+        };
         self.submit_event(client, shard, Event { number, action }, options)
     }
 

@@ -91,6 +91,13 @@ impl Account {
         Self { options: SubmitOptions { is_chained: false, ..self.options }, ..self.clone() }
     }
 
+    /// Returns a handle for numbers that nobody has submitted before; see
+    /// `SubmitOptions::is_number_new`. Those from `Client::allocate_number` do not need it.
+    #[must_use]
+    pub fn with_new_numbers(&self) -> Self {
+        Self { options: SubmitOptions { is_number_new: true, ..self.options }, ..self.clone() }
+    }
+
     /// See `SubmitOptions::recipients`.
     #[must_use]
     pub fn with_recipients(&self, recipients: OperatorSet) -> Self {
@@ -133,15 +140,36 @@ impl Account {
 
     /// Submits an event under the caller's number. If the number has executed before, at any age
     /// and with any content, the result is the original outcome.
-    pub fn submit_event(&self, shard: ShardId, mut event: Event) -> PendingEvent {
+    pub fn submit_event(&self, shard: ShardId, event: Event) -> PendingEvent {
+        let (command, pending) = self.create_submission(event);
+        self.send_command(shard, command);
+        pending
+    }
+
+    /// Like `submit_event` for each of `events`, which are queued together with one deadline.
+    pub fn submit_events(&self, shard: ShardId, events: Vec<Event>) -> Vec<PendingEvent> {
+        let (commands, pending): (Vec<_>, _) =
+            events.into_iter().map(|event| self.create_submission(event)).unzip();
+        self.send_command(shard, |worker, origin, options| {
+            commands.into_iter().for_each(|command| command(worker, origin, options));
+        });
+        pending
+    }
+
+    fn create_submission(
+        &self,
+        mut event: Event,
+    ) -> (impl FnOnce(&mut Worker, Origin, SubmitOptions) + use<>, PendingEvent) {
         if let Some(bot) = self.bot {
             event.action = event.action.with_bot(bot);
         }
         let (reply, pending) = self.create_pending(event.number);
-        self.send_command(shard, |worker, origin, options| {
+        let is_number_new = self.client.lock_numbers().record_submission(event.number);
+        let command = move |worker: &mut Worker, origin, mut options: SubmitOptions| {
+            options.is_number_new |= is_number_new;
             worker.submit_event(origin, event, options, reply)
-        });
-        pending
+        };
+        (command, pending)
     }
 
     /// Submits an action under a number from `Client::allocate_number`.

@@ -1,6 +1,7 @@
 //! The thread-safe handle for applications.
 
 mod account;
+mod numbers;
 mod subscription;
 mod transfer;
 mod worker;
@@ -11,15 +12,15 @@ pub use transfer::Transfer;
 
 use crate::*;
 use futures_channel::oneshot;
+use numbers::NumberAllocator;
 use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
 use qcx_protocol::message::FeedReader;
 use qcx_protocol::query::{Query, QueryResult, ReadAnswer, ShardMarkets};
 use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use worker::{Reply, Worker, WorkerHandle, send_reply};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -75,7 +76,7 @@ struct Shared {
     genesis: Genesis,
     cluster_id: Digest,
     markets: Mutex<Arc<MarketDirectory>>,
-    last_number: AtomicU64,
+    numbers: Mutex<NumberAllocator>,
     subscription_queue_capacity: usize,
     worker: WorkerHandle,
 }
@@ -102,7 +103,7 @@ impl Client {
             genesis: genesis.clone(),
             cluster_id: core.committee().cluster_id,
             markets: Mutex::new(Arc::new(MarketDirectory::from_genesis(genesis))),
-            last_number: AtomicU64::new(0),
+            numbers: Mutex::default(),
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };
@@ -131,9 +132,11 @@ impl Client {
 
     /// Returns an event number: Unix time in microseconds, made strictly increasing.
     pub fn allocate_number(&self) -> OrderNumber {
-        let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        self.shared.last_number.fetch_max(time, Ordering::Relaxed);
-        OrderNumber(self.shared.last_number.fetch_add(1, Ordering::Relaxed) + 1)
+        self.lock_numbers().allocate_number()
+    }
+
+    fn lock_numbers(&self) -> MutexGuard<'_, NumberAllocator> {
+        self.shared.numbers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     async fn call_worker<T: Send + 'static>(

@@ -45,16 +45,17 @@ impl Account {
     ) -> Result<(Execution, Option<Execution>), ClientError> {
         let Transfer { number, source, destination, asset, amount } = transfer;
         if let Err(error) = self.check_destination(&transfer).await {
-            // An earlier call may have debited. A key without the read scope cannot check either.
+            // Only the debit of an earlier call is a reason to continue.
             match self.get_outcome(source, Authorizer::AccountManagement, number).await {
-                Ok(None) => return Err(error),
-                Ok(Some(_)) | Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
+                Ok(Some(_)) => {}
+                Ok(None) | Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
+                    return Err(error);
                 }
                 Err(error) => return Err(error),
             }
         }
         let event = Event { number, action: Action::TransferOut { destination, asset, amount } };
-        let debit = self.without_chaining().submit_event(source, event.clone()).await?;
+        let debit = self.submit_event(source, event.clone()).await?;
         if *debit.event() != event {
             return Err(ClientError::NumberConflict(number));
         }

@@ -235,7 +235,9 @@ impl ClientCore {
         prefetch::prefetch(self.context.sessions.get_key(key));
         let id = self.allocate_submission();
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
-        let submission = Submission { id, key, event, event_byte_count, options, approved };
+        let send_deadline = options.deadline.unwrap_or(Timestamp::MAX);
+        let submission =
+            Submission { id, key, event, event_byte_count, options, send_deadline, approved };
         self.submissions.enqueue_submission(self.context.now, space, submission);
         id
     }
@@ -377,7 +379,11 @@ impl ClientCore {
             self.submissions.retry_group(&self.context, group);
             self.feeds.synchronize_group(&mut self.context, &mut self.lookups, group);
         }
-        for (space, sent) in self.submissions.on_tick(&mut self.context) {
+        let overdue = self.submissions.on_tick(&mut self.context);
+        for (space, submission) in overdue.unsent {
+            self.detach_unsent(space, submission);
+        }
+        for (space, sent) in overdue.sent {
             let id = EventId { space, number: sent.submission.event.number };
             self.start_expiry_check(id, sent, DetachCause::Deadline);
         }

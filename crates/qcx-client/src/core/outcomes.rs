@@ -22,6 +22,8 @@ pub(super) enum DetachCause {
     /// Two operators show that the number is used or below the floor.
     Used,
     Deadline,
+    /// Like `Deadline`, but no request carried the event.
+    NotSent,
     /// The latest version was skipped as unauthorized, but an earlier one may have executed.
     Unauthorized,
     /// Like `Unauthorized`, for a refusal of the event's tag.
@@ -87,6 +89,7 @@ impl ClientCore {
                 // After a retry, the duplicate may be a later version of the same submission.
                 let is_resubmission = (detached.cause == DetachCause::Duplicate
                     && !detached.was_retried)
+                    || detached.cause == DetachCause::NotSent
                     || detached.event.is_some_and(|submitted| !submitted.executes_as(event));
                 self.context
                     .complete_submission(detached.id, create_execution(is_resubmission, None));
@@ -229,6 +232,22 @@ impl ClientCore {
         }
     }
 
+    /// Fails `submission` at its deadline, which can be later than its `send_deadline`.
+    pub(super) fn detach_unsent(&mut self, space: NumberSpace, submission: Submission) {
+        let Submission { id, key, event, approved, options, .. } = submission;
+        let event_id = EventId { space, number: event.number };
+        self.detached.entry(event_id).or_default().push(DetachedSubmission {
+            id,
+            key,
+            event: Some(event),
+            approved,
+            last_refusal: None,
+            was_retried: false,
+            cause: DetachCause::NotSent,
+            timeout_at: options.deadline.unwrap_or(self.context.now),
+        });
+    }
+
     /// Reads the number's status at a time when no version of the request can execute any more.
     pub(super) fn start_expiry_check(
         &mut self,
@@ -236,8 +255,15 @@ impl ClientCore {
         sent: SentSubmission,
         cause: DetachCause,
     ) {
-        let (now, min_time) = (self.context.now, sent.expires_at + Duration::from_nanos(1));
+        let (now, mut min_time) = (self.context.now, sent.expires_at + Duration::from_nanos(1));
         let shard_time = self.context.sessions.estimate_time(now, id.space.shard);
+        // The answer is no older than the caller's deadline, even if `send_deadline` is earlier.
+        if let (DetachCause::Deadline, Some(time), Some(deadline)) =
+            (cause, shard_time, sent.submission.options.deadline)
+            && deadline > now
+        {
+            min_time = min_time.max(time + (deadline - now));
+        }
         // The limit binds only if the replicas' clocks have stepped back.
         let remaining_lifetime =
             (min_time - shard_time.unwrap_or(min_time)).min(self.context.config.request_lifetime);
@@ -302,9 +328,19 @@ impl ClientCore {
         let is_overdue = |detached: &DetachedSubmission| detached.timeout_at <= now;
         let overdue = self.detached.iter().filter(|(_, list)| list.iter().any(is_overdue));
         for id in overdue.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.fail_detached(id, is_overdue, |detached| SubmissionFailure::Unknown {
-                last_refusal: detached.last_refusal,
-            });
+            for detached in self.take_detached(id, is_overdue) {
+                let failure = match detached.cause {
+                    // The approvers hold copies of approvals that this client never sent.
+                    DetachCause::NotSent => self.context.confirm_denial(
+                        SubmissionFailure::NotSent,
+                        detached.approved.as_deref(),
+                        id.space,
+                        Timestamp::ZERO,
+                    ),
+                    _ => SubmissionFailure::Unknown { last_refusal: detached.last_refusal },
+                };
+                self.context.complete_submission(detached.id, Err(failure));
+            }
         }
     }
 

@@ -23,6 +23,12 @@ pub(super) const PREFETCH_COUNT: usize = 16;
 const MAX_SPARE_PIPELINES: usize = 256;
 
 #[derive(Default)]
+pub(super) struct OverdueSubmissions {
+    pub unsent: Vec<(NumberSpace, Submission)>,
+    pub sent: Vec<(NumberSpace, SentSubmission)>,
+}
+
+#[derive(Default)]
 pub(super) struct Submissions {
     /// Holds no empty pipeline.
     pipelines: HashMap<NumberSpace, Box<Pipeline>>,
@@ -56,7 +62,7 @@ impl Submissions {
             pipeline.reset(now);
             pipeline
         });
-        pipeline.push(submission);
+        pipeline.push(now, submission);
         if !std::mem::replace(&mut pipeline.is_flush_scheduled, true) {
             self.flush_queue.push(space);
         }
@@ -269,24 +275,18 @@ impl Submissions {
         }
     }
 
-    /// Retries requests, and returns the sent submissions whose deadline has passed.
-    pub fn on_tick(&mut self, context: &mut Context) -> Vec<(NumberSpace, SentSubmission)> {
+    /// Retries requests, and returns the submissions whose `send_deadline` has passed.
+    pub fn on_tick(&mut self, context: &mut Context) -> OverdueSubmissions {
         let due = self.retransmission_times.extract_if(.., |_, time| *time <= context.now);
         for (node, _) in Vec::from_iter(due) {
             self.retransmit_requests(context, node, 1..=WEAK_QUORUM);
         }
-        let mut overdue = Vec::new();
+        let mut overdue = OverdueSubmissions::default();
         for space in self.list_spaces(|pipeline| pipeline.is_scan_due(context.now)) {
             let needs_budget = self.update_pipeline(space, |pipeline, digests| {
                 let (unsent, sent) = pipeline.take_overdue(context.now, digests);
-                for submission in unsent {
-                    // The approvers hold copies of approvals that this client never sent.
-                    let (denial, approved) = (SubmissionFailure::NotSent, submission.approved);
-                    let failure =
-                        context.confirm_denial(denial, approved.as_deref(), space, Timestamp::ZERO);
-                    context.complete_submission(submission.id, Err(failure));
-                }
-                overdue.extend(sent.into_iter().map(|sent| (space, sent)));
+                overdue.unsent.extend(unsent.into_iter().map(|unsent| (space, unsent)));
+                overdue.sent.extend(sent.into_iter().map(|sent| (space, sent)));
                 pipeline.retry_requests(context, space, digests)
                     && !std::mem::replace(&mut pipeline.is_in_budget_queue, true)
             });

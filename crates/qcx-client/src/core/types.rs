@@ -87,11 +87,13 @@ pub(super) struct EventId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SubmitOptions {
-    /// Local time at which retries stop and the request expires. `None` retries without limit.
+    /// Local time by which retries stop and the request expires. `None` retries without limit.
     pub deadline: Option<Timestamp>,
-    /// Chained events of one account, shard and authorizer execute in submission order. Clear this
-    /// for a resubmission: its number may be used already, so it cannot hold back a successor.
+    /// Chained events of one account, shard and authorizer execute in submission order.
     pub is_chained: bool,
+    /// The caller guarantees that nobody has submitted this number before. Later chained requests
+    /// are then sent without waiting for its result, because the shard can hold them back.
+    pub is_number_new: bool,
     /// Lets a chained `Action::Cancel` execute before earlier events while the nodes refuse them,
     /// unless one of them creates or changes its target. Later events still follow it.
     pub can_overtake: bool,
@@ -101,7 +103,13 @@ pub struct SubmitOptions {
 
 impl Default for SubmitOptions {
     fn default() -> Self {
-        Self { deadline: None, is_chained: true, can_overtake: false, recipients: OperatorSet::ALL }
+        Self {
+            deadline: None,
+            is_chained: true,
+            is_number_new: false,
+            can_overtake: false,
+            recipients: OperatorSet::ALL,
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tests `ClientCore` against scripted replicas, honest and Byzantine, in simulated time.
 
 mod byzantine;
+mod call_order;
 mod connections;
 mod delivery_modes;
 mod feeds;

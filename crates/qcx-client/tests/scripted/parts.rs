@@ -35,7 +35,13 @@ impl Trader {
 
     fn submit_event(&mut self, shard: u16, event: Event) -> SubmissionId {
         let origin = Origin { shard: ShardId(shard), account: TRADER, key: self.key };
-        self.core.submit_event(origin, event, SubmitOptions::default()).unwrap()
+        self.core
+            .submit_event(
+                origin,
+                event,
+                SubmitOptions { is_number_new: true, ..Default::default() },
+            )
+            .unwrap()
     }
 
     /// Returns the requests that node 0 receives within `duration_ms`.

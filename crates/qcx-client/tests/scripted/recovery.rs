@@ -214,3 +214,56 @@ fn client_without_a_session_signs_nothing() {
     venue.run_milliseconds(100);
     assert!(!venue.get_execution(refused).is_resubmission);
 }
+
+#[test]
+fn busy_account_resumes_after_an_outage_longer_than_its_timeout() {
+    let outages: [fn(&mut Venue, bool); 2] = [
+        |venue, is_down| venue.update_replicas(|replica| replica.is_unreachable = is_down),
+        |venue, is_down| venue.is_stalled = is_down,
+    ];
+    let cases = [(10_000, 11_950, 1), (10_000, 12_700, 4), (1000, 2500, 1), (3000, 4990, 1)];
+    for (outage_index, set_outage) in outages.into_iter().enumerate() {
+        for (timeout_ms, outage_ms, orders_per_step) in cases {
+            let (mut venue, mut numbers) = (Venue::new(), 1..);
+            venue.request_latency = Duration::from_millis(100);
+            let mut send_orders = |venue: &mut Venue, duration_ms: u64| {
+                let mut ids = Vec::new();
+                for _ in 0..duration_ms / 5 {
+                    for number in numbers.by_ref().take(orders_per_step) {
+                        ids.push(venue.submit_with_timeout(create_buy(number), timeout_ms));
+                    }
+                    venue.run_milliseconds(5);
+                }
+                ids
+            };
+            set_outage(&mut venue, true);
+            send_orders(&mut venue, outage_ms);
+            set_outage(&mut venue, false);
+            let ids = send_orders(&mut venue, 500);
+            send_orders(&mut venue, 1500);
+            let case = format!("outage {outage_index} of {outage_ms} ms, timeout_ms {timeout_ms}");
+            assert!(ids.iter().all(|&id| matches!(venue.find_result(id), Some(Ok(_)))), "{case}");
+            assert!(ids.iter().map(|&id| venue.get_execution(id).sequence()).is_sorted(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn event_with_a_shared_deadline_fails_no_earlier_than_its_own() {
+    for is_unreachable in [false, true] {
+        let mut venue = Venue::new();
+        venue.update_replicas(|replica| {
+            (replica.is_censoring, replica.is_unreachable) = (true, is_unreachable);
+        });
+        let [_, second] = [9000, 10_000]
+            .map(|timeout_ms| venue.submit_with_timeout(create_buy(timeout_ms), timeout_ms));
+        venue.run_milliseconds(9990);
+        assert!(venue.find_result(second).is_none());
+        venue.run_milliseconds(50);
+        match venue.get_failure(second) {
+            SubmissionFailure::NotSent => assert!(is_unreachable),
+            SubmissionFailure::Expired { .. } => assert!(!is_unreachable),
+            failure => panic!("unexpected failure {failure:?}"),
+        }
+    }
+}

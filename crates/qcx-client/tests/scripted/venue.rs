@@ -104,6 +104,9 @@ pub struct Venue {
     /// No batch commits.
     pub is_stalled: bool,
     pub admitted_requests: Vec<RequestPart>,
+    /// The time from the client's sending of a request to its admission.
+    pub request_latency: Duration,
+    requests_in_transit: VecDeque<(Timestamp, RequestPart)>,
     pub history: Vec<(Leaf, ProvenLeaves)>,
     ordered_digests: BTreeSet<Digest>,
     height: Height,
@@ -132,6 +135,8 @@ impl Venue {
             time: Timestamp::ZERO + Duration::from_secs(2000),
             is_stalled: false,
             admitted_requests: Vec::new(),
+            request_latency: Duration::ZERO,
+            requests_in_transit: VecDeque::new(),
             history: Vec::new(),
             ordered_digests: BTreeSet::new(),
             height: 0,
@@ -198,13 +203,28 @@ impl Venue {
     }
 
     pub fn submit_event(&mut self, event: Event) -> SubmissionId {
+        self.core
+            .submit_event(
+                self.origin,
+                event,
+                SubmitOptions { is_number_new: true, ..Default::default() },
+            )
+            .unwrap()
+    }
+
+    /// Submits a number that may be used.
+    pub fn resubmit_event(&mut self, event: Event) -> SubmissionId {
         self.core.submit_event(self.origin, event, SubmitOptions::default()).unwrap()
     }
 
     pub fn submit_with_timeout(&mut self, event: Event, timeout_ms: u64) -> SubmissionId {
         let deadline = Some(self.get_client_time() + Duration::from_millis(timeout_ms));
         self.core
-            .submit_event(self.origin, event, SubmitOptions { deadline, ..Default::default() })
+            .submit_event(
+                self.origin,
+                event,
+                SubmitOptions { deadline, is_number_new: true, ..Default::default() },
+            )
             .unwrap()
     }
 
@@ -270,6 +290,7 @@ impl Venue {
     pub fn run_milliseconds(&mut self, duration_ms: u64) {
         for _ in 0..u128::from(duration_ms) / STEP.as_millis() {
             self.time = self.time + STEP;
+            self.admit_arrived_requests();
             (0..OPERATOR_COUNT).for_each(|node| self.update_connection(node));
             if self.core.next_deadline() <= self.get_client_time() {
                 self.flush_client();
@@ -280,6 +301,14 @@ impl Venue {
             }
             (0..OPERATOR_COUNT).for_each(|node| self.deliver_messages(node));
             self.events.extend(std::iter::from_fn(|| self.core.pop_event()));
+        }
+    }
+
+    fn admit_arrived_requests(&mut self) {
+        while let Some((_, request)) =
+            self.requests_in_transit.pop_front_if(|(time, _)| *time <= self.time)
+        {
+            self.admitted_requests.push(request);
         }
     }
 
@@ -329,7 +358,8 @@ impl Venue {
                         .outbox
                         .push_back(NodeMessage::Refused { request: request.digest(), cause });
                 } else if !replica.is_censoring && self.ordered_digests.insert(request.digest()) {
-                    self.admitted_requests.push(request);
+                    self.requests_in_transit.push_back((self.time + self.request_latency, request));
+                    self.admit_arrived_requests();
                 }
             }
             ClientMessage::Login { key, signature } => {

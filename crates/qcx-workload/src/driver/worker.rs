@@ -290,7 +290,12 @@ impl<'a> Worker<'a> {
             return self.complete_row(refused);
         }
         let (is_chained, can_overtake) = (!is_repeated, !self.context.options.is_ordered);
-        let options = SubmitOptions { is_chained, can_overtake, ..SubmitOptions::default() };
+        let options = SubmitOptions {
+            is_chained,
+            is_number_new: !is_repeated,
+            can_overtake,
+            ..SubmitOptions::default()
+        };
         match self.driver.core_mut(client).submit_event(origin, event, options) {
             Ok(id) => {
                 self.submissions.insert((client, id), PendingSubmission::Row(pending));

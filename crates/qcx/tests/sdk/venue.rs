@@ -179,3 +179,16 @@ fn transfer_to_an_unregistered_shard_is_never_denied_after_its_debit() {
     account.transfer_escrow(transfer).wait().unwrap();
     assert_eq!(get_available_usd(account, destination), amount);
 }
+
+#[test]
+fn key_that_cannot_check_the_destination_debits_nothing() {
+    let fixture = Fixture::start();
+    let (source, destination, amount) = (ShardId(0), ShardId(1), Amount::from_integer(100));
+    let (key, scopes) = (derive_test_key("api", 0), Scopes { withdraw: true, ..Scopes::default() });
+    fixture.taker.set_api_key(source, key.public_key(), scopes).wait().unwrap();
+    let transfer = Transfer { number: OrderNumber(1), source, destination, asset: USD, amount };
+    let delegate = fixture.client.open_account(fixture.taker.id(), key);
+    let error = delegate.transfer_escrow(transfer).wait().unwrap_err();
+    assert!(!error.is_outcome_unknown(), "{error}");
+    assert_eq!(get_available_usd(&fixture.taker, source), Amount::from_integer(INITIAL_BALANCE));
+}

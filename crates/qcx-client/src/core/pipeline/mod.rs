@@ -1,5 +1,6 @@
 //! The queued events and the requests in flight of one account, shard and authorizer.
 
+mod deadlines;
 mod digests;
 mod overtaking;
 mod queue;
@@ -36,6 +37,8 @@ pub(super) struct Submission {
     pub event: Event,
     pub event_byte_count: usize,
     pub options: SubmitOptions,
+    /// When its retries stop and its requests expire. No later than `options.deadline`.
+    pub send_deadline: Timestamp,
     pub approved: Option<Arc<ApprovedEvents>>,
 }
 
@@ -55,7 +58,7 @@ impl Submission {
     }
 
     fn get_deadline(&self) -> Timestamp {
-        self.options.deadline.unwrap_or(Timestamp::MAX)
+        self.send_deadline
     }
 }
 
@@ -167,6 +170,7 @@ pub(super) struct Pipeline {
     /// Whether a chained submission can expire before its predecessor. Its request may then still
     /// wait in the shard, and would execute after successors that were merged with the predecessor.
     has_deadline_inversion: bool,
+    shared_deadlines: deadlines::SharedDeadlines,
     overtaking: overtaking::Overtaking,
     window: window::CongestionWindow,
     /// Whether the last flush left chained events queued.
@@ -214,10 +218,14 @@ impl Pipeline {
         self.next_scan_at <= now || self.retry_at.is_some_and(|retry_at| retry_at <= now)
     }
 
-    pub fn push(&mut self, mut submission: Submission) {
-        self.next_scan_at = self.next_scan_at.min(submission.get_deadline());
+    pub fn push(&mut self, now: Timestamp, mut submission: Submission) {
         submission.options.can_overtake &= submission.options.is_chained;
         self.unchain_if_independent(&mut submission);
+        if let SubmitOptions { is_chained: true, deadline: Some(deadline), .. } = submission.options
+        {
+            submission.send_deadline = self.shared_deadlines.round_deadline(now, deadline);
+        }
+        self.next_scan_at = self.next_scan_at.min(submission.get_deadline());
         if submission.options.is_chained {
             self.has_deadline_inversion |= submission.get_deadline() < self.max_chained_deadline;
             self.max_chained_deadline = self.max_chained_deadline.max(submission.get_deadline());
@@ -240,7 +248,7 @@ impl Pipeline {
             .chain(self.chained_queue.iter_mut())
             .chain(self.unchained_queue.iter_mut());
         for submission in submissions.filter(|submission| is_match(submission.id)) {
-            submission.options.deadline = Some(now);
+            (submission.options.deadline, submission.send_deadline) = (Some(now), now);
             self.next_scan_at = Timestamp::ZERO;
         }
     }
@@ -282,8 +290,10 @@ impl Pipeline {
         let (limit, max_event_count) =
             (context.config.max_requests_in_flight, context.config.max_events_per_request);
         // Until a retry succeeds, further chained requests would only add to the overload.
-        let can_extend_chain = self.requests.len() < self.window.get_size(limit)
-            && self.find_blocking_request().is_none();
+        let can_extend_chain = !self.chained_queue.is_empty()
+            && self.requests.len() < self.window.get_size(limit)
+            && self.find_blocking_request().is_none()
+            && !self.may_end_with_used_number();
         let end_id = self.overtaking.get_first_pending_id();
         let batch = can_extend_chain
             .then(|| self.chained_queue.take_batch(max_event_count, end_id))
@@ -296,8 +306,16 @@ impl Pipeline {
         batch
     }
 
-    /// Returns `after` for the request `serial`: the largest pending number of the preceding
-    /// chained request, because that number is the least likely to have been used before.
+    /// Whether the last chained request may hold a number that is used already. Such a number in
+    /// `after` would hold nothing back, so that request gets no successor while it is in flight.
+    fn may_end_with_used_number(&self) -> bool {
+        let last = self.requests.range(..).rfind(|(_, request)| request.get_options().is_chained);
+        last.is_some_and(|(_, request)| {
+            request.submissions.iter().any(|submission| !submission.options.is_number_new)
+        })
+    }
+
+    /// Returns `after` for the request `serial`: a pending number of the preceding chained request.
     fn find_predecessor(&self, first: &Submission, serial: RequestSerial) -> Option<OrderNumber> {
         if !first.options.is_chained {
             return None;
@@ -366,6 +384,10 @@ impl Pipeline {
         }
         self.failed_numbers.extend(sent.iter().map(|sent| sent.submission.event.number));
         self.retry_successors_of_failures();
+        if sent.iter().any(|sent| sent.submission.options.is_chained) {
+            // A backoff would use up the time until the next shared deadline.
+            self.retry_at = Some(now);
+        }
         let in_flight = self.requests.iter_submissions();
         self.next_scan_at = (in_flight.map(Submission::get_deadline))
             .chain(self.chained_queue.find_next_deadline())
@@ -384,7 +406,7 @@ fn create_request(
     after: Option<OrderNumber>,
 ) -> Request {
     let first = &submissions[0];
-    let lifetime = (submissions.iter().filter_map(|submission| submission.options.deadline))
+    let lifetime = (submissions.iter().map(Submission::get_deadline))
         .fold(context.config.request_lifetime, |lifetime, deadline| {
             lifetime.min(deadline - context.now)
         });

@@ -1,0 +1,22 @@
+//! Call order around numbers that are used already.
+
+use crate::venue::*;
+
+#[test]
+fn resubmission_does_not_release_its_successor_before_a_lost_request() {
+    for shares_request in [false, true] {
+        let mut venue = Venue::new();
+        venue.submit_event(create_buy(9));
+        venue.run_milliseconds(20);
+        venue.update_replicas(|replica| replica.is_censoring = true);
+        let lost = venue.submit_event(create_buy(1));
+        venue.run_milliseconds(if shares_request { 0 } else { 5 });
+        let resubmission = venue.resubmit_event(create_buy(9));
+        venue.flush_client();
+        venue.update_replicas(|replica| replica.is_censoring = false);
+        let successor = venue.submit_event(create_buy(10));
+        venue.run_milliseconds(4000);
+        assert!(venue.get_execution(lost).sequence() < venue.get_execution(successor).sequence());
+        assert_eq!(venue.get_execution(resubmission).sequence(), 7);
+    }
+}
