@@ -2,7 +2,7 @@
 
 use crate::catalog::{Catalog, is_marker};
 use crate::mover::Mover;
-use crate::read_cache::ReadCache;
+use crate::read_cache::{ArchivedFile, ReadCache};
 use crate::{ObjectDirectory, StorageLocation};
 use qcx_storage::disk::{Disk, FileReader, FileWriter};
 use qcx_storage::listing::Listing;
@@ -10,8 +10,9 @@ use qcx_storage::names::FileName;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::num::NonZeroU64;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,8 +39,10 @@ pub struct ArchivedDisk {
     local: Arc<dyn Disk>,
     catalog: Arc<Catalog>,
     cache: Arc<ReadCache>,
-    /// `None` if the disk is only read. Dropping the sender stops the thread.
-    mover: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+    /// `None` if the disk is only read.
+    mover: Option<(CancellationToken, JoinHandle<()>)>,
+    /// Archived files that reach this height are not listed.
+    end_height: u64,
 }
 
 impl ArchivedDisk {
@@ -57,25 +60,50 @@ impl ArchivedDisk {
             tracing::warn!(%error, "cannot list the archive; missing history comes from peers");
         }
         let cache = Arc::new(ReadCache::new(archive.clone(), false));
-        let (stop_sender, stop_receiver) = mpsc::channel();
+        let cancellation = CancellationToken::new();
         let mover = Mover {
             local: local.clone(),
-            archive,
+            archive: archive.with_cancellation(cancellation.clone()),
             catalog: catalog.clone(),
             config,
             report_failure: Box::new(report_failure),
-            stop_receiver,
+            damaged_names: Default::default(),
         };
         let thread =
             thread::Builder::new().name("archive".into()).spawn(|| mover.run_until_stopped())?;
-        Ok(Self { local, catalog, cache, mover: Some((stop_sender, thread)) })
+        Ok(Self {
+            local,
+            catalog,
+            cache,
+            mover: Some((cancellation, thread)),
+            end_height: u64::MAX,
+        })
     }
 
     /// Changes no file, so a node may be running. Reads wait for the archive.
     pub fn open_read_only(local: Arc<dyn Disk>, archive: ObjectDirectory) -> io::Result<Self> {
         let catalog = Arc::new(Catalog::read_markers(local.clone())?);
         catalog.load_files(&archive)?;
-        Ok(Self { local, catalog, cache: Arc::new(ReadCache::new(archive, true)), mover: None })
+        Ok(Self {
+            local,
+            catalog,
+            cache: Arc::new(ReadCache::new(archive, true)),
+            mover: None,
+            end_height: u64::MAX,
+        })
+    }
+
+    /// Omits the archived files above the local history, which a restore has left out.
+    pub fn limit_to_local_heights(mut self) -> io::Result<Self> {
+        let files = FileName::list_files(&*self.local)?;
+        let end_heights = files.iter().map(|file| match file {
+            FileName::OpenSegment { first_height } => *first_height,
+            FileName::SealedSegment { heights } => heights.end,
+            FileName::Checkpoint { height, .. } => height + 1,
+            _ => 0,
+        });
+        self.end_height = end_heights.max().unwrap_or(0);
+        Ok(self)
     }
 
     /// A read-only disk must observe the files that a running node moves.
@@ -86,8 +114,8 @@ impl ArchivedDisk {
 
 impl Drop for ArchivedDisk {
     fn drop(&mut self) {
-        if let Some((stop_sender, thread)) = self.mover.take() {
-            drop(stop_sender);
+        if let Some((cancellation, thread)) = self.mover.take() {
+            cancellation.cancel();
             if thread.join().is_err() {
                 tracing::error!("the archive thread panicked");
             }
@@ -101,7 +129,10 @@ impl Disk for ArchivedDisk {
         let mut names = self.local.list_files()?;
         names.retain(|name| !is_marker(name));
         self.reload_if_read_only()?;
-        names.extend(self.catalog.list_names());
+        let is_visible = |name: &String| {
+            FileName::parse(name).is_some_and(|file| file.is_below(self.end_height))
+        };
+        names.extend(self.catalog.list_names().into_iter().filter(is_visible));
         names.sort();
         names.dedup();
         Ok(names)
@@ -149,25 +180,5 @@ impl Disk for ArchivedDisk {
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         self.local.get_available_bytes()
-    }
-}
-
-struct ArchivedFile {
-    cache: Arc<ReadCache>,
-    name: String,
-    size: u64,
-}
-
-impl FileReader for ArchivedFile {
-    fn get_size(&self) -> io::Result<u64> {
-        Ok(self.size)
-    }
-
-    fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
-        match offset.saturating_add(size as u64) {
-            end if end > self.size => Err(io::ErrorKind::UnexpectedEof.into()),
-            end if end == offset => Ok(Vec::new()),
-            end => self.cache.read_range(&self.name, self.size, offset..end),
-        }
     }
 }

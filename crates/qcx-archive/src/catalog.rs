@@ -5,9 +5,12 @@
 
 use crate::ObjectDirectory;
 use parking_lot::Mutex;
+use qcx_storage::disk::FileReader;
 use qcx_storage::listing::{Listing, ListingKind};
 use qcx_storage::names::FileName;
-use qcx_storage::{Disk, is_data_loss};
+use qcx_storage::truncation::truncate_history;
+use qcx_storage::{Disk, MemoryDisk, is_data_loss};
+use rangemap::RangeSet;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
@@ -32,7 +35,7 @@ pub fn is_marker(name: &str) -> bool {
     name == IMPORTED_MARKER || name.contains(MARKER_INFIX) || Listing::parse(name).is_some()
 }
 
-fn list_archived_files(archive: &ObjectDirectory) -> io::Result<FileSizes> {
+pub fn list_archived_files(archive: &ObjectDirectory) -> io::Result<FileSizes> {
     let mut files = archive.list_files()?;
     files.retain(|name, _| FileName::parse(name).is_some_and(|name| name.is_permanent()));
     Ok(files)
@@ -44,6 +47,53 @@ fn parse_markers(names: &[String]) -> FileSizes {
         Some((name.to_owned(), size.parse().ok()?))
     });
     sizes.collect()
+}
+
+/// Returns the heights of the segments that the markers and listings of `local` name.
+pub fn list_archived_heights(local: &dyn Disk) -> io::Result<RangeSet<u64>> {
+    let names = local.list_files()?;
+    let mut heights = FileName::collect_segment_heights(&parse_names(&parse_markers(&names)));
+    let listings = names.iter().filter_map(|name| Listing::parse(name));
+    let listings = listings.filter(|listing| listing.kind == ListingKind::Segments);
+    heights.extend(listings.map(|listing| listing.heights));
+    Ok(heights)
+}
+
+pub fn parse_names(sizes: &FileSizes) -> Vec<FileName> {
+    sizes.keys().filter_map(|name| FileName::parse(name)).collect()
+}
+
+/// Makes the markers of a stopped replica list exactly the files of `archive`.
+pub fn replace_markers(local: Arc<dyn Disk>, archive: &ObjectDirectory) -> io::Result<()> {
+    local.remove_file(IMPORTED_MARKER)?;
+    let names = local.list_files()?;
+    names.iter().filter(|name| is_marker(name)).try_for_each(|name| local.remove_file(name))?;
+    Catalog::read_markers(local)?.import_files(archive)
+}
+
+/// Moves the files that reach `end_height` to the subdirectory `abandoned-<epoch>`. A segment's
+/// earlier records stay, in a new segment.
+pub fn move_abandoned_files(
+    archive: &ObjectDirectory,
+    epoch: u64,
+    end_height: u64,
+) -> io::Result<()> {
+    let sizes = list_archived_files(archive)?;
+    for file in parse_names(&sizes).iter().filter(|file| !file.is_below(end_height)) {
+        let (name, copy) = (file.to_string(), MemoryDisk::new());
+        if file.get_first_batch_height().is_some_and(|height| height < end_height) {
+            copy.replace_file(
+                &name,
+                archive.open_reader(&name, sizes[&name]).read_range(0, sizes[&name] as usize)?,
+            );
+            truncate_history(&copy, end_height, |name| copy.remove_file(name))?;
+        }
+        for prefix_name in copy.list_files()? {
+            archive.upload_file(&prefix_name, &*copy.open_reader(&prefix_name)?, |_| Ok(()))?;
+        }
+        archive.move_file(&name, &format!("abandoned-{epoch}"))?;
+    }
+    Ok(())
 }
 
 impl Catalog {

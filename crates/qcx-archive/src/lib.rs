@@ -11,5 +11,6 @@ mod object_directory;
 mod read_cache;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
-pub use backup::{CopySummary, create_backup, create_offline_backup, restore_backup};
+pub use backup::{Backup, CopySummary, Recoveries, create_backup};
+pub use catalog::{move_abandoned_files, replace_markers};
 pub use object_directory::{ObjectDirectory, StorageLocation};

@@ -4,9 +4,10 @@ use crate::catalog::Catalog;
 use crate::{ArchiveConfig, ObjectDirectory};
 use qcx_storage::Disk;
 use qcx_storage::names::FileName;
+use qcx_storage::verification::verify_file;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
@@ -17,12 +18,12 @@ pub struct Mover {
     pub catalog: Arc<Catalog>,
     pub config: ArchiveConfig,
     pub report_failure: Box<dyn Fn() + Send>,
-    /// Disconnects when the thread must stop.
-    pub stop_receiver: Receiver<()>,
+    /// These files stay local, so that they never replace an intact copy.
+    pub damaged_names: BTreeSet<String>,
 }
 
 impl Mover {
-    pub fn run_until_stopped(self) {
+    pub fn run_until_stopped(mut self) {
         loop {
             match self.move_files() {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => {
@@ -31,34 +32,28 @@ impl Mover {
                 }
                 _ => {}
             }
-            if self.wait_until(Instant::now() + SCAN_INTERVAL).is_err() {
+            if self.archive.wait_until(Instant::now() + SCAN_INTERVAL).is_err() {
                 return;
             }
         }
     }
 
-    fn wait_until(&self, deadline: Instant) -> io::Result<()> {
-        match self.stop_receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-            Err(RecvTimeoutError::Timeout) => Ok(()),
-            _ => Err(io::ErrorKind::Interrupted.into()),
-        }
-    }
-
-    fn move_files(&self) -> io::Result<()> {
+    fn move_files(&mut self) -> io::Result<()> {
         let mut next_part_at = Instant::now();
-        for (name, size) in self.select_files()? {
-            self.archive.upload_file(
-                &name,
-                &*self.local.open_reader(&name)?,
-                size,
-                |part_size| {
-                    self.wait_until(next_part_at)?;
-                    let seconds =
-                        part_size as f64 / self.config.upload_bytes_per_second.get() as f64;
-                    next_part_at = Instant::now() + Duration::from_secs_f64(seconds);
-                    Ok(())
-                },
-            )?;
+        for (file, size) in self.select_files()? {
+            let name = file.to_string();
+            let reader = Arc::from(self.local.open_reader(&name)?);
+            if !verify_file(&file, Arc::clone(&reader))?.is_intact {
+                tracing::warn!(name, "a damaged file is not archived");
+                self.damaged_names.insert(name);
+                continue;
+            }
+            self.archive.upload_file(&name, &*reader, |part_size| {
+                self.archive.wait_until(next_part_at)?;
+                let seconds = part_size as f64 / self.config.upload_bytes_per_second.get() as f64;
+                next_part_at = Instant::now() + Duration::from_secs_f64(seconds);
+                Ok(())
+            })?;
             self.catalog.insert_file(name.clone(), size)?;
             self.local.remove_file(&name)?;
         }
@@ -66,7 +61,7 @@ impl Mover {
     }
 
     /// Returns the files beyond `retained_local_bytes` that no restart replays, oldest first.
-    fn select_files(&self) -> io::Result<Vec<(String, u64)>> {
+    fn select_files(&self) -> io::Result<Vec<(FileName, u64)>> {
         let checkpoint_heights = FileName::list_checkpoint_heights(&*self.local)?;
         let replay_height = checkpoint_heights.first().copied().unwrap_or(0);
         let (mut selected, mut newer_bytes) = (Vec::new(), 0);
@@ -77,8 +72,11 @@ impl Mover {
             let name = file.to_string();
             let size = self.local.open_reader(&name)?.get_size()?;
             newer_bytes += size;
-            if newer_bytes > self.config.retained_local_bytes && end_height <= replay_height {
-                selected.push((name, size));
+            if newer_bytes > self.config.retained_local_bytes
+                && end_height <= replay_height
+                && !self.damaged_names.contains(&name)
+            {
+                selected.push((file.clone(), size));
             }
         }
         selected.reverse();

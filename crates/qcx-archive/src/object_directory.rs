@@ -1,5 +1,6 @@
 //! A blocking interface to the objects under one prefix.
 
+use crate::read_cache::{ArchivedFile, ReadCache};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
@@ -12,12 +13,24 @@ use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 use tokio::runtime::{Builder, Runtime};
+use tokio_util::sync::CancellationToken;
 
 /// S3 allows 10,000 parts of at least 5 MiB.
-pub(crate) const PART_SIZE: u64 = 8 << 20;
+const PART_SIZE: u64 = 8 << 20;
+
+pub(crate) fn read_parts(
+    file: &dyn FileReader,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>>> {
+    let size = file.get_size()?;
+    let offsets = (0..size).step_by(PART_SIZE as usize);
+    Ok(offsets.map(move |offset| file.read_range(offset, PART_SIZE.min(size - offset) as usize)))
+}
+
+/// How long a cancelled upload may take to remove its parts.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread()
@@ -84,6 +97,7 @@ pub struct ObjectDirectory {
     prefix: Path,
     /// The directory that holds the objects, if they are on the local file system.
     local_directory: Option<PathBuf>,
+    cancellation: CancellationToken,
 }
 
 fn open_bucket(bucket: &str) -> io::Result<impl ObjectStore> {
@@ -115,7 +129,28 @@ impl ObjectDirectory {
             StorageLocation::Directory(path) => Some(path.join(subdirectory)),
             StorageLocation::S3 { .. } => None,
         };
-        Ok(Self { store, prefix: Path::from(format!("{prefix}/{subdirectory}")), local_directory })
+        let prefix = Path::from(format!("{prefix}/{subdirectory}"));
+        Ok(Self { store, prefix, local_directory, cancellation: CancellationToken::new() })
+    }
+
+    /// Blocking calls fail with `Interrupted` once `cancellation` is cancelled.
+    pub(crate) fn with_cancellation(self, cancellation: CancellationToken) -> Self {
+        Self { cancellation, ..self }
+    }
+
+    fn run_request<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        let result = RUNTIME.block_on(self.cancellation.run_until_cancelled(request));
+        Ok(result.ok_or(io::ErrorKind::Interrupted)??)
+    }
+
+    pub(crate) fn wait_until(&self, deadline: Instant) -> io::Result<()> {
+        self.run_request(async {
+            tokio::time::sleep_until(deadline.into()).await;
+            Ok(())
+        })
     }
 
     fn get_path(&self, name: &str) -> Path {
@@ -124,18 +159,24 @@ impl ObjectDirectory {
 
     /// Returns each file's size by name.
     pub fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        let objects = RUNTIME.block_on(self.store.list_with_delimiter(Some(&self.prefix)))?.objects;
+        let objects = self.run_request(self.store.list_with_delimiter(Some(&self.prefix)))?.objects;
         let files = objects
             .iter()
             .filter_map(|object| Some((object.location.filename()?.to_owned(), object.size)));
         Ok(files.collect())
     }
 
-    pub(crate) fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        RUNTIME.block_on(self.fetch_range(name, range))
+    pub(crate) fn read_file(&self, name: &str) -> io::Result<Bytes> {
+        self.run_request(async { self.store.get(&self.get_path(name)).await?.bytes().await })
     }
 
-    /// Like `read_range`, but returns at once and passes the result to `complete`.
+    /// Its reads wait for the object.
+    pub(crate) fn open_reader(&self, name: &str, size: u64) -> ArchivedFile {
+        let cache = Arc::new(ReadCache::new(self.clone(), true));
+        ArchivedFile { cache, name: name.to_owned(), size }
+    }
+
+    /// Returns at once, and passes the bytes of `range` to `complete`.
     pub(crate) fn start_read(
         &self,
         name: String,
@@ -155,28 +196,27 @@ impl ObjectDirectory {
         Ok(bytes)
     }
 
-    /// Atomically and durably stores the first `size` bytes of `file`. `before_part` receives the
+    /// Atomically and durably stores `file`. `before_part` receives the
     /// size of each part, and may delay or cancel the upload.
     pub(crate) fn upload_file(
         &self,
         name: &str,
         file: &dyn FileReader,
-        size: u64,
         mut before_part: impl FnMut(u64) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut upload = RUNTIME.block_on(self.store.put_multipart(&self.get_path(name)))?;
+        let mut upload = self.run_request(self.store.put_multipart(&self.get_path(name)))?;
         // The upload has created the directory, and has written nothing yet.
         self.local_directory.as_deref().map_or(Ok(()), make_private_directory)?;
-        let result = (0..size).step_by(PART_SIZE as usize).try_for_each(|offset| {
-            let part_size = PART_SIZE.min(size - offset);
-            before_part(part_size)?;
-            let part = file.read_range(offset, part_size as usize)?;
-            RUNTIME.block_on(async { upload.put_part(part.into()).await }).map_err(io::Error::other)
+        let result = read_parts(file)?.try_for_each(|part| {
+            let part = part?;
+            before_part(part.len() as u64)?;
+            self.run_request(async { upload.put_part(part.into()).await })
         });
-        let result =
-            result.and_then(|()| RUNTIME.block_on(upload.complete()).map_err(io::Error::other));
+        let result = result.and_then(|()| self.run_request(upload.complete()));
+        let abort_upload =
+            async { io::Result::Ok(tokio::time::timeout(ABORT_TIMEOUT, upload.abort()).await??) };
         if result.is_err()
-            && let Err(error) = RUNTIME.block_on(upload.abort())
+            && let Err(error) = RUNTIME.block_on(abort_upload)
         {
             tracing::warn!(name, %error, "cannot remove an incomplete upload");
         }
@@ -187,6 +227,36 @@ impl ObjectDirectory {
     }
 
     pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {
-        Ok(RUNTIME.block_on(self.store.delete(&self.get_path(name)))?)
+        self.run_request(self.store.delete(&self.get_path(name)))
+    }
+
+    pub(crate) fn move_file(&self, name: &str, subdirectory: &str) -> io::Result<()> {
+        let destination = self.prefix.clone().join(subdirectory).join(name);
+        self.run_request(self.store.rename(&self.get_path(name), &destination))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    #[test]
+    fn cancellation_ends_a_request_without_an_answer() {
+        let config =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(60), ..Default::default() };
+        let directory = ObjectDirectory {
+            store: Arc::new(ThrottledStore::new(InMemory::new(), config)),
+            prefix: Path::default(),
+            local_directory: None,
+            cancellation: CancellationToken::new(),
+        };
+        let result = directory.upload_file("name", &Bytes::from("contents"), |_| {
+            let cancellation = directory.cancellation.clone();
+            std::thread::spawn(move || cancellation.cancel());
+            Ok(())
+        });
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::Interrupted);
     }
 }

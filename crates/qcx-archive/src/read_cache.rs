@@ -3,6 +3,7 @@
 use crate::ObjectDirectory;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use qcx_storage::disk::FileReader;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
@@ -109,4 +110,24 @@ fn evict_extents(extents: &mut VecDeque<Arc<Extent>>) -> io::Result<()> {
         extents.remove(index.ok_or(io::ErrorKind::WouldBlock)?);
     }
     Ok(())
+}
+
+pub struct ArchivedFile {
+    pub cache: Arc<ReadCache>,
+    pub name: String,
+    pub size: u64,
+}
+
+impl FileReader for ArchivedFile {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.size)
+    }
+
+    fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
+        match offset.saturating_add(size as u64) {
+            end if end > self.size => Err(io::ErrorKind::UnexpectedEof.into()),
+            end if end == offset => Ok(Vec::new()),
+            end => self.cache.read_range(&self.name, self.size, offset..end),
+        }
+    }
 }

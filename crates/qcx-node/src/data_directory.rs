@@ -1,5 +1,6 @@
 //! The data directory: a lock, an owner file, and one subdirectory per group.
 
+use crate::abandoned_history::{check_log_is_current, discard_abandoned_files, load_recoveries};
 use crate::identity::NodeIdentity;
 use crate::monitoring::metrics::Metrics;
 use crate::shared_log::{create_shared_log, split_shared_log};
@@ -8,13 +9,22 @@ use qcx_archive::{ArchivedDisk, ObjectDirectory, StorageLocation};
 use qcx_config::ConfigError;
 use qcx_protocol::{Digest, GroupId, OperatorId};
 use qcx_replica::Replica;
+use qcx_storage::disk::PRIVATE_FILE_MODE;
 use qcx_storage::wal::SharedLog;
 use qcx_storage::{DirectoryDisk, Disk};
 use serde::{Deserialize, Serialize};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-const OWNER_FILE: &str = "owner.toml";
+/// In the data directory, and in each group's directory, which operators may move by itself.
+pub(crate) const OWNER_FILE: &str = "owner.toml";
+/// In a group's directory, from the start of a restore until it has succeeded.
+pub(crate) const RESTORE_MARKER: &str = "restore.incomplete";
+/// A backup of a stopped node holds the data directory's lock while it reads the logs.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LAYOUT_VERSION: u32 = 1;
 /// In a group's directory.
 pub(crate) const RECOVERY_FILE: &str = "recovery.toml";
@@ -76,8 +86,16 @@ fn initialize_groups(
         return Ok(());
     }
     disks.into_iter().try_for_each(|(group, directory, disk)| {
-        Replica::initialize(Arc::new(disk), &identity.create_replica_context(group))
-            .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })
+        let disk: Arc<dyn Disk> = Arc::new(disk);
+        Replica::initialize(disk.clone(), &identity.create_replica_context(group))
+            .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })?;
+        claim_directory(&config.get_group_directory(group), identity)?;
+        let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+        if !recoveries.is_empty() {
+            let archive = open_archive(config, identity, group)?;
+            discard_abandoned_files(&disk, archive.as_ref(), &recoveries)?;
+        }
+        Ok(())
     })
 }
 
@@ -86,20 +104,68 @@ pub(crate) fn lock_data_directory(
     config: &NodeConfig,
     identity: &NodeIdentity,
 ) -> Result<DirectoryDisk, NodeError> {
-    let lock = DirectoryDisk::open(&config.data_directory)?;
-    let path = config.data_directory.join(OWNER_FILE);
-    let (cluster_id, operator) = (identity.cluster_id, identity.operator);
-    let expected = Owner { format_version: LAYOUT_VERSION, cluster_id, operator };
-    if !path.try_exists()? {
-        qcx_config::save_toml(&path, &expected)?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    let lock = loop {
+        match DirectoryDisk::open(&config.data_directory) {
+            Err(error)
+                if error.kind() == std::io::ErrorKind::ResourceBusy
+                    && Instant::now() < deadline =>
+            {
+                std::thread::sleep(LOCK_POLL_INTERVAL);
+            }
+            result => break result?,
+        }
+    };
+    claim_directory(&config.data_directory, identity)?;
+    split_shared_log(&config.data_directory)?;
+    Ok(lock)
+}
+
+impl Owner {
+    fn new(&NodeIdentity { cluster_id, operator, .. }: &NodeIdentity) -> Self {
+        Self { format_version: LAYOUT_VERSION, cluster_id, operator }
     }
-    let actual: Owner = qcx_config::load_toml(&path)?;
+}
+
+/// Returns whether `directory` has an owner file. Fails if it names another node.
+fn check_owner(directory: &Path, identity: &NodeIdentity) -> Result<bool, NodeError> {
+    let path = directory.join(OWNER_FILE);
+    if !path.try_exists()? {
+        return Ok(false);
+    }
+    let (actual, expected): (Owner, _) = (qcx_config::load_toml(&path)?, Owner::new(identity));
     if actual != expected {
         let cause = format!("the data directory belongs to {actual}; this node is {expected}");
         return Err(ConfigError::new_invalid(&path, cause).into());
     }
-    split_shared_log(&config.data_directory)?;
-    Ok(lock)
+    Ok(true)
+}
+
+fn claim_directory(directory: &Path, identity: &NodeIdentity) -> Result<(), NodeError> {
+    if !check_owner(directory, identity)? {
+        let path = directory.join(OWNER_FILE);
+        qcx_config::save_toml(&path, &Owner::new(identity))?;
+        std::fs::set_permissions(path, PermissionsExt::from_mode(PRIVATE_FILE_MODE))?;
+    }
+    Ok(())
+}
+
+/// Refuses the directory of another node, and one with a part of a backup.
+pub(crate) fn check_group_directory(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+    group: GroupId,
+) -> Result<(), NodeError> {
+    let directory = config.get_group_directory(group);
+    check_owner(&directory, identity)?;
+    check_restore_is_complete(&directory)
+}
+
+pub(crate) fn check_restore_is_complete(directory: &Path) -> Result<(), NodeError> {
+    match directory.join(RESTORE_MARKER).try_exists()? {
+        true => Err(NodeError::IncompleteRestore(directory.into())),
+        false => Ok(()),
+    }
 }
 
 pub(crate) fn join_group_directory(data_directory: &Path, group: GroupId) -> PathBuf {
@@ -114,6 +180,18 @@ pub(crate) fn open_objects(
 ) -> std::io::Result<ObjectDirectory> {
     let (cluster_id, operator) = (identity.cluster_id, identity.operator);
     ObjectDirectory::open(location, &format!("{cluster_id}/operator-{operator}/group-{group}"))
+}
+
+pub(crate) fn open_archive(
+    config: &NodeConfig,
+    identity: &NodeIdentity,
+    group: GroupId,
+) -> std::io::Result<Option<ObjectDirectory>> {
+    config
+        .archive
+        .as_ref()
+        .map(|archive| open_objects(&archive.location, identity, group))
+        .transpose()
 }
 
 /// Removes the authorization, so that it cannot weaken a later rejoin.
@@ -162,9 +240,14 @@ fn open_replica(
     let directory = config.get_group_directory(group);
     qcx_storage::disk::make_private_directory(&directory)?;
     let mut disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::open(&directory)?);
+    check_restore_is_complete(&directory)?;
+    claim_directory(&directory, identity)?;
+    let objects = open_archive(config, identity, group)?;
+    let recoveries = load_recoveries(config, identity.cluster_id, group)?;
+    check_log_is_current(&disk, group, &recoveries)?;
+    discard_abandoned_files(&disk, objects.as_ref(), &recoveries)?;
     let lost_peer = take_lost_peer(&directory, &*disk)?;
-    if let Some(archive) = &config.archive {
-        let objects = open_objects(&archive.location, identity, group)?;
+    if let Some((archive, objects)) = config.archive.as_ref().zip(objects) {
         let report_failure = move || failure_count.inc();
         disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone(), report_failure)?);
     }

@@ -25,8 +25,18 @@ pub enum NodeError {
     Listen { address: SocketAddr, cause: io::Error },
     #[error("data directory {0} is not empty; a replica is initialized only once")]
     AlreadyInitialized(PathBuf),
-    #[error("{0} holds no backup of this node's cluster, operator and groups")]
-    MissingBackup(qcx_archive::StorageLocation),
+    #[error("{location} holds no backup of group {group} for this node's cluster and operator")]
+    MissingBackup { location: qcx_archive::StorageLocation, group: GroupId },
+    #[error("{0} is not empty; move it away, and restore into an empty directory")]
+    RestoreTargetNotEmpty(PathBuf),
+    #[error("the restore into {0} is incomplete; repeat `qcx restore`, or delete that directory")]
+    IncompleteRestore(PathBuf),
+    #[error(
+        "the directory of group {group} precedes the disaster recovery of epoch {epoch}; run `qcx disaster-recovery apply`, or move the directory away"
+    )]
+    MissedRecovery { group: GroupId, epoch: u64 },
+    #[error("group {group}: {cause}")]
+    Group { group: GroupId, cause: io::Error },
     #[error("cannot open the replica in {directory}: {cause}")]
     Replica { directory: PathBuf, cause: Box<qcx_replica::ReplicaError> },
     #[error("the open file limit is {limit}; this node needs at least {required} (ulimit -n)")]

@@ -12,7 +12,9 @@
 //! | `source-N` | dedicated group N's connection to the node of its source group |
 //! | `status` | HTTP endpoints |
 
+mod abandoned_history;
 mod acceptor;
+mod backup;
 mod clients;
 mod committee_watcher;
 mod config;

@@ -1,13 +1,16 @@
 //! Backup, restore, recovery and read-only access to a node's data directory.
 
+pub use crate::backup::{create_backup, restore_backup};
+
+use crate::abandoned_history::{discard_abandoned_files, load_recoveries, save_recovery};
 use crate::data_directory::{
-    RECOVERY_FILE, RecoveryAuthorization, join_group_directory, lock_data_directory, open_objects,
+    RECOVERY_FILE, RecoveryAuthorization, check_group_directory, check_restore_is_complete,
+    join_group_directory, lock_data_directory, open_archive,
 };
 use crate::identity::NodeIdentity;
-use crate::shared_log::split_shared_log;
 use crate::{NodeConfig, NodeError};
-use qcx_archive::{ArchivedDisk, CopySummary, StorageLocation};
-use qcx_protocol::{Genesis, GroupId, Height, OperatorId};
+use qcx_archive::{ArchivedDisk, ObjectDirectory};
+use qcx_protocol::{Digest, Epoch, Genesis, GroupId, Height, OperatorId};
 use qcx_storage::{DirectoryDisk, Disk};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -24,6 +27,7 @@ pub fn open_directory_read_only(
     for group in genesis.list_possible_groups() {
         let directory = join_group_directory(data_directory, group);
         if directory.try_exists()? {
+            check_restore_is_complete(&directory)?;
             disks.insert(group, Arc::new(DirectoryDisk::open_unlocked(directory)?));
         }
     }
@@ -34,67 +38,15 @@ pub fn open_directory_read_only(
 pub fn open_groups_read_only(config: &NodeConfig) -> Result<GroupDisks, NodeError> {
     let identity = NodeIdentity::load(config)?;
     let open_group = |&group: &GroupId| {
+        check_restore_is_complete(&config.get_group_directory(group))?;
         let mut disk: Arc<dyn Disk> =
             Arc::new(DirectoryDisk::open_unlocked(config.get_group_directory(group))?);
-        if let Some(archive) = &config.archive {
-            let objects = open_objects(&archive.location, &identity, group)?;
+        if let Some(objects) = open_archive(config, &identity, group)? {
             disk = Arc::new(ArchivedDisk::open_read_only(disk, objects)?);
         }
         Ok((group, disk))
     };
     identity.groups.iter().map(open_group).collect()
-}
-
-/// Copies each hosted group's local files to `location`. The node may be running.
-pub fn create_backup(
-    config: &NodeConfig,
-    location: &StorageLocation,
-) -> Result<Vec<(GroupId, CopySummary)>, NodeError> {
-    let identity = NodeIdentity::load(config)?;
-    if let StorageLocation::Directory(path) = location {
-        std::fs::create_dir_all(path)?;
-    }
-    // The lock is free only if the node is stopped, and then keeps it stopped.
-    let lock = DirectoryDisk::open(&config.data_directory).ok();
-    let copy_files = if lock.is_some() {
-        split_shared_log(&config.data_directory)?;
-        qcx_archive::create_offline_backup
-    } else {
-        qcx_archive::create_backup
-    };
-    let copy_group = |&group: &GroupId| {
-        let disk = DirectoryDisk::open_unlocked(config.get_group_directory(group))?;
-        Ok((group, copy_files(&disk, &open_objects(location, &identity, group)?)?))
-    };
-    identity.groups.iter().map(copy_group).collect()
-}
-
-/// Fills the empty directories of `groups`, or of all groups if it is empty, from `location`. The
-/// node must be stopped.
-pub fn restore_backup(
-    config: &NodeConfig,
-    location: &StorageLocation,
-    groups: &[GroupId],
-    end_height: Option<Height>,
-) -> Result<Vec<(GroupId, CopySummary)>, NodeError> {
-    let identity = NodeIdentity::load(config)?;
-    check_groups_are_hosted(&identity, groups)?;
-    let mut backups = Vec::new();
-    for &group in if groups.is_empty() { &identity.groups } else { groups } {
-        let backup = open_objects(location, &identity, group)?;
-        if !backup.list_files()?.is_empty() {
-            backups.push((group, backup));
-        }
-    }
-    if backups.is_empty() {
-        return Err(NodeError::MissingBackup(location.clone()));
-    }
-    let _lock = lock_data_directory(config, &identity)?;
-    let copy_group = |(group, backup)| {
-        let disk = DirectoryDisk::open(config.get_group_directory(group))?;
-        Ok((group, qcx_archive::restore_backup(&backup, &disk, end_height)?))
-    };
-    backups.into_iter().map(copy_group).collect()
 }
 
 /// Lets `groups` rejoin without `lost_peer` at the next start. The node must be stopped.
@@ -116,15 +68,21 @@ pub fn authorize_recovery(
     Ok(())
 }
 
-fn check_groups_are_hosted(identity: &NodeIdentity, groups: &[GroupId]) -> Result<(), NodeError> {
+pub(crate) fn check_groups_are_hosted(
+    identity: &NodeIdentity,
+    groups: &[GroupId],
+) -> Result<(), NodeError> {
     let foreign_group = groups.iter().find(|group| !identity.groups.contains(group));
     foreign_group.map_or(Ok(()), |&group| Err(NodeError::GroupNotHosted(group)))
 }
 
-/// The local disks of a node that cannot start while this value exists.
+/// The files of a node that cannot start while this value exists.
 pub struct StoppedNode {
     pub operator: OperatorId,
+    /// The local files, and the archived ones below them.
     pub disks: GroupDisks,
+    cluster_id: Digest,
+    stores: BTreeMap<GroupId, (Arc<dyn Disk>, Option<ObjectDirectory>)>,
     _lock: DirectoryDisk,
 }
 
@@ -132,10 +90,38 @@ impl StoppedNode {
     pub fn open(config: &NodeConfig) -> Result<Self, NodeError> {
         let identity = NodeIdentity::load(config)?;
         let lock = lock_data_directory(config, &identity)?;
-        let mut disks = GroupDisks::new();
-        for group in identity.groups {
-            disks.insert(group, Arc::new(DirectoryDisk::open(config.get_group_directory(group))?));
+        let (mut disks, mut stores) = (GroupDisks::new(), BTreeMap::new());
+        for &group in &identity.groups {
+            check_group_directory(config, &identity, group)?;
+            let mut disk: Arc<dyn Disk> =
+                Arc::new(DirectoryDisk::open(config.get_group_directory(group))?);
+            let archive = open_archive(config, &identity, group)?;
+            stores.insert(group, (disk.clone(), archive.clone()));
+            if let Some(archive) = archive {
+                disk = Arc::new(
+                    ArchivedDisk::open_read_only(disk, archive)?.limit_to_local_heights()?,
+                );
+            }
+            disks.insert(group, disk);
         }
-        Ok(Self { operator: identity.operator, disks, _lock: lock })
+        let NodeIdentity { operator, cluster_id, .. } = identity;
+        Ok(Self { operator, disks, cluster_id, stores, _lock: lock })
+    }
+
+    /// Records the disaster recovery that begins `epoch`, and takes everything above
+    /// `surviving_heights` out of the node's directories and archive, except the write-ahead logs.
+    /// A group that is absent or has height 0 also loses its shard's final state. It can be repeated.
+    pub fn discard_abandoned_history(
+        &self,
+        config: &NodeConfig,
+        epoch: Epoch,
+        surviving_heights: &BTreeMap<GroupId, Height>,
+    ) -> Result<(), NodeError> {
+        save_recovery(config, self.cluster_id, epoch, surviving_heights)?;
+        self.stores.iter().try_for_each(|(&group, (disk, archive))| {
+            let recoveries = load_recoveries(config, self.cluster_id, group)?;
+            discard_abandoned_files(disk, archive.as_ref(), &recoveries)
+                .map_err(|cause| NodeError::Group { group, cause })
+        })
     }
 }

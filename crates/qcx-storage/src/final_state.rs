@@ -6,7 +6,7 @@ use crate::names::FileName;
 use std::io;
 
 const TEMPORARY_NAME: &str = "final-state.tmp";
-const FRAME_NUMBER: u64 = 0;
+pub(crate) const FRAME_NUMBER: u64 = 0;
 
 /// The file is durable on return.
 pub fn write_final_state_file(disk: &dyn Disk, payload: &[u8]) -> io::Result<()> {

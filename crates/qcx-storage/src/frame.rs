@@ -6,6 +6,8 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const FORMAT_VERSION: u32 = 1;
+/// Bounds the search for a damaged `payload_size`. A history record ends with fewer zeros.
+const MAX_TRAILING_ZERO_COUNT: usize = 32;
 pub const FRAME_HEADER_SIZE: usize = size_of::<FrameHeader>();
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -42,6 +44,29 @@ pub fn append_frame(buffer: &mut PageBuffer, number: u64, payload: &[u8]) {
 pub fn get_frame_size(header_bytes: &[u8]) -> Option<u64> {
     let (header, _) = FrameHeader::read_from_prefix(header_bytes).ok()?;
     header.payload_size.get().checked_add(FRAME_HEADER_SIZE as u64)
+}
+
+/// Whether `bytes`, which end with their file, can be the start of frame `number` during its write.
+pub fn is_frame_prefix(bytes: &[u8], number: u64) -> bool {
+    let Ok((header, payload)) = FrameHeader::read_from_prefix(bytes) else { return true };
+    if header.format_version != FORMAT_VERSION || header.payload_size <= payload.len() as u64 {
+        return false;
+    }
+    // Only `payload_size` is damaged if the successor follows, or if the checksum matches a size
+    // that leaves only padding.
+    let has_successor = (0..payload.len()).any(|offset| {
+        let suffix = &payload[offset..];
+        FrameHeader::read_from_prefix(suffix)
+            .is_ok_and(|(next, _)| next.format_version == FORMAT_VERSION)
+            && parse_frame(suffix, number + 1).is_ok()
+    });
+    let min_size = payload.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+    let mut sizes = (min_size..=payload.len()).take(MAX_TRAILING_ZERO_COUNT);
+    !has_successor
+        && !sizes.any(|size| {
+            let repaired = FrameHeader { payload_size: (size as u64).into(), ..header };
+            header.checksum == repaired.compute_checksum(number, &payload[..size])
+        })
 }
 
 /// Returns the payload of the frame at the start of `bytes`.

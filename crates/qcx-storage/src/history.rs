@@ -69,7 +69,8 @@ impl HistoryStore {
         Ok(Self { segment_bytes, ..Self::open_read_only(disk)? })
     }
 
-    /// Changes no file, so a node may be running. The caller must not append.
+    /// Changes no file, so a node may be running. The caller must not append. A damaged record of
+    /// an open segment is a gap up to which `get_last_height` reaches.
     pub fn open_read_only(disk: Arc<dyn Disk>) -> io::Result<Self> {
         Self::scan_disk(disk, Vec::new())
     }
@@ -91,7 +92,7 @@ impl HistoryStore {
                 None => RecordReader::scan_file(&*disk, &name.to_string(), first_height),
             };
             match result {
-                Ok(reader) if reader.numbers().is_empty() => {}
+                Ok(reader) if reader.get_written_numbers().is_empty() => {}
                 // The node has sealed it, so the next listing has it.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => scanned_readers.push(result?),
@@ -113,7 +114,10 @@ impl HistoryStore {
 
     /// Returns 0 if the store is empty.
     pub fn get_last_height(&self) -> u64 {
-        self.catalog.lock().stored_heights().last().map_or(0, |heights| heights.end - 1)
+        let catalog = self.catalog.lock();
+        let written = catalog.scanned_readers.iter().map(RecordReader::get_written_numbers);
+        let ranges = written.chain(catalog.stored_heights().last().cloned());
+        ranges.map(|heights| heights.end - 1).max().unwrap_or(0)
     }
 
     pub fn contains_height(&self, height: u64) -> bool {

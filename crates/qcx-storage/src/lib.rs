@@ -14,6 +14,8 @@ pub mod names;
 mod open_files;
 mod record_catalog;
 mod record_file;
+pub mod truncation;
+pub mod verification;
 pub mod wal;
 
 pub use checkpoint::CheckpointStore;

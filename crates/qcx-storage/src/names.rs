@@ -1,6 +1,7 @@
 //! File names. They describe the contents, so a restart opens no complete file.
 
 use crate::Disk;
+use rangemap::RangeSet;
 use std::ops::Range;
 use std::{fmt, io};
 
@@ -74,6 +75,38 @@ impl FileName {
             Self::RetainedCheckpoint { height, .. } => Some(height.saturating_add(1)),
             _ => self.get_heights().map(|heights| heights.end),
         }
+    }
+
+    /// Returns the first height of a segment.
+    pub fn get_first_batch_height(&self) -> Option<u64> {
+        match self {
+            Self::OpenSegment { first_height } => Some(*first_height),
+            Self::SealedSegment { heights } => Some(heights.start),
+            _ => None,
+        }
+    }
+
+    /// Returns the heights of the sealed segments among `files`.
+    pub fn collect_segment_heights(files: &[Self]) -> RangeSet<u64> {
+        let segments = files.iter().filter(|file| matches!(file, Self::SealedSegment { .. }));
+        segments.filter_map(Self::get_heights).cloned().collect()
+    }
+
+    /// Whether the name shows that the file holds nothing from `end_height` on.
+    pub fn is_below(&self, end_height: u64) -> bool {
+        match self {
+            Self::OpenSegment { .. } => false,
+            Self::Checkpoint { height, .. } => *height < end_height,
+            _ => self.get_end_height().is_none_or(|height| height <= end_height),
+        }
+    }
+
+    /// Whether history suffices to compute the file's contents.
+    pub fn is_derived(&self) -> bool {
+        matches!(
+            self,
+            Self::IndexRun { .. } | Self::Checkpoint { .. } | Self::RetainedCheckpoint { .. }
+        )
     }
 
     /// Whether the file is kept unchanged forever, so that it can move to an archive.

@@ -49,7 +49,8 @@ impl RecordCatalog {
         }
         // A repair is shorter than the segment that it overlaps, and must replace its mapping.
         ranges.sort_by_key(|heights| std::cmp::Reverse(heights.end - heights.start));
-        let scanned_ranges = scanned_readers.iter().map(RecordReader::numbers);
+        let scanned_ranges =
+            scanned_readers.iter().map(RecordReader::numbers).filter(|heights| !heights.is_empty());
         let unread_listings = UnreadListings::new(&*disk, ListingKind::Segments);
         Ok(Self {
             disk,

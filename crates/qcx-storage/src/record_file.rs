@@ -108,12 +108,24 @@ pub struct RecordReader {
     file_size: u64,
     numbers: Range<u64>,
     scanned_locations: Vec<Location>,
+    /// Whether the scan has ended at a damaged record, and not at the end of the written ones.
+    has_damaged_record: bool,
 }
 
 impl RecordReader {
     pub fn open(disk: &dyn Disk, name: &str, numbers: Range<u64>) -> io::Result<Self> {
-        let file: Arc<dyn FileReader> = disk.open_reader(name)?.into();
-        Ok(Self { file_size: file.get_size()?, file, numbers, scanned_locations: Vec::new() })
+        Self::new(disk.open_reader(name)?.into(), numbers)
+    }
+
+    pub(crate) fn new(file: Arc<dyn FileReader>, numbers: Range<u64>) -> io::Result<Self> {
+        let file_size = file.get_size()?;
+        Ok(Self {
+            file,
+            file_size,
+            numbers,
+            scanned_locations: Vec::new(),
+            has_damaged_record: false,
+        })
     }
 
     /// Finds the intact prefix of a file that has no table.
@@ -127,7 +139,13 @@ impl RecordReader {
         loop {
             let last = self.scanned_locations.last();
             let offset = last.map_or(0, |last| last.offset.get() + last.size.get());
+            // A running node may complete the record after `find_frame` has failed.
+            let file_size = self.file.get_size()?;
             let Some(location) = find_frame(&*self.file, offset, self.numbers.end)? else {
+                self.has_damaged_record = match self.is_end_of_records(offset, file_size) {
+                    Err(error) if frame::is_data_loss(&error) => true,
+                    is_end => !is_end?,
+                };
                 return Ok(());
             };
             self.scanned_locations.push(location);
@@ -135,8 +153,25 @@ impl RecordReader {
         }
     }
 
+    /// Whether the bytes from `offset` to `file_size` are padding, an unfinished write or the table.
+    fn is_end_of_records(&self, offset: u64, file_size: u64) -> io::Result<bool> {
+        let bytes = self.file.read_range(offset, file_size.saturating_sub(offset) as usize)?;
+        let padding_size = (offset.next_multiple_of(PAGE_SIZE as u64) - offset) as usize;
+        let (padding, pages) = bytes.split_at(padding_size.min(bytes.len()));
+        let is_padded = padding.iter().take(FRAME_HEADER_SIZE).all(|&byte| byte == 0);
+        let is_table = (self.scanned_locations.first())
+            .is_some_and(|first| pages.starts_with(first.as_bytes()));
+        let is_unfinished = |bytes| frame::is_frame_prefix(bytes, self.numbers.end);
+        Ok(is_unfinished(&bytes) || (is_padded && (is_table || is_unfinished(pages))))
+    }
+
     pub fn numbers(&self) -> Range<u64> {
         self.numbers.clone()
+    }
+
+    /// Like `numbers`, but includes the damaged record at which the scan has ended.
+    pub(crate) fn get_written_numbers(&self) -> Range<u64> {
+        self.numbers.start..self.numbers.end + u64::from(self.has_damaged_record)
     }
 
     pub fn read_record(&self, number: u64) -> io::Result<Bytes> {

@@ -70,6 +70,17 @@ pub trait FileReader: Send + Sync {
     }
 }
 
+impl FileReader for bytes::Bytes {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.len() as u64)
+    }
+
+    fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
+        let bytes = self.get(offset as usize..).and_then(|suffix| suffix.get(..size));
+        Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
+    }
+}
+
 pub trait FileWriter: Send {
     /// `offset`, and the length and address of `pages`, are multiples of `PAGE_SIZE`; see
     /// `PageBuffer`. A power loss before the next sync may keep any subset of the sectors.

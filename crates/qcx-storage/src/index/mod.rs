@@ -13,7 +13,7 @@ mod summary;
 pub use catalog::{Direction, IndexReader, SearchResult};
 
 use crate::Disk;
-use crate::disk::PAGE_SIZE;
+use crate::disk::{FileReader, PAGE_SIZE};
 use crate::names::FileName;
 use crate::record_file::BUFFER_SIZE;
 use catalog::IndexCatalog;
@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use run::{ENTRIES_PER_PAGE, Run, RunWriter};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use summary::RunSummary;
 
@@ -32,6 +33,15 @@ const MAX_MEMTABLE_COUNT: usize = 4;
 /// Ends the names of the obsolete files that version 0.1.0 kept for overwriting.
 const OBSOLETE_FILE_SUFFIX: &str = "-spare";
 const ENTRIES_PER_FLUSH_STEP: usize = BUFFER_SIZE / PAGE_SIZE * ENTRIES_PER_PAGE;
+
+pub(crate) fn verify_run(
+    file: &dyn FileReader,
+    heights: Range<u64>,
+    page_count: u64,
+) -> io::Result<()> {
+    let run = Run { heights, page_count };
+    (0..page_count).try_for_each(|index| run.read_pages(file, index..index + 1).map(drop))
+}
 
 /// Writes a closed memtable, which stays in the catalog until its run replaces it.
 struct Flush {

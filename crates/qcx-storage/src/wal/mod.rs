@@ -128,8 +128,13 @@ impl WriteAheadLog {
     pub fn read_records(disk: &dyn Disk, name: &str) -> Result<Vec<(u64, Bytes)>, LogError> {
         match disk.read_file(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            contents => Ok(recovery::recover_log(&contents?)?.records),
+            contents => Self::parse_records(&contents?),
         }
+    }
+
+    /// Like `read_records`, for the `contents` of a log file.
+    pub fn parse_records(contents: &[u8]) -> Result<Vec<(u64, Bytes)>, LogError> {
+        Ok(recovery::recover_log(contents)?.records)
     }
 
     /// Deletes all records and returns an empty log.

@@ -9,8 +9,9 @@ use std::path::PathBuf;
 
 /// Copy a node's checkpoints and history to a directory or an S3 bucket
 ///
-/// The node may be running. Only the files that LOCATION lacks are copied. Keys, configuration and
-/// archived history are not included.
+/// The node may be running. Every file and its copy are verified, and only those that LOCATION lacks
+/// are copied. A failed backup leaves the previous one unchanged. Keys, configuration and archived
+/// history are not included.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]

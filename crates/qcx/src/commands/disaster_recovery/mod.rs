@@ -124,7 +124,7 @@ impl Recovery {
         let node = StoppedNode::open(&self.config)?;
         let tips = self.plan.select_surviving_tips(&self.genesis)?;
         self.check_own_tips(&node)?;
-        for (group, disk) in qcx_node::maintenance::open_groups_read_only(&self.config)? {
+        for (group, disk) in node.disks.clone() {
             if let Some(UnbackedCredit { height, source, source_height }) =
                 find_unbacked_credit(disk, &tips, &self.chain)?
             {
@@ -195,6 +195,8 @@ impl Recovery {
         }
         let node = StoppedNode::open(&self.config)?;
         self.check_own_tips(&node)?;
+        let heights = tips.iter().map(|(&group, tip)| (group, tip.height)).collect();
+        node.discard_abandoned_history(&self.config, self.plan.get_new_epoch(), &heights)?;
         for (group, disk) in &node.disks {
             let anchor_qc = self.plan.create_anchor_qc(*group, tips[group]);
             tips[group].install_anchor(disk.clone(), anchor_qc)?;

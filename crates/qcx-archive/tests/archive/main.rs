@@ -1,5 +1,8 @@
 //! Tests of archives and backups in a temporary directory.
 
+mod backup;
+
+use backup::{restore_backup, save_replica};
 use qcx_archive::*;
 use qcx_storage::index::Direction;
 use qcx_storage::listing::{Listing, ListingKind};
@@ -128,20 +131,16 @@ fn a_backup_is_incremental_and_restores_without_a_log() {
     WriteAheadLog::open(source.clone()).unwrap().0.write_group(&[(1, b"vote")]).unwrap();
     for heights in [1..16, 16..31, 31..46] {
         write_replica(&source, heights);
-        assert!(create_backup(&*source, &backup).unwrap().file_count <= 4);
+        assert!(save_replica(&source, &backup).unwrap().file_count <= 4);
     }
-    assert_eq!(create_backup(&*source, &backup).unwrap(), CopySummary::default());
-    create_backup(&MemoryDisk::new(), &backup).unwrap();
-    assert_eq!(
-        restore_backup(&backup, &*source, None).unwrap_err().kind(),
-        ErrorKind::AlreadyExists
-    );
+    assert_eq!(save_replica(&source, &backup).unwrap(), CopySummary::default());
+    save_replica(&MemoryDisk::new(), &backup).unwrap_err();
 
     let restored = Arc::new(MemoryDisk::new());
     restored.fail_syncs_after(6);
-    restore_backup(&backup, &*restored, None).unwrap_err();
+    restore_backup(&backup, &restored, None).unwrap_err();
     restored.lose_power(1);
-    restore_backup(&backup, &*restored, None).unwrap();
+    restore_backup(&backup, &restored, None).unwrap();
     let mut expected_names = source.list_files().unwrap();
     assert_eq!(expected_names.pop().unwrap(), qcx_storage::wal::WAL_FILE_NAME);
     assert_eq!(restored.list_files().unwrap(), expected_names);

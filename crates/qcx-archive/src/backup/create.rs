@@ -1,0 +1,248 @@
+//! Writes a backup, and removes the previous one once the new one is verified.
+
+use super::manifest::*;
+use super::{CopySummary, Recoveries, create_data_error};
+use crate::ObjectDirectory;
+use crate::catalog::list_archived_heights;
+use bytes::Bytes;
+use qcx_storage::disk::{Disk, FileReader};
+use qcx_storage::is_data_loss;
+use qcx_storage::names::FileName;
+use qcx_storage::verification::verify_file;
+use qcx_storage::wal::SAVED_WAL_FILE_NAME;
+use rangemap::RangeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+/// Backs up the checkpoints, history, index and committee files of `disk`. `saved_log` is the
+/// verified write-ahead log of a stopped node, which holds the blocks that history does not have yet.
+/// `epoch` is that of the last batch or recovery on `disk`. Two calls for one `location` must not overlap.
+pub fn create_backup(
+    disk: &dyn Disk,
+    saved_log: Option<Bytes>,
+    epoch: u64,
+    recoveries: &Recoveries,
+    location: &ObjectDirectory,
+) -> io::Result<CopySummary> {
+    let mut writer = BackupWriter {
+        location,
+        objects: location.list_files()?,
+        manifest: Manifest {
+            format_version: FORMAT_VERSION,
+            epoch,
+            end_height: 1,
+            files: BTreeMap::new(),
+        },
+        intact_heights: RangeSet::new(),
+        summary: CopySummary::default(),
+    };
+    writer.add_replica_files(disk)?;
+    writer.check_completeness(disk)?;
+    saved_log.map_or(Ok(()), |log| {
+        writer.add_file(SAVED_WAL_FILE_NAME.into(), compute_hash(&log)?, &log)
+    })?;
+    let generations = list_generations(&writer.objects);
+    match generations.last() {
+        Some(&generation) => {
+            writer.extend_previous(Manifest::read(location, generation)?, recoveries)?
+        }
+        None => writer.check_end_height(writer.find_legacy_end_height()?, 0, recoveries)?,
+    }
+    writer.manifest.write(location, generations.last().map_or(1, |last| last + 1))?;
+    writer.remove_superseded(&generations, recoveries)?;
+    Ok(writer.summary)
+}
+
+/// The bytes that a growing file had when it was opened.
+struct FilePrefix {
+    file: Box<dyn FileReader>,
+    size: u64,
+}
+
+impl FileReader for FilePrefix {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.size)
+    }
+
+    fn read_range(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
+        self.file.read_range(offset, size)
+    }
+}
+
+struct BackupWriter<'a> {
+    location: &'a ObjectDirectory,
+    /// The sizes of the objects that `location` had before this backup.
+    objects: BTreeMap<String, u64>,
+    manifest: Manifest,
+    /// Of the local segments.
+    intact_heights: RangeSet<u64>,
+    summary: CopySummary,
+}
+
+impl BackupWriter<'_> {
+    fn add_replica_files(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        // Each phase lists the disk again. So the history reaches at least the copied checkpoints, and
+        // a segment that the node seals meanwhile is copied under one of its two names.
+        let phases: [fn(&FileName) -> bool; 5] = [
+            |file| matches!(file, FileName::Checkpoint { .. }),
+            |file| matches!(file, FileName::OpenSegment { .. }),
+            |file| matches!(file, FileName::SealedSegment { .. }),
+            |file| matches!(file, FileName::IndexRun { .. } | FileName::RetainedCheckpoint { .. }),
+            |file| matches!(file, FileName::CommitteeChain { .. } | FileName::FinalState),
+        ];
+        let mut has_committee_file = false;
+        for is_in_phase in phases {
+            for file in FileName::list_files(disk)?.into_iter().rev().filter(is_in_phase) {
+                let is_needed = match file {
+                    FileName::IndexRun { .. } | FileName::RetainedCheckpoint { .. } => {
+                        file.is_below(self.manifest.end_height)
+                    }
+                    // The newest one includes the others.
+                    FileName::CommitteeChain { .. } => {
+                        !std::mem::replace(&mut has_committee_file, true)
+                    }
+                    _ => true,
+                };
+                if is_needed {
+                    self.add_replica_file(disk, &file)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_replica_file(&mut self, disk: &dyn Disk, name: &FileName) -> io::Result<()> {
+        let file = match disk.open_reader(&name.to_string()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        };
+        let file = Arc::new(FilePrefix { size: file.get_size()?, file });
+        // The hash precedes the verification, so that later damage fails the upload's check.
+        let hash = compute_hash(&*file)?;
+        let verification = verify_file(name, file.clone())?;
+        self.manifest.end_height = self.manifest.end_height.max(verification.end_height);
+        self.intact_heights.extend(verification.intact_heights);
+        match name {
+            _ if verification.is_intact => {}
+            // Another segment may hold the repair.
+            FileName::SealedSegment { .. } => {}
+            _ if name.is_derived() => return Ok(()),
+            _ => return Err(describe_incomplete_source(format!("the node's {name} is damaged"))),
+        }
+        if file.size == 0 { Ok(()) } else { self.add_file(name.to_string(), hash, &*file) }
+    }
+
+    fn add_file(&mut self, name: String, hash: String, file: &dyn FileReader) -> io::Result<()> {
+        if !self.has_intact_object(&name, &hash)? {
+            let (object_name, size) = (format_object_name(&name, &hash), file.get_size()?);
+            self.location.upload_file(&object_name, file, |_| Ok(()))?;
+            if compute_hash(&self.location.open_reader(&object_name, size))? != hash {
+                return Err(create_data_error(format!("the copy of {name} differs from the file")));
+            }
+            self.summary.count_file(size);
+        }
+        self.manifest.files.insert(name, hash);
+        Ok(())
+    }
+
+    fn has_intact_object(&self, name: &str, hash: &str) -> io::Result<bool> {
+        let object_name = format_object_name(name, hash);
+        let Some(&size) = self.objects.get(&object_name) else { return Ok(false) };
+        match compute_hash(&self.location.open_reader(&object_name, size)) {
+            Err(error) if is_data_loss(&error) => Ok(false),
+            actual => Ok(actual? == hash),
+        }
+    }
+
+    fn check_completeness(&self, disk: &dyn Disk) -> io::Result<()> {
+        let mut heights = list_archived_heights(disk)?;
+        heights.extend(self.intact_heights.clone());
+        heights.gaps(&(1..self.manifest.end_height)).next().map_or(Ok(()), |gap| {
+            let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
+            Err(describe_incomplete_source(cause))
+        })
+    }
+
+    /// Of a backup without a manifest.
+    fn find_legacy_end_height(&self) -> io::Result<u64> {
+        self.objects.iter().try_fold(0, |end_height, (name, &size)| {
+            Ok(end_height.max(match FileName::parse(name) {
+                Some(FileName::SealedSegment { heights }) => heights.end,
+                Some(file @ FileName::OpenSegment { .. }) => {
+                    verify_file(&file, Arc::new(self.location.open_reader(name, size)))?.end_height
+                }
+                _ => 0,
+            }))
+        })
+    }
+
+    /// Requires every batch of the previous backup that no recovery has abandoned.
+    fn check_end_height(
+        &self,
+        previous_end_height: u64,
+        previous_epoch: u64,
+        recoveries: &Recoveries,
+    ) -> io::Result<()> {
+        let limit = find_abandoned_height(recoveries, previous_epoch).unwrap_or(u64::MAX);
+        let cause = if previous_epoch > self.manifest.epoch {
+            format!("is of epoch {previous_epoch}, which this node has not reached")
+        } else if previous_end_height.min(limit) > self.manifest.end_height {
+            let [previous, own] =
+                [previous_end_height, self.manifest.end_height].map(|end| end - 1);
+            format!("reaches height {previous}, and this node only height {own}")
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::other(format!(
+            "the previous backup {cause}; bring the node up to date, or use another location"
+        )))
+    }
+
+    /// Keeps the intact files of the current chain that the node no longer has.
+    fn extend_previous(&mut self, previous: Manifest, recoveries: &Recoveries) -> io::Result<()> {
+        self.check_end_height(previous.end_height, previous.epoch, recoveries)?;
+        let limit = find_abandoned_height(recoveries, previous.epoch);
+        for (name, hash) in previous.files {
+            let is_needed = match FileName::parse(&name) {
+                None | Some(FileName::FinalState) => limit.is_none(),
+                Some(file) if limit.is_some_and(|limit| !file.is_below(limit)) => false,
+                Some(FileName::SealedSegment { heights }) => {
+                    self.intact_heights.gaps(&heights).next().is_some()
+                }
+                Some(file) => file.is_permanent(),
+            };
+            if is_needed
+                && !self.manifest.files.contains_key(&name)
+                && self.has_intact_object(&name, &hash)?
+            {
+                self.manifest.files.insert(name, hash);
+            }
+        }
+        Ok(())
+    }
+
+    /// The last backup of an abandoned chain stays: it may be the only record of the lost receipts.
+    fn remove_superseded(&self, generations: &[u64], recoveries: &Recoveries) -> io::Result<()> {
+        let mut listed_names = BTreeSet::from_iter(self.manifest.list_object_names());
+        for &generation in generations {
+            let manifest = Manifest::read(self.location, generation)?;
+            let epochs = manifest.epoch + 1..=self.manifest.epoch;
+            if !recoveries.keys().any(|epoch| epochs.contains(epoch)) {
+                self.location.remove_file(&format_manifest_name(generation))?;
+            } else {
+                listed_names.extend(manifest.list_object_names());
+            }
+        }
+        (self.objects.keys())
+            .filter(|name| is_object_name(name) && !listed_names.contains(*name))
+            .try_for_each(|name| self.location.remove_file(name))
+    }
+}
+
+fn describe_incomplete_source(cause: String) -> io::Error {
+    create_data_error(format!(
+        "{cause}; the previous backup is unchanged. Repeat the backup once the running node has \
+         fetched the data from its peers"
+    ))
+}

@@ -1,0 +1,38 @@
+//! Verified, incremental backups of a running replica.
+//!
+//! A backup is a manifest and the objects that it lists. An object's name has the hash of its
+//! contents, and the manifest is written last, so a failed backup leaves the previous one unchanged.
+//!
+//! A restored directory has no write-ahead log. An old log would let a replica contradict its later votes,
+//! whereas a replica without a log rejoins as one that may have forgotten them.
+
+mod create;
+mod manifest;
+mod restore;
+
+pub use create::create_backup;
+pub use restore::Backup;
+
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// The disaster recoveries of one group: the first abandoned height by the recovery's new epoch.
+pub type Recoveries = BTreeMap<u64, u64>;
+
+/// The files that were copied. Those that the destination already had are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct CopySummary {
+    pub file_count: u64,
+    pub byte_count: u64,
+}
+
+impl CopySummary {
+    fn count_file(&mut self, size: u64) {
+        self.file_count += 1;
+        self.byte_count += size;
+    }
+}
+
+fn create_data_error(message: String) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, message)
+}

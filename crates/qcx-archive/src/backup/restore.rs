@@ -1,0 +1,226 @@
+//! Fills an empty directory from the newest backup, and from the archive above it.
+
+use super::manifest::*;
+use super::{CopySummary, Recoveries, create_data_error};
+use crate::ObjectDirectory;
+use crate::catalog::{list_archived_files, parse_names};
+use crate::object_directory::read_parts;
+use qcx_storage::disk::{Disk, FileReader, PageBuffer};
+use qcx_storage::names::FileName;
+use qcx_storage::truncation::truncate_history;
+use qcx_storage::verification::verify_file;
+use qcx_storage::wal::SAVED_WAL_FILE_NAME;
+use rangemap::RangeSet;
+use std::collections::BTreeMap;
+use std::io;
+
+/// The newest complete backup of a location.
+pub struct Backup {
+    location: ObjectDirectory,
+    objects: BTreeMap<String, u64>,
+    /// Releases 0.1.0 and 0.2.0 wrote none, and stored each file under its own name.
+    manifest: Option<Manifest>,
+}
+
+impl Backup {
+    /// Returns `None` if `location` holds no complete backup.
+    pub fn open(location: ObjectDirectory) -> io::Result<Option<Self>> {
+        let objects = location.list_files()?;
+        let generation = list_generations(&objects).pop();
+        let manifest = generation.map(|number| Manifest::read(&location, number)).transpose()?;
+        let backup = Self { location, objects, manifest };
+        Ok((backup.manifest.is_some() || !backup.list_files().is_empty()).then_some(backup))
+    }
+
+    /// Returns each file's name and hash.
+    fn list_files(&self) -> Vec<(&String, Option<&String>)> {
+        match &self.manifest {
+            Some(manifest) => {
+                manifest.files.iter().map(|(name, hash)| (name, Some(hash))).collect()
+            }
+            None => (self.objects.keys())
+                .filter(|name| FileName::parse(name).is_some() || *name == SAVED_WAL_FILE_NAME)
+                .map(|name| (name, None))
+                .collect(),
+        }
+    }
+
+    /// Writes the heights below `end_height` that `recoveries` have not abandoned. `disk` must hold
+    /// no file of a replica, and is unusable after an error. On success, it has a checkpoint or the
+    /// first batch, and all later history, so a replay does not need `archive`.
+    pub fn restore_files(
+        &self,
+        disk: &dyn Disk,
+        archive: Option<&ObjectDirectory>,
+        recoveries: &Recoveries,
+        end_height: Option<u64>,
+    ) -> io::Result<CopySummary> {
+        let epoch = self.manifest.as_ref().map_or(0, |manifest| manifest.epoch);
+        let limits = end_height.into_iter().chain(find_abandoned_height(recoveries, epoch));
+        let mut restore = Restore {
+            disk,
+            limit: limits.min().unwrap_or(u64::MAX).max(1),
+            intact_heights: RangeSet::new(),
+            end_height: self.manifest.as_ref().map_or(1, |manifest| manifest.end_height),
+            summary: CopySummary::default(),
+        };
+        for (name, hash) in self.list_files() {
+            let object_name = hash.map_or(name.clone(), |hash| format_object_name(name, hash));
+            if restore.is_selected(name) {
+                let size = self.objects.get(&object_name).copied().unwrap_or(0);
+                restore.copy_file(name, &self.location.open_reader(&object_name, size), hash)?;
+            }
+        }
+        let archived_heights =
+            archive.map(|archive| restore.add_archived_files(archive)).transpose()?;
+        if let Some(height) =
+            restore.find_missing_height(archived_heights, self.manifest.is_some())?
+        {
+            return Err(create_data_error(format!(
+                "the batch at height {0} is missing or corrupt in the backup and the archive; use \
+                 another backup, or restore the earlier batches with --below-height {0}",
+                height
+            )));
+        }
+        if restore.limit < restore.end_height {
+            truncate_history(disk, restore.limit, |name| disk.remove_file(name))?;
+        }
+        Ok(restore.summary)
+    }
+}
+
+struct Restore<'a> {
+    disk: &'a dyn Disk,
+    /// The first height to omit.
+    limit: u64,
+    intact_heights: RangeSet<u64>,
+    /// The height after the last one that a file or the manifest names.
+    end_height: u64,
+    summary: CopySummary,
+}
+
+impl Restore<'_> {
+    fn is_selected(&self, name: &str) -> bool {
+        match FileName::parse(name) {
+            None => self.limit == u64::MAX,
+            // Without a batch, the shard's move may be lost too.
+            Some(FileName::FinalState) => self.limit > 1,
+            Some(file) => file
+                .get_first_batch_height()
+                .map_or(file.is_below(self.limit), |height| height < self.limit),
+        }
+    }
+
+    /// Returns the hash of `source`.
+    fn write_file(&self, name: &str, source: &dyn FileReader) -> io::Result<String> {
+        self.disk.remove_file(name)?;
+        let (mut file, mut buffer) = (self.disk.open_writer(name)?, PageBuffer::default());
+        let mut hasher = blake3::Hasher::new();
+        for part in read_parts(source)? {
+            let (offset, part) = (hasher.count(), part?);
+            hasher.update(&part);
+            buffer.clear();
+            buffer.append_bytes(&part);
+            buffer.pad_to_page();
+            file.write_pages(offset, &buffer)?;
+        }
+        file.sync_data()?;
+        Ok(hasher.finalize().to_string())
+    }
+
+    /// Omits a damaged file that can be derived from history.
+    fn copy_file(
+        &mut self,
+        name: &str,
+        source: &dyn FileReader,
+        expected_hash: Option<&String>,
+    ) -> io::Result<()> {
+        let hash = self.write_file(name, source)?;
+        let mut is_intact = expected_hash.is_none_or(|expected| *expected == hash);
+        let file = FileName::parse(name);
+        if let Some(file) = &file {
+            let verification = verify_file(file, self.disk.open_reader(name)?.into())?;
+            self.end_height = self.end_height.max(verification.end_height);
+            self.intact_heights.extend(verification.intact_heights);
+            is_intact &= verification.is_intact;
+        }
+        match file {
+            _ if is_intact => {}
+            // It fails the restore if it leaves a gap in `intact_heights`.
+            Some(file) if file.get_first_batch_height().is_some() => {}
+            Some(file) if file.is_derived() => return self.disk.remove_file(name),
+            _ => {
+                let message =
+                    format!("the backup's {name} is missing or damaged; use another backup");
+                return Err(create_data_error(message));
+            }
+        }
+        self.summary.count_file(source.get_size()?);
+        Ok(())
+    }
+
+    /// Adds the archived batches that follow the backup, and what a replay needs up to the last
+    /// height. Returns the archived heights that precede the replay.
+    fn add_archived_files(&mut self, archive: &ObjectDirectory) -> io::Result<RangeSet<u64>> {
+        let sizes = list_archived_files(archive)?;
+        let files = parse_names(&sizes);
+        let open_file = |name: String| archive.open_reader(&name, sizes[&name]);
+        let mut heights = FileName::collect_segment_heights(&files);
+        self.end_height = heights.get(&self.end_height).map_or(self.end_height, |next| next.end);
+        let end_height = self.end_height.min(self.limit);
+
+        let local_files = FileName::list_files(self.disk)?;
+        let newest_retained = (files.iter().chain(&local_files))
+            .filter(|file| matches!(file, FileName::RetainedCheckpoint { .. }))
+            .filter(|file| file.is_below(end_height))
+            .max_by_key(|file| file.get_end_height());
+        if let Some(file @ &FileName::RetainedCheckpoint { height, record_count }) = newest_retained
+            && FileName::list_checkpoint_heights(self.disk)?.pop() < Some(height)
+        {
+            let source = match local_files.contains(file) {
+                true => self.disk.open_reader(&file.to_string())?,
+                false => Box::new(open_file(file.to_string())),
+            };
+            let name = FileName::Checkpoint { height, record_count }.to_string();
+            self.copy_file(&name, &*source, None)?;
+        }
+
+        let replay_height = self.find_replay_height()?;
+        for file in &files {
+            let FileName::SealedSegment { heights } = file else { continue };
+            let needed = heights.start.max(replay_height)..heights.end.min(end_height);
+            if !needed.is_empty() && self.intact_heights.gaps(&needed).next().is_some() {
+                self.copy_file(&file.to_string(), &open_file(file.to_string()), None)?;
+            }
+        }
+        heights.remove(replay_height..u64::MAX);
+        Ok(heights)
+    }
+
+    fn find_replay_height(&self) -> io::Result<u64> {
+        Ok(FileName::list_checkpoint_heights(self.disk)?.pop().unwrap_or(1))
+    }
+
+    /// The archive may be lost with the disk, so the heights that only it held are not required.
+    /// Without a manifest, only a gap shows that a backup was interrupted.
+    fn find_missing_height(
+        &self,
+        archived_heights: Option<RangeSet<u64>>,
+        has_manifest: bool,
+    ) -> io::Result<Option<u64>> {
+        let mut required = FileName::collect_segment_heights(&FileName::list_files(self.disk)?);
+        let first_height = match &archived_heights {
+            _ if has_manifest => u64::MAX,
+            Some(heights) => {
+                heights.union(&self.intact_heights).next().map_or(1, |oldest| oldest.start)
+            }
+            None => 1,
+        };
+        required.insert(first_height.min(self.find_replay_height()?)..u64::MAX);
+        required.remove(self.end_height.min(self.limit)..u64::MAX);
+        let present =
+            archived_heights.iter().chain([&self.intact_heights]).flat_map(RangeSet::iter);
+        present.for_each(|heights| required.remove(heights.clone()));
+        Ok(required.first().map(|gap| gap.start))
+    }
+}

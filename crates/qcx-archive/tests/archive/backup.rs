@@ -1,0 +1,218 @@
+use super::*;
+use std::io;
+use std::path::PathBuf;
+
+const OPEN_SEGMENT: &str = "00000000000011.open";
+const FIRST_SEGMENT: &str = "00000000000001-00000000000011.history";
+
+pub fn save_replica(source: &MemoryDisk, location: &ObjectDirectory) -> io::Result<CopySummary> {
+    create_backup(source, None, 0, &Recoveries::new(), location)
+}
+
+pub fn restore_backup(
+    location: &ObjectDirectory,
+    disk: &MemoryDisk,
+    end_height: Option<u64>,
+) -> io::Result<CopySummary> {
+    Backup::open(location.clone())?.unwrap().restore_files(
+        disk,
+        None,
+        &Recoveries::new(),
+        end_height,
+    )
+}
+
+fn create_replica(heights: Range<u64>) -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::new());
+    write_replica(&disk, heights);
+    disk
+}
+
+fn create_saved_replica(heights: Range<u64>) -> (Arc<MemoryDisk>, TempDir, ObjectDirectory) {
+    let (source, directory) = (create_replica(heights), TempDir::new().unwrap());
+    let location = open_objects(&directory);
+    save_replica(&source, &location).unwrap();
+    (source, directory, location)
+}
+
+fn assert_history(disk: &MemoryDisk, expected: Range<u64>) {
+    let mut history = HistoryStore::open_read_only(Arc::new(disk.clone())).unwrap();
+    assert_eq!(Vec::from_iter(history.stored_heights()), std::slice::from_ref(&expected));
+    assert_readable(&mut history, expected);
+}
+
+fn assert_restored(
+    location: &ObjectDirectory,
+    end_height: Option<u64>,
+    expected: Range<u64>,
+) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    restore_backup(location, &disk, end_height).unwrap();
+    assert_history(&disk, expected);
+    disk
+}
+
+fn assert_error(result: io::Result<CopySummary>, expected: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+fn find_object(directory: &TempDir, prefix: &str) -> PathBuf {
+    let mut entries = directory.path().join("group").read_dir().unwrap().map(Result::unwrap);
+    entries.find(|entry| entry.file_name().to_string_lossy().starts_with(prefix)).unwrap().path()
+}
+
+/// The layout of an archive, and of a backup of releases 0.1.0 and 0.2.0.
+fn store_by_name(source: &MemoryDisk) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("group");
+    std::fs::create_dir(&path).unwrap();
+    for name in source.list_files().unwrap() {
+        std::fs::write(path.join(&name), source.read_file(&name).unwrap()).unwrap();
+    }
+    directory
+}
+
+#[test]
+fn damaged_source_does_not_replace_the_previous_backup() {
+    for (name, expected) in [(OPEN_SEGMENT, "is damaged"), (FIRST_SEGMENT, "height 2 is missing")] {
+        let (source, _directory, location) = create_saved_replica(1..16);
+        source.corrupt_byte(name, 150_000);
+        assert_error(save_replica(&source, &location), expected);
+        // A restart seals the intact prefix of an open segment.
+        HistoryStore::open(source.clone(), SEGMENT_BYTES).unwrap();
+        assert_error(save_replica(&source, &location), "previous backup");
+        assert_restored(&location, None, 1..16);
+        let mut history = HistoryStore::open(source.clone(), SEGMENT_BYTES).unwrap();
+        for height in 1..18 {
+            history.read_record(height).unwrap();
+            history.append_record(height, &create_record(height)).unwrap();
+        }
+        history.sync_data().unwrap();
+        save_replica(&source, &location).unwrap();
+        assert_restored(&location, None, 1..18);
+    }
+}
+
+#[test]
+fn smaller_segment_of_the_same_name_is_copied() {
+    let directory = TempDir::new().unwrap();
+    let location = open_objects(&directory);
+    for (last_height, records_per_sync) in [(4, 1), (6, 6)] {
+        let source = Arc::new(MemoryDisk::new());
+        let mut history = HistoryStore::open(source.clone(), SEGMENT_BYTES).unwrap();
+        for height in 1..=last_height {
+            history.append_record(height, b"record").unwrap();
+            if height % records_per_sync == 0 {
+                history.sync_data().unwrap();
+            }
+        }
+        save_replica(&source, &location).unwrap();
+    }
+    let disk = Arc::new(MemoryDisk::new());
+    restore_backup(&location, &disk, None).unwrap();
+    assert_eq!(HistoryStore::open_read_only(disk).unwrap().get_last_height(), 6);
+}
+
+#[test]
+fn damaged_object_fails_a_restore_and_is_repaired_by_the_next_backup() {
+    let (source, directory, location) = create_saved_replica(1..26);
+    let path = find_object(&directory, FIRST_SEGMENT);
+    let mut contents = std::fs::read(&path).unwrap();
+    contents[150_000] ^= 1;
+    std::fs::write(path, contents).unwrap();
+    assert_error(restore_backup(&location, &MemoryDisk::new(), None), "--below-height 2");
+    assert_restored(&location, Some(2), 1..2);
+    assert_eq!(save_replica(&source, &location).unwrap().file_count, 1);
+    assert_restored(&location, None, 1..26);
+}
+
+#[test]
+fn objects_without_a_manifest_are_no_backup() {
+    let (_, directory, location) = create_saved_replica(1..16);
+    let (_, interrupted, interrupted_location) = create_saved_replica(1..36);
+    std::fs::remove_file(find_object(&interrupted, "00000000000001.manifest")).unwrap();
+    assert!(Backup::open(interrupted_location.clone()).unwrap().is_none());
+    for name in interrupted_location.list_files().unwrap().keys() {
+        let [source, target] =
+            [&interrupted, &directory].map(|root| root.path().join("group").join(name));
+        std::fs::copy(source, target).unwrap();
+    }
+    assert_restored(&location, None, 1..16);
+}
+
+#[test]
+fn backup_of_an_earlier_release_restores_unless_it_has_a_gap() {
+    let source = create_replica(1..36);
+    let directory = store_by_name(&source);
+    let location = open_objects(&directory);
+    let restored = assert_restored(&location, None, 1..36);
+    assert_eq!(restored.list_files().unwrap(), source.list_files().unwrap());
+    std::fs::remove_file(find_object(&directory, "00000000000011-")).unwrap();
+    assert_error(restore_backup(&location, &MemoryDisk::new(), None), "--below-height 11");
+    assert_restored(&location, Some(11), 1..11);
+    assert_error(save_replica(&create_replica(1..33), &location), "reaches height 35");
+    save_replica(&source, &location).unwrap();
+    assert_restored(&location, None, 1..36);
+}
+
+#[test]
+fn restore_omits_the_chain_that_a_recovery_has_abandoned() {
+    use qcx_storage::final_state::{read_final_state_file, write_final_state_file};
+    let (abandoned, _directory, location) = create_saved_replica(1..36);
+    write_final_state_file(&*abandoned, b"first").unwrap();
+    create_backup(&*abandoned, Some("log".into()), 0, &Recoveries::new(), &location).unwrap();
+    let recoveries = Recoveries::from([(4, 14)]);
+    let restore_files = || {
+        let (backup, disk) = (Backup::open(location.clone()).unwrap().unwrap(), MemoryDisk::new());
+        backup.restore_files(&disk, None, &recoveries, None).unwrap();
+        disk
+    };
+    let expected = [FIRST_SEGMENT, "00000000000011-00000000000014.history"];
+    assert_eq!(restore_files().list_files().unwrap()[1..], expected);
+
+    let current = create_replica(1..18);
+    write_final_state_file(&*current, b"later").unwrap();
+    create_backup(&*current, None, 4, &recoveries, &location).unwrap();
+    let restored = restore_files();
+    assert_eq!(restored.list_files().unwrap(), current.list_files().unwrap());
+    assert_eq!(read_final_state_file(&restored).unwrap().unwrap(), b"later");
+}
+
+#[test]
+fn restore_takes_the_batches_of_its_replay_from_the_archive() {
+    let (source, archive_directory) = (create_replica(1..46), TempDir::new().unwrap());
+    let archived_disk = start_disk(&source, &archive_directory, 0);
+    wait_until(|| count_local_segments(&source) == 2);
+    drop(archived_disk);
+    let (_, _directory, location) = create_saved_replica(1..6);
+    let assert_restored = |end_height, expected| {
+        let (backup, disk) = (Backup::open(location.clone()).unwrap().unwrap(), MemoryDisk::new());
+        let archive = open_objects(&archive_directory);
+        backup.restore_files(&disk, Some(&archive), &Recoveries::new(), end_height).unwrap();
+        assert_history(&disk, expected);
+    };
+    assert_restored(None, 1..21);
+    save_replica(&source, &location).unwrap();
+    assert_restored(None, 21..46);
+    assert_restored(Some(15), 1..15);
+}
+
+#[test]
+fn backup_omits_an_index_above_its_history() {
+    let (source, _directory, location) = create_saved_replica(1..4);
+    let mut index = HistoryIndex::open(source.clone(), 1, 0).unwrap();
+    (1..7).for_each(|height| index.insert_keys(height, &[height << 60]).unwrap());
+    save_replica(&source, &location).unwrap();
+    let index = HistoryIndex::open(Arc::new(assert_restored(&location, None, 1..4)), 1, 0).unwrap();
+    assert_eq!(index.indexed_heights().last(), Some(&(1..4)));
+}
+
+#[test]
+fn stopped_replica_has_no_archived_file_above_its_local_history() {
+    let directory = store_by_name(&create_replica(1..46));
+    let disk = ArchivedDisk::open_read_only(create_replica(11..16), open_objects(&directory));
+    let disk = Arc::new(disk.unwrap().limit_to_local_heights().unwrap());
+    let history = HistoryStore::open_read_only(disk).unwrap();
+    assert_eq!(history.stored_heights().last(), Some(&(1..16)));
+}

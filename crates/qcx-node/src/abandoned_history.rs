@@ -1,0 +1,158 @@
+//! Keeps the part of a chain that a disaster recovery has abandoned from being read as current.
+//!
+//! The list of recoveries is outside the data directory, because it must outlive a lost disk.
+
+use crate::{NodeConfig, NodeError};
+use qcx_archive::{ArchivedDisk, ObjectDirectory, Recoveries};
+use qcx_protocol::{Digest, Epoch, GroupId, Height};
+use qcx_replica::history::decode_batch;
+use qcx_storage::names::FileName;
+use qcx_storage::truncation::truncate_history;
+use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
+use qcx_storage::{Disk, HistoryStore, MemoryDisk};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RecoveryFile {
+    recoveries: Vec<Recovery>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Recovery {
+    cluster_id: Digest,
+    /// The first epoch of the new chain.
+    epoch: Epoch,
+    /// No batch of any other group survives.
+    surviving_heights: Vec<SurvivingHeight>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SurvivingHeight {
+    group: GroupId,
+    height: Height,
+}
+
+fn get_recovery_path(config: &NodeConfig) -> PathBuf {
+    config.genesis_file.with_file_name("recoveries.toml")
+}
+
+fn load_recovery_file(config: &NodeConfig) -> Result<RecoveryFile, NodeError> {
+    let path = get_recovery_path(config);
+    Ok(if path.try_exists()? { qcx_config::load_toml(&path)? } else { RecoveryFile::default() })
+}
+
+pub(crate) fn save_recovery(
+    config: &NodeConfig,
+    cluster_id: Digest,
+    epoch: Epoch,
+    heights: &BTreeMap<GroupId, Height>,
+) -> Result<(), NodeError> {
+    let surviving_heights =
+        heights.iter().map(|(&group, &height)| SurvivingHeight { group, height }).collect();
+    let mut file = load_recovery_file(config)?;
+    file.recoveries.retain(|other| (other.cluster_id, other.epoch) != (cluster_id, epoch));
+    file.recoveries.push(Recovery { cluster_id, epoch, surviving_heights });
+    Ok(qcx_config::save_toml(&get_recovery_path(config), &file)?)
+}
+
+pub(crate) fn load_recoveries(
+    config: &NodeConfig,
+    cluster_id: Digest,
+    group: GroupId,
+) -> Result<Recoveries, NodeError> {
+    let recoveries = load_recovery_file(config)?.recoveries.into_iter();
+    let entries = recoveries.filter(|recovery| recovery.cluster_id == cluster_id).map(|recovery| {
+        let surviving = recovery.surviving_heights.iter().find(|entry| entry.group == group);
+        (recovery.epoch.into(), surviving.map_or(0, |entry| entry.height).saturating_add(1))
+    });
+    Ok(entries.collect())
+}
+
+/// An empty file in a group's directory: neither it nor its archive holds what the recovery abandoned.
+fn format_marker_name(epoch: u64) -> String {
+    format!("{epoch:014}.recovered")
+}
+
+fn list_pending_recoveries(disk: &dyn Disk, recoveries: &Recoveries) -> io::Result<Recoveries> {
+    let (names, mut pending) = (disk.list_files()?, recoveries.clone());
+    pending.retain(|&epoch, _| !names.contains(&format_marker_name(epoch)));
+    Ok(pending)
+}
+
+/// Returns the epoch of the last batch or recovery on `disk`, which identifies the chain that it holds.
+pub(crate) fn read_chain_epoch(disk: &Arc<dyn Disk>, recoveries: &Recoveries) -> io::Result<u64> {
+    let pending = list_pending_recoveries(&**disk, recoveries)?;
+    let applied_epochs = recoveries.keys().filter(|epoch| !pending.contains_key(epoch));
+    Ok(applied_epochs.copied().fold(read_last_epoch(disk.clone())?, u64::max))
+}
+
+/// Returns the epoch of the last intact batch, or 0.
+fn read_last_epoch(disk: Arc<dyn Disk>) -> io::Result<u64> {
+    let store = HistoryStore::open_read_only(disk)?;
+    for height in store.stored_heights().into_iter().flatten().rev() {
+        if let Some(record) = store.read_record(height)? {
+            return Ok(decode_batch(&record)?.block.certificate.statement.epoch.into());
+        }
+    }
+    Ok(0)
+}
+
+/// A write-ahead log from before a recovery can hold abandoned blocks.
+pub(crate) fn check_log_is_current(
+    disk: &Arc<dyn Disk>,
+    group: GroupId,
+    recoveries: &Recoveries,
+) -> Result<(), NodeError> {
+    let has_log = disk.list_files()?.iter().any(|name| name == WAL_FILE_NAME);
+    for epoch in list_pending_recoveries(&**disk, recoveries)?.into_keys() {
+        if read_last_epoch(disk.clone())? < epoch {
+            if has_log {
+                return Err(NodeError::MissedRecovery { group, epoch });
+            }
+            rename_abandoned_file(&**disk, SAVED_WAL_FILE_NAME, epoch)?;
+        }
+    }
+    Ok(())
+}
+
+fn rename_abandoned_file(disk: &dyn Disk, name: &str, epoch: u64) -> io::Result<()> {
+    match disk.rename_file(name, &format!("{name}.abandoned-{epoch}")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Renames the abandoned files of the local `disk` and of `archive`. It deletes none, because they
+/// are the record of the lost receipts.
+pub(crate) fn discard_abandoned_files(
+    disk: &Arc<dyn Disk>,
+    archive: Option<&ObjectDirectory>,
+    recoveries: &Recoveries,
+) -> io::Result<()> {
+    for (epoch, end_height) in list_pending_recoveries(&**disk, recoveries)? {
+        if read_last_epoch(disk.clone())? < epoch {
+            let rename_file = |name: &str| rename_abandoned_file(&**disk, name, epoch);
+            truncate_history(&**disk, end_height, rename_file)?;
+            // Without a batch, the shard's move may be lost too.
+            if end_height == 1 {
+                rename_file(&FileName::FinalState.to_string())?;
+            }
+        }
+        if let Some(archive) = archive {
+            let files = ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?;
+            if read_last_epoch(Arc::new(files))? < epoch {
+                qcx_archive::move_abandoned_files(archive, epoch, end_height)?;
+            }
+            qcx_archive::replace_markers(disk.clone(), archive)?;
+        }
+        disk.open_writer(&format_marker_name(epoch))?;
+    }
+    Ok(())
+}

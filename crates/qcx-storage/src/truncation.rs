@@ -1,0 +1,54 @@
+//! Ends a stopped replica's history at an exact height.
+
+use crate::names::FileName;
+use crate::record_file::{RecordReader, RecordWriter};
+use crate::{Disk, is_data_loss};
+use std::io;
+
+const TEMPORARY_NAME: &str = "truncation.tmp";
+
+/// Calls `remove_file` for each segment, index run and checkpoint that reaches `end_height`. A
+/// segment's earlier records are first copied to a new one. An interrupted call can be repeated.
+pub fn truncate_history(
+    disk: &dyn Disk,
+    end_height: u64,
+    remove_file: impl Fn(&str) -> io::Result<()>,
+) -> io::Result<()> {
+    for file in FileName::list_files(disk)? {
+        let name = file.to_string();
+        let segment = match &file {
+            FileName::OpenSegment { first_height } => {
+                Some(RecordReader::scan_file(disk, &name, *first_height)?)
+            }
+            _ if file.is_below(end_height) => continue,
+            FileName::SealedSegment { heights } => {
+                Some(RecordReader::open(disk, &name, heights.clone())?)
+            }
+            _ => None,
+        };
+        segment.map_or(Ok(()), |segment| copy_prefix(disk, &segment, end_height))?;
+        remove_file(&name)?;
+    }
+    Ok(())
+}
+
+/// Writes one sealed segment for each range of intact records below `end_height`.
+fn copy_prefix(disk: &dyn Disk, segment: &RecordReader, end_height: u64) -> io::Result<()> {
+    let mut remaining = segment.numbers().start..segment.numbers().end.min(end_height);
+    while !remaining.is_empty() {
+        disk.remove_file(TEMPORARY_NAME)?;
+        let file = disk.open_writer(TEMPORARY_NAME)?;
+        let mut writer = RecordWriter::new(disk, TEMPORARY_NAME, file, remaining.start)?;
+        for height in remaining.by_ref() {
+            match segment.read_record(height) {
+                Err(error) if is_data_loss(&error) => break,
+                record => writer.append_record(&record?)?,
+            }
+        }
+        let heights = writer.numbers();
+        if !heights.is_empty() {
+            writer.seal_file(disk, &FileName::SealedSegment { heights }.to_string())?;
+        }
+    }
+    disk.remove_file(TEMPORARY_NAME)
+}

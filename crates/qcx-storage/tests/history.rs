@@ -1,0 +1,51 @@
+//! Tests that damage to a segment is told from its end.
+
+use qcx_storage::{Disk, HistoryStore, MemoryDisk};
+use std::sync::Arc;
+
+const OPEN_SEGMENT: &str = "00000000000001.open";
+const RECORD: [u8; 1500] = [7; 1500];
+
+/// Heights 1 to 4, with padding after heights 3 and 4.
+fn create_open_segment() -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = HistoryStore::open(disk.clone(), 1 << 20).unwrap();
+    for height in 1..=4 {
+        store.append_record(height, &RECORD).unwrap();
+        if height >= 3 {
+            store.sync_data().unwrap();
+        }
+    }
+    disk
+}
+
+/// Returns the last height, or `None` if a record up to it is unreadable.
+fn read_all_records(disk: MemoryDisk) -> Option<u64> {
+    let store = HistoryStore::open_read_only(Arc::new(disk)).unwrap();
+    let last_height = store.get_last_height();
+    (1..=last_height)
+        .all(|height| store.read_record(height).unwrap().is_some())
+        .then_some(last_height)
+}
+
+#[test]
+fn damage_at_any_byte_of_an_open_segment_is_not_taken_for_its_end() {
+    let disk = create_open_segment();
+    for offset in 0..disk.get_used_bytes() {
+        let copy = disk.copy_contents();
+        copy.corrupt_byte(OPEN_SEGMENT, offset);
+        assert!(matches!(read_all_records(copy), None | Some(4)), "offset {offset}");
+    }
+}
+
+#[test]
+fn unfinished_write_of_a_record_or_the_table_is_no_damage() {
+    let disk = create_open_segment();
+    HistoryStore::open(disk.clone(), 1 << 20).unwrap();
+    let contents = disk.read_file(&disk.list_files().unwrap()[0]).unwrap();
+    for size in 0..=contents.len() {
+        let copy = MemoryDisk::new();
+        copy.replace_file(OPEN_SEGMENT, contents[..size].to_vec());
+        assert!(read_all_records(copy).is_some(), "size {size}");
+    }
+}

@@ -1,0 +1,158 @@
+use crate::disaster_recovery::{recover_venue, run_on_nodes};
+use crate::harness::*;
+use crate::storage::has_archived_file;
+use qcx_cluster::Cluster;
+use serde_json::json;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+const ORDER: &str = "order sell 0.01 BTC-USD -p 100 -a 1 --id";
+
+fn start_cluster() -> (Workspace, Cluster) {
+    let mut workspace = Workspace::start_custom_cluster(|spec| {
+        (spec.group_count, spec.checkpoint_interval) = (1, 200);
+        let settings = "threads.core_count = 1\nreplica.history.memtable_entry_count = 16";
+        spec.config_overrides = settings.parse().unwrap();
+    });
+    workspace.run_command("deposit 2 BTC -a 1");
+    let cluster = workspace.cluster.take().unwrap();
+    (workspace, cluster)
+}
+
+fn format_command(cluster: &Cluster, command: &str) -> String {
+    format!("{command} --config {}", cluster.nodes[0].config_path().display())
+}
+
+fn place_orders(workspace: &Workspace, numbers: std::ops::Range<u64>, is_resubmission: bool) {
+    for number in numbers {
+        workspace.assert_result(
+            &format!("{ORDER} {number}"),
+            json!({"is_resubmission": is_resubmission}),
+        );
+    }
+}
+
+#[test]
+fn abandoned_chain_returns_from_no_archive_backup_or_index() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].take();
+    cluster.stop().unwrap();
+    std::fs::create_dir(workspace.get_path("archive")).unwrap();
+    let archive = format!(
+        "archive = {{location = {:?}, retained_local_bytes = 0}}",
+        workspace.get_path("archive")
+    );
+    cluster.nodes.iter().for_each(|node| node.override_config(&archive.parse().unwrap()).unwrap());
+    cluster.start().unwrap();
+    place_orders(&workspace, 2..20, false);
+    let deadline = Instant::now() + TIMEOUT;
+    while !cluster.nodes.iter().all(|node| has_archived_file(&node.data_directory(), "history")) {
+        assert!(Instant::now() < deadline, "a node archived nothing within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    let command = format!("restore backups --group 0 --below-height {lost_height}");
+    run_on_nodes(&workspace, &cluster.nodes, &command);
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    place_orders(&workspace, 101..104, false);
+    place_orders(&workspace, 101..104, true);
+
+    // Node 0 restores the new chain, node 1 the abandoned one, and node 2 has only its archive.
+    cluster.nodes[0].restart().unwrap();
+    cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[..1], "backup backups");
+    for index in 0..3 {
+        cluster.nodes[index].wipe().unwrap();
+        if index < 2 {
+            run_on_nodes(&workspace, &cluster.nodes[index..=index], "restore backups");
+            let audit = run_on_nodes(&workspace, &cluster.nodes[index..=index], "audit");
+            let is_cut = audit["groups"][0]["height"].as_u64() < lost_height.as_u64();
+            assert_eq!(is_cut, index == 1);
+        }
+        cluster.start().unwrap();
+    }
+    cluster.nodes[3].kill().unwrap();
+    place_orders(&workspace, 101..104, true);
+    place_orders(&workspace, 1..3, false);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+fn restore_needs_every_group_and_an_empty_directory() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| spec.group_count = 2);
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 BTC -a 1");
+    cluster.stop().unwrap();
+    workspace.run_command(&format_command(&cluster, "backup backups"));
+    cluster.nodes[0].wipe().unwrap();
+    let root = workspace.get_path("backups").read_dir().unwrap().next().unwrap().unwrap().path();
+    let (path, moved_path) = (root.join("operator-0/group-1"), root.join("moved"));
+    let restore = format_command(&cluster, "restore backups");
+    std::fs::rename(&path, &moved_path).unwrap();
+    workspace.assert_error(&restore, 1, "no backup of group 1");
+
+    std::fs::create_dir(&path).unwrap();
+    let manifest = "00000000000001.manifest";
+    std::fs::copy(moved_path.join(manifest), path.join(manifest)).unwrap();
+    workspace.assert_error(&restore, 1, "missing");
+    for command in ["node", "audit", "backup other", "disaster-recovery join plan.json"] {
+        workspace.assert_error(&format_command(&cluster, command), 1, "is incomplete");
+    }
+
+    std::fs::remove_dir_all(&path).unwrap();
+    std::fs::rename(moved_path, path).unwrap();
+    workspace.run_command(&restore);
+    workspace.assert_error(&restore, 1, "is not empty");
+}
+
+#[test]
+fn damaged_log_does_not_replace_the_saved_one() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 1..2, false);
+    cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    for node in &mut cluster.nodes {
+        let path = node.data_directory().join("group-0/write-ahead.log");
+        let mut contents = std::fs::read(&path).unwrap();
+        contents.chunks_mut(4096).for_each(|page| page[50] ^= 1);
+        std::fs::write(path, contents).unwrap();
+        let command = format!("backup backups --config {}", node.config_path().display());
+        workspace.assert_error(&command, 1, "the write-ahead log is corrupt");
+        node.wipe().unwrap();
+    }
+    run_on_nodes(&workspace, &cluster.nodes, "restore backups");
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    place_orders(&workspace, 1..2, true);
+}
+
+#[test]
+fn node_starts_while_a_backup_waits_for_its_location() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.nodes[0].stop().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = workspace.create_command(&format_command(&cluster, "backup s3://bucket"));
+    command.env("AWS_ENDPOINT", format!("http://{}", listener.local_addr().unwrap()));
+    command.envs(
+        ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_ALLOW_HTTP"].map(|name| (name, "true")),
+    );
+    let _backup = ChildGuard(command.spawn().unwrap());
+    let _connection = listener.accept().unwrap();
+    cluster.start().unwrap();
+}
+
+#[test]
+fn node_refuses_the_group_directory_of_another_operator() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    let [own, other] = [0, 1].map(|index| cluster.nodes[index].data_directory().join("group-0"));
+    std::fs::remove_dir_all(&own).unwrap();
+    std::fs::rename(other, own).unwrap();
+    for command in ["backup backups", "disaster-recovery join plan.json", "node"] {
+        workspace.assert_error(&format_command(&cluster, command), 1, "belongs to operator 1");
+    }
+}

@@ -1,0 +1,28 @@
+# Verified backups, and the abandoned chain
+
+Sixteen bugs in `bugs/operator-*` had one cause: a file was identified by its name and size. So a damaged, replaced, incomplete or
+abandoned file passed as current.
+
+## Backups
+
+Objects are named by their hash, and a manifest that is written last lists one backup. No upload can then change the previous backup,
+and a restore never mixes two. A new backup must hold every height of the previous one, unless a recovery has abandoned it.
+
+| option | decision |
+| --- | --- |
+| Trust an object that an earlier manifest lists. | No: damage in the location would show only at the restore. Each run now reads all local files and all objects. |
+| Keep several generations, and restore an older one if the newest is damaged. | No: that would lose receipts with exit code 0. |
+| Drop a segment from the backup once the node has archived it. | No: the backup may be its only intact copy. |
+| Save a node with a gap. | No. So a node that is backfilling has no new backup. |
+
+## The abandoned chain
+
+A recovery's epoch identifies the new chain. The list of recoveries must outlive a disk, so it is beside `committee.toml`.
+
+| option | decision |
+| --- | --- |
+| One archive prefix per chain. | No: every reader, marker and listing would need the prefix. Moving the abandoned objects once changes no reader. It needs the right to delete objects. |
+| A marker alone says that a directory is current. | No: a node that follows the new chain and gets `recoveries.toml` later would lose its history. The epoch of the last batch decides, and the marker only spares later starts that read. |
+| Abandon the archived batches above a backup. | No: they have receipts. The restore copies them. |
+
+An operator without `recoveries.toml` is not protected from its own earlier backups, nor from an archive that no `apply` has seen.
