@@ -55,6 +55,9 @@ pub enum Key<'a> {
     FixFeedIndex(AccountId, &'a str, ShardId),
     /// The sequence numbers of a client's FIX session.
     FixSession(AccountId, &'a str),
+    /// The index of the first FIX message that the client has not confirmed, and the end of the
+    /// messages from there that must be sent again: `(u64, Option<u64>)`.
+    FixDelivery(AccountId, &'a str),
     /// The index of the client's last FIX message pruned.
     PrunedFixIndex(AccountId, &'a str),
     /// The highest number of a pruned order.
@@ -104,6 +107,7 @@ impl<'a> Key<'a> {
             Self::PrunedFeedIndex(account, shard) => (0x17, account, shard, 0, ""),
             Self::FixFeedIndex(account, client, shard) => (0x18, account, shard, 0, client),
             Self::FixSession(account, client) => (0x19, account, no_shard, 0, client),
+            Self::FixDelivery(account, client) => (0x1e, account, no_shard, 0, client),
             Self::PrunedFixIndex(account, client) => (0x1a, account, no_shard, 0, client),
             Self::PrunedOrderNumber(account, shard) => (0x1b, account, shard, 0, ""),
             Self::Update(account, id) => (0x20, account, id.shard, id.feed_index, ""),

@@ -110,7 +110,11 @@ impl Pruner {
                 prune_indexed(state, key, Key::PrunedHistoryTime(account, kind), time.0.0)?;
             }
             Key::FixMessage(account, client, index) => {
-                prune_indexed(state, key, Key::PrunedFixIndex(account, client), index)?;
+                let delivery: Option<(u64, Option<u64>)> =
+                    state.store.get(Key::FixDelivery(account, client))?;
+                if delivery.is_none_or(|(first_unconfirmed, _)| index < first_unconfirmed) {
+                    prune_indexed(state, key, Key::PrunedFixIndex(account, client), index)?;
+                }
             }
             _ => {}
         }
