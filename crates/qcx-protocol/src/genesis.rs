@@ -8,8 +8,8 @@ use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Versions 1 and 2 have the same fields. They differ in `Genesis::get_initial_rules`.
-pub const GENESIS_FORMAT_VERSION: u32 = 2;
+/// All versions have the same fields. They differ in `Genesis::get_initial_rules`.
+pub const GENESIS_FORMAT_VERSION: u32 = 3;
 pub const DEFAULT_CHECKPOINT_INTERVAL: u64 = 100_000;
 const GENESIS_DOMAIN: HashDomain = HashDomain::new("qcx/1/genesis");
 
@@ -102,7 +102,11 @@ impl Genesis {
     }
 
     pub fn get_initial_rules(&self) -> RulesVersion {
-        if self.format_version == 1 { RulesVersion::V1 } else { RulesVersion::V2 }
+        match self.format_version {
+            1 => RulesVersion::V1,
+            2 => RulesVersion::V2,
+            _ => RulesVersion::V3,
+        }
     }
 
     pub fn get_group(&self, shard: ShardId) -> Option<GroupId> {

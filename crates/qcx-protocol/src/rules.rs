@@ -19,10 +19,12 @@ pub enum RulesVersion {
     V1,
     /// The rules of release 0.2.0.
     V2,
+    /// The rules of release 0.3.0.
+    V3,
 }
 
 impl RulesVersion {
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     pub fn to_number(self) -> u32 {
         self as u32 + 1

@@ -613,6 +613,7 @@ Action: TypeAlias = (
 class RulesVersion(StrEnum):
     V1 = "v1"
     V2 = "v2"
+    V3 = "v3"
 
 
 @dataclass(frozen=True, slots=True)

@@ -209,10 +209,12 @@ impl ShardEngine {
 
     fn activate_rules(&mut self, version: RulesVersion) -> ActionResult {
         reject_if(version <= self.rules_version(), RejectReason::RulesAlreadyActive)?;
-        self.extension.rules_version = version;
-        for index in 0..self.accounts.len() {
-            self.accounts[index].partition_numbers();
+        if self.rules_version() == RulesVersion::V1 {
+            for index in 0..self.accounts.len() {
+                self.accounts[index].partition_numbers();
+            }
         }
+        self.extension.rules_version = version;
         Ok(Outcome::Applied)
     }
 

@@ -110,10 +110,12 @@ fn activation_preserves_the_status_of_every_number() {
             numbers.map(|number| get_status(shard, number)).collect()
         };
         let expected = list_statuses(&shard);
-        shard.assert_applied(A, ACTIVATION);
-        assert_eq!(list_statuses(&shard), expected);
-        assert_duplicates(&mut shard, &used);
-        for version in [RulesVersion::V1, RulesVersion::V2] {
+        for activation in [ACTIVATION, Action::ActivateRules { version: RulesVersion::V3 }] {
+            shard.assert_applied(A, activation);
+            assert_eq!(list_statuses(&shard), expected);
+            assert_duplicates(&mut shard, &used);
+        }
+        for version in [RulesVersion::V1, RulesVersion::V2, RulesVersion::V3] {
             shard.assert_rejected(
                 A,
                 Action::ActivateRules { version },

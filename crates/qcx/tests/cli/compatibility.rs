@@ -74,7 +74,7 @@ fn nodes_resume_from_stored_data_directories() {
 }
 
 #[test]
-fn first_release_upgrades_to_rules_version_2() {
+fn first_release_upgrades_to_the_latest_rules() {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0");
     let (workspace, mut cluster) = unpack_fixture(&fixture);
     cluster.start().unwrap();
@@ -94,7 +94,7 @@ fn first_release_upgrades_to_rules_version_2() {
         ));
     }
     for is_resubmission in [false, true] {
-        let result = json!({"rules_version": 2, "is_resubmission": is_resubmission});
+        let result = json!({"rules_version": 3, "is_resubmission": is_resubmission});
         workspace.assert_result(submission, json!({"results": [result, result]}));
         workspace.assert_result(
             SELL_ORDER,
