@@ -72,6 +72,11 @@ impl Block {
         self.extensions.iter().all(|segments| matches!(&segments[..], [only] if only.is_anchor()))
     }
 
+    /// Whether the block is an anchor at which every shard raises its sequence number.
+    pub fn skips_lost_sequences(&self) -> bool {
+        self.is_anchor() && self.segments().all(|segment| segment.skips_lost_sequences())
+    }
+
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.extensions.iter().flatten()
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use triomphe::Arc;
 
 /// The latest `proposed_at` of the executed changes of one setting.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LatestProposal(Timestamp);
 
 impl LatestProposal {

@@ -1,17 +1,21 @@
-//! Replicated state that exists only under `RulesVersion::V2`.
+//! Replicated state that snapshot format 1 lacks.
 //!
 //! Snapshot format 2 is format 1 followed by these values. A shard at `RulesVersion::V1` writes
 //! format 1, so every field keeps its default value until the activation.
+//!
+//! Format 3 is a `SnapshotPrefix` followed by a snapshot of format 1 or 2.
 
-use crate::controls::{AccountControlState, ShardControlState};
+use crate::controls::{AccountControlState, LatestProposal, ShardControlState};
 use crate::metering::{AccountScanBudget, ShardScanBudget};
 use crate::number_zones::ZoneState;
 use crate::tags::RecentTags;
-use qcx_protocol::Timestamp;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::rules::RulesVersion;
+use qcx_protocol::{PairId, Sequence, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use triomphe::Arc;
 
 /// Every snapshot clones it, so a large field must share its memory with its clones.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -21,6 +25,20 @@ pub(crate) struct ShardExtension {
     /// Whether `Action::MoveShard` has executed.
     pub has_moved: bool,
     pub controls: ShardControlState,
+    #[serde(skip)]
+    pub prefix: SnapshotPrefix,
+}
+
+/// No block of releases 0.1.0 and 0.2.0 changes this. A snapshot omits the default value, so their
+/// checkpoints keep their digests in a replay.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SnapshotPrefix {
+    /// The numbers that each disaster recovery has skipped.
+    pub lost_sequences: Vec<RangeInclusive<Sequence>>,
+    /// The source and the sequence number of the debit of each returned transfer. Unlike a transfer
+    /// index, that number is not reused after a disaster recovery.
+    pub returned_debits: Arc<BTreeSet<(ShardId, Sequence)>>,
+    pub rules_proposals: Arc<BTreeMap<PairId, LatestProposal>>,
 }
 
 impl ShardExtension {

@@ -4,7 +4,7 @@ use crate::Venue;
 use crate::account::{Account, Accounts, serialize_accounts};
 use crate::book::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
 use crate::collections::{NumberSet, PagedVec};
-use crate::extension::{AccountExtension, ShardExtension};
+use crate::extension::{AccountExtension, ShardExtension, SnapshotPrefix};
 use crate::ledger::BalanceEntry;
 use crate::market::{Catalog, MarketIndex, Units};
 use crate::parallel::{MIN_PARALLEL_SLOT_COUNT, run_pair};
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use triomphe::Arc;
 
-const SNAPSHOT_FORMAT_VERSION: u32 = 2;
+const SNAPSHOT_FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
@@ -106,6 +106,9 @@ impl ShardSnapshot {
         let record_count = state.order_slots.len() as usize + state.balances.len() as usize;
         // Typical sizes. Growing the buffer would copy it about once more.
         let mut bytes = Vec::with_capacity(32 * record_count + 128 * state.accounts.len() as usize);
+        if state.extension.prefix != SnapshotPrefix::default() {
+            codec::encode_into(&(SNAPSHOT_FORMAT_VERSION, &state.extension.prefix), &mut bytes);
+        }
         if state.extension.rules_version == RulesVersion::V1 {
             // A replayed checkpoint must have the digest that release 0.1.0 computed for it.
             codec::encode_into(&(1u32, state), &mut bytes);
@@ -116,7 +119,7 @@ impl ShardSnapshot {
                 Some((slot, contents.as_order()?.bot)).filter(|&(_, bot)| bot != NO_BOT)
             });
             let bots: Vec<(OrderSlot, u8)> = bots.take(state.bot_order_count).collect();
-            let fields = (SNAPSHOT_FORMAT_VERSION, state, &state.extension, accounts, bots);
+            let fields = (2u32, state, &state.extension, accounts, bots);
             codec::encode_into(&fields, &mut bytes);
         }
         bytes
@@ -125,12 +128,19 @@ impl ShardSnapshot {
     /// Decodes `bytes` and checks the invariants that the engine relies on. The caller must have
     /// authenticated `bytes`: a consistent state is not necessarily the committed one.
     pub fn decode(venue: &Venue, bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let (prefix, bytes) = match postcard::take_from_bytes(bytes) {
+            Ok((SNAPSHOT_FORMAT_VERSION, remainder)) => {
+                postcard::take_from_bytes(remainder).map_err(DecodeError::from)?
+            }
+            _ => (SnapshotPrefix::default(), bytes),
+        };
         let (version, bytes) = postcard::take_from_bytes(bytes).map_err(DecodeError::from)?;
-        let state: ShardState = match version {
+        let mut state: ShardState = match version {
             1 => codec::decode(bytes)?,
-            SNAPSHOT_FORMAT_VERSION => ShardState::decode_with_extensions(bytes)?,
+            2 => ShardState::decode_with_extensions(bytes)?,
             _ => return Err(SnapshotError::UnsupportedVersion(version)),
         };
+        state.extension.prefix = prefix;
         state.validate(venue).map_err(SnapshotError::Inconsistent)?;
         Ok(Self(state))
     }

@@ -34,6 +34,9 @@ impl Action {
                 tagged.action = tagged.action.with_bot(bot);
                 Self::Tagged(tagged)
             }
+            Self::Dependent { predecessor, action } => {
+                Self::Dependent { predecessor, action: Box::new(action.with_bot(bot)) }
+            }
             action if action.can_have_bot() => {
                 Self::Bot { bot: bot.get(), action: Box::new(action) }
             }

@@ -1,5 +1,6 @@
 //! What a request can ask a shard to do. Variants are encoded by position: only append.
 
+use crate::condition::Condition;
 use crate::genesis::{Authority, Market};
 use crate::rules::{MarketRules, MarketStatus, RulesVersion};
 use crate::tag::TaggedAction;
@@ -166,6 +167,29 @@ pub enum Action {
         #[serde(deserialize_with = "crate::bot::deserialize_bot_action")]
         action: Box<Action>,
     },
+    /// Executes `action` only if the event that executed last in this request has the number
+    /// `predecessor`. `action` is a `Tagged`, or one that can be tagged.
+    Dependent {
+        predecessor: OrderNumber,
+        #[serde(deserialize_with = "crate::tag::deserialize_dependent_action")]
+        action: Box<Action>,
+    },
+    /// Executes an approved `action` under `condition`. See `crate::condition`.
+    Conditional {
+        condition: Box<Condition>,
+        #[serde(deserialize_with = "crate::condition::deserialize_conditional_action")]
+        action: Box<Action>,
+    },
+    /// Makes a transfer's destination send it back instead of crediting it. If the account is not
+    /// registered there, the proof alone authorizes this. It is recorded as a `TransferBack`.
+    ReturnTransfer(Box<TransferProof>),
+    /// The record of a `ReturnTransfer`, whose receipt gives the proof of a `TransferIn` in the shard
+    /// `source`. `asset` is the ID in that shard. No key may submit it.
+    TransferBack {
+        source: ShardId,
+        asset: AssetId,
+        amount: Amount,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -219,6 +243,8 @@ impl Action {
             Self::Withdraw { .. }
             | Self::TransferOut { .. }
             | Self::TransferIn(_)
+            | Self::ReturnTransfer(_)
+            | Self::TransferBack { .. }
             | Self::SetKey(_)
             | Self::RevokeKey { .. } => Authorizer::AccountManagement,
             Self::ListAsset { .. }
@@ -239,11 +265,14 @@ impl Action {
             | Self::SetCustodians { .. }
             | Self::ApprovedTransferIn(_) => Authorizer::Custodians,
             Self::Tagged(tagged) => tagged.action.authorizer(),
+            Self::Dependent { action, .. } | Self::Conditional { action, .. } => {
+                action.authorizer()
+            }
         }
     }
 
     pub fn has_transfer_proof(&self) -> bool {
-        matches!(self, Self::TransferIn(_) | Self::ApprovedTransferIn(_))
+        matches!(self, Self::TransferIn(_) | Self::ApprovedTransferIn(_) | Self::ReturnTransfer(_))
     }
 
     /// Whether the action only lowers exposure. Admission control refuses these last.

@@ -101,3 +101,13 @@ impl fmt::Display for OperatorId {
         self.0.fmt(formatter)
     }
 }
+
+/// A disaster recovery raises each shard's sequence number by at least this, so that no trade or
+/// withdrawal gets the ID of a lost one. Up to epoch 900, the numbers fit a JSON client's 53 bits.
+pub const RECOVERY_SEQUENCE_STEP: Sequence = 10_000_000_000_000;
+
+/// Returns a shard's sequence number after a disaster recovery in `epoch`. Two recoveries from one
+/// backup have different epochs, and therefore different numbers.
+pub fn compute_recovered_sequence(sequence: Sequence, epoch: Epoch) -> Sequence {
+    (sequence + RECOVERY_SEQUENCE_STEP).max(u64::from(epoch) * RECOVERY_SEQUENCE_STEP)
+}

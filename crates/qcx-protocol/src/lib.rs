@@ -5,6 +5,7 @@ pub mod amount;
 pub mod bot;
 pub mod codec;
 pub mod committee;
+pub mod condition;
 pub mod controls;
 pub mod decode_limit;
 pub mod event;

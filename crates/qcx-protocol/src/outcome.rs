@@ -136,6 +136,8 @@ pub enum SkipCause {
     UnsupportedTag,
     #[error("bot must be 1 to 255, on an order or a dead-man switch, under rules version 2")]
     InvalidBot,
+    #[error("the event's predecessor was not the last event to execute in its request")]
+    PredecessorSkipped,
 }
 
 /// When several reasons apply, the first in this order is reported, except that `AlreadyExpired`
@@ -228,4 +230,8 @@ pub enum RejectReason {
         "an authority needs 1 to 64 distinct keys, none of small order, and a threshold from 1 to their count"
     )]
     InvalidAuthority,
+    #[error("the account does not have the owner key for which the deposit was approved")]
+    OwnerKeyMismatch,
+    #[error("the transfer has been returned to its source, which refunds it")]
+    TransferReturned,
 }

@@ -52,13 +52,18 @@ pub enum Query {
     /// The index of each account's latest update, or 0 if the key may not read the account.
     /// Every key must be logged in on the connection.
     FeedIndexes(Vec<FeedReader>),
+    /// The owner key of each of `accounts`. `key` must be a custodian's, and logged in.
+    OwnerKeys {
+        key: PublicKey,
+        accounts: Vec<AccountId>,
+    },
 }
 
 impl Query {
     /// The keys that must be logged in.
     pub fn iter_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let (key, readers) = match self {
-            Self::Account { key, .. } => (Some(key), &[][..]),
+            Self::Account { key, .. } | Self::OwnerKeys { key, .. } => (Some(key), &[][..]),
             Self::FeedIndexes(readers) => (None, &readers[..]),
             _ => (None, &[][..]),
         };
@@ -98,6 +103,8 @@ pub enum QueryResult {
     ShardControls(ShardControls),
     AccountControls(AccountControls),
     FeedIndexes(Vec<u64>),
+    /// `None` for an account that is not registered in the shard.
+    OwnerKeys(Vec<Option<PublicKey>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,11 +30,19 @@ fn deserialize_untagged<'de, D: Deserializer<'de>>(source: D) -> Result<Action, 
     deserialize_wrapped(source, Wrapper::Tag)
 }
 
+pub(crate) fn deserialize_dependent_action<'de, D: Deserializer<'de>>(
+    source: D,
+) -> Result<Box<Action>, D::Error> {
+    deserialize_wrapped(source, Wrapper::Dependency).map(Box::new)
+}
+
 /// The actions that contain another, outermost first.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Wrapper {
+    Dependency,
     Tag,
     Bot,
+    Condition,
 }
 
 /// Refuses wrappers that repeat or are out of order, so that the decoding depth is bounded.
@@ -47,7 +55,9 @@ pub(crate) fn deserialize_wrapped<'de, D: Deserializer<'de>>(
         static ENCLOSING_WRAPPER: Cell<Option<Wrapper>> = const { Cell::new(None) };
     }
     if ENCLOSING_WRAPPER.get() >= Some(wrapper) {
-        return Err(serde::de::Error::custom("an action has at most one tag and then one bot"));
+        return Err(serde::de::Error::custom(
+            "wrappers occur at most once, in the order dependent, tagged, bot, conditional",
+        ));
     }
     let enclosing_wrapper = ENCLOSING_WRAPPER.replace(Some(wrapper));
     let action = Action::deserialize(source);
@@ -64,11 +74,20 @@ impl TaggedAction {
 }
 
 impl Action {
-    /// Returns the action that executes, without its tag and its bot.
+    /// Returns the action inside a `Dependent`, or any other action itself.
+    #[inline]
+    pub fn strip_dependency(&self) -> &Self {
+        if let Self::Dependent { action, .. } = self { action } else { self }
+    }
+
+    /// Returns the action that executes, without its dependency, tag, bot and condition.
     #[inline]
     pub fn get_untagged(&self) -> &Self {
-        let action = if let Self::Tagged(tagged) = self { &tagged.action } else { self };
-        if let Self::Bot { action, .. } = action { action } else { action }
+        let action = self.strip_dependency();
+        match if let Self::Tagged(tagged) = action { &tagged.action } else { action } {
+            Self::Bot { action, .. } | Self::Conditional { action, .. } => action,
+            action => action,
+        }
     }
 
     pub fn can_be_tagged(&self) -> bool {
@@ -92,14 +111,19 @@ impl Action {
 impl Event {
     /// Whether `executed`, from a `Record::Executed`, is this event without its tag and its bot.
     pub fn executes_as(&self, executed: &Self) -> bool {
-        self.number == executed.number && *self.action.get_untagged() == executed.action
+        self.number == executed.number
+            && match self.action.get_untagged() {
+                Action::ReturnTransfer(proof) => proof.to_transfer_back() == executed.action,
+                action => *action == executed.action,
+            }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{PairId, codec};
+    use crate::condition::Condition;
+    use crate::{OrderNumber, PairId, Timestamp, codec};
 
     fn add_tag(action: Action) -> Action {
         let tag = Tag { id: "a".into(), metadata: String::new() };
@@ -110,7 +134,16 @@ mod tests {
     fn nested_wrappers_do_not_decode() {
         let add_bot = |action| Action::Bot { bot: 1, action: Box::new(action) };
         let plain = Action::CancelAll { pair: PairId(0) };
-        for action in [add_tag(plain.clone()), add_bot(plain.clone()), add_tag(add_bot(plain))] {
+        let add_dependency =
+            |action| Action::Dependent { predecessor: OrderNumber(1), action: Box::new(action) };
+        for action in [
+            add_tag(plain.clone()),
+            add_bot(plain.clone()),
+            add_tag(add_bot(plain.clone())),
+            add_dependency(plain.clone()),
+            add_dependency(add_tag(add_bot(plain.clone()))),
+            plain.with_condition(Condition::ProposedAt(Timestamp::ZERO)),
+        ] {
             let bytes = codec::encode(&action);
             let (wrapper_bytes, action_bytes) = bytes.split_at(bytes.len() - 2);
             for depth in [2, 100_000] {

@@ -11,6 +11,10 @@ use crate::receipt::Receipt;
 use crate::*;
 use serde::{Deserialize, Serialize};
 
+/// A refund is a transfer in the opposite direction, whose index is this plus the sequence number
+/// of the debit. Every return of a transfer therefore proves the same refund, which is credited once.
+pub const REFUND_INDEX_OFFSET: u64 = 1 << 62;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TransferProof {
@@ -31,12 +35,17 @@ pub struct TransferProof {
 }
 
 impl TransferProof {
-    /// Returns the destination and the proof, if `receipt` is that of a successful `TransferOut`.
+    /// Returns the destination and the proof, if `receipt` is that of a successful `TransferOut`
+    /// or `ReturnTransfer`.
     pub fn from_receipt(receipt: &Receipt) -> Option<(ShardId, Self)> {
         let [Record::Executed { sequence, event, outcome }] = &receipt.update.records[..] else {
             return None;
         };
-        let Action::TransferOut { destination, asset, amount } = event.action else { return None };
+        let (Action::TransferOut { destination, asset, amount }
+        | Action::TransferBack { source: destination, asset, amount }) = event.action
+        else {
+            return None;
+        };
         let Outcome::TransferredOut { transfer_index, ref asset_name } = *outcome else {
             return None;
         };
@@ -56,9 +65,23 @@ impl TransferProof {
         Some((destination, proof))
     }
 
+    pub fn is_refund(&self) -> bool {
+        self.transfer_index >= REFUND_INDEX_OFFSET
+    }
+
+    /// Returns the action in the record of a `ReturnTransfer` with this proof.
+    pub fn to_transfer_back(&self) -> Action {
+        Action::TransferBack { source: self.source, asset: self.asset, amount: self.amount }
+    }
+
     /// Whether `signers` certified this transfer to `account` in `destination`.
     pub fn verify(&self, account: AccountId, destination: ShardId, signers: &Committee) -> bool {
-        let action = Action::TransferOut { destination, asset: self.asset, amount: self.amount };
+        let Self { asset, amount, .. } = *self;
+        let action = if self.is_refund() {
+            Action::TransferBack { source: destination, asset, amount }
+        } else {
+            Action::TransferOut { destination, asset, amount }
+        };
         let record = Record::Executed {
             sequence: self.sequence,
             event: Event { number: self.number, action },

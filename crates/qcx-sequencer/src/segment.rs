@@ -16,7 +16,9 @@ pub const MAX_EXTENSION_ENTRIES: usize = 4 * MAX_SEGMENT_ENTRIES;
 /// The most uncommitted segments of an honest log, and so the most in one block.
 pub const MAX_UNCOMMITTED_SEGMENTS: usize = 2048;
 
-const ANCHOR_WATERMARK: Timestamp = Timestamp(1);
+const ANCHOR_WATERMARK: Timestamp = Timestamp(2);
+/// Marks the anchors of release 0.2.0, after which sequence numbers continue without a gap.
+const GAPLESS_ANCHOR_WATERMARK: Timestamp = Timestamp(1);
 const BYTES_PER_UNIT: usize = 256;
 const SEGMENT_DOMAIN: HashDomain = HashDomain::new("qcx/1/segment");
 const LOG_DOMAIN: HashDomain = HashDomain::new("qcx/1/arrival-log");
@@ -96,6 +98,10 @@ impl Segment {
     }
 
     pub fn is_anchor(&self) -> bool {
+        matches!(self.watermark, ANCHOR_WATERMARK | GAPLESS_ANCHOR_WATERMARK)
+    }
+
+    pub fn skips_lost_sequences(&self) -> bool {
         self.watermark == ANCHOR_WATERMARK
     }
 

@@ -2,6 +2,7 @@
 
 use crate::decimals::ShardFormatter;
 use crate::report::{Report, join_values};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::*;
 use qcx_protocol::genesis::{Authority, Market};
 use qcx_protocol::outcome::*;
@@ -52,7 +53,7 @@ pub fn describe_certificate(genesis: &Genesis, receipt: &Receipt) -> Report {
 }
 
 pub fn describe_event(formatter: &ShardFormatter, event: &Event) -> Report {
-    let (id, action) = (event.number, get_variant_name(&event.action));
+    let (id, action) = (event.number, get_variant_name(event.action.get_untagged()));
     describe!("ID {id}", id, action).merge(": ", describe_action(formatter, &event.action))
 }
 
@@ -168,6 +169,18 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
         Action::Bot { bot, ref action } => {
             describe_action(formatter, action).merge(", ", describe!("bot {bot}", bot))
         }
+        Action::Dependent { ref action, .. } => describe_action(formatter, action),
+        Action::Conditional { ref condition, ref action } => match **condition {
+            Condition::OwnerKey(owner_key) => describe_action(formatter, action)
+                .merge(" ", describe!("for owner key {owner_key}", owner_key)),
+            Condition::ProposedAt(time) => {
+                add_proposal_time(describe_action(formatter, action), time)
+            }
+        },
+        Action::ReturnTransfer(ref proof) => describe_action(formatter, &proof.to_transfer_back()),
+        Action::TransferBack { source, amount, .. } => {
+            describe!("return a transfer of {amount} to shard {source}", amount, source)
+        }
         Action::Tagged(ref tagged) => describe_action(formatter, &tagged.action),
         Action::CollectFees { asset } => {
             let asset = formatter.format_asset(asset);
@@ -188,7 +201,7 @@ fn describe_replacement(role: &str, authority: &Authority) -> Report {
 }
 
 pub fn get_pair(action: &Action) -> Option<PairId> {
-    match *action {
+    match *action.get_untagged() {
         Action::Place(Order { pair, .. })
         | Action::Replace { order: Order { pair, .. }, .. }
         | Action::ConditionalReplace { order: Order { pair, .. }, .. }

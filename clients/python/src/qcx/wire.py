@@ -574,6 +574,34 @@ class ActionBot:
     action: Action
 
 
+@dataclass(frozen=True, slots=True)
+class ActionDependent:
+    tag: ClassVar[str] = "dependent"
+    predecessor: OrderNumber
+    action: Action
+
+
+@dataclass(frozen=True, slots=True)
+class ActionConditional:
+    tag: ClassVar[str] = "conditional"
+    condition: Condition
+    action: Action
+
+
+@dataclass(frozen=True, slots=True)
+class ActionReturnTransfer:
+    tag: ClassVar[str] = "return_transfer"
+    value: TransferProof
+
+
+@dataclass(frozen=True, slots=True)
+class ActionTransferBack:
+    tag: ClassVar[str] = "transfer_back"
+    source: ShardId
+    asset: AssetId
+    amount: Amount
+
+
 Action: TypeAlias = (
     ActionPlace
     | ActionCancel
@@ -607,7 +635,26 @@ Action: TypeAlias = (
     | ActionSetOwnerKey
     | ActionReverseDeposit
     | ActionBot
+    | ActionDependent
+    | ActionConditional
+    | ActionReturnTransfer
+    | ActionTransferBack
 )
+
+
+@dataclass(frozen=True, slots=True)
+class ConditionOwnerKey:
+    tag: ClassVar[str] = "owner_key"
+    value: PublicKey
+
+
+@dataclass(frozen=True, slots=True)
+class ConditionProposedAt:
+    tag: ClassVar[str] = "proposed_at"
+    value: Timestamp
+
+
+Condition: TypeAlias = ConditionOwnerKey | ConditionProposedAt
 
 
 class RulesVersion(StrEnum):
@@ -967,6 +1014,7 @@ class SkipCause(StrEnum):
     INVALID_TAG = "invalid_tag"
     UNSUPPORTED_TAG = "unsupported_tag"
     INVALID_BOT = "invalid_bot"
+    PREDECESSOR_SKIPPED = "predecessor_skipped"
 
 
 class RejectReason(StrEnum):
@@ -1010,6 +1058,8 @@ class RejectReason(StrEnum):
     PAIR_DELISTED = "pair_delisted"
     SUPERSEDED = "superseded"
     INVALID_AUTHORITY = "invalid_authority"
+    OWNER_KEY_MISMATCH = "owner_key_mismatch"
+    TRANSFER_RETURNED = "transfer_returned"
 
 
 @dataclass(frozen=True, slots=True)
@@ -1083,8 +1133,21 @@ class QueryFeedIndexes:
     value: tuple[FeedReader, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class QueryOwnerKeys:
+    tag: ClassVar[str] = "owner_keys"
+    key: PublicKey
+    accounts: tuple[AccountId, ...]
+
+
 Query: TypeAlias = (
-    QueryDepth | QueryAccount | QueryMarkets | QueryBookOrders | QueryControls | QueryFeedIndexes
+    QueryDepth
+    | QueryAccount
+    | QueryMarkets
+    | QueryBookOrders
+    | QueryControls
+    | QueryFeedIndexes
+    | QueryOwnerKeys
 )
 
 
@@ -1216,6 +1279,12 @@ class QueryResultFeedIndexes:
     value: tuple[U64, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultOwnerKeys:
+    tag: ClassVar[str] = "owner_keys"
+    value: tuple[PublicKey | None, ...]
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1227,6 +1296,7 @@ QueryResult: TypeAlias = (
     | QueryResultShardControls
     | QueryResultAccountControls
     | QueryResultFeedIndexes
+    | QueryResultOwnerKeys
 )
 
 

@@ -2,6 +2,7 @@
 
 mod account;
 mod numbers;
+mod refund;
 mod subscription;
 mod transfer;
 mod worker;

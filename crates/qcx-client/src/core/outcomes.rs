@@ -167,11 +167,16 @@ impl ClientCore {
             }
             SkipCause::DuplicateTag
             | SkipCause::StaleTagCount
+            | SkipCause::PredecessorSkipped
             | SkipCause::InvalidTag
             | SkipCause::InvalidBot
             | SkipCause::UnsupportedTag => {
-                let is_permanent =
-                    matches!(cause, SkipCause::DuplicateTag | SkipCause::StaleTagCount);
+                let is_permanent = matches!(
+                    cause,
+                    SkipCause::DuplicateTag
+                        | SkipCause::StaleTagCount
+                        | SkipCause::PredecessorSkipped
+                );
                 match self.submissions.take_denied(&self.context, id, *request) {
                     Some(sent) if sent.was_retried && !is_permanent => {
                         self.start_expiry_check(id, sent, DetachCause::TagRefused(*cause));

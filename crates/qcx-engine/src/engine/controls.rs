@@ -1,14 +1,14 @@
-//! The venue's status, the replacement of authorities, and frozen accounts.
+//! The venue's status, a pair's rules, the replacement of authorities, and frozen accounts.
 
 use super::{ActionResult, ShardEngine, reject_if};
 use crate::KeyChange;
 use crate::account::AccountIndex;
-use qcx_protocol::Timestamp;
 use qcx_protocol::controls::Authorities;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::outcome::{Outcome, RejectReason, RemovalCause};
-use qcx_protocol::rules::MarketStatus;
+use qcx_protocol::rules::{MarketRules, MarketStatus};
+use qcx_protocol::{PairId, Timestamp};
 
 impl ShardEngine {
     /// The keys whose approvals the next event needs.
@@ -55,6 +55,36 @@ impl ShardEngine {
         }
         controls.status_proposal.record_change(proposed_at, self.time);
         controls.venue_status = status;
+        Ok(Outcome::Applied)
+    }
+
+    /// Without `proposed_at`, a change with `expected_rules` counts as older than all that have one.
+    pub(super) fn set_pair_rules(
+        &mut self,
+        pair: PairId,
+        rules: &MarketRules,
+        expected_rules: Option<&MarketRules>,
+        proposed_at: Option<Timestamp>,
+    ) -> ActionResult {
+        let market = self.find_listed_market(pair)?;
+        let current = *self.markets.get_rules(market);
+        let is_restriction =
+            *rules == MarketRules { status: rules.status.max(current.status), ..current };
+        let proposals = &mut self.extension.prefix.rules_proposals;
+        if let Some(latest) = proposals.get(&pair).filter(|_| !is_restriction)
+            && let Some(proposed_at) = proposed_at.or(expected_rules.map(|_| Timestamp::ZERO))
+        {
+            reject_if(
+                expected_rules.is_some_and(|old| *old != current),
+                RejectReason::RulesChanged,
+            )?;
+            latest.check_order(proposed_at)?;
+        }
+        self.markets.set_rules(market, rules, expected_rules)?;
+        if let Some(proposed_at) = proposed_at {
+            let latest = triomphe::Arc::make_mut(proposals).entry(pair).or_default();
+            latest.record_change(proposed_at, self.time);
+        }
         Ok(Outcome::Applied)
     }
 

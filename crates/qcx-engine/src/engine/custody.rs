@@ -6,8 +6,9 @@ use crate::market::is_valid_text;
 use crate::metering::SIGNATURE_WORK;
 use crate::snapshot::TransferChannel;
 use qcx_protocol::outcome::{Outcome, RejectReason};
-use qcx_protocol::transfer::TransferProof;
-use qcx_protocol::{AccountId, Amount, AssetId, ShardId};
+use qcx_protocol::request::Request;
+use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
+use qcx_protocol::{AccountId, Amount, AssetId, Committee, ShardId};
 use triomphe::Arc;
 
 impl ShardEngine {
@@ -122,24 +123,64 @@ impl ShardEngine {
     ) -> ActionResult {
         let asset = self.find_asset(&proof.asset_name).ok_or(RejectReason::UnknownAsset)?;
         let account = self.check_credit(index, asset, proof.amount)?;
-        let is_wrong_group =
-            !self.venue.genesis.is_group_of_shard(proof.certificate.header.group, proof.source);
-        reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
-        let signers = self.committees.get(proof.signer_epoch as usize);
-        let signers = signers.ok_or(RejectReason::FutureTransferEpoch)?;
+        let signers = self.find_signers(proof)?;
+        let is_valid = proof.verify(account, self.shard, signers);
+        let is_current = self.has_current_signers(proof, signers);
         self.meter.add_work(proof.certificate.signatures.len() as u64 * SIGNATURE_WORK);
-        reject_if(!proof.verify(account, self.shard, signers), RejectReason::InvalidTransferProof)?;
-        let channel = self.transfers.get(&proof.source);
-        let is_credited =
-            channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index));
-        reject_if(is_credited, RejectReason::TransferAlreadyCredited)?;
-        let is_current = (self.committees.last()).is_some_and(|current| {
-            signers.has_current_signers(&proof.certificate.signatures, current)
-        });
+        // A disaster recovery can lose a debit and keep its return.
+        let lacks_debit = (proof.transfer_index.checked_sub(REFUND_INDEX_OFFSET))
+            .is_some_and(|debit_sequence| !self.has_sequence(debit_sequence));
+        reject_if(!is_valid || lacks_debit, RejectReason::InvalidTransferProof)?;
+        reject_if(self.is_credited(proof), RejectReason::TransferAlreadyCredited)?;
+        let is_returned =
+            self.extension.prefix.returned_debits.contains(&(proof.source, proof.sequence));
+        reject_if(is_returned, RejectReason::TransferReturned)?;
         reject_if(!is_current && !is_approved, RejectReason::RetiredTransferSigners)?;
         self.ledger.deposit(account, asset, proof.amount.0);
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
         Ok(Outcome::Applied)
+    }
+
+    fn find_signers(&self, proof: &TransferProof) -> Result<&Committee, RejectReason> {
+        let is_wrong_group =
+            !self.venue.genesis.is_group_of_shard(proof.certificate.header.group, proof.source);
+        reject_if(is_wrong_group, RejectReason::InvalidTransferProof)?;
+        self.committees.get(proof.signer_epoch as usize).ok_or(RejectReason::FutureTransferEpoch)
+    }
+
+    fn has_current_signers(&self, proof: &TransferProof, signers: &Committee) -> bool {
+        (self.committees.last()).is_some_and(|current| {
+            signers.has_current_signers(&proof.certificate.signatures, current)
+        })
+    }
+
+    fn is_credited(&self, proof: &TransferProof) -> bool {
+        let channel = self.transfers.get(&proof.source);
+        channel.is_some_and(|channel| channel.credited_indexes.contains(proof.transfer_index))
+    }
+
+    /// An unregistered account has no key here, and a return can only restore its own escrow.
+    pub(super) fn may_return_transfer(&self, request: &Request, proof: &TransferProof) -> bool {
+        let account = self.find_account(request.account).map(|index| &self.accounts[index]);
+        !proof.is_refund()
+            && account.is_none_or(|account| {
+                account.owner_key.is_none() || account.get_scopes(&request.key).withdraw
+            })
+            && self.find_signers(proof).is_ok_and(|signers| {
+                proof.verify(request.account, self.shard, signers)
+                    && self.has_current_signers(proof, signers)
+            })
+    }
+
+    /// `may_return_transfer` has verified `proof`. It succeeds again for a returned transfer,
+    /// because an unregistered sender cannot look up a receipt that it has lost.
+    pub(super) fn return_transfer(&mut self, proof: &TransferProof) -> ActionResult {
+        reject_if(self.is_credited(proof), RejectReason::TransferAlreadyCredited)?;
+        let transfer_index = REFUND_INDEX_OFFSET.checked_add(proof.sequence);
+        let transfer_index = transfer_index.ok_or(RejectReason::InvalidTransferProof)?;
+        Arc::make_mut(&mut self.extension.prefix.returned_debits)
+            .insert((proof.source, proof.sequence));
+        Ok(Outcome::TransferredOut { transfer_index, asset_name: proof.asset_name.clone() })
     }
 
     pub(super) fn collect_fees(&mut self, index: AccountIndex, asset: AssetId) -> ActionResult {

@@ -24,14 +24,21 @@ impl ShardEngine {
         account_keys.chain([self.describe_authorities()])
     }
 
+    /// Supersedes every `Action::SetOwnerKey` that was proposed before `proposed_at`.
     pub(super) fn register_account(
         &mut self,
         index: AccountIndex,
         owner_key: PublicKey,
+        proposed_at: Option<Timestamp>,
     ) -> ActionResult {
         reject_if(self.accounts[index].owner_key.is_some(), RejectReason::AlreadyRegistered)?;
         reject_if(owner_key.has_small_order(), RejectReason::InvalidKey)?;
         self.accounts[index].owner_key = Some(owner_key);
+        if let Some(proposed_at) = proposed_at {
+            let extension = &mut self.accounts[index].settings_mut().extension;
+            let controls = extension.controls.get_or_insert_default();
+            controls.owner_key_proposal.record_change(proposed_at, self.time);
+        }
         self.report_key_change(index, owner_key, true);
         Ok(Outcome::Applied)
     }

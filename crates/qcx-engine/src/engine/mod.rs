@@ -9,6 +9,7 @@ mod matching;
 mod orders;
 mod prefetch;
 mod queries;
+mod recovery;
 mod requests;
 mod shard_move;
 mod tagging;

@@ -70,6 +70,12 @@ impl ShardEngine {
                 };
                 Ok(QueryResult::FeedIndexes(readers.iter().map(get_index).collect()))
             }
+            Query::OwnerKeys { ref key, ref accounts } => {
+                let get_owner = |&id| self.accounts[self.find_account(id)?].owner_key;
+                (self.authorities().custodians.keys.contains(key))
+                    .then(|| QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect()))
+                    .ok_or(QueryError::Unauthorized)
+            }
             Query::Account { account, ref key, ref query } => {
                 self.answer_account_query(account, key, query)
             }

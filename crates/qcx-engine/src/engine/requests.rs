@@ -7,11 +7,12 @@ use crate::book::NO_BOT;
 use crate::metering::{EVENT_WORK, SIGNATURE_WORK};
 use crate::output::Routing;
 use crate::waiting::{NumberSpace, get_predecessor};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event, Order};
 use qcx_protocol::outcome::{Outcome, Record, RejectReason, SkipCause};
 use qcx_protocol::request::Request;
 use qcx_protocol::rules::RulesVersion;
-use qcx_protocol::{AccountId, OrderNumber, Quantity, RequestPart, Timestamp};
+use qcx_protocol::{AccountId, OPERATOR_COUNT, OrderNumber, Quantity, RequestPart, Timestamp};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -89,11 +90,14 @@ impl ShardEngine {
         request.expires_at < self.time && self.rules_version() >= RulesVersion::V2
     }
 
-    /// Meters every approval, so that the count does not depend on how they are verified.
+    /// Meters every signature that can authorize an event, so that the count does not depend on how
+    /// they are verified.
     fn create_context<'a>(&mut self, request: &'a RequestPart) -> RequestContext<'a> {
+        let returns =
+            request.events.iter().filter(|event| matches!(event.action, Action::ReturnTransfer(_)));
+        let signature_count = request.approvals.len() + returns.count() * OPERATOR_COUNT;
         self.meter.add_work(
-            request.events.len() as u64 * EVENT_WORK
-                + request.approvals.len() as u64 * SIGNATURE_WORK,
+            request.events.len() as u64 * EVENT_WORK + signature_count as u64 * SIGNATURE_WORK,
         );
         let account = self.find_account(request.account);
         RequestContext { request, account, approval_verdicts: Vec::new() }
@@ -114,11 +118,16 @@ impl ShardEngine {
     fn is_authorized(&self, context: &mut RequestContext, action: &Action) -> bool {
         let request = context.request;
         let account = context.account.map(|index| &self.accounts[index]);
-        let is_permitted = match action.authorizer() {
-            Authorizer::Account => {
+        let is_permitted = match (action.authorizer(), action) {
+            (_, Action::ReturnTransfer(proof)) => self.may_return_transfer(request, proof),
+            (_, Action::TransferBack { .. }) => false,
+            (_, Action::Conditional { condition, action }) if !condition.applies_to(action) => {
+                false
+            }
+            (Authorizer::Account, _) => {
                 account.is_some_and(|account| account.get_scopes(&request.key).trade)
             }
-            Authorizer::AccountManagement => {
+            (Authorizer::AccountManagement, _) => {
                 account.is_some_and(|account| match action.get_untagged() {
                     Action::Withdraw { .. }
                     | Action::TransferOut { .. }
@@ -126,7 +135,7 @@ impl ShardEngine {
                     _ => account.is_owner(&request.key),
                 })
             }
-            authorizer => self.check_approvals(context, authorizer),
+            (authorizer, _) => self.check_approvals(context, authorizer),
         };
         is_permitted && request.shard == self.shard
     }
@@ -167,7 +176,7 @@ impl ShardEngine {
         }) {
             return Some(SkipCause::TooManyFutureNumbers);
         }
-        if let Action::Tagged(_) | Action::Bot { .. } = event.action
+        if let Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } = event.action
             && let Some(cause) = self.find_wrapper_skip_cause(context.account, &event.action)
         {
             return Some(cause);
@@ -182,6 +191,13 @@ impl ShardEngine {
         action: &Action,
     ) -> Option<SkipCause> {
         match action {
+            Action::Dependent { action, .. } => {
+                if matches!(**action, Action::Tagged(_)) || action.can_be_tagged() {
+                    self.find_wrapper_skip_cause(account, action)
+                } else {
+                    Some(SkipCause::InvalidTag)
+                }
+            }
             Action::Tagged(tagged) => (self.find_tag_skip_cause(account, tagged))
                 .or_else(|| self.find_wrapper_skip_cause(account, &tagged.action)),
             Action::Bot { bot, action } => {
@@ -227,11 +243,20 @@ impl ShardEngine {
         ready: &mut VecDeque<Arc<RequestPart>>,
     ) {
         let request = context.request;
+        let mut last_executed = None;
         for event in &request.events {
-            if let Some(cause) = self.find_skip_cause(&mut context, event) {
+            let mut cause = self.find_skip_cause(&mut context, event);
+            if let Action::Dependent { predecessor, .. } = event.action
+                && last_executed != Some(predecessor)
+                && !matches!(cause, Some(SkipCause::Unauthorized | SkipCause::Duplicate))
+            {
+                cause = Some(SkipCause::PredecessorSkipped);
+            }
+            if let Some(cause) = cause {
                 self.output.push_skipped(request, event, cause);
                 continue;
             }
+            last_executed = Some(event.number);
             let account =
                 *context.account.get_or_insert_with(|| self.create_account(request.account));
             let authorizer = event.action.authorizer();
@@ -242,8 +267,11 @@ impl ShardEngine {
                 self.extension.rules_version,
             );
             assert!(is_unused, "at-most-once invariant: event number {} is used", event.number);
-            if let Action::Tagged(tagged) = &event.action {
+            if let Action::Tagged(tagged) = event.action.strip_dependency() {
                 let event = self.record_tag(account, event.number, tagged);
+                self.execute_event(request, account, NO_BOT, &event);
+            } else if let Event { number, action: Action::Dependent { ref action, .. } } = *event {
+                let event = Event { number, action: Action::clone(action) };
                 self.execute_event(request, account, NO_BOT, &event);
             } else {
                 self.execute_event(request, account, NO_BOT, event);
@@ -276,10 +304,44 @@ impl ShardEngine {
             // Custodians can read these leaves, so they hold none of the account's trades.
             is_standalone: event.action.authorizer() == Authorizer::AccountManagement,
         };
-        self.output.push_executed(routing, self.sequence, event, &outcome);
+        let recorded_action = match &event.action {
+            Action::Conditional { action, .. } => Some(Action::clone(action)),
+            Action::ReturnTransfer(proof) => Some(proof.to_transfer_back()),
+            _ => None,
+        };
+        let recorded = recorded_action.map(|action| Event { number: event.number, action });
+        self.output.push_executed(
+            routing,
+            self.sequence,
+            recorded.as_ref().unwrap_or(event),
+            &outcome,
+        );
         // A timeout of 0 fires before the next event, whether or not that is in the same request.
         if matches!(event.action, Action::SetDeadManSwitch { .. }) {
             self.advance_time(self.time);
+        }
+    }
+
+    fn apply_conditional_action(
+        &mut self,
+        account: AccountIndex,
+        condition: Condition,
+        action: &Action,
+    ) -> ActionResult {
+        // Snapshot format 1 has no controls of accounts.
+        let has_controls = self.rules_version() >= RulesVersion::V2;
+        match (condition, action) {
+            (Condition::OwnerKey(key), &Action::Deposit { asset, amount }) => {
+                reject_if(!self.accounts[account].is_owner(&key), RejectReason::OwnerKeyMismatch)?;
+                self.deposit_escrow(account, asset, amount)
+            }
+            (Condition::ProposedAt(time), &Action::Register { owner_key }) => {
+                self.register_account(account, owner_key, has_controls.then_some(time))
+            }
+            (Condition::ProposedAt(time), Action::SetRules { pair, rules, expected_rules }) => {
+                self.set_pair_rules(*pair, rules, expected_rules.as_deref(), Some(time))
+            }
+            _ => unreachable!("is_authorized checks Condition::applies_to"),
         }
     }
 
@@ -312,7 +374,13 @@ impl ShardEngine {
                 self.set_dead_man_switch(account, bot, timeout_ms);
                 Ok(Outcome::Applied)
             }
-            Action::Register { owner_key } => self.register_account(account, owner_key),
+            Action::Conditional { ref condition, ref action } => {
+                self.apply_conditional_action(account, **condition, action)
+            }
+            Action::Register { owner_key } => {
+                let proposed_at = (self.rules_version() >= RulesVersion::V3).then_some(self.time);
+                self.register_account(account, owner_key, proposed_at)
+            }
             Action::SetKey(api_key) => self.set_key(account, api_key),
             Action::RevokeKey { key } => self.revoke_key(account, key),
             Action::Deposit { asset, amount } => self.deposit_escrow(account, asset, amount),
@@ -326,16 +394,18 @@ impl ShardEngine {
             Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
             Action::ActivateRules { version } => self.activate_rules(version),
             Action::MoveShard => self.move_shard(),
-            Action::Tagged(_) | Action::Bot { .. } => unreachable!("the wrappers were removed"),
+            Action::ReturnTransfer(ref proof) => self.return_transfer(proof),
+            Action::TransferBack { .. } => unreachable!("is_authorized refuses a TransferBack"),
+            Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } => {
+                unreachable!("the wrappers were removed")
+            }
             Action::CollectFees { asset } => self.collect_fees(account, asset),
             Action::ListAsset { asset, ref name } => {
                 self.markets.add_asset(&self.venue, asset, name).map(|()| Outcome::Applied)
             }
             Action::ListPair { ref market, ref rules } => self.list_pair(market, rules, None),
             Action::SetRules { pair, ref rules, ref expected_rules } => {
-                let market = self.find_listed_market(pair)?;
-                self.markets.set_rules(market, rules, expected_rules.as_deref())?;
-                Ok(Outcome::Applied)
+                self.set_pair_rules(pair, rules, expected_rules.as_deref(), None)
             }
             // The remaining actions do not exist under version 1.
             _ if self.rules_version() == RulesVersion::V1 => Err(RejectReason::UnsupportedAction),

@@ -70,7 +70,7 @@ fn a_replaced_owner_and_its_api_keys_lose_access_within_the_block() {
     shard.register_account(A, &[]);
     let (old_key, api_key) = (get_owner_key(A), PublicKey([8; 32]));
     shard.assert_applied(A, Action::SetKey(ApiKey { key: api_key, scopes: Scopes::ALL }));
-    let replacement = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: Timestamp(1) };
+    let replacement = Action::SetOwnerKey { owner_key: NEW_KEY, proposed_at: shard.time };
     let cancel = Action::CancelAll { pair: PAIR };
     let requests = [
         (old_key, &cancel),
@@ -190,4 +190,39 @@ fn rules_version_1_has_no_controls() {
     let order = Action::Place(create_buy(1, 10)).with_bot(std::num::NonZeroU8::MIN);
     assert_eq!(shard.execute_with_key(A, get_owner_key(A), order), Err(SkipCause::InvalidBot));
     shard.rest_order(A, create_buy(1, 10));
+}
+
+#[test]
+fn registration_supersedes_only_the_owner_keys_that_were_proposed_before() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    let create_registration = |account| Action::Register { owner_key: get_owner_key(account) };
+    let create_replacement =
+        |time| Action::SetOwnerKey { owner_key: get_owner_key(C), proposed_at: Timestamp(time) };
+    shard.assert_applied(A, create_registration(A));
+    shard.assert_rejected(A, create_replacement(1), RejectReason::Superseded);
+    shard.assert_applied(
+        B,
+        create_registration(B).with_condition(Condition::ProposedAt(Timestamp(2))),
+    );
+    shard.assert_rejected(B, create_replacement(1), RejectReason::Superseded);
+    shard.assert_applied(B, create_replacement(3));
+}
+
+#[test]
+fn old_rules_approval_can_halt_a_pair_but_not_reopen_it() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    let [open, halted] = [MarketStatus::Open, MarketStatus::Halted]
+        .map(|status| Box::new(MarketRules { status, ..Default::default() }));
+    let halt =
+        Action::SetRules { pair: PAIR, rules: halted.clone(), expected_rules: Some(open.clone()) };
+    let reopening = Action::SetRules { pair: PAIR, rules: open, expected_rules: Some(halted) };
+    let add_time = |action: &Action, time| {
+        action.clone().with_condition(Condition::ProposedAt(Timestamp(time)))
+    };
+    for (action, time) in [(&halt, 2), (&reopening, 4), (&halt, 1)] {
+        shard.assert_applied(A, add_time(action, time));
+    }
+    shard.assert_rejected(A, add_time(&reopening, 3), RejectReason::Superseded);
+    shard.assert_rejected(A, reopening.clone(), RejectReason::Superseded);
+    shard.assert_applied(A, add_time(&reopening, 5));
 }

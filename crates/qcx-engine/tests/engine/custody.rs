@@ -40,6 +40,10 @@ fn send_asset(
     let other = Action::CancelAll { pair: PAIR };
     let request = source.create_request(A, [other.clone(), action, other]);
     source.execute_block(&[request]);
+    certify_transfer(source, 1, chain)
+}
+
+fn certify_transfer(source: &TestShard, leaf_index: u32, chain: &CommitteeChain) -> TransferProof {
     let tree = MerkleTree::new(source.leaves.iter().map(|leaf| hash_leaf(leaf.bytes)));
     let header = Header {
         epoch: chain.epoch(),
@@ -55,8 +59,8 @@ fn send_asset(
     let signatures = sign_as_test_committee(chain, &OperatorId::ALL[..3], &header);
     let receipt = Receipt {
         format_version: RECEIPT_FORMAT_VERSION,
-        update: source.updates[1].clone(),
-        proof: tree.prove_leaf(1),
+        update: source.updates[leaf_index as usize].clone(),
+        proof: tree.prove_leaf(leaf_index),
         certificate: SignedHeader { header, signatures },
         committee_changes: chain.changes().to_vec(),
     };
@@ -313,4 +317,109 @@ fn key_of_small_order_is_neither_an_owner_key_nor_an_api_key() {
     shard.assert_rejected(C, Action::Register { owner_key: key }, InvalidKey);
     let scopes = Scopes { read: true, ..Scopes::default() };
     shard.assert_rejected(A, Action::SetKey(ApiKey { key, scopes }), InvalidKey);
+}
+
+fn create_return(proof: &TransferProof) -> Action {
+    Action::ReturnTransfer(Box::new(proof.clone()))
+}
+
+/// Returns the proof of the refund.
+fn return_transfer(destination: &mut TestShard, proof: &TransferProof) -> TransferProof {
+    destination.execute_action(A, create_return(proof));
+    certify_transfer(destination, 0, &create_chain(&[]))
+}
+
+#[test]
+fn transfer_is_either_credited_or_refunded_once() {
+    let (mut source, mut destination) = (create_shard(0), TestShard::new(&GENESIS, 1));
+    let [returned, credited] = [100, 10].map(|amount| send_transfer(&mut source, amount, 0));
+    let refunds = [(); 2].map(|()| return_transfer(&mut destination, &returned));
+    let inflated = TransferProof { amount: Amount(101), ..refunds[0].clone() };
+    source.assert_rejected(A, create_claim(&inflated), InvalidTransferProof);
+    source.assert_rejected(B, create_claim(&refunds[0]), InvalidTransferProof);
+    source.assert_applied(A, create_claim(&refunds[1]));
+    source.assert_rejected(A, create_claim(&refunds[0]), TransferAlreadyCredited);
+
+    destination.register_account(A, &[]);
+    destination.assert_rejected(A, create_claim(&returned), TransferReturned);
+    destination.assert_rejected(A, Action::ApprovedTransferIn(returned.into()), TransferReturned);
+    destination.assert_rejected(A, create_claim(&refunds[0]), InvalidTransferProof);
+    destination.assert_applied(A, create_claim(&credited));
+    destination.assert_rejected(A, create_return(&credited), TransferAlreadyCredited);
+    let shards = [&source, &destination];
+    assert_eq!(shards.map(|shard| shard.get_balance(A, QUOTE).0), [990, 10]);
+    let counts = shards.map(|shard| shard.engine.create_snapshot().count_transfers());
+    assert_eq!(counts, [(2, 1), (0, 1)]);
+}
+
+#[test]
+fn return_needs_a_valid_debit_and_the_key_of_a_registered_account() {
+    let (mut source, mut destination) = (create_shard(0), TestShard::new(&GENESIS, 1));
+    let proof = send_transfer(&mut source, 100, 0);
+    let assert_denied = |shard: &mut TestShard, account, signer, action| {
+        let result = shard.execute_with_key(account, get_owner_key(signer), action);
+        assert_eq!(result, Err(SkipCause::Unauthorized));
+    };
+    let inflated = TransferProof { amount: Amount(101), ..proof.clone() };
+    assert_denied(&mut destination, A, A, create_return(&inflated));
+    assert_denied(&mut destination, B, B, create_return(&proof));
+    assert_denied(&mut source, A, A, create_return(&proof));
+    destination.register_account(A, &[]);
+    assert_denied(&mut destination, A, B, create_return(&proof));
+    assert_denied(&mut destination, A, A, proof.to_transfer_back());
+    for action in [create_return(&inflated), proof.to_transfer_back()] {
+        let conditional = action.clone().with_condition(Condition::OwnerKey(get_owner_key(A)));
+        assert_denied(&mut destination, A, A, conditional);
+        let predecessor = OrderNumber(destination.last_number.0 + 1);
+        let dependent = Action::Dependent { predecessor, action: action.into() };
+        let request = destination.create_request(A, [Action::CancelAll { pair: PAIR }, dependent]);
+        assert_eq!(destination.execute_block(&[request])[1], Err(SkipCause::InvalidTag));
+    }
+    let refund = return_transfer(&mut destination, &proof);
+    assert_denied(&mut source, A, A, create_return(&refund));
+    set_chain(&mut destination, &[0, 1]);
+    assert_denied(&mut destination, A, A, create_return(&proof));
+}
+
+#[test]
+fn return_of_a_lost_debit_neither_creates_funds_nor_blocks_its_index() {
+    let (mut lost_source, mut destination) = (create_shard(0), create_shard(1));
+    let debits = [10, 100].map(|amount| send_transfer(&mut lost_source, amount, 0));
+    let refunds = debits.each_ref().map(|debit| return_transfer(&mut destination, debit));
+
+    let mut source = create_shard(0);
+    assert_eq!(send_transfer(&mut source, 10, 0), debits[0]);
+    source.engine.skip_lost_sequences();
+    let later_debit = send_transfer(&mut source, 7, 0);
+    assert_eq!(later_debit.transfer_index, debits[1].transfer_index);
+    let [backed, unbacked] = refunds.map(|refund| Action::ApprovedTransferIn(refund.into()));
+    source.assert_rejected(A, unbacked, InvalidTransferProof);
+    source.assert_applied(A, backed);
+    destination.assert_applied(A, create_claim(&later_debit));
+    assert_eq!([source, destination].map(|shard| shard.get_balance(A, QUOTE).0), [993, 1_007]);
+}
+
+#[test]
+fn no_two_recoveries_share_a_sequence_number() {
+    let sequences = [&[][..], &[3], &[3, 6], &[9], &[3, 12]].map(|epochs| {
+        let mut shard = create_shard(0);
+        for &epoch in epochs {
+            set_chain(&mut shard, &vec![0; epoch]);
+            shard.engine.set_committees(shard.committees.clone());
+            shard.engine.skip_lost_sequences();
+            shard.assert_applied(A, create_deposit(1));
+        }
+        shard.engine.sequence()
+    });
+    assert_eq!(sequences.map(|sequence| sequence / RECOVERY_SEQUENCE_STEP), [0, 3, 6, 9, 12]);
+}
+
+#[test]
+fn conditional_deposit_reaches_only_the_approved_owner() {
+    let mut shard = create_shard(0);
+    let deposit = create_deposit(5).with_condition(Condition::OwnerKey(get_owner_key(B)));
+    shard.assert_rejected(A, deposit.clone(), OwnerKeyMismatch);
+    shard.assert_rejected(C, deposit.clone(), OwnerKeyMismatch);
+    shard.assert_applied(B, deposit);
+    assert_eq!(shard.get_balance(B, QUOTE).0, 1_005);
 }

@@ -6,6 +6,7 @@
 //! Restoring rebuilds the state root from scratch and validates reserves against open orders.
 
 pub use qcx_engine::*;
+pub use qcx_protocol::condition::Condition;
 pub use qcx_protocol::event::*;
 pub use qcx_protocol::market_data::*;
 pub use qcx_protocol::outcome::*;

@@ -235,3 +235,29 @@ fn expired_request_uses_no_number_whether_it_is_new_or_waiting() {
     assert_eq!(shard.execute_block(&[late, predecessor]), [EXECUTED, Err(PredecessorMissing)]);
     assert_eq!(shard.execute_block(&requests), [EXECUTED; 2]);
 }
+
+#[test]
+fn dependent_event_executes_only_directly_after_its_predecessor() {
+    let mut shard = TestShard::with_escrow(1);
+    let action = Action::CancelAll { pair: PAIR };
+    let create_dependent = |number, predecessor| Event {
+        number: OrderNumber(number),
+        action: Action::Dependent {
+            predecessor: OrderNumber(predecessor),
+            action: action.clone().into(),
+        },
+    };
+    let create_plain = |number| Event { number: OrderNumber(number), action: action.clone() };
+    let mut execute_events =
+        |events: &[Event]| shard.execute_block(&[shard.wrap_events(A, events.into())]);
+    const SKIPPED: Result<Outcome, SkipCause> = Err(SkipCause::PredecessorSkipped);
+    assert_eq!(execute_events(&[create_plain(1)]), [EXECUTED]);
+    let [second, third] = [create_dependent(2, 1), create_dependent(3, 2)];
+    assert_eq!(
+        execute_events(&[create_plain(1), second, third.clone()]),
+        [Err(Duplicate), SKIPPED, SKIPPED]
+    );
+    let chain = [create_plain(4), create_dependent(2, 4), third, create_dependent(5, 2)];
+    assert_eq!(execute_events(&chain), [EXECUTED, EXECUTED, EXECUTED, SKIPPED]);
+    assert_eq!(execute_events(&chain[1..2]), [Err(Duplicate)]);
+}

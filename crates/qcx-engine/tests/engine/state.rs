@@ -47,7 +47,7 @@ fn incremental_root_matches_its_documented_definition() {
         let roots = [compute_tree_root(&orders), compute_tree_root(&[balance])].concat();
         let counts = [order_count, 1].map(u32::to_le_bytes).concat();
         let input = concatenate_padded(
-            &[&roots, &markets_digest.0, &sequence.to_le_bytes(), &counts, &[0, 0, 1]],
+            &[&roots, &markets_digest.0, &sequence.to_le_bytes(), &counts, &[0, 0, 2]],
             128,
         );
         assert_eq!(
@@ -90,7 +90,7 @@ fn corrupt_snapshot_is_refused_or_still_consistent() {
         &shard.create_request(B, [create_buy(30, 200), create_sell(30, 1)].map(Action::Place)),
     );
     let decode = |bytes: &[u8]| ShardSnapshot::decode(&shard.venue, bytes);
-    assert_eq!(decode(&[3]).unwrap_err(), SnapshotError::UnsupportedVersion(3));
+    assert_eq!(decode(&[4]).unwrap_err(), SnapshotError::UnsupportedVersion(4));
     for index in 0..bytes.len() {
         assert!(decode(&bytes[..index]).is_err());
         for bit in 0..8 {

@@ -91,7 +91,8 @@ def generate_value(kind):
         return {name: generate_value(field) for name, field in kind.items()}
     if isinstance(kind, list):
         # A tag inside a tag does not decode.
-        variants = [entry for entry in kind if entry[0] not in ("tagged", "bot")]
+        wrappers = ("tagged", "bot", "dependent", "conditional")
+        variants = [entry for entry in kind if entry[0] not in wrappers]
         return generate_variant(*rng.choice(variants))
     if kind == "OperatorId":
         return rng.randrange(4)

@@ -2,9 +2,9 @@
 //! After a change to a wire type, update the schema on that page and run the script.
 
 use qcx_protocol::{
-    committee::*, controls::*, event::*, genesis::*, header::*, market_data::*, merkle::*,
-    message::*, outcome::*, query::*, receipt::*, request::*, rules::*, signature::*, transfer::*,
-    *,
+    committee::*, condition::*, controls::*, event::*, genesis::*, header::*, market_data::*,
+    merkle::*, message::*, outcome::*, query::*, receipt::*, request::*, rules::*, signature::*,
+    transfer::*, *,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -58,7 +58,7 @@ fn every_type_and_variant_encodes_as_documented() {
         BookChange BookChangeKind Read Query AccountQuery ReadAnswer ReadResult QueryError
         QueryResult Depth DepthLevel AccountSummary Balance OpenOrder OrderStatus ShardMarkets
         ListedAsset Listing BookOrders BookOrder AccountSettings FeedRange FeedReader
-        ShardControls Authorities PairControls AccountControls BotDeadline
+        ShardControls Authorities PairControls AccountControls BotDeadline Condition
     }
 }
 

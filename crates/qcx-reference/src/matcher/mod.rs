@@ -107,6 +107,12 @@ impl ReferenceShard {
         committees.clone_into(&mut self.committees);
     }
 
+    /// Applies the anchor block of a disaster recovery, after `set_committees` for that block.
+    pub fn skip_lost_sequences(&mut self) {
+        self.sequence =
+            compute_recovered_sequence(self.sequence, self.committees.len() as Epoch - 1);
+    }
+
     /// Assigns the event `number`, which has not executed yet, to `bot`.
     pub fn assign_bot(&mut self, account: AccountId, number: OrderNumber, bot: u8) {
         self.bots.insert((account, number), bot);
@@ -159,7 +165,15 @@ impl ReferenceShard {
                 let asset_name = self.assets[&asset].clone();
                 return Ok(Outcome::TransferredOut { transfer_index, asset_name });
             }
-            Action::Tagged(_) | Action::Bot { .. } => unreachable!("the caller unwraps the action"),
+            Action::Dependent { .. } | Action::Tagged(_) | Action::Bot { .. } => {
+                unreachable!("the caller unwraps the action")
+            }
+            // A record omits the condition and the proof on which their outcomes depend.
+            Action::Conditional { .. }
+            | Action::ReturnTransfer(_)
+            | Action::TransferBack { .. } => {
+                return Err(RejectReason::UnsupportedAction);
+            }
             Action::CollectFees { asset } => {
                 return Ok(Outcome::FeesCollected { amount: self.collect_fees(account, asset)? });
             }

@@ -36,6 +36,13 @@ impl ReferenceShard {
                 QueryResult::BookOrders(BookOrders { feed_index: 0, orders: orders.collect() })
             }
             Query::Markets => QueryResult::Markets(self.describe_markets()),
+            Query::OwnerKeys { ref key, ref accounts } => {
+                if !self.controls.authorities.custodians.keys.contains(key) {
+                    return Err(QueryError::Unauthorized);
+                }
+                let get_owner = |id| self.accounts.get(id).map(|keys| keys.owner_key);
+                QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect())
+            }
             Query::FeedIndexes(ref readers) => QueryResult::FeedIndexes(vec![0; readers.len()]),
             Query::Controls => {
                 let pairs = self.markets.iter().filter_map(|market| {

@@ -95,6 +95,7 @@ impl GroupState {
             height: self.get_queued_height() + 1,
             time,
             routes: self.router.route_block(&block),
+            skips_lost_sequences: block.certified().block.skips_lost_sequences(),
             block,
             committees: self.committees.clone(),
             is_checkpoint,

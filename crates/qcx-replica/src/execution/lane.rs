@@ -142,6 +142,7 @@ impl Lane {
             self.engine.is_some()
                 && block.routes.event_counts[self.index] == 0
                 && !block.is_checkpoint
+                && !block.skips_lost_sequences
                 && self.next_deadline.is_none_or(|deadline| deadline > block.time)
         });
         self.executed_height += idle_blocks.count() as Height;

@@ -37,6 +37,8 @@ pub struct RoutedBlock {
     pub committees: Arc<[Committee]>,
     /// Whether every shard takes a snapshot after this block.
     pub is_checkpoint: bool,
+    /// See `Block::skips_lost_sequences`.
+    pub skips_lost_sequences: bool,
     pub routes: Routes,
 }
 

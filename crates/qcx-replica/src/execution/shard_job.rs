@@ -99,6 +99,9 @@ impl ShardJob {
             let (_, mut engine) = engines.unmatched.pop_front().expect("the lock is held");
             drop(engines);
             engine.swap_output(output);
+            if block.skips_lost_sequences {
+                engine.skip_lost_sequences();
+            }
             engine.advance_time(block.time);
             if let Some(range) = part_range {
                 engine.execute_parts(parts[range].iter(), block.time);

@@ -19,6 +19,7 @@ pub(super) struct ShardBatch {
     pub committees: Arc<[Committee]>,
     pub requests: Vec<RequestPart>,
     pub leaf_count: usize,
+    pub skips_lost_sequences: bool,
     nominal_end: Timestamp,
 }
 
@@ -38,9 +39,13 @@ impl LagModel {
         requests: &[RequestPart],
         committees: Arc<[Committee]>,
         time: Timestamp,
+        skips_lost_sequences: bool,
     ) -> Vec<ShardBatch> {
         let (shard, mut leaves, mut event_count) = (self.engine.shard(), LeafBuffer::default(), 0);
         self.engine.set_committees(committees.clone());
+        if skips_lost_sequences {
+            self.engine.skip_lost_sequences();
+        }
         let requests = Vec::from_iter(requests.iter().filter(|part| part.shard == shard).cloned());
         for request in &requests {
             self.engine.execute_request(request, time);
@@ -59,6 +64,7 @@ impl LagModel {
             committees,
             requests,
             leaf_count,
+            skips_lost_sequences,
             nominal_end,
         });
         let due_count =

@@ -89,6 +89,7 @@ impl<'a> Replay<'a> {
                 &parts,
                 committees.into(),
                 time,
+                batch.block.block.skips_lost_sequences(),
             );
             for due in due_batches.iter().filter(|due| due.time < time && due.leaf_count > 0) {
                 self.statistics.add_count("lagging batches", 1);
@@ -125,6 +126,9 @@ impl<'a> Replay<'a> {
                 }
             }
             self.shards[shard_index].set_committees(&batch.committees);
+            if batch.skips_lost_sequences {
+                self.shards[shard_index].skip_lost_sequences();
+            }
             self.check_records(shard, batch.time, batch_records)?;
             if self.shard_groups[shard_index] != group {
                 self.lag_models[shard_index].resume_after_move();

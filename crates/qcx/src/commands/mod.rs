@@ -32,6 +32,7 @@ mod order;
 mod orders;
 mod recover;
 mod reduce;
+mod refund_transfer;
 mod register;
 mod replace;
 mod restore;
@@ -93,6 +94,7 @@ define_commands! {
     Withdraw => withdraw,
     Transfer => transfer,
     CreditTransfer => credit_transfer,
+    RefundTransfer => refund_transfer,
     Account => account,
     Admin => admin,
     Approve => approve,

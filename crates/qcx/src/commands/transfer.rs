@@ -6,7 +6,7 @@ use crate::report::print_notice;
 use crate::session::Session;
 use crate::submission::{SenderArguments, describe_receipt};
 use anyhow::{Result, bail, ensure};
-use qcx_client::{Account, ClientError, Transfer, Wait};
+use qcx_client::{Account, ClientError, Execution, Transfer, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::receipt::Receipt;
@@ -66,18 +66,29 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     if report.failure.is_some() {
         return Ok(report);
     }
-    let credit = credit_transfer(session, &debit.account, &receipt).map_err(|error| Failure {
-        kind: FailureKind::UnknownOutcome,
-        message: format!(
-            "shard {source} debited the amount, but the credit in shard {destination} is not \
-             confirmed: {error:#}. Complete the transfer by repeating the command with --id {id}"
-        ),
-        id: Some(id),
+    let credit = credit_transfer(session, &debit.account, &receipt).map_err(|error| match error
+        .downcast_ref()
+    {
+        Some(ClientError::TransferRejected { reason: RejectReason::TransferReturned, .. }) => {
+            Failure::new(
+                FailureKind::Rejected,
+                format!("{error}; `qcx refund-transfer {id}` completes the refund"),
+            )
+        }
+        _ => Failure {
+            kind: FailureKind::UnknownOutcome,
+            message: format!(
+                "shard {source} debited the amount, but the credit in shard {destination} is not \
+             confirmed: {error:#}. Complete the transfer by repeating the command with --id {id}, \
+             or undo it with `qcx refund-transfer {id}`"
+            ),
+            id: Some(id),
+        },
     })?;
     Ok(report.merge("\n", Report::new(credit.text, json!({"credit": credit.json}))))
 }
 
-fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {
+pub(super) fn resolve_shard(session: &Session, text: &str) -> Result<ShardId> {
     match text.parse() {
         Ok(shard) => session.check_shard(shard),
         Err(_) => session.resolve_pair_shard(text),
@@ -91,12 +102,16 @@ fn credit_transfer(session: &Session, account: &Account, receipt: &Receipt) -> R
         Err(ClientError::Submission { failure, .. }) => bail!(failure),
         result => result?,
     };
+    Ok(describe_credit(session, &credit))
+}
+
+pub(super) fn describe_credit(session: &Session, credit: &Execution) -> Report {
     let shard = credit.update().update.shard;
-    Ok(match credit.outcome() {
+    match credit.outcome() {
         Outcome::Rejected(RejectReason::TransferAlreadyCredited) => Report::new(
             format!("Shard {shard} has already credited the transfer"),
             json!({"shard": shard, "status": "already_credited"}),
         ),
-        _ => describe_receipt(session, &credit),
-    })
+        _ => describe_receipt(session, credit),
+    }
 }

@@ -26,11 +26,8 @@ fn only_an_executed_withdrawal_is_payable_and_it_has_one_id() {
     workspace.assert_error("verify --withdrawal --offline withdrawal-1-0-2.json", 5, "do not pay");
 }
 
-#[test]
-fn a_transfer_interrupted_after_its_debit_completes_exactly_once() {
-    let workspace = Workspace::start_funded_cluster();
-    workspace.run_command("transfer 100 USD --from BTC-USD --to SOL-USD -a 2");
-
+/// Debits 900 USD of account 2 for shard 1 under ID 5, without a check of the destination.
+fn debit_transfer(workspace: &Workspace) {
     let cluster = workspace.cluster.as_ref().unwrap();
     let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
     let key = KeyFile::load(&workspace.get_path("qcx-local/keys/account-2.key")).unwrap();
@@ -44,6 +41,31 @@ fn a_transfer_interrupted_after_its_debit_completes_exactly_once() {
         .submit_event(ShardId(0), event)
         .wait()
         .unwrap();
+}
+
+#[test]
+fn a_transfer_to_a_shard_without_the_account_is_refunded_exactly_once() {
+    let mut workspace = Workspace::start_funded_cluster();
+    debit_transfer(&workspace);
+    for status in ["applied", "already_credited"] {
+        workspace.assert_result("refund-transfer 5 --from 0 -a 2", json!({"status": status}));
+    }
+    workspace.assert_error("transfer 900 USD --from 0 --to 1 -a 2 --id 5", 3, "has been returned");
+    workspace.run_command("transfer 100 USD --from 0 --to 1 -a 2 --id 6");
+    workspace.assert_error("refund-transfer 6 --from 0 -a 2", 3, "already been credited");
+    workspace.assert_error("refund-transfer 7 --from 0 -a 2", 1, "no transfer with ID 7");
+    let balances = json!([{"shard": 0, "available": "99900"}, {"shard": 1, "available": "100"}]);
+    workspace.assert_result("balance -a 2", json!({"balances": balances}));
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    crate::disaster_recovery::run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+fn a_transfer_interrupted_after_its_debit_completes_exactly_once() {
+    let workspace = Workspace::start_funded_cluster();
+    workspace.run_command("transfer 100 USD --from BTC-USD --to SOL-USD -a 2");
+    debit_transfer(&workspace);
 
     for status in ["applied", "already_credited"] {
         workspace.assert_result(

@@ -10,6 +10,7 @@ mod evidence;
 mod funds;
 mod harness;
 mod lifecycle;
+mod recovered_ids;
 mod reports;
 mod setup;
 mod shard_move;

@@ -1,0 +1,23 @@
+//! Keeps a shard from reusing the sequence numbers that a disaster recovery has lost.
+
+use super::ShardEngine;
+use qcx_protocol::{Sequence, compute_recovered_sequence};
+
+impl ShardEngine {
+    /// Applies the anchor block of a disaster recovery, after `set_committees` for that block.
+    pub fn skip_lost_sequences(&mut self) {
+        if self.is_frozen {
+            return;
+        }
+        let epoch = self.committees.last().map_or(0, |latest| latest.epoch);
+        let last_lost = compute_recovered_sequence(self.sequence, epoch);
+        self.extension.prefix.lost_sequences.push(self.sequence + 1..=last_lost);
+        (self.sequence, self.root) = (last_lost, None);
+    }
+
+    /// Whether this chain has an event at `sequence`.
+    pub(super) fn has_sequence(&self, sequence: Sequence) -> bool {
+        let mut lost_ranges = self.extension.prefix.lost_sequences.iter();
+        sequence <= self.sequence && !lost_ranges.any(|range| range.contains(&sequence))
+    }
+}

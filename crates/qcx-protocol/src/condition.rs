@@ -1,0 +1,41 @@
+//! Conditions that approvers sign together with an action, in an `Action::Conditional`.
+//!
+//! The feed gets the records of the inner action. A condition that does not hold rejects it.
+
+use crate::event::Action;
+use crate::tag::{Wrapper, deserialize_wrapped};
+use crate::{PublicKey, Timestamp};
+use serde::{Deserialize, Deserializer, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// For a `Deposit`: the account has this owner key.
+    OwnerKey(PublicKey),
+    /// Gives a `Register` or a `SetRules` the `proposed_at` that `crate::controls` explains.
+    ProposedAt(Timestamp),
+}
+
+impl Condition {
+    pub fn applies_to(self, action: &Action) -> bool {
+        match self {
+            Self::OwnerKey(_) => matches!(action, Action::Deposit { .. }),
+            Self::ProposedAt(_) => {
+                matches!(action, Action::Register { .. } | Action::SetRules { .. })
+            }
+        }
+    }
+}
+
+impl Action {
+    #[must_use]
+    pub fn with_condition(self, condition: Condition) -> Self {
+        Self::Conditional { condition: Box::new(condition), action: Box::new(self) }
+    }
+}
+
+pub(crate) fn deserialize_conditional_action<'de, D: Deserializer<'de>>(
+    source: D,
+) -> Result<Box<Action>, D::Error> {
+    deserialize_wrapped(source, Wrapper::Condition).map(Box::new)
+}

@@ -1,0 +1,37 @@
+//! A disaster recovery reuses no ID of the lost part of the chain.
+
+use crate::disaster_recovery::{recover_venue, run_on_nodes};
+use crate::harness::*;
+use serde_json::Value;
+
+/// Returns the IDs of a trade and of a withdrawal.
+fn trade_and_withdraw(workspace: &Workspace, event_id: u32) -> [Value; 2] {
+    let mut order =
+        workspace.run_command(&format!("order buy 0.1 BTC-USD -p 100 -a 2 --id {event_id}"));
+    workspace.run_command(&format!(
+        "withdraw 1 USD --shard 0 --to x -a 2 --id {event_id} --receipt debit.json"
+    ));
+    let mut verdict = workspace
+        .run_command("verify debit.json --withdrawal --key qcx-local/keys/custodian-0.key");
+    [order["fills"][0]["trade_id"].take(), verdict["withdrawal"]["id"].take()]
+}
+
+#[test]
+fn recovery_keeps_surviving_ids_and_reuses_no_lost_id() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
+    let surviving_ids = trade_and_withdraw(&workspace, 1);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    cluster.start().unwrap();
+    let lost_ids = trade_and_withdraw(&workspace, 2);
+    cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    run_on_nodes(&workspace, &cluster.nodes, "restore backups");
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    for (id, lost_id) in trade_and_withdraw(&workspace, 3).into_iter().zip(lost_ids) {
+        assert_ne!(id, lost_id);
+    }
+    assert_eq!(trade_and_withdraw(&workspace, 1), surviving_ids);
+}
