@@ -245,7 +245,7 @@ impl Execution {
                 self.exports.remove_connection(connection);
                 self.lookups.remove_connection(connection, outbox);
             }
-            ExecutionInput::Source(input) => self.serve_dedicated_group(input, outbox),
+            ExecutionInput::Source(input) => self.serve_dedicated_group(input, now, outbox),
             ExecutionInput::Dedicated(_) => unreachable!("DedicatedExecution handles these"),
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Stored(last_header) => {
@@ -262,11 +262,11 @@ impl Execution {
         Ok(())
     }
 
-    fn serve_dedicated_group(&mut self, input: SourceInput, outbox: &mut Outbox) {
+    fn serve_dedicated_group(&mut self, input: SourceInput, now: Timestamp, outbox: &mut Outbox) {
         match input {
             SourceInput::Call { connection, call, shard, request } => match request {
                 SourceRequest::FinalState { offset } => {
-                    self.exports.add_call((connection, shard), call, offset, outbox)
+                    self.exports.add_call((connection, shard), call, offset, now, outbox)
                 }
                 SourceRequest::Lookup(lookup) if self.state.is_shard_frozen(shard) => {
                     let (caller, origin) =

@@ -27,6 +27,7 @@ enum Phase {
 #[derive(Default)]
 struct Export {
     phase: Phase,
+    called_at: Timestamp,
     /// With its offset.
     unanswered_call: Option<(CallId, u64)>,
 }
@@ -40,9 +41,11 @@ impl Exports {
         key: (ConnectionId, ShardId),
         call: CallId,
         offset: u64,
+        now: Timestamp,
         outbox: &mut Outbox,
     ) {
-        self.0.entry(key).or_default().unanswered_call = Some((call, offset));
+        let export = self.0.entry(key).or_default();
+        (export.called_at, export.unanswered_call) = (now, Some((call, offset)));
         self.answer_call(key, outbox);
     }
 
@@ -50,14 +53,15 @@ impl Exports {
         self.0.retain(|&(other, _), _| other != connection);
     }
 
-    /// Makes an idle group commit the block whose header an export waits for.
+    /// Makes an idle group commit the block whose header an export waits for. The replica seals a
+    /// segment only for a deadline above its watermark, which can be above the state's time.
     pub fn get_consensus_deadline(&self, state: &GroupState) -> Option<Timestamp> {
-        let mut exports = self.0.iter();
-        exports
-            .any(|(&(_, shard), export)| {
+        (self.0.iter())
+            .filter(|&(&(_, shard), export)| {
                 matches!(export.phase, Phase::Waiting) && state.is_shard_frozen(shard)
             })
-            .then(|| state.time() + Duration::from_nanos(1))
+            .map(|(_, export)| export.called_at.max(state.time() + Duration::from_nanos(1)))
+            .min()
     }
 
     /// Call when `state` has a new header, which `add_certificate` will receive.
@@ -116,7 +120,7 @@ impl Exports {
     }
 
     fn answer_call(&mut self, key: (ConnectionId, ShardId), outbox: &mut Outbox) {
-        if let Some(Export { phase: Phase::Serving(encoding), unanswered_call }) =
+        if let Some(Export { phase: Phase::Serving(encoding), unanswered_call, .. }) =
             self.0.get_mut(&key)
             && let Some((call, offset)) = unanswered_call.take()
         {
