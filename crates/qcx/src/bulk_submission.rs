@@ -2,6 +2,7 @@
 
 use crate::describe::{describe_event, describe_origin, get_variant_name};
 use crate::failure::{Failure, FailureKind};
+use crate::owner_check::OwnerCheck;
 use crate::report::Report;
 use crate::session::Session;
 use crate::submission::Submission;
@@ -9,19 +10,23 @@ use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use qcx_client::{Execution, Wait};
+use qcx_protocol::event::Action;
+use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::{AccountId, ShardId};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 /// The most accounts with an event in flight, summed over the shards.
 const MAX_PENDING_ACCOUNTS: usize = 2048;
 
-/// The events of one account and shard execute in order, up to the first that fails. So nothing is
-/// deposited in an account whose registration was rejected, and which may have another owner.
+/// The events of one account and shard execute in order, up to the first that fails.
+/// The reports of `named_shards` need listings that the genesis lacks.
 pub fn execute_submissions(
     session: &Session,
     submissions: &[Submission],
+    owners: &OwnerCheck,
+    named_shards: &BTreeSet<ShardId>,
     receipt_directory: Option<&Path>,
 ) -> Result<Report> {
     if let Some(path) = receipt_directory {
@@ -32,28 +37,80 @@ pub fn execute_submissions(
     for submission @ Submission { shard, account, .. } in submissions {
         shards.entry(*shard).or_default().entry(account.id()).or_default().push(submission);
     }
-    session.connect_any_shard(&Vec::from_iter(shards.keys().copied()))?;
-    let results = join_all(shards.values().map(|accounts| {
-        stream::iter(accounts.values())
-            .map(|sequence| execute_sequence(session, sequence, receipt_directory))
+    let execute_shard = async |shard: &ShardId| {
+        if named_shards.contains(shard) {
+            // After a failure, the reports show IDs instead of names.
+            _ = session.client.get_markets(*shard).await;
+        }
+        stream::iter(shards[shard].values())
+            .map(|sequence| execute_sequence(session, sequence, owners, receipt_directory))
             .buffered(MAX_PENDING_ACCOUNTS.div_ceil(shards.len()))
             .concat()
-    }));
+            .await
+    };
+    let first_results = join_all(shards.keys().map(async |shard| {
+        let is_deferred = is_registering_replacement(&submissions[0], *shard).await;
+        if is_deferred { None } else { Some(execute_shard(shard).await) }
+    }))
+    .wait();
+    let is_superseded = first_results
+        .iter()
+        .flatten()
+        .flatten()
+        .any(|report| report.json["reason"] == json!(RejectReason::Superseded));
+    let results =
+        join_all(shards.iter().zip(first_results).map(async |((shard, accounts), reports)| {
+            match reports {
+                Some(reports) => reports,
+                None if is_superseded => {
+                    Vec::from_iter(accounts.values().flatten().map(|submission| {
+                        let cause = "not sent, because the proposal is superseded in another shard";
+                        describe_failure(
+                            session,
+                            submission,
+                            Failure::new(FailureKind::Rejected, cause),
+                        )
+                    }))
+                }
+                None => execute_shard(shard).await,
+            }
+        }));
     Ok(summarize_results(results.wait().into_iter().flatten().collect()))
+}
+
+/// Whether `submission` is a `SetOwnerKey` and `shard` lacks its account. Only a shard that has the
+/// account can tell whether a later registration has superseded the event.
+async fn is_registering_replacement(submission: &Submission, shard: ShardId) -> bool {
+    matches!(submission.event.action, Action::SetOwnerKey { .. })
+        && (submission.account.get_controls(shard).await)
+            .is_ok_and(|controls| controls.value.owner_key.is_none())
+}
+
+fn describe_failure(session: &Session, submission: &Submission, failure: Failure) -> Report {
+    let (Submission { shard, account, event, .. }, Failure { kind, message, .. }) =
+        (submission, failure);
+    let json = json!({"status": "failed", "error": {"kind": kind, "message": message}});
+    describe_origin(account.id(), *shard)
+        .merge(", ", describe_event(&session.get_formatter(*shard), event))
+        .merge("\n  ", Report { text: message, json, failure: Some(kind) })
 }
 
 async fn execute_sequence(
     session: &Session,
     sequence: &[&Submission],
+    owners: &OwnerCheck,
     receipt_directory: Option<&Path>,
 ) -> Vec<Report> {
     let mut reports: Vec<Report> = Vec::new();
-    for submission @ Submission { shard, account, event, .. } in sequence {
+    for submission in sequence {
         let result = match reports.last().and_then(|report| report.failure) {
             Some(kind) => {
                 Err(Failure::new(kind, "not sent, because the account's preceding event failed"))
             }
-            None => submission.send_event().await,
+            None => match owners.check_submission(submission) {
+                Ok(()) => submission.send_event().await,
+                Err(failure) => Err(failure),
+            },
         };
         let result = result.and_then(|execution| {
             receipt_directory
@@ -61,12 +118,8 @@ async fn execute_sequence(
                 .transpose()?;
             Ok(submission.describe_result(session, &execution))
         });
-        reports.push(result.unwrap_or_else(|Failure { kind, message, .. }| {
-            let json = json!({"status": "failed", "error": {"kind": kind, "message": message}});
-            describe_origin(account.id(), *shard)
-                .merge(", ", describe_event(&session.get_formatter(*shard), event))
-                .merge("\n  ", Report { text: message, json, failure: Some(kind) })
-        }));
+        reports
+            .push(result.unwrap_or_else(|failure| describe_failure(session, submission, failure)));
     }
     reports
 }
@@ -89,9 +142,18 @@ fn write_receipt(
 /// The text shows only the failures.
 fn summarize_results(reports: Vec<Report>) -> Report {
     let failures = Vec::from_iter(reports.iter().filter(|report| report.failure.is_some()));
+    let is_repeated =
+        |report: &&Report| report.failure.is_none() && report.json["is_resubmission"] == true;
+    let resubmission_count = reports.iter().filter(is_repeated).count();
     let (event_count, applied_count) = (reports.len(), reports.len() - failures.len());
     let mut lines = Vec::from_iter(failures.iter().map(|report| report.text.clone()));
-    lines.push(format!("Applied {applied_count} of {event_count} events"));
+    lines.push(format!("Applied {} of {event_count} events", applied_count - resubmission_count));
+    if resubmission_count > 0 {
+        lines.push(format!(
+            "{resubmission_count} had executed before under the same IDs, and changed nothing now. \
+             To apply them again, propose them with unused IDs"
+        ));
+    }
     let incomplete = [FailureKind::UnknownOutcome, FailureKind::Unavailable]
         .into_iter()
         .find(|&kind| failures.iter().any(|report| report.failure == Some(kind)));
@@ -101,5 +163,6 @@ fn summarize_results(reports: Vec<Report>) -> Report {
     }
     let Report { mut json, failure, .. } = Report::join("results", reports);
     json["applied_count"] = json!(applied_count);
+    json["resubmission_count"] = json!(resubmission_count);
     Report { text: lines.join("\n"), json, failure: incomplete.or(failure) }
 }

@@ -11,20 +11,19 @@ const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// The outer error is a failure to read the file, and the inner error is invalid content.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<serde_json::Result<T>> {
+    Ok(serde_json::from_slice(&read_text_bytes(path, MAX_FILE_BYTES)?))
+}
+
+/// Returns the file's text as UTF-8.
+pub fn read_text_bytes(path: &Path, max_size: u64) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     File::open(path)
         .and_then(|file| {
-            encoding_rs_io::DecodeReaderBytes::new(file)
-                .take(MAX_FILE_BYTES + 1)
-                .read_to_end(&mut bytes)
+            encoding_rs_io::DecodeReaderBytes::new(file).take(max_size + 1).read_to_end(&mut bytes)
         })
         .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(
-        bytes.len() as u64 <= MAX_FILE_BYTES,
-        "{} exceeds {MAX_FILE_BYTES} bytes",
-        path.display()
-    );
-    Ok(serde_json::from_slice(&bytes))
+    ensure!(bytes.len() as u64 <= max_size, "{} exceeds {max_size} bytes", path.display());
+    Ok(bytes)
 }
 
 /// A file that is known to be writable before its content exists, and appears atomically.

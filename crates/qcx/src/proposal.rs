@@ -3,9 +3,11 @@
 use crate::listing_names::ListingNames;
 use crate::report::Report;
 use anyhow::{Result, ensure};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::request::{Approval, ApprovalStatement};
+use qcx_protocol::rules::MarketStatus;
 use qcx_protocol::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -40,6 +42,30 @@ pub fn get_genesis_authority(
         Authorizer::Custodians => ("custodians", &genesis.custodians),
         _ => ("administrators", &genesis.administrators),
     }
+}
+
+pub fn get_proposal_time_mut(action: &mut Action) -> Option<&mut Timestamp> {
+    match action {
+        Action::SetVenueStatus { proposed_at, .. }
+        | Action::SetAdministrators { proposed_at, .. }
+        | Action::SetCustodians { proposed_at, .. }
+        | Action::SetFrozen { proposed_at, .. }
+        | Action::SetOwnerKey { proposed_at, .. } => Some(proposed_at),
+        Action::Conditional { condition, .. } => match &mut **condition {
+            Condition::ProposedAt(proposed_at) => Some(proposed_at),
+            Condition::OwnerKey(_) => None,
+        },
+        _ => None,
+    }
+}
+
+/// Whether `action` executes whatever its `proposed_at` is.
+pub fn is_restriction(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::SetVenueStatus { status: MarketStatus::Halted, .. }
+            | Action::SetFrozen { is_frozen: true, .. }
+    )
 }
 
 impl Proposal {

@@ -1,13 +1,17 @@
 //! The options of every command that needs approvals.
 
+use crate::failure::{Failure, FailureKind};
 use crate::listing_names::ListingNames;
-use crate::proposal::{PROPOSAL_FORMAT_VERSION, Proposal, get_genesis_authority};
+use crate::proposal::{
+    PROPOSAL_FORMAT_VERSION, Proposal, get_genesis_authority, get_proposal_time_mut, is_restriction,
+};
 use crate::proposal_file::ProposalFile;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
 use crate::submission::EventArguments;
 use anyhow::{Context, Result, ensure};
-use qcx_client::MarketDirectory;
+use futures_util::future::select_ok;
+use qcx_client::{MarketDirectory, Wait};
 use qcx_cluster::{AuthorityRole, list_authority_key_paths};
 use qcx_config::KeyFile;
 use qcx_protocol::event::{Action, Authorizer, Event};
@@ -22,6 +26,30 @@ pub type ProposedAction = (ShardId, AccountId, Action);
 
 pub fn get_current_time() -> Timestamp {
     Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// `time` is consensus time. A wrong local clock would reorder the venue's decisions.
+fn set_proposal_time(
+    mut action: Action,
+    time: Option<Timestamp>,
+    expires_at: Timestamp,
+) -> Result<Action> {
+    // Offline, a registration, a halt and a freeze count as proposed when they execute.
+    if time.is_none()
+        && let registration @ Action::Register { .. } = action.get_untagged()
+    {
+        return Ok(registration.clone());
+    }
+    let time = time.or(is_restriction(&action).then_some(expires_at));
+    if let Some(proposed_at) = get_proposal_time_mut(&mut action) {
+        *proposed_at = time.ok_or_else(|| {
+            Failure::new(
+                FailureKind::Unavailable,
+                "the proposal needs the consensus time, and no shard answered",
+            )
+        })?;
+    }
+    Ok(action)
 }
 
 #[derive(clap::Args)]
@@ -62,7 +90,7 @@ impl ProposalArguments {
         )
     }
 
-    /// `actions` is not empty and has one authorizer.
+    /// `actions` is not empty and has one authorizer. This sets the `proposed_at` of each.
     pub fn propose_actions(
         &self,
         session: &Session,
@@ -85,12 +113,13 @@ impl ProposalArguments {
         Ok(description.merge("\n", Report::new(text, json!({"proposal_file": path}))))
     }
 
-    /// Returns `None` for the authority of the genesis. Writing a file needs no cluster.
-    fn fetch_replaced_authority(
+    /// Returns the approvers, unless they are those of the genesis, and the consensus time. Writing
+    /// a file proceeds without both if the cluster does not answer.
+    fn fetch_venue_state(
         &self,
         session: &Session,
         actions: &[ProposedAction],
-    ) -> Result<Option<Authority>> {
+    ) -> Result<(Option<Authority>, Option<Timestamp>)> {
         let authorizer = actions[0].2.authorizer();
         let (name, original) = get_genesis_authority(session.genesis(), authorizer);
         let shards = Vec::from_iter(BTreeSet::from_iter(actions.iter().map(|action| action.0)));
@@ -99,20 +128,26 @@ impl ProposalArguments {
                 print_notice(format_args!(
                     "warning: assuming the {name} of the genesis file: {error:#}"
                 ));
-                Ok(None)
+                Ok((None, None))
             }
-            result => Ok(Some(result?).filter(|current| current != original)),
+            result => {
+                let authority = Some(result?).filter(|current| current != original);
+                let reads =
+                    shards.iter().map(|&shard| Box::pin(session.client.get_controls(shard)));
+                Ok((authority, select_ok(reads).wait().ok().map(|(controls, _)| controls.time)))
+            }
         }
     }
 
     /// The events of one account and shard get consecutive IDs.
     fn create_file(&self, session: &Session, actions: Vec<ProposedAction>) -> Result<ProposalFile> {
-        let authority = self.fetch_replaced_authority(session, &actions)?;
+        let (authority, time) = self.fetch_venue_state(session, &actions)?;
         let first_id = self.event.id.unwrap_or_else(|| session.client.allocate_number());
         let expires_at = get_current_time() + self.lifetime;
         let genesis_directory = MarketDirectory::from_genesis(session.genesis());
         let (directory, mut unused_ids) = (session.client.get_directory(), BTreeMap::new());
         let proposals = actions.into_iter().map(|(shard, account, action)| {
+            let action = set_proposal_time(action, time, expires_at)?;
             let ids = unused_ids.entry((shard, account)).or_insert(first_id.0..=u64::MAX);
             let number = OrderNumber(ids.next().context("--id is too high for consecutive IDs")?);
             Ok(Proposal {

@@ -3,7 +3,8 @@
 use crate::bulk_submission::execute_submissions;
 use crate::decimals::ShardFormatter;
 use crate::describe::{describe_event, describe_origin};
-use crate::json_file::{PendingFile, read_json};
+use crate::json_file::{PendingFile, read_text_bytes};
+use crate::owner_check::OwnerCheck;
 use crate::proposal::Proposal;
 use crate::report::{Report, join_values};
 use crate::session::Session;
@@ -12,11 +13,13 @@ use anyhow::{Context, Result, ensure};
 use qcx_client::MarketDirectory;
 use qcx_protocol::event::Action;
 use qcx_protocol::*;
-use serde::de::IgnoredAny;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+
+/// Covers 100,000 events that each have the keys and the approvals of 64 custodians.
+const MAX_PROPOSAL_BYTES: u64 = 3 << 30;
 
 /// One proposal is stored as an object, and several as an array.
 pub struct ProposalFile {
@@ -28,10 +31,11 @@ impl ProposalFile {
     /// Reads the file and verifies its approvals.
     pub fn load(path: &Path, genesis: &Genesis) -> Result<Self> {
         let describe_error = || format!("{} is not a valid proposal", path.display());
-        let proposals = if read_json::<Vec<IgnoredAny>>(path)?.is_ok() {
-            read_json(path)?
+        let bytes = read_text_bytes(path, MAX_PROPOSAL_BYTES)?;
+        let proposals = if bytes.trim_ascii_start().starts_with(b"[") {
+            serde_json::from_slice(&bytes)
         } else {
-            read_json(path)?.map(|proposal| vec![proposal])
+            serde_json::from_slice(&bytes).map(|proposal| vec![proposal])
         };
         let mut file = Self { proposals: proposals.with_context(describe_error)? };
         file.validate(genesis).with_context(describe_error)?;
@@ -51,7 +55,10 @@ impl ProposalFile {
         let is_repeated =
             |other: &Proposal| (other.account, &other.event) == (first.account, &first.event);
         let is_onboarding = |other: &Proposal| {
-            matches!(other.event.action, Action::Register { .. } | Action::Deposit { .. })
+            matches!(
+                other.event.action.get_untagged(),
+                Action::Register { .. } | Action::Deposit { .. }
+            )
         };
         ensure!(
             self.proposals.iter().all(is_repeated) || self.proposals.iter().all(is_onboarding),
@@ -112,7 +119,7 @@ impl ProposalFile {
                 ),
             };
             reports.push(origin.merge(", ", describe_event(&formatter, event)));
-            if let Action::Deposit { asset, amount } = event.action {
+            if let Action::Deposit { asset, amount } = *event.action.get_untagged() {
                 let Amount(total) =
                     deposit_totals.entry(formatter.format_asset(asset)).or_default();
                 let sum = proposals.iter().try_fold(*total, |sum, _| sum.checked_add(amount.0));
@@ -163,16 +170,23 @@ impl ProposalFile {
         }
         let named = self.proposals.iter().filter(|proposal| !proposal.names.is_empty());
         let named_shards = BTreeSet::from_iter(named.map(|proposal| proposal.shard));
-        session.fetch_listings(&Vec::from_iter(named_shards))?;
         let submissions = self.proposals.iter().map(|proposal| Submission {
             shard: proposal.shard,
             account: session.client.open_account(proposal.account, key.clone()),
             event: proposal.event.clone(),
             approvals: proposal.list_approvals(proposal.get_authority(genesis).1),
         });
-        match &Vec::from_iter(submissions)[..] {
-            [submission] => Ok(submission.execute(session, receipt_path)?.0),
-            submissions => execute_submissions(session, submissions, receipt_path),
+        let submissions = Vec::from_iter(submissions);
+        session.connect_any_shard(&self.list_shards())?;
+        let owners = OwnerCheck::fetch(session, key.public_key(), &submissions);
+        let is_directory = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
+        match &submissions[..] {
+            [submission] if !receipt_path.is_some_and(is_directory) => {
+                session.fetch_listings(&Vec::from_iter(named_shards))?;
+                owners.check_submission(submission)?;
+                Ok(submission.execute(session, receipt_path)?.0)
+            }
+            _ => execute_submissions(session, &submissions, &owners, &named_shards, receipt_path),
         }
     }
 }

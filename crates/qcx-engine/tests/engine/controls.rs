@@ -226,3 +226,12 @@ fn old_rules_approval_can_halt_a_pair_but_not_reopen_it() {
     shard.assert_rejected(A, reopening.clone(), RejectReason::Superseded);
     shard.assert_applied(A, add_time(&reopening, 5));
 }
+
+#[test]
+#[should_panic(expected = "the account has two owners")]
+fn known_issue_shards_accept_different_owners_of_one_number() {
+    let outcomes = [(0, get_owner_key(A)), (1, get_owner_key(B))].map(|(shard, owner_key)| {
+        TestShard::new(&GENESIS, shard).execute_action(A, Action::Register { owner_key })
+    });
+    assert_ne!(outcomes, [Outcome::Applied, Outcome::Applied], "the account has two owners");
+}

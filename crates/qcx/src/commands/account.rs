@@ -1,13 +1,13 @@
 use crate::arguments::{AccountArguments, ShardArguments};
 use crate::context::Context;
-use crate::proposal_arguments::{ProposalArguments, get_current_time};
+use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::Result;
 use qcx_client::Account;
 use qcx_protocol::controls::AccountControls;
 use qcx_protocol::event::Action;
-use qcx_protocol::{AccountId, Amount, PublicKey};
+use qcx_protocol::{AccountId, Amount, PublicKey, Timestamp};
 use serde_json::json;
 
 /// Freeze an account, replace its owner key or reverse a deposit, with the custodians' approval
@@ -72,7 +72,7 @@ struct TargetArguments {
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
-    let (session, proposed_at) = (&Session::open(context)?, get_current_time());
+    let (session, proposed_at) = (&Session::open(context)?, Timestamp::ZERO);
     let (TargetArguments { account, shard, proposal }, action) = match arguments.command {
         Command::Freeze(target) => (target, Action::SetFrozen { is_frozen: true, proposed_at }),
         Command::Unfreeze(target) => (target, Action::SetFrozen { is_frozen: false, proposed_at }),

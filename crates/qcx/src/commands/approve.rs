@@ -1,5 +1,6 @@
 use crate::context::Context;
-use crate::proposal::Proposal;
+use crate::proposal::{Proposal, get_proposal_time_mut, is_restriction};
+use crate::proposal_arguments::get_current_time;
 use crate::proposal_file::ProposalFile;
 use crate::report::{Report, print_notice};
 use crate::session::Session;
@@ -7,6 +8,10 @@ use anyhow::{Result, ensure};
 use qcx_config::KeyFile;
 use qcx_protocol::event::Action;
 use std::path::PathBuf;
+use std::time::Duration;
+
+/// How far consensus time may be ahead of the approver's clock.
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(2);
 
 /// Review and sign a proposal as one custodian or administrator, offline
 ///
@@ -26,12 +31,28 @@ pub struct Arguments {
     is_confirmed: bool,
 }
 
+/// An approval that exists before its `proposed_at` could undo the decisions that are made until then.
+fn wait_for_proposal_time(file: &ProposalFile) -> Result<()> {
+    let actions = file.proposals.iter().map(|proposal| proposal.event.action.clone());
+    let times = (actions.filter(|action| !is_restriction(action)))
+        .filter_map(|mut action| get_proposal_time_mut(&mut action).copied());
+    let lead = times.max().unwrap_or_default() - get_current_time();
+    ensure!(
+        lead <= MAX_CLOCK_LEAD,
+        "proposed_at is {} s ahead of this machine's clock; correct the clock, or propose it again",
+        lead.as_secs()
+    );
+    std::thread::sleep(lead);
+    Ok(())
+}
+
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let genesis = context.load_genesis()?;
     let mut proposal = ProposalFile::load(&arguments.proposal_path, &genesis)?;
     let description = proposal.describe(&genesis)?;
     let Some(key_path) = arguments.key_path else { return Ok(description) };
     let key = KeyFile::load(&key_path)?.to_secret_key();
+    wait_for_proposal_time(&proposal)?;
     proposal.sign(&genesis, &key)?;
     for Proposal { account, event, .. } in &proposal.proposals {
         let Action::ApprovedTransferIn(proof) = &event.action else { continue };

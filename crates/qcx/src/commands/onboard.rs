@@ -1,16 +1,18 @@
+use super::register::create_registration;
 use crate::arguments::ShardArguments;
 use crate::context::Context;
 use crate::proposal_arguments::{ProposalArguments, ProposedAction};
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Result, ensure};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::Action;
 use qcx_protocol::{AccountId, Amount, AssetId, PublicKey, ShardId};
 use qcx_workload::{Field, parse_shard, read_table};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-/// Keeps the approved proposal within the size limit of `read_json`.
+/// Keeps the approved proposal within `MAX_PROPOSAL_BYTES`.
 const MAX_ROW_COUNT: usize = 50_000;
 const COLUMNS: [&str; 6] = ["account", "owner_key", "asset", "amount", "shard", "pair"];
 
@@ -18,6 +20,8 @@ const COLUMNS: [&str; 6] = ["account", "owner_key", "asset", "amount", "shard", 
 ///
 /// An account with an owner_key is registered in every shard that its rows name. If that is
 /// rejected, it gets no deposit there. Leave owner_key empty to fund a registered account.
+///
+/// An account's events in a shard take consecutive IDs, starting at --id.
 #[derive(clap::Args)]
 #[command(after_help = "The file, in which a `pair` column can replace `shard`:
   account,owner_key,shard,asset,amount
@@ -100,9 +104,14 @@ fn read_actions(session: &Session, arguments: &Arguments) -> Result<Vec<Proposed
                 owner_key.is_some() || !amounts.is_empty(),
                 "{path}: account {account} has no owner_key, and no deposit in shard {shard}"
             );
-            let registration = owner_key.map(|owner_key| Action::Register { owner_key });
-            let deposits =
-                amounts.into_iter().map(|(asset, amount)| Action::Deposit { asset, amount });
+            let registration = owner_key.map(create_registration);
+            let deposits = amounts.into_iter().map(|(asset, amount)| {
+                let deposit = Action::Deposit { asset, amount };
+                match owner_key {
+                    Some(key) => deposit.with_condition(Condition::OwnerKey(key)),
+                    None => deposit,
+                }
+            });
             actions.extend(
                 registration.into_iter().chain(deposits).map(|action| (shard, account, action)),
             );

@@ -6,14 +6,16 @@ use crate::session::Session;
 use crate::submission::EventArguments;
 use anyhow::Result;
 use qcx_client::Wait;
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::Action;
-use qcx_protocol::{AccountId, OrderNumber, PublicKey, ShardId};
+use qcx_protocol::{AccountId, OrderNumber, PublicKey, ShardId, Timestamp};
 
 /// `qcx load` sends the same event, so either command may come first.
 const LOCAL_REGISTRATION_ID: OrderNumber = OrderNumber(0);
 
 /// Register an account in a shard, with the custodians' approval
 ///
+/// It is not sent unless every other shard answers, and lacks the account or has the same owner.
 /// On a local cluster, `qcx deposit` and `qcx transfer` register the account when necessary.
 #[derive(clap::Args)]
 #[command(
@@ -34,8 +36,12 @@ pub struct Arguments {
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     let shard = arguments.shard.resolve_shard(session)?;
-    let action = Action::Register { owner_key: arguments.owner_key };
+    let action = create_registration(arguments.owner_key);
     arguments.proposal.propose_action(session, shard, arguments.account, action)
+}
+
+pub fn create_registration(owner_key: PublicKey) -> Action {
+    Action::Register { owner_key }.with_condition(Condition::ProposedAt(Timestamp::ZERO))
 }
 
 /// Registers an account of a local cluster under its default key, unless it is registered.
@@ -56,7 +62,7 @@ pub fn register_local_account(session: &Session, shard: ShardId, account: Accoun
         event,
     };
     let report =
-        proposal.propose_action(session, shard, account, Action::Register { owner_key })?;
+        proposal.propose_action(session, shard, account, create_registration(owner_key))?;
     if report.failure.is_none() {
         // The second check covers a concurrent command that registered the account in another shard.
         if !key_path.exists()

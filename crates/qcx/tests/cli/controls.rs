@@ -6,8 +6,9 @@ use qcx_protocol::event::Action;
 use qcx_protocol::{AccountId, Amount, ShardId};
 use serde_json::{Value, json};
 
-const CUSTODIANS: [&str; 2] = ["qcx-local/keys/custodian-0.key", "qcx-local/keys/custodian-1.key"];
-const ADMINISTRATORS: [&str; 2] =
+pub const CUSTODIANS: [&str; 2] =
+    ["qcx-local/keys/custodian-0.key", "qcx-local/keys/custodian-1.key"];
+pub const ADMINISTRATORS: [&str; 2] =
     ["qcx-local/keys/administrator-0.key", "qcx-local/keys/administrator-1.key"];
 
 fn start_two_groups() -> Workspace {
@@ -15,7 +16,7 @@ fn start_two_groups() -> Workspace {
 }
 
 /// Returns the command that submits the approved file.
-fn approve_proposal(workspace: &Workspace, command: &str, name: &str, keys: &[&str]) -> String {
+pub fn approve_proposal(workspace: &Workspace, command: &str, name: &str, keys: &[&str]) -> String {
     workspace.run_command(&format!("{command} --propose {name}"));
     for key in keys {
         workspace.run_command(&format!("approve {name} --yes --key {key}"));

@@ -1,6 +1,7 @@
 //! Runs the `qcx` executable as users do, against real clusters.
 
 mod administration;
+mod approvals;
 mod backup;
 mod committee;
 mod compatibility;

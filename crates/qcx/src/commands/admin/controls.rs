@@ -4,7 +4,7 @@ use super::VENUE_ACCOUNT;
 use crate::arguments::ShardArguments;
 use crate::commands::venue::format_authorities;
 use crate::describe::get_variant_name;
-use crate::proposal_arguments::{ProposalArguments, get_current_time};
+use crate::proposal_arguments::ProposalArguments;
 use crate::report::{Report, join_values};
 use crate::session::Session;
 use anyhow::{Result, ensure};
@@ -13,7 +13,7 @@ use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Authority;
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::rules::MarketStatus;
-use qcx_protocol::{PublicKey, ShardId};
+use qcx_protocol::{PublicKey, ShardId, Timestamp};
 use serde_json::json;
 use std::collections::BTreeMap;
 
@@ -69,7 +69,7 @@ impl AuthorityArguments {
 }
 
 pub fn run(session: &Session, command: Command) -> Result<Report> {
-    let proposed_at = get_current_time();
+    let proposed_at = Timestamp::ZERO;
     let (action, ScopeArguments { shard, proposal }) = match command {
         Command::Status(shards) => return show_status(session, &shards.resolve_shards(session)?),
         Command::Halt { is_cancel_only, scope } => {

@@ -33,6 +33,9 @@ pub struct PairArguments {
     base: String,
     /// The asset in which prices are stated
     quote: String,
+    /// The pair's name, such as that of a delisted pair [default: BASE-QUOTE]
+    #[arg(long, value_parser = parse_asset_name)]
+    name: Option<String>,
     /// The shard that lists the pair
     #[arg(long)]
     shard: ShardId,
@@ -82,11 +85,11 @@ pub fn propose_asset(session: &Session, arguments: AssetArguments) -> Result<Rep
 }
 
 pub fn propose_pair(session: &Session, arguments: PairArguments) -> Result<Report> {
-    let PairArguments { base, quote, shard, tick_size, lot_size, pair_id, rules, proposal } =
+    let PairArguments { base, quote, name, shard, tick_size, lot_size, pair_id, rules, proposal } =
         arguments;
     session.check_shard(shard)?;
     session.fetch_listings(&session.list_shards())?;
-    let name = format!("{base}-{quote}").to_ascii_uppercase();
+    let name = name.unwrap_or_else(|| format!("{base}-{quote}").to_ascii_uppercase());
     let directory = session.client.get_directory();
     let is_duplicate = |market: &&qcx_client::Pair| {
         market.shard != shard && market.name.eq_ignore_ascii_case(&name)

@@ -67,7 +67,7 @@ enum Command {
     },
     /// List a new asset in a shard
     ListAsset(AssetArguments),
-    /// List a new pair, named BASE-QUOTE, in a shard
+    /// List a new pair in a shard
     ListPair(PairArguments),
     /// Cancel all orders in a pair and close it. `list-pair` can list its name again
     Delist {

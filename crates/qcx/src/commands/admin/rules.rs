@@ -6,6 +6,7 @@ use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context, Result, bail};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::Action;
 use qcx_protocol::genesis::Market;
 use qcx_protocol::rules::{MAX_FEE_PPM, MarketRules, MarketStatus, PriceBand};
@@ -98,5 +99,6 @@ pub fn propose_rules(
         rules: rules.apply_changes(&market, current_rules)?,
         expected_rules: Some(Box::new(current_rules)),
     };
+    let action = action.with_condition(Condition::ProposedAt(Timestamp::ZERO));
     proposal.propose_action(session, market.shard, VENUE_ACCOUNT, action)
 }

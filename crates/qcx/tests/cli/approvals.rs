@@ -1,0 +1,147 @@
+//! An approval takes effect only where, when and for whom it was given.
+
+use crate::controls::{ADMINISTRATORS, CUSTODIANS, approve_proposal};
+use crate::harness::*;
+use serde_json::{Value, json};
+
+fn write_table(workspace: &Workspace, rows: &str) {
+    workspace.write_file("accounts.csv", format!("account,owner_key,shard,asset,amount\n{rows}\n"));
+}
+
+fn edit_proposal(workspace: &Workspace, name: &str, edit: impl FnOnce(&mut Value)) {
+    let mut proposal = workspace.read_file(name).parse().unwrap();
+    edit(&mut proposal);
+    workspace.write_file(name, proposal.to_string());
+}
+
+#[test]
+fn unused_approvals_do_not_undo_a_registration_or_a_halt_of_a_pair() {
+    let workspace = Workspace::start_cluster();
+    let [stale_key, owner_key] =
+        ["stale.key", "owner.key"].map(|name| workspace.generate_key(name));
+    let command = format!("account set-owner-key {stale_key} -a 7 --shard 0");
+    let replacement = approve_proposal(&workspace, &command, "owner.json", &CUSTODIANS);
+    workspace.run_command(&format!("register {owner_key} -a 7 --shard 0"));
+    workspace.assert_rejection(&replacement, "superseded");
+
+    let [halt, reopening] =
+        ["halted", "open"].map(|name| format!("admin set-rules BTC-USD --status {name}"));
+    workspace.run_command(&halt);
+    let stale_reopening = approve_proposal(&workspace, &reopening, "open.json", &ADMINISTRATORS);
+    workspace.run_command(&reopening);
+    workspace.run_command(&halt);
+    workspace.assert_rejection(&stale_reopening, "superseded");
+}
+
+#[test]
+fn superseded_owner_key_does_not_register_the_account_in_other_shards() {
+    let workspace = Workspace::start_cluster();
+    let [stale_key, owner_key] =
+        ["stale.key", "owner.key"].map(|name| workspace.generate_key(name));
+    let command = format!("account set-owner-key {stale_key} -a 7");
+    let replacement = approve_proposal(&workspace, &command, "owner.json", &CUSTODIANS);
+    workspace.run_command(&format!("register {owner_key} -a 7 --shard 1"));
+    workspace.run_expecting(&replacement, 3);
+    let status = format!("account status -a 7 --key {}", CUSTODIANS[0]);
+    workspace
+        .assert_result(&status, json!({"shards": [{"owner_key": null}, {"owner_key": owner_key}]}));
+    workspace.assert_result(&command, json!({"results": [{"shard": 0}, {"shard": 1}]}));
+}
+
+#[test]
+fn proposal_time_does_not_depend_on_the_proposers_clock() {
+    let mut workspace = Workspace::start_cluster();
+    workspace.run_command("account unfreeze -a 7 --shard 0 --propose unfreeze.json");
+    edit_proposal(&workspace, "unfreeze.json", |proposal| {
+        proposal["event"]["action"]["set_frozen"]["proposed_at"] = proposal["expires_at"].clone();
+    });
+    let approve = format!("approve -y --key {}", CUSTODIANS[0]);
+    workspace.assert_error(&format!("{approve} unfreeze.json"), 1, "ahead of this machine's clock");
+
+    workspace.cluster.as_mut().unwrap().stop().unwrap();
+    let options = "-a 7 --shard 0 --timeout 100ms --propose offline.json";
+    workspace.assert_error(&format!("account unfreeze {options}"), 6, "needs the consensus time");
+    workspace.run_command(&format!("account freeze {options}"));
+    workspace.run_command(&format!("{approve} offline.json"));
+    let freeze: Value = workspace.read_file("offline.json").parse().unwrap();
+    assert_eq!(freeze["event"]["action"]["set_frozen"]["proposed_at"], freeze["expires_at"]);
+}
+
+#[test]
+fn taken_account_number_gets_no_deposit_and_no_second_owner() {
+    let workspace = Workspace::start_funded_cluster();
+    let key = workspace.generate_key("other.key");
+    write_table(&workspace, &format!("2,{key},0,USD,5\n2,,1,USD,5"));
+    let submission = approve_proposal(&workspace, "onboard accounts.csv", "file.json", &CUSTODIANS);
+    assert_eq!(workspace.run_expecting(&submission, 3)["applied_count"], 0);
+    workspace.assert_error(&format!("register {key} -a 2 --shard 1"), 3, "in shard 0");
+    edit_proposal(&workspace, "file.json", |proposals| *proposals = proposals[1].take());
+    workspace.assert_rejection(&submission, "owner_key_mismatch");
+}
+
+#[test]
+fn summary_separates_earlier_executions() {
+    let workspace = Workspace::start_cluster();
+    let key = workspace.generate_key("owner.key");
+    write_table(&workspace, &format!("1,{key},0,USD,5\n2,{key},0,USD,5"));
+    workspace.run_command("onboard accounts.csv --id 1");
+    write_table(&workspace, "1,,0,USD,5\n2,,0,USD,5");
+    let halt = approve_proposal(&workspace, "admin halt", "halt.json", &ADMINISTRATORS);
+    assert!(workspace.capture_output(&halt, 0).contains("Applied 2 of 2 events"));
+    for command in ["onboard accounts.csv --id 2", &halt] {
+        let text = workspace.capture_output(command, 0);
+        assert!(text.contains("Applied 0 of 2 events\n2 had executed before"), "{text}");
+    }
+}
+
+#[test]
+fn unavailable_shard_delays_no_deposit_of_a_listed_asset_in_another_shard() {
+    let mut workspace =
+        Workspace::start_custom_cluster(|spec| (spec.group_count, spec.cell_count) = (2, 2));
+    let mut cluster = workspace.cluster.take().unwrap();
+    for shard in 0..2 {
+        workspace.run_command(&format!("admin list-asset DOGE --shard {shard}"));
+        workspace.run_command(&format!("deposit 1 USD -a 1 --shard {shard}"));
+    }
+    let key = workspace.generate_key("owner.key");
+    write_table(&workspace, &format!("1,,0,DOGE,5\n1,,1,DOGE,5\n2,{key},0,,"));
+    let submission = approve_proposal(&workspace, "onboard accounts.csv", "file.json", &CUSTODIANS);
+    let group = cluster.genesis.shard_groups[1];
+    for node in cluster.nodes.iter_mut().filter(|node| node.info.groups.contains(&group)) {
+        node.kill().unwrap();
+    }
+    let output = workspace.create_command(&format!("{submission} --timeout 3s --json")).output();
+    let results =
+        json!([{"status": "applied", "asset": "DOGE"}, {"status": "failed"}, {"status": "failed"}]);
+    assert_includes(
+        &serde_json::from_slice(&output.unwrap().stdout).unwrap(),
+        json!({"results": results}),
+    );
+}
+
+#[test]
+fn proposal_of_one_event_accepts_a_receipt_directory() {
+    let workspace = Workspace::start_cluster();
+    for (directory, receipt_count) in [("halt/", 1), ("halt", 2)] {
+        workspace.run_command(&format!("admin halt --shard 0 --receipt {directory}"));
+        assert_eq!(workspace.get_path("halt").read_dir().unwrap().count(), receipt_count);
+    }
+}
+
+#[test]
+fn proposal_may_exceed_the_size_limit_of_other_files() {
+    let workspace = Workspace::start_cluster();
+    workspace.run_command("admin halt --propose halt.json");
+    workspace.write_file("halt.json", workspace.read_file("halt.json") + &" ".repeat(256 << 20));
+    workspace.assert_result("approve halt.json", json!({"event_count": 2}));
+}
+
+#[test]
+fn delisted_pair_is_listed_again_under_any_name() {
+    let workspace = Workspace::start_funded_cluster();
+    let listing = "admin list-pair BTC USD --name BTC/USD --shard 0 --tick-size 1 --lot-size 1";
+    for command in [listing, "admin delist BTC/USD", listing] {
+        workspace.run_command(command);
+    }
+    workspace.assert_result("order sell 1 BTC/USD -p 1 -a 1", json!({"pair": "BTC/USD"}));
+}

@@ -1,0 +1,14 @@
+# One account number got two owners (K4)
+
+**Found** by a model-run test of the venue's controls. Account 7 was onboarded with one key in shard 0 and another in shard 1.
+
+**Cause.** A shard knows only its own accounts, and no command compared shards.
+
+**Fix.** Before a registration, `qcx submit` reads the number's owner in every shard, with the new query `owner_keys`. One read per account and shard would have been 3.2 million reads for the largest onboarding.
+
+**Cost.** No new account is registered while any shard is unavailable.
+
+**Still open.** Two conflicting files that are submitted at the same moment both pass the read, and a program can send approvals without it. The custodians must have approved both keys.
+Closing that needs a home shard per number whose receipt every registration carries. That would refuse the registrations of all existing programs and need a migration of existing accounts; it was not built.
+
+**Tests.** `taken_account_number_gets_no_deposit_and_no_second_owner`, and `known_issue_shards_accept_different_owners_of_one_number`.
