@@ -73,6 +73,30 @@ fn nodes_resume_from_stored_data_directories() {
     }
 }
 
+/// `backup.tar.gz` holds operator 0's backup and archive after `FILL_COUNT` further fills.
+#[test]
+fn stored_backups_and_archives_restore() {
+    for fixture in list_fixtures() {
+        let (workspace, mut cluster) = unpack_fixture(&fixture);
+        let mut tar = Command::new("tar");
+        tar.current_dir(workspace.get_path("")).arg("-xzf").arg(fixture.join("backup.tar.gz"));
+        assert!(tar.status().unwrap().success());
+        let node = &mut cluster.nodes[0];
+        node.wipe().unwrap();
+        let archive = format!("archive.location = {:?}", workspace.get_path("archive"));
+        node.override_config(&archive.parse().unwrap()).unwrap();
+        let config = format!("--config {}", node.config_path().display());
+        // The second pass restores a backup that this release has added to the stored one.
+        for _ in 0..2 {
+            workspace.run_command(&format!("restore backups {config}"));
+            let expected = json!({"groups": [{"fill_count": 2 * FILL_COUNT}]});
+            workspace.assert_result(&format!("audit {config}"), expected);
+            workspace.run_command(&format!("backup backups {config}"));
+            node.wipe().unwrap();
+        }
+    }
+}
+
 #[test]
 fn first_release_upgrades_to_the_latest_rules() {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0");
