@@ -33,9 +33,17 @@ async function fetchAllOrders(pair) {
   return orders;
 }
 
+/** @param {Order[]} orders */
+function sumOpenQuantities(orders) {
+  const quantities = new Map();
+  for (const { price, open_quantity } of orders)
+    quantities.set(price, (quantities.get(price) ?? 0) + Number(open_quantity));
+  return quantities;
+}
+
 export class AccountView {
-  /** @type {Set<string>} The prices of the open orders in the selected pair. */
-  ownLevels = new Set();
+  /** @type {Map<string, number>} The open quantity in the selected pair, by price. */
+  ownLevels = new Map();
   /** @type {Map<string, string> | undefined} By asset, in the selected pair's shard. */
   availableBalances;
   #isDirty = true;
@@ -45,6 +53,11 @@ export class AccountView {
   #cursors = [];
   /** Rows do not move until this time, so that a second press hits the same order. */
   #rowsLockedUntil = 0;
+  /** @type {Set<string>} The orders whose cancellation is in flight or has succeeded. */
+  #cancelledIds = new Set();
+  /** The cursors of the displayed page buttons, and whether a next page exists, as JSON. */
+  #pageButtonState = "";
+  #nextCursor = "";
 
   constructor() {
     getElement("open-orders").onpointerdown = () => {
@@ -69,7 +82,7 @@ export class AccountView {
   }
 
   #clearPairData() {
-    this.ownLevels = new Set();
+    this.ownLevels = new Map();
     this.availableBalances = undefined;
     setContent("balances");
   }
@@ -79,16 +92,22 @@ export class AccountView {
     this.#cursors = cursors;
     this.#isDirty = true;
     this.#showOrders("Loading open orders…");
-    if (cursors.length === 0) setContent("order-pages");
+    if (cursors.length === 0) this.#showPageButtons(undefined);
   }
 
   /** @param {string | undefined} next */
   #showPageButtons(next) {
     const cursors = this.#cursors;
+    this.#nextCursor = next ?? "";
+    // A button that is replaced between a press and its release receives no click.
+    const state = JSON.stringify([cursors, Boolean(next)]);
+    if (state === this.#pageButtonState) return;
+    this.#pageButtonState = state;
     const buttons = [];
     if (cursors.length > 0)
       buttons.push(createButton("Previous", () => this.#selectPage(cursors.slice(0, -1))));
-    if (next) buttons.push(createButton("Next", () => this.#selectPage([...cursors, next])));
+    if (next)
+      buttons.push(createButton("Next", () => this.#selectPage([...cursors, this.#nextCursor])));
     setContent(
       "order-pages",
       ...(buttons.length > 0 ? [`Page ${cursors.length + 1}`, ...buttons] : []),
@@ -99,6 +118,15 @@ export class AccountView {
   #showOrders(emptyText, ...rows) {
     getElement("open-orders").dataset.empty = emptyText;
     setContent("open-orders", ...rows);
+  }
+
+  /** @param {Order} order */
+  async #cancelOrder(order) {
+    if (this.#cancelledIds.has(order.order_id)) return;
+    this.#cancelledIds.add(order.order_id);
+    const label = `Cancel: ${describeOrder(order).join(" ")}`;
+    if (!(await cancelOrders(label, `orders/${order.order_id}`)))
+      this.#cancelledIds.delete(order.order_id);
   }
 
   #areRowsLocked() {
@@ -126,19 +154,11 @@ export class AccountView {
         return;
       }
       if (orders.length === 0 && cursors.length > 0) return this.#selectPage(cursors.slice(0, -1));
-      this.ownLevels = new Set(pairOrders.map(({ price }) => price ?? ""));
+      this.ownLevels = sumOpenQuantities(pairOrders);
       this.availableBalances = new Map(balances.map(({ asset, available }) => [asset, available]));
       const orderRows = orders.map((order) => {
         const openPart = { ...order, quantity: order.open_quantity };
-        const button = createButton(
-          "Cancel",
-          () =>
-            cancelOrders(
-              `Cancel: ${describeOrder(openPart).join(" ")}`,
-              `orders/${order.order_id}`,
-            ),
-          order.order_id,
-        );
+        const button = createButton("Cancel", () => this.#cancelOrder(openPart), order.order_id);
         return createOrderRow(order.created_at, order.status, openPart, button);
       });
       const balanceRows = balances.map(({ asset, available, reserved }) =>

@@ -1,5 +1,6 @@
 /** The account's feed. */
 
+import { RETRY_DELAY_MS, fetchUpdates } from "./api.js";
 import { createButton, createRow, createSpan, getElement, getTypedElement } from "./dom.js";
 import {
   describeDetail,
@@ -12,6 +13,9 @@ import { showReceipt } from "./receipt.js";
 import { resolveFromReports } from "./requests.js";
 
 const PAGE_SIZE = 200;
+/** After this many new rows, the list drops the rows that "Load older" added. */
+const MAX_LIVE_ROW_COUNT = 5000;
+const MAX_TIME = "9999";
 const REMOVAL_KINDS = ["reduced", "cancelled", "expired", "replaced"];
 
 /** @type {(time: string, label: string, order: OrderPart, button: HTMLElement) => HTMLElement} */
@@ -29,92 +33,170 @@ export function createOrderRow(time, label, order, button) {
   return row;
 }
 
+/**
+ * @typedef {object} Entry A report that has an order.
+ * @property {AccountUpdate} update
+ * @property {number} index The index in the update's reports.
+ * @property {Order} order
+ * @property {string} [quantity] Absent for a removal until the order's previous report is loaded.
+ * @property {HTMLElement} [row]
+ */
+
+/** @type {(left: string, right: string) => number} */
+const compareTimes = (left, right) => Number(left > right) - Number(left < right);
+
+/** @type {(left: Entry, right: Entry) => number} */
+function compareEntries(left, right) {
+  return (
+    compareTimes(left.update.time, right.update.time) ||
+    left.update.shard - right.update.shard ||
+    left.update.feed_index - right.update.feed_index ||
+    left.index - right.index
+  );
+}
+
+/** @param {Entry} entry */
+function createEntryRow({ update, index, order, quantity }) {
+  const { kind, fill } = update.reports[index];
+  const button = createButton("Receipt", () => showReceipt(update.receipt_id));
+  const row = createOrderRow(update.time, kind, { ...order, quantity, ...fill }, button);
+  row.title = `${row.title}\n${describeDetail(kind, order, fill)}`.trim();
+  return row;
+}
+
+/** Shows every report from some time on. Earlier updates are read backwards, beside the live ones. */
 export class ActivityView {
   #stream;
   /** @type {Record<string, number> | undefined} The last feed index received, by shard. */
   #positions;
-  /** @type {Map<string, string>} The open quantity in each order's last report, by order ID. */
-  #openQuantities = new Map();
-  /** Limits both the displayed rows and the updates that are replayed from each shard. */
+  /** @type {Entry[]} Oldest first. */
+  #entries = [];
+  /**
+   * By shard, the last update whose entries may be missing, and the time from which none is.
+   * A shard that was read to its start has no cursor.
+   * @type {Map<number, {end: number, time: string}>}
+   */
+  #cursors = new Map();
   #rowLimit = PAGE_SIZE;
+  #isLoading = false;
   #olderButton = getTypedElement("load-older", HTMLButtonElement);
 
   /** @param {import("./api.js").Stream} stream */
   constructor(stream) {
     this.#stream = stream;
-    this.#olderButton.onclick = () => this.#loadOlderRows();
-  }
-
-  async #loadOlderRows() {
-    this.#olderButton.disabled = true;
-    this.#rowLimit += PAGE_SIZE;
-    this.#positions = undefined;
-    this.#openQuantities.clear();
-    await this.#stream.callMethod("unsubscribe", { channel: "account" });
-    await this.subscribeFeed();
+    this.#olderButton.onclick = () => {
+      const rowCount = getElement("activity").childElementCount + PAGE_SIZE;
+      this.#rowLimit = rowCount + MAX_LIVE_ROW_COUNT;
+      this.#loadOlderRows(rowCount);
+    };
   }
 
   async subscribeFeed() {
-    if (!this.#positions) {
-      const { after } = await this.#stream.callMethod("subscribe", { channel: "account" });
-      await this.#stream.callMethod("unsubscribe", { channel: "account" });
-      for (const shard in after) after[shard] = Math.max(0, after[shard] - this.#rowLimit);
-      const start = await this.#resumeFeed(after);
-      // A start above the requested index means that the earlier updates are pruned.
-      this.#olderButton.disabled = Object.keys(after).every(
-        (shard) => after[shard] === 0 || start[shard] > after[shard],
-      );
-    } else await this.#resumeFeed(this.#positions);
+    const params = { channel: "account", after: this.#positions, skip_pruned: true };
+    /** @type {{after: Record<string, number>}} */
+    const { after } = await this.#stream.callMethod("subscribe", params);
+    const previous = this.#positions;
+    this.#positions = after;
+    // The first subscription skips updates, and so does one that resumes in pruned updates.
+    const skips = Object.entries(after).filter(([shard, end]) => end > (previous?.[shard] ?? 0));
+    for (const [shard, end] of skips) this.#cursors.set(Number(shard), { end, time: MAX_TIME });
+    if (skips.length > 0 && !this.#isLoading) await this.#loadOlderRows(PAGE_SIZE);
   }
 
-  /** @param {Record<string, number>} after */
-  async #resumeFeed(after) {
-    const params = { channel: "account", after, skip_pruned: true };
-    const result = await this.#stream.callMethod("subscribe", params);
-    this.#positions = { ...result.after };
-    return result.after;
+  /** @param {number} rowCount */
+  async #loadOlderRows(rowCount) {
+    this.#isLoading = true;
+    this.#renderEntries();
+    for (;;) {
+      const oldestTime = this.#entries.at(-rowCount)?.update.time ?? "";
+      const cursors = [...this.#cursors].filter(([, { time }]) => time > oldestTime);
+      if (cursors.length === 0) break;
+      await this.#loadUpdates(cursors).catch(
+        () => new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS)),
+      );
+    }
+    this.#isLoading = false;
+    this.#renderEntries();
+  }
+
+  /** @param {[number, {end: number}][]} cursors */
+  async #loadUpdates(cursors) {
+    const [after, ends] = [PAGE_SIZE, 0].map((offset) =>
+      Object.fromEntries(cursors.map(([shard, { end }]) => [shard, Math.max(0, end - offset)])),
+    );
+    const updates = await fetchUpdates(after, ends, true);
+    for (const [shard, cursor] of cursors) {
+      if (this.#cursors.get(shard) !== cursor) continue;
+      const [end, first] = [after[shard], updates.find((update) => update.shard === shard)];
+      // A later first update means that the earlier ones are pruned.
+      if (end > 0 && first?.feed_index === end + 1)
+        this.#cursors.set(shard, { end, time: first.time });
+      else this.#cursors.delete(shard);
+    }
+    this.#addUpdates(updates);
   }
 
   /** @param {AccountUpdate} update */
-  applyUpdate({ shard, feed_index, receipt_id, time, reports }) {
-    if (this.#positions?.[shard] !== feed_index - 1) return;
-    this.#positions[shard] = feed_index;
-    resolveFromReports(reports);
-    const list = getElement("activity");
-    for (const [index, { kind, order, fill }] of reports.entries()) {
-      if (!order) continue;
-      const quantity = this.#trackQuantity(kind, order);
-      if (index < reports.length - this.#rowLimit) {
-        this.#olderButton.disabled = false;
-        continue;
-      }
-      const button = createButton("Receipt", () => showReceipt(receipt_id));
-      const row = createOrderRow(time, kind, { ...order, quantity, ...fill }, button);
-      row.title = `${row.title}\n${describeDetail(kind, order, fill)}`.trim();
-      row.id = `activity-${receipt_id}-${index}`;
-      document.getElementById(row.id)?.remove();
-      const older = [...list.querySelectorAll("div")].find(
-        (other) => (other.dataset.time ?? "") <= time,
-      );
-      list.insertBefore(row, older ?? null);
-      if (list.childElementCount > this.#rowLimit) {
-        list.lastElementChild?.remove();
-        this.#olderButton.disabled = false;
-      }
-    }
+  applyUpdate(update) {
+    if (this.#positions?.[update.shard] !== update.feed_index - 1) return;
+    this.#positions[update.shard] = update.feed_index;
+    this.#addUpdates([update]);
   }
 
-  /**
-   * Returns the quantity that a report concerns, unless it is a removal from an order whose
-   * earlier reports precede the subscription.
-   * @param {string} kind
-   * @param {Order} order
-   */
-  #trackQuantity(kind, { order_id, quantity, open_quantity }) {
-    const previous = this.#openQuantities.get(order_id);
-    if (open_quantity === "0") this.#openQuantities.delete(order_id);
-    else this.#openQuantities.set(order_id, open_quantity);
-    if (!REMOVAL_KINDS.includes(kind)) return quantity;
-    return previous && subtractDecimals(previous, open_quantity);
+  /** @param {AccountUpdate[]} updates */
+  #addUpdates(updates) {
+    for (const update of updates) {
+      resolveFromReports(update.reports);
+      for (const [index, { order }] of update.reports.entries())
+        if (order) this.#entries.push({ update, index, order });
+    }
+    // The sort is stable, so an entry that was read twice keeps its row.
+    this.#entries = this.#entries
+      .sort(compareEntries)
+      .filter((entry, index, all) => index === 0 || compareEntries(all[index - 1], entry) !== 0);
+    this.#renderEntries();
+  }
+
+  #renderEntries() {
+    this.#computeQuantities();
+    const excessCount = this.#isLoading ? 0 : this.#entries.length - this.#rowLimit;
+    for (const { update, row } of this.#entries.splice(0, excessCount)) {
+      row?.remove();
+      if (update.feed_index > (this.#cursors.get(update.shard)?.end ?? 0))
+        this.#cursors.set(update.shard, { end: update.feed_index, time: update.time });
+    }
+    const startTime =
+      [...this.#cursors.values()]
+        .map(({ time }) => time)
+        .sort()
+        .at(-1) ?? "";
+    const list = getElement("activity");
+    let olderRow = null;
+    for (const entry of this.#entries) {
+      if (entry.update.time < startTime) entry.row?.remove();
+      else {
+        entry.row ??= createEntryRow(entry);
+        if (!entry.row.isConnected) list.insertBefore(entry.row, olderRow);
+        olderRow = entry.row;
+      }
+    }
+    list.ariaBusy = `${this.#isLoading}`;
+    this.#olderButton.disabled = this.#isLoading || this.#cursors.size === 0;
+  }
+
+  #computeQuantities() {
+    /** @type {Map<string, string>} The open quantity in each order's last report, by order ID. */
+    const openQuantities = new Map();
+    for (const entry of this.#entries) {
+      const { order_id, quantity, open_quantity } = entry.order;
+      const previous = openQuantities.get(order_id);
+      openQuantities.set(order_id, open_quantity);
+      if (entry.quantity) continue;
+      const isRemoval = REMOVAL_KINDS.includes(entry.update.reports[entry.index].kind);
+      entry.quantity = isRemoval ? previous && subtractDecimals(previous, open_quantity) : quantity;
+      if (!entry.quantity) continue;
+      entry.row?.remove();
+      entry.row = undefined;
+    }
   }
 }

@@ -1,7 +1,11 @@
 /** The gateway's REST and WebSocket interfaces. */
 
 const TOKEN_KEY = "qcx-token";
-const RETRY_DELAY_MS = 1000;
+export const RETRY_DELAY_MS = 1000;
+/** Exceeds the 14 s in which a gateway with the default `request_timeout_ms` answers. */
+const REQUEST_TIMEOUT_MS = 15_000;
+const PROBE_INTERVAL_MS = 4000;
+const PROBE_ID = "probe";
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string, receipt_id?: string}} body */
@@ -32,6 +36,7 @@ export function getToken() {
 
 /** @type {(path: string, method?: string, body?: object, signal?: AbortSignal) => Promise<string>} */
 export async function fetchText(path, method, body, signal) {
+  signal ??= AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const headers = { Authorization: `Bearer ${getToken()}` };
   const response = await fetch(`v1/${path}`, {
     method,
@@ -61,29 +66,45 @@ function openSocket() {
 }
 
 /**
- * Reads the reports of one account update. It uses its own connection, because a connection has
- * only one account subscription.
- * @type {(shard: number, feedIndex: number) => Promise<OrderReport[]>}
+ * Reads account updates. It uses its own connection, because a connection has only one account
+ * subscription.
+ * @param {Record<string, number>} after By shard, the feed index before the first update.
+ * @param {Record<string, number>} ends By shard, the feed index of the last update.
+ * @returns {Promise<AccountUpdate[]>}
  */
-export function fetchReports(shard, feedIndex) {
+export function fetchUpdates(after, ends, skipsPruned = false) {
   const socket = openSocket();
   /** @type {(id: number, method: string, params: object) => void} */
   const sendCall = (id, method, params) => socket.send(JSON.stringify({ id, method, params }));
+  /** @type {AccountUpdate[]} */
+  const updates = [];
+  const positions = { ...after };
   return new Promise((resolve, reject) => {
+    setTimeout(reject, REQUEST_TIMEOUT_MS, new Error("timeout"));
     socket.onopen = () => sendCall(1, "authenticate", { token: getToken() });
     socket.onclose = () => reject(new Error("the connection closed"));
     socket.onmessage = ({ data }) => {
       const message = JSON.parse(data);
       if (message.type === "error") reject(new ApiError(message.error));
       else if (message.id === 1)
-        sendCall(2, "subscribe", { channel: "account", after: { [shard]: feedIndex - 1 } });
-      else if (message.shard === shard && message.feed_index === feedIndex)
-        resolve(message.reports);
+        sendCall(2, "subscribe", { channel: "account", after, skip_pruned: skipsPruned });
+      else if (message.id === 2) Object.assign(positions, message.result.after);
+      else if (message.feed_index <= ends[message.shard]) {
+        positions[message.shard] = message.feed_index;
+        updates.push(message);
+      }
+      if (Object.keys(ends).every((shard) => positions[shard] >= ends[shard])) resolve(updates);
     };
   }).finally(() => socket.close());
 }
 
-/** A WebSocket that authenticates and reconnects. Any failed call also reconnects it. */
+/** @type {(shard: number, feedIndex: number) => Promise<OrderReport[]>} */
+export async function fetchReports(shard, feedIndex) {
+  const [update] = await fetchUpdates({ [shard]: feedIndex - 1 }, { [shard]: feedIndex });
+  return update.reports;
+}
+
+/** A WebSocket that authenticates and reconnects. A failed call or a silence also reconnects it. */
 export class Stream {
   /** @type {WebSocket | undefined} */
   #socket;
@@ -97,14 +118,28 @@ export class Stream {
     this.#socket = socket;
     socket.onopen = () =>
       this.callMethod("authenticate", { token: getToken() }).then(listener.onOpen);
-    socket.onclose = () => {
+    let hasReceived = true;
+    // A page cannot send or see WebSocket pings, so the probe is a call without a method.
+    const probeTimer = setInterval(() => {
+      if (!hasReceived) return replaceConnection();
+      hasReceived = false;
+      if (socket.readyState === WebSocket.OPEN) socket.send(JSON.stringify({ id: PROBE_ID }));
+    }, PROBE_INTERVAL_MS);
+    // `onclose` would wait for the gateway's part of the closing handshake.
+    const replaceConnection = () => {
+      clearInterval(probeTimer);
+      socket.onclose = socket.onmessage = null;
+      socket.close();
       this.#calls.clear();
       listener.onClose();
       setTimeout(() => this.openConnection(listener), RETRY_DELAY_MS);
     };
+    socket.onclose = replaceConnection;
     socket.onmessage = ({ data }) => {
       const message = JSON.parse(data);
-      if (message.type === "error") socket.close();
+      hasReceived = true;
+      if (message.id === PROBE_ID) return;
+      if (message.type === "error") replaceConnection();
       else if (message.type === "result") this.#calls.get(message.id)?.(message.result);
       else listener.onMessage(message);
       this.#calls.delete(message.id);

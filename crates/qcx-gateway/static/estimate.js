@@ -10,16 +10,19 @@ const LARGE_SLIPPAGE_PERCENT = 2;
 /**
  * @param {OrderTerms} order
  * @param {Level[]} levels The opposite side of the book, best first.
+ * @param {Map<string, number>} ownLevels
  * @param {number} lotSize
  */
-function simulateFills({ side, quantity, price }, levels, lotSize) {
+function simulateFills({ side, quantity, price }, levels, ownLevels, lotSize) {
   let [remainingLots, value, slippagePercent] = [Math.round(quantity / lotSize), 0, 0];
   for (const level of levels) {
     const [levelPrice, levelQuantity] = level.map(Number);
     const isBeyondLimit =
       price !== undefined && (side === "buy" ? levelPrice > price : levelPrice < price);
     if (remainingLots === 0 || isBeyondLimit) break;
-    const lotCount = Math.min(remainingLots, Math.round(levelQuantity / lotSize));
+    const otherQuantity = levelQuantity - (ownLevels.get(level[0]) ?? 0);
+    const lotCount = Math.min(remainingLots, Math.round(otherQuantity / lotSize));
+    if (lotCount <= 0) continue;
     remainingLots -= lotCount;
     value += lotCount * lotSize * levelPrice;
     slippagePercent = 100 * Math.abs(levelPrice / Number(levels[0][0]) - 1);
@@ -32,14 +35,16 @@ function simulateFills({ side, quantity, price }, levels, lotSize) {
  * @param {OrderTerms} order
  * @param {Market} market
  * @param {Level[]} levels The opposite side of the book, best first.
+ * @param {Map<string, number>} ownLevels The account's quantity by price, which it cannot trade with.
  * @param {Map<string, string> | undefined} balances The available amounts by asset, if loaded.
  */
-export function estimateOrder(order, market, levels, balances) {
+export function estimateOrder(order, market, levels, ownLevels, balances) {
   const { side, quantity, price } = order;
   const [isBuy, isMarket] = [side === "buy", price === undefined];
   const { remainder, value, slippagePercent } = simulateFills(
     order,
     levels,
+    ownLevels,
     Number(market.lot_size),
   );
   const feeFactor = 1 + ((isBuy ? 1 : -1) * market.taker_fee_ppm) / 1e6;

@@ -1,12 +1,12 @@
 /** The health of each operator and shard. */
 
-import { fetchJson } from "./api.js";
+import { fetchJson, toApiError } from "./api.js";
 import { createRow, createSpan, getElement, setContent } from "./dom.js";
 import { formatDecimal, formatLabel } from "./format.js";
 
 const HEALTH_TIMEOUT_MS = 5000;
 
-/** @type {{isConnected?: boolean, shard?: number, health?: Health}} */
+/** @type {{isConnected?: boolean, shard?: number, health?: Health, unavailableShards?: number[], shardCount?: number}} */
 const connection = {};
 
 /** @param {string} status */
@@ -18,14 +18,20 @@ function describeConnection() {
   const { isConnected, health } = connection;
   if (isConnected === undefined || !("health" in connection))
     return createStatus("degraded", "Waiting for the venue");
-  if (!isConnected) return createStatus("unavailable", "Reconnecting");
-  if (!health) return createStatus("unavailable", "Gateway not responding");
-  const stalled = health.shards.filter(({ status }) => status === "unavailable");
-  if (stalled.length === 0) return createStatus("healthy", "Connected");
-  if (stalled.length === health.shards.length)
+  // Reads that wait for the venue can take all of the browser's HTTP connections, so the health
+  // request can fail although the gateway answers on the WebSocket.
+  const stalled =
+    health?.shards.filter(({ status }) => status === "unavailable").map(({ shard }) => shard) ??
+    connection.unavailableShards ??
+    [];
+  if (stalled.length === connection.shardCount)
     return createStatus("unavailable", "Venue not responding");
-  return stalled.some(({ shard }) => shard === connection.shard)
-    ? createStatus("unavailable", `Shard ${connection.shard} not responding`)
+  if (stalled.some((shard) => shard === connection.shard))
+    return createStatus("unavailable", `Shard ${connection.shard} not responding`);
+  if (!health && stalled.length === 0) return createStatus("unavailable", "Gateway not responding");
+  if (!isConnected) return createStatus("unavailable", "Reconnecting");
+  return stalled.length === 0
+    ? createStatus("healthy", "Connected")
     : createStatus("degraded", `Other shards not responding: ${stalled.length}`);
 }
 
@@ -41,11 +47,20 @@ export function updateConnection(changes) {
   if (status.textContent !== getElement("connection").textContent) setContent("connection", status);
 }
 
+/**
+ * Returns to the sign-in page if the token was revoked. The promise then stays pending, so that no
+ * second reload interrupts the first.
+ * @param {unknown} error
+ */
+async function handleHealthError(error) {
+  if (toApiError(error).code === "unauthenticated") await new Promise(() => location.reload());
+}
+
 export async function refreshHealth() {
   const signal = AbortSignal.timeout(HEALTH_TIMEOUT_MS);
   /** @type {Health | undefined} */
-  const health = await fetchJson("health", "GET", undefined, signal).catch(() => undefined);
-  updateConnection({ health });
+  const health = await fetchJson("health", "GET", undefined, signal).catch(handleHealthError);
+  updateConnection({ health, shardCount: health?.shards.length ?? connection.shardCount });
   const operators = (health?.operators ?? []).map(({ name, status, errors }) =>
     Object.assign(createRow(name, createStatus(status)), { title: errors.join("\n") }),
   );

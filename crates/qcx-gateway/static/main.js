@@ -114,16 +114,18 @@ function startTrading() {
   stream.openConnection({
     onOpen() {
       updateConnection({ isConnected: true });
+      stream.callMethod("subscribe", { channel: "status" });
       changeMarketSubscriptions("subscribe");
       accountView.invalidateData();
       activityView.subscribeFeed();
     },
-    onClose: () => updateConnection({ isConnected: false }),
+    onClose: () => updateConnection({ isConnected: false, unavailableShards: [] }),
     onMessage(message) {
       if (message.channel === "account") {
         activityView.applyUpdate(message);
         accountView.invalidateData();
-      } else marketView.applyMessage(message);
+      } else if (message.channel) marketView.applyMessage(message);
+      else updateConnection({ unavailableShards: message.unavailable_shards });
     },
   });
   setInterval(renderMarket, RENDER_INTERVAL_MS);
@@ -152,7 +154,10 @@ async function signOut() {
   const labels = listUnresolvedLabels();
   const warning = "These requests may have executed, and the console will stop tracking them:";
   if (labels.length > 0 && !(await confirmAction("Sign out", [warning, ...labels]))) return;
-  // A request that completes before the unload would store the token again.
+  // The reload waits for the gateway.
+  sessionStorage.clear();
+  getElement("console").hidden = true;
+  // A request that completes before the unload would store the list of requests again.
   addEventListener("pagehide", () => sessionStorage.clear());
   location.reload();
 }
@@ -164,6 +169,8 @@ if (linkToken) {
   saveClusterDirectory(linkParameters.get("cluster") ?? "");
   history.replaceState(null, "", location.pathname);
 }
+// A link that differs only in its fragment does not load the page.
+addEventListener("hashchange", () => location.reload());
 await signIn();
 getElement("console").hidden = false;
 getElement("receipt-lookup").onsubmit = (event) => {

@@ -12,8 +12,8 @@ export class MarketView {
   /** @type {Trade[]} Newest first. */
   #trades = [];
   #isDirty = true;
-  /** @type {Set<string>} */
-  #ownLevels = new Set();
+  /** @type {Map<string, number>} */
+  #ownLevels = new Map();
 
   /** @param {Market} market */
   constructor(market) {
@@ -53,7 +53,7 @@ export class MarketView {
     setContent("book-sequence", `#${message.sequence}`);
   }
 
-  /** @param {Set<string>} ownLevels The prices of the account's open orders. */
+  /** @param {Map<string, number>} ownLevels The account's open quantity by price. */
   renderChanges(ownLevels) {
     if (!this.#isDirty && ownLevels === this.#ownLevels) return;
     this.#ownLevels = ownLevels;

@@ -1,6 +1,6 @@
 /** Sends trading requests, shows their results, and tracks those with an unknown outcome. */
 
-import { fetchJson, getToken, toApiError } from "./api.js";
+import { ApiError, fetchJson, getToken, toApiError } from "./api.js";
 import {
   createButton,
   createElement,
@@ -16,6 +16,8 @@ import { showReceipt } from "./receipt.js";
 const unresolvedRequests = new Map();
 /** @type {Map<string, HTMLElement>} The notices of the requests that were unknown, by ID. */
 const notices = new Map();
+/** @type {Map<TradingRequest, Order>} The requests whose displayed outcome is an open order. */
+const openOrders = new Map();
 /** The ID of the request that `#ticket-result` shows. */
 let displayedId = "";
 
@@ -81,6 +83,16 @@ function resolveRequest(request, status) {
   showStatus(request, status);
 }
 
+/** @type {(request: TradingRequest, outcome: Outcome, ...suffix: HTMLElement[]) => void} */
+function showOutcome(request, outcome, ...suffix) {
+  const { order, reject_reason } = outcome;
+  if (order && order.open_quantity !== "0" && !reject_reason) openOrders.set(request, order);
+  else openOrders.delete(request);
+  const status = describeOutcome(outcome);
+  status.append(...suffix);
+  resolveRequest(request, status);
+}
+
 /**
  * The venue records no cause for the cancelled remainder of an order that cannot rest.
  * @param {Order} order
@@ -105,9 +117,13 @@ function describeOutcome({ order, cancelled_count, reject_reason }) {
   return createSpan(status === "rejected" ? "error" : "", text);
 }
 
-/** @param {TradingRequest} request */
+/**
+ * Returns whether the request succeeded.
+ * @param {TradingRequest} request
+ */
 async function executeRequest(request) {
   const isRetry = unresolvedRequests.has(request.id);
+  request.unansweredCount++;
   unresolvedRequests.set(request.id, request);
   saveRequests();
   displayedId = request.id;
@@ -116,25 +132,28 @@ async function executeRequest(request) {
   try {
     /** @type {Outcome & {receipt_id: string}} */
     const completion = await fetchJson(request.path, request.method, request.body);
-    const status = describeOutcome(completion);
     const durationMs = Math.round(performance.now() - startTime);
-    status.append(createSpan("muted", ` Final after ${durationMs} ms.`));
     displayedId = request.id;
-    resolveRequest(request, status);
+    showOutcome(request, completion, createSpan("muted", ` Final after ${durationMs} ms.`));
     showReceipt(completion.receipt_id);
+    return true;
   } catch (error) {
+    if (error instanceof ApiError) request.unansweredCount--;
+    saveRequests();
     const { code, message, receiptId } = toApiError(error);
     // The account feed may have delivered the outcome already.
-    if (!receiptId && !unresolvedRequests.has(request.id)) return;
+    if (!receiptId && !unresolvedRequests.has(request.id)) return false;
     displayedId = request.id;
     if (receiptId) showReceipt(receiptId);
     // The refusal of a retry says nothing about the earlier attempt.
-    if (code === "unknown" || (isRetry && !receiptId && code !== "not_executed")) {
+    const isDisproved = code === "not_executed" && request.unansweredCount === 0;
+    if (code === "unknown" || (isRetry && !receiptId && !isDisproved)) {
       const cause = code === "unknown" ? "" : ` The retry failed: ${message}.`;
       const status = createSpan("degraded", `Unknown: it may have executed.${cause}`);
       showNotice(request, status);
       showStatus(request, status);
     } else resolveRequest(request, createSpan("error", `${formatLabel(code)}: ${message}.`));
+    return false;
   }
 }
 
@@ -142,18 +161,24 @@ function createRequestId() {
   return `console-${crypto.randomUUID()}`;
 }
 
-/** @type {(label: string, order: object) => Promise<void>} */
+/** @type {(label: string, order: object) => Promise<boolean>} */
 export function placeOrder(label, order) {
   const id = createRequestId();
   const body = { ...order, client_order_id: id };
-  return executeRequest({ id, label, method: "POST", path: "orders", body });
+  return executeRequest({ id, label, method: "POST", path: "orders", body, unansweredCount: 0 });
 }
 
-/** @type {(label: string, path: string, filter?: {pair: string}) => Promise<void>} */
+/** @type {(label: string, path: string, filter?: {pair: string}) => Promise<boolean>} */
 export function cancelOrders(label, path, filter) {
   const id = createRequestId();
   const query = new URLSearchParams({ ...filter, client_order_id: id });
-  return executeRequest({ id, label, method: "DELETE", path: `${path}?${query}` });
+  return executeRequest({
+    id,
+    label,
+    method: "DELETE",
+    path: `${path}?${query}`,
+    unansweredCount: 0,
+  });
 }
 
 /** @param {OrderReport[]} reports The reports of one update of the account feed. */
@@ -161,21 +186,40 @@ export function resolveFromReports(reports) {
   for (const request of unresolvedRequests.values()) {
     const own = reports.filter((report) => report.request?.client_order_id === request.id);
     const outcome = own.find((report) => report.kind === "cancelled_all") ?? own.at(-1);
-    if (outcome) resolveRequest(request, describeOutcome(outcome));
+    if (outcome) showOutcome(request, outcome);
   }
 }
 
-/** Reads the state of each unknown order. It repeats none, because that could execute it late. */
+/** Reads the state of each unknown request. It repeats none, because that could execute it late. */
 export async function refreshUnknownOrders() {
   for (const request of unresolvedRequests.values()) {
     const displayed = notices.get(request.id)?.firstChild;
-    if (!displayed || request.method !== "POST") continue;
+    if (!displayed) continue;
     const answer = await fetchJson(`orders/client:${request.id}`).catch(toApiError);
     // A retry or the account feed may have changed the notice during the read.
     if (!displayed.isConnected) continue;
-    const absence = "Not found: the venue has no such order.";
-    if (!answer.code) resolveRequest(request, describeOutcome({ order: answer }));
-    else if (answer.code === "unknown_order" && !displayed.textContent?.endsWith(absence))
-      showStatus(request, createSpan("error", absence));
+    // An attempt that the gateway has not answered can still be on its way.
+    const absence =
+      request.unansweredCount === 0
+        ? createSpan("error", "Not executed: the venue has no such request.")
+        : createSpan("degraded", "Unknown: the venue has no such request yet, but it may arrive.");
+    if (!answer.code && request.method === "POST") showOutcome(request, { order: answer });
+    else if (answer.receiptId)
+      resolveRequest(request, createSpan("", `Its outcome is in receipt ${answer.receiptId}.`));
+    else if (answer.code === "unknown_order" && !displayed.lastChild?.isEqualNode(absence))
+      showStatus(request, absence);
+  }
+  await refreshOpenOrders();
+}
+
+async function refreshOpenOrders() {
+  for (const [request, displayed] of openOrders) {
+    if (request.id !== displayedId && !notices.has(request.id)) {
+      openOrders.delete(request);
+      continue;
+    }
+    // The header reports a failure.
+    const order = await fetchJson(`orders/${displayed.order_id}`).catch(() => displayed);
+    if (order.open_quantity !== displayed.open_quantity) showOutcome(request, { order });
   }
 }

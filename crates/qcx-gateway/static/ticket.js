@@ -58,14 +58,14 @@ function readSide() {
 }
 
 /** @type {(marketView: MarketView, accountView: AccountView) => ReturnType<typeof estimateOrder>} */
-function estimateTicket(marketView, { availableBalances }) {
+function estimateTicket(marketView, { availableBalances, ownLevels }) {
   const order = {
     side: readSide(),
     quantity: Number(quantity.value),
     price: price.disabled ? undefined : Number(price.value),
   };
   const levels = marketView.listLevels(order.side === "buy" ? "asks" : "bids");
-  return estimateOrder(order, marketView.market, levels, availableBalances);
+  return estimateOrder(order, marketView.market, levels, ownLevels, availableBalances);
 }
 
 /** @type {(marketView: MarketView, accountView: AccountView) => void} */

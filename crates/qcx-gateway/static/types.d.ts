@@ -61,6 +61,8 @@ interface TradingRequest {
   method: "POST" | "DELETE";
   path: string;
   body?: object;
+  /** The number of attempts that the gateway has not answered. */
+  unansweredCount: number;
 }
 
 interface AccountUpdate {
@@ -109,4 +111,7 @@ type MarketMessage = { type: "snapshot" | "update"; pair: string; sequence: numb
   { channel: "depth"; bids: Level[]; asks: Level[] } | { channel: "trades"; trades: Trade[] }
 );
 
-type StreamMessage = MarketMessage | (AccountUpdate & { channel: "account" });
+type StreamMessage =
+  | MarketMessage
+  | (AccountUpdate & { channel: "account" })
+  | { channel: undefined; unavailable_shards: number[] };

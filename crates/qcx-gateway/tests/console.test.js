@@ -5,7 +5,13 @@ import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
-import { chromium } from "playwright-core";
+import {
+  getCenter,
+  loadAllActivity,
+  openConsole,
+  openPage,
+  screenshotDirectory,
+} from "./browser.js";
 import {
   BUYER,
   ChildProcess,
@@ -17,40 +23,10 @@ import {
   waitUntil,
 } from "./harness.js";
 
-const screenshotDirectory = process.env.QCX_SCREENSHOT_DIRECTORY;
 const CHART_DURATION_MS = 60_000;
 /** The time in which a request that an input event caused is expected to appear. */
 const REQUEST_DELAY_MS = 300;
 const PHONE = { viewport: { width: 390, height: 800 }, hasTouch: true, isMobile: true };
-
-async function openPage(context, options = { viewport: { width: 1500, height: 900 } }) {
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({
-    executablePath,
-    args: ["--disable-quic", "--disable-sync"],
-  });
-  context.after(() => browser.close());
-  const page = await browser.newPage(options);
-  page.setDefaultTimeout(TIMEOUT_MS);
-  const errors = [];
-  page.on("pageerror", (error) => errors.push(error));
-  return {
-    page,
-    errors,
-    waitForText: (selector, hasText) => page.locator(selector, { hasText }).first().waitFor(),
-    saveScreenshot: (name) =>
-      screenshotDirectory &&
-      page.screenshot({ path: path.join(screenshotDirectory, name), fullPage: true }),
-    async placeOrder(side, price, quantity) {
-      await page.getByLabel(side, { exact: true }).check();
-      await page.selectOption("#order-type", price ? "gtc" : "market");
-      if (price) await page.fill("#price", price);
-      await page.fill("#quantity", quantity);
-      await page.click("#submit-order");
-    },
-  };
-}
 
 test("the demo's console trades, shows signers, and survives a killed node", async (context) => {
   const demo = new ChildProcess(
@@ -156,24 +132,8 @@ test("the console follows an account whose updates were pruned", async (context)
   });
 });
 
-/** Opens the console of `account`, and records its trading requests. */
-async function openConsole(context, venue, options, account = SELLER) {
-  const view = await openPage(context, options);
-  const requests = [];
-  view.page.on("request", (request) => request.method() !== "GET" && requests.push(request));
-  context.after(() => assert.deepEqual(view.errors, []));
-  await view.page.goto(`http://${venue.addresses.http_address}/#token=${venue.getToken(account)}`);
-  await view.waitForText("#connection", "Connected");
-  return { ...view, requests };
-}
-
 function getEmptyText(page) {
   return page.getAttribute("#open-orders:empty", "data-empty");
-}
-
-async function getCenter(locator) {
-  const { x, y, width, height } = await waitUntil(() => locator.boundingBox());
-  return [x + width / 2, y + height / 2];
 }
 
 /** The second click follows `waitForResult`, as it does when the venue answers in a few ms. */
@@ -393,11 +353,8 @@ test("the console's estimates, history and navigation", async (context) => {
     const countRows = (hasText) => page.locator("#activity .row", { hasText }).count();
     const firstFill = /FillSell 0.25 BTC-USDat 60,000/;
     await waitForText("#activity", "at 900");
-    await waitUntil(async () => {
-      await page.locator("#load-older").evaluate((button) => button.click());
-      return (await countRows(firstFill)) === 1 && (await countRows(/Accepted.*at 900/)) === 210;
-    });
-    await page.waitForSelector("#load-older:disabled");
+    await loadAllActivity(page);
+    assert.deepEqual([await countRows(firstFill), await countRows(/Accepted.*at 900/)], [1, 210]);
     await page.locator("#activity .row", { hasText: firstFill }).getByText("Receipt").click();
     await waitForText("#receipt", "Fill: Sell 0.25 BTC-USD at 60,000");
   });
@@ -491,7 +448,7 @@ test("the console during and after a stall", async (context) => {
       async () => (await venue.sendRequest(SELLER, "POST", "orders", orders[0])).order,
     );
     await waitForText(".notice", /at 600Open: 0 of 1 traded/);
-    await waitForText(".notice", /at 700Not found/);
+    await waitForText(".notice", /at 700Unknown: the venue has no such request yet/);
     await saveScreenshot("resolved.png");
     assert.equal(orders.length, 2);
   });
@@ -503,13 +460,13 @@ test("the console during and after a stall", async (context) => {
     await waitForText("#ticket-result", "Unknown");
     await saveScreenshot("timeout.png");
     signalNodes("SIGCONT");
-    await waitForText("#ticket-result", /Open|Not found/);
+    await waitForText("#ticket-result", /Open|Not executed/);
     const { orders } = await waitUntil(async () => {
       const answer = await venue.sendRequest(SELLER, "GET", "orders?pair=BTC-USD");
       return answer.orders && answer;
     });
     const isOpen = orders.some(({ price }) => price === "800");
-    assert.match(await page.textContent(".notice"), isOpen ? /Open/ : /Not found/);
+    assert.match(await page.textContent(".notice"), isOpen ? /Open/ : /Not executed/);
   });
 });
 
