@@ -1,12 +1,11 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import net from "node:net";
 import { text as readText } from "node:stream/consumers";
 import { test } from "node:test";
 import { BUYER, SELLER, TIMEOUT_MS, Venue, encodeFixMessage, waitUntil } from "./harness.js";
 import { FixClient, parseFields } from "./fix_client.js";
-import { Initiator } from "./initiator.js";
+import { Initiator, countUnreadBytes } from "./initiator.js";
 
 const ASK = "55=BTC-USD|54=2|40=2";
 const BID = "55=BTC-USD|54=1|40=2";
@@ -73,11 +72,6 @@ test("a fill that races with a replace cannot exceed OrderQty", async (context) 
   await seller.assertExchange(null, "150=5|11=c|38=9|14=4|151=5", "150=5|11=d|38=8|14=4|151=4");
 });
 
-/** Returns the size of the receive queue of the one socket that is connected to `address`. */
-function countUnreadBytes(address) {
-  return parseInt(execFileSync("ss", ["-Htn", "state", "established", "dst", address]));
-}
-
 test("fills that the client or the gateway missed are resent", async (context) => {
   const venue = await Venue.start(context);
   let seller = await new Initiator(context, venue, SELLER).waitForLogon();
@@ -141,15 +135,15 @@ test("the status of a pruned order is not a rejection", async (context) => {
   await seller.assertExchange(`35=H|11=a|${ASK}`, "35=j|372=H|379=a|380=0");
 });
 
-test("sequence numbers and sent messages survive a kill, but not a reset", async (context) => {
+test("sequence numbers survive a kill, and unconfirmed messages also a reset", async (context) => {
   const venue = await Venue.start(context);
   let client;
   const assertExchange = (...exchange) => client.assertExchange(...exchange);
-  async function restartAndLogOn(fields, expected) {
+  async function restartAndLogOn(fields, ...expected) {
     await venue.gateway.sendSignal("SIGKILL");
     await venue.startGateway();
     client = new FixClient(venue);
-    return client.assertLogon(fields, expected);
+    return client.assertLogon(fields, ...expected);
   }
   const order = "11=a|55=X|54=2|40=1|38=1";
   await restartAndLogOn("34=1", "35=A|34=1");
@@ -166,8 +160,9 @@ test("sequence numbers and sent messages survive a kill, but not a reset", async
   assert.match((await restartAndLogOn("34=7", "35=5"))[0][58], /expecting 8/);
 
   await restartAndLogOn("34=1|141=Y", "35=A|34=1");
-  await assertExchange("1", "34=2|112=x", "35=0|34=2");
-  await assertExchange("2", "34=3|7=1|16=0", "35=4|34=1|36=3");
+  await assertExchange("1", "34=2|112=x", "35=0");
+  const copy = `34=2|150=8|43=Y|97=Y|17=${rejection[17]}`;
+  await assertExchange("2", "34=3|7=1|16=0", "35=4|34=1|36=2", copy, "35=4|34=3");
 });
 
 test("a restart reuses no sequence number of a long run of reports", async (context) => {
@@ -177,12 +172,10 @@ test("a restart reuses no sequence number of a long run of reports", async (cont
   const client = new FixClient(venue);
   await client.assertLogon("141=Y", "35=A");
   const lastNumber = 1 + 2 * ORDER_COUNT;
-  let received = "";
-  client.socket.on("data", (data) => (received = received.slice(-1000) + data));
   for (let index = 0; index < ORDER_COUNT; index++) {
     client.sendMessage("D", `11=${index}|${ASK}|44=100|38=1|59=3`);
   }
-  await waitUntil(() => received.includes(`\x0134=${lastNumber}\x01`));
+  await waitUntil(() => client.lastReceivedSequence >= lastNumber);
   await venue.gateway.sendSignal("SIGKILL");
   await venue.startGateway();
   const successor = new FixClient(venue);
@@ -237,8 +230,8 @@ test("a bad Logon or malformed message leaves the session usable", async (contex
   for (const [input, expected] of [
     ["GET / HTTP/1.1\r\n", /^$/],
     ["8=FIX.4.4\x019=999999\x01", /^$/],
-    [encodeLogon(BUYER), /35=5.*Password/],
-    [encodeFixMessage("0", "34=1"), /must be a Logon/],
+    [encodeLogon(BUYER), /^$/],
+    [encodeFixMessage("0", "34=1"), /^$/],
     [encodeLogon(SELLER) + encodeFixMessage("0", "34="), /tag 34 has no value/],
     [
       encodeLogon(SELLER) + encodeFixMessage("1", "34=2|112=x") + encodeFixMessage("5", "34=3"),

@@ -13,17 +13,37 @@ export function parseFields(text) {
   );
 }
 
+/** Each message that any client has received, without its header, and prefixed with the token. */
+const receivedBodies = new Set();
+
 export class FixClient {
   nextSequence = 1;
-  #received = "";
-  #readCount = 0;
+  lastReceivedSequence = 0;
+  #partialMessage = "";
+  #answers = [];
 
   constructor(venue, account = SELLER) {
     this.account = account;
     this.token = venue.getToken(account);
     this.socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");
-    this.socket.on("data", (data) => (this.#received += `${data}`.replaceAll("\x01", "|")));
-    this.socket.on("error", (error) => (this.#received += error));
+    this.socket.on("data", (data) => this.#receiveText(`${data}`.replaceAll("\x01", "|")));
+    this.socket.on("error", (error) => (this.#partialMessage += error));
+  }
+
+  /** Drops TestRequests, and copies of known messages that have PossResend(97) and a new number. */
+  #receiveText(text) {
+    this.#partialMessage = (this.#partialMessage + text).replace(
+      /.*?\|10=\d{3}\|/gsy,
+      (message) => {
+        const fields = parseFields(message);
+        const body = this.token + message.replace(/\|(9|10|34|52|97)=[^|]*/g, "");
+        const isKnownCopy = fields[97] === "Y" && !fields[43] && receivedBodies.has(body);
+        if (fields[35] !== "1" && !isKnownCopy) this.#answers.push(fields);
+        receivedBodies.add(body);
+        this.lastReceivedSequence = Number(fields[34]);
+        return "";
+      },
+    );
   }
 
   /** Adds the next MsgSeqNum, unless `fields` starts with one. */
@@ -39,17 +59,11 @@ export class FixClient {
   }
 
   async assertAnswers(...expectedAnswers) {
-    const listAnswers = () =>
-      this.#received
-        .split(/(?<=\|10=\d{3}\|)/)
-        .filter((text) => /\|10=\d{3}\|$/.test(text))
-        .slice(this.#readCount);
     await waitUntil(
-      () => listAnswers().length >= expectedAnswers.length || this.socket.closed,
-      listAnswers,
+      () => this.#answers.length >= expectedAnswers.length || this.socket.closed,
+      () => JSON.stringify(this.#answers) + this.#partialMessage,
     );
-    const answers = listAnswers().map(parseFields);
-    this.#readCount += answers.length;
+    const answers = this.#answers.splice(0);
     assertIncludes(answers, expectedAnswers.map(parseFields));
     return answers;
   }

@@ -25,20 +25,40 @@ function findDictionary() {
 }
 const dictionary = findDictionary();
 
+/** QuickFIX 1.15 has only daily and weekly sessions, so the daily reset is 12 hours away. */
+const RESET_TIME_MS = Date.now() + 12 * 3600_000;
+const formatTimeOfDay = (timeMs) => new Date(timeMs).toISOString().slice(11, 19);
+
+/** Sets when the stored session began. QuickFIX resets one that began over 12 hours ago. */
+export function setSessionStartTime(venue, account, timeMs) {
+  const date = new Date(timeMs).toISOString().slice(0, 10).replaceAll("-", "");
+  fs.writeFileSync(
+    path.join(venue.directory, `initiator/FIX.4.4-account-${account}-QCX.session`),
+    `${date}-${formatTimeOfDay(timeMs)}`,
+  );
+}
+
+/** Returns the size of the receive queue of the one socket that is connected to `address`. */
+export function countUnreadBytes(address) {
+  return parseInt(execFileSync("ss", ["-Htn", "state", "established", "dst", address]));
+}
+
 /** A QuickFIX session that validates every message against the FIX 4.4 dictionary. */
 export class Initiator extends ChildProcess {
   #execIds = new Set();
 
-  constructor(context, venue, account, previous, resetOnLogon = "N") {
+  /** `overrides` holds further settings, separated by spaces. */
+  constructor(context, venue, account, previous, resetOnLogon = "N", overrides = "") {
     const settingsPath = path.join(venue.directory, `initiator-${account}.cfg`);
-    const settings = `[SESSION] ConnectionType=initiator BeginString=FIX.4.4 TargetCompID=QCX
+    const settings = `[DEFAULT] ConnectionType=initiator BeginString=FIX.4.4 TargetCompID=QCX
       SenderCompID=account-${account} Password=${venue.getToken(account)} HeartBtInt=30
       ResetOnLogon=${resetOnLogon}
-      StartTime=00:00:00 EndTime=00:00:00 FileStorePath=initiator SocketConnectHost=127.0.0.1
-      SocketConnectPort=${venue.addresses.fix_address.split(":")[1]}`;
+      StartTime=${formatTimeOfDay(RESET_TIME_MS)} EndTime=${formatTimeOfDay(RESET_TIME_MS - 1000)}
+      FileStorePath=initiator SocketConnectHost=127.0.0.1
+      SocketConnectPort=${venue.addresses.fix_address.split(":")[1]} ${overrides}`;
     fs.writeFileSync(
       settingsPath,
-      `${settings.replace(/\s+/g, "\n")}\nDataDictionary=${dictionary}\n`,
+      `${settings.replace(/\s+/g, "\n")}\nDataDictionary=${dictionary}\n[SESSION]\n`,
     );
     super(executable, [settingsPath], venue.directory);
     if (previous) this.#execIds = previous.#execIds;

@@ -38,7 +38,9 @@ test("clients are added, changed and removed without a restart", async (context)
   fs.writeFileSync(venue.getPath(`gateway/account-${SELLER}.token`), "t".repeat(32));
   fs.writeFileSync(configPath, config);
   await session.waitUntilClosed();
-  await staleSession.assertLogon("141=Y", "35=5");
+  await staleSession.assertLogon("141=Y");
+  await staleSession.waitUntilClosed();
+  await staleSession.assertAnswers();
   assertIncludes(await stream.callMethod("place_order", createOrder("bid", "buy", "100", "1")), {
     result: { order: { status: "filled" } },
   });

@@ -1,6 +1,7 @@
 /**
- * fixtures/0.1.0.tar.gz is a stopped cluster of release 0.1.0, with a gateway that was killed right
+ * fixtures/VERSION.tar.gz is a stopped cluster of that release, with a gateway that was killed right
  * after its last request. It includes those requests with their answers, and a FIX client's store.
+ * In 0.1.0-pruned-fill.tar.gz, a FIX order filled and was pruned while its client was logged out.
  */
 
 import assert from "node:assert/strict";
@@ -8,19 +9,24 @@ import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
 import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
-import { Initiator } from "./initiator.js";
+import { Initiator, setSessionStartTime } from "./initiator.js";
 
 /** Replaces everything but the addresses of a new cluster. */
-async function startFixture(context) {
+async function startFixture(context, name = "0.1.0") {
   const venue = await Venue.start(context);
   await venue.gateway.sendSignal("SIGKILL");
   venue.runCommand("cluster down");
   for (const name of ["gateway", ...[0, 1, 2, 3].map((index) => `nodes/node-${index}/data`)]) {
     fs.rmSync(venue.getPath(name), { recursive: true });
   }
-  const archive = `${import.meta.dirname}/fixtures/0.1.0.tar.gz`;
+  const archive = `${import.meta.dirname}/fixtures/${name}.tar.gz`;
   const exclusions = ["--exclude=cluster.toml", "--exclude=node.toml", "--exclude=topology.toml"];
   execFileSync("tar", ["-xzf", archive, ...exclusions], { cwd: venue.directory });
+  setSessionStartTime(venue, SELLER, Date.now());
+  // Otherwise the fixture's records would be pruned once it is three days old.
+  const configPath = venue.getPath("gateway/gateway.toml");
+  const config = fs.readFileSync(configPath, "utf8");
+  fs.writeFileSync(configPath, config.replace(/(?<=history_retention_s = )\d+/, "3000000000"));
   venue.runCommand("cluster up");
   await venue.startGateway();
   return venue;
@@ -66,4 +72,17 @@ test("client order IDs of release 0.1.0 migrate and then survive disk loss", asy
     }
   }
   await assertOriginalOutcomes(standby, venue.directory);
+});
+
+test("the unreported fill of a pruned order of release 0.1.0 reaches its client", async (context) => {
+  const venue = await startFixture(context, "0.1.0-pruned-fill");
+  await new Initiator(context, venue, SELLER).assertExchange(null, "150=F|11=fix-ask|14=1");
+
+  venue.runCommand("admin activate-rules");
+  const observer = await venue.addGateway(context);
+  await waitUntil(
+    async () => (await observer.sendRequest(SELLER, "GET", "orders/client:fix-ask")).order_id,
+  );
+  const standby = await venue.addGateway(context);
+  await new Initiator(context, standby, SELLER).assertExchange(null, "150=0", "150=F|11=fix-ask");
 });

@@ -1,7 +1,7 @@
 //! Authenticates a TCP connection and then passes it to its client's task. A connection without
 //! the token therefore changes no sequence number and does not block the client.
 
-use super::builder::{Builder, Header, SessionId, format_time};
+use super::builder::SessionId;
 use super::connection::{Connection, read_input, serve_client};
 use super::framing::{Decoder, FIX_VERSION, MAX_BODY_LENGTH};
 use super::message::Message;
@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -77,14 +76,8 @@ impl Acceptor {
         let Some(logon) = logon.map_err(|_| "no Logon arrived")?? else { return Ok(()) };
         // The specification forbids an answer if the session is unknown or already connected.
         let route = self.find_route(&logon)?;
-        let principal = match self.authenticate_logon(&logon, &route.id) {
-            Ok(principal) => principal,
-            Err(cause) => {
-                socket.write_all(&encode_refusal(&route.id, cause)).await?;
-                socket.shutdown().await?;
-                return Err(cause.into());
-            }
-        };
+        // A Logout would take one of the client's inbound numbers, and hide the message that has it.
+        let principal = self.authenticate_logon(&logon, &route.id)?;
         let permit =
             timeout(HANDOVER_TIMEOUT, route.exclusive_access.clone().acquire_owned()).await;
         let permit =
@@ -137,19 +130,4 @@ async fn read_first_message(
         }
     }
     Ok(None)
-}
-
-/// Returns a Logout that uses none of the session's sequence numbers.
-fn encode_refusal(id: &SessionId, cause: &str) -> Vec<u8> {
-    let header = Header {
-        id,
-        message_type: LOGOUT,
-        sequence: 1,
-        sending_time: &format_time(jiff::Timestamp::now()),
-        original_sending_time: None,
-        is_possible_resend: false,
-    };
-    let mut output = Vec::new();
-    header.encode_message(&Builder::new(LOGOUT).add_field(TEXT, cause).into_bytes(), &mut output);
-    output
 }

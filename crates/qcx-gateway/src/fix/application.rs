@@ -9,15 +9,21 @@ use super::requests::{Echo, Instruction, RequestType};
 use super::session_store::Origin;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, StoreError};
-use crate::orders::{FeedUpdate, OrderEntry, OrderReference, ReportStream, Request, Source};
-use crate::values::ReceiptId;
+use crate::orders::{
+    FeedUpdate, OrderEntry, OrderReference, OrderState, ReportStream, Request, Source,
+};
+use crate::services::Services;
+use crate::values::{ReceiptId, iter_shards};
 use futures_util::FutureExt;
 use qcx_client::Client;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
 /// The connection is not read while this many of its requests are unanswered.
 const MAX_UNANSWERED_COUNT: usize = 32_768;
+const INDEX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A request whose answer does not come from the feed. The value is a count of cancelled orders.
 type Reply = (Echo, ApiResult<u64>);
@@ -32,28 +38,65 @@ pub struct Application {
     replies: mpsc::UnboundedReceiver<Reply>,
     /// The next reply, and by shard the index of the last update that must precede it.
     next_reply: Option<(Builder, Vec<u64>)>,
+    untranslated_update: Option<Arc<FeedUpdate>>,
     /// The next update that has messages for this client.
     next_reports: Option<(ReceiptId, Vec<Builder>)>,
+    /// By shard, the venue's feed index after the connection began. No other gateway, and no
+    /// earlier run of this one, can have reported a later update to the client.
+    logon_indexes: Vec<Arc<OnceLock<u64>>>,
+    logon_index_reads: JoinSet<()>,
 }
 
 impl Application {
+    /// Takes over the unanswered requests of `predecessor`, the client before its settings changed.
     pub fn new(
-        sdk: Client,
-        orders: Arc<OrderEntry>,
+        Services { sdk, orders, .. }: &Services,
         principal: Arc<Principal>,
+        predecessor: Option<Self>,
     ) -> Result<Self, StoreError> {
         let stream = orders.resume_fix_reports(&principal)?;
-        let (reply_sender, replies) = mpsc::unbounded_channel();
-        let (next_reply, next_reports) = (None, None);
-        Ok(Self { orders, principal, sdk, stream, reply_sender, replies, next_reply, next_reports })
+        let ((reply_sender, replies), next_reply) = match predecessor {
+            Some(other) if other.principal.account == principal.account => {
+                ((other.reply_sender, other.replies), other.next_reply)
+            }
+            _ => (mpsc::unbounded_channel(), None),
+        };
+        Ok(Self {
+            orders: orders.clone(),
+            principal,
+            sdk: sdk.clone(),
+            stream,
+            reply_sender,
+            replies,
+            next_reply,
+            untranslated_update: None,
+            next_reports: None,
+            logon_indexes: Vec::new(),
+            logon_index_reads: JoinSet::new(),
+        })
     }
 
     pub fn has_capacity(&self) -> bool {
         self.replies.sender_strong_count() + self.replies.len() <= MAX_UNANSWERED_COUNT
     }
 
-    pub fn activate_account(&self) {
-        self.orders.activate_account(self.principal.account);
+    pub fn start_connection(&mut self) {
+        let account = self.principal.account;
+        self.orders.activate_account(account);
+        (self.logon_indexes, self.logon_index_reads) = Default::default();
+        for shard in iter_shards(&self.sdk) {
+            let (orders, index) = (self.orders.clone(), Arc::new(OnceLock::new()));
+            self.logon_indexes.push(index.clone());
+            self.logon_index_reads.spawn(async move {
+                loop {
+                    if let Ok(summary) = orders.synchronize_shard(account, shard).await {
+                        index.get_or_init(|| summary.map_or(0, |summary| summary.feed_index));
+                        return;
+                    }
+                    tokio::time::sleep(INDEX_RETRY_INTERVAL).await;
+                }
+            });
+        }
     }
 
     pub fn execute_instruction(&self, echo: Echo, instruction: Instruction) {
@@ -113,8 +156,13 @@ impl Application {
             return Ok(());
         };
         let directory = self.sdk.get_directory();
-        let pair = echo.symbol.as_ref().and_then(|symbol| directory.find_pair(symbol).ok());
-        let field = if pair.is_none_or(|pair| (pair.shard, pair.pair) != (id.shard, order.pair)) {
+        // A change of the tick size gives the name a new pair ID.
+        let names = [
+            echo.symbol.as_ref().and_then(|symbol| directory.find_pair(symbol).ok()),
+            directory.get_pair(id.shard, order.pair),
+        ]
+        .map(|pair| pair.map(|pair| &pair.name));
+        let field = if names[0].is_none() || names[0] != names[1] {
             "Symbol(55)"
         } else if echo.side != Some(order.side) {
             "Side(54)"
@@ -129,8 +177,14 @@ impl Application {
     /// Returns once `deliver_messages` has something to send. Dropping the future loses nothing.
     pub async fn wait_for_messages(&mut self) -> Result<(), StoreError> {
         while self.next_reports.is_none() && !self.is_reply_due() {
+            if let Some(update) = &self.untranslated_update {
+                let update = self.orders.complete_labels(self.principal.account, update).await?;
+                self.untranslated_update = None;
+                self.prepare_reports(&update);
+                continue;
+            }
             tokio::select! {
-                update = self.stream.next_update() => self.prepare_reports(&*update?),
+                update = self.stream.next_update() => self.untranslated_update = Some(update?),
                 Some(reply) = self.replies.recv(), if self.next_reply.is_none() => {
                     self.prepare_reply(reply);
                 }
@@ -141,7 +195,8 @@ impl Application {
 
     pub fn deliver_messages(&mut self, mut send: impl FnMut(Builder, Origin)) {
         if let Some((id, messages)) = self.next_reports.take() {
-            let is_possible_resend = self.orders.is_from_earlier_run(self.principal.account, id);
+            let logon_index = self.logon_indexes[usize::from(id.shard.0)].get();
+            let is_possible_resend = logon_index.is_none_or(|&index| id.feed_index <= index);
             for message in messages {
                 send(message, Origin::Feed { is_possible_resend });
             }
@@ -155,9 +210,14 @@ impl Application {
     }
 
     fn is_reply_due(&self) -> bool {
-        self.next_reply.as_ref().is_some_and(|(_, indexes)| {
-            self.stream.last_indexes.iter().zip(indexes).all(|(last, required)| last >= required)
-        })
+        self.untranslated_update.is_none()
+            && self.next_reply.as_ref().is_some_and(|(_, indexes)| {
+                self.stream
+                    .last_indexes
+                    .iter()
+                    .zip(indexes)
+                    .all(|(last, required)| last >= required)
+            })
     }
 
     fn prepare_reports(&mut self, update: &FeedUpdate) {
@@ -171,19 +231,37 @@ impl Application {
     }
 
     fn prepare_reply(&mut self, (echo, result): Reply) {
-        let reference = match (echo.request_type, &result) {
-            (RequestType::Replace, Ok(_)) => {
-                OrderReference::ClientOrderId(echo.client_order_id.clone())
+        let mut indexes = self.stream.list_latest_indexes();
+        let get_order = |reference| self.orders.get_known_order(self.principal.account, &reference);
+        let get_own_order =
+            || get_order(OrderReference::ClientOrderId(echo.client_order_id.clone()));
+        let (order, result) = match (echo.request_type, &result) {
+            (RequestType::Replace, Ok(_)) => (get_own_order(), result),
+            // The replace has executed since its timeout, so its target is no longer the order.
+            (RequestType::Replace, Err(error))
+                if error.code == ErrorCode::Unknown
+                    && let Ok(order) = get_own_order() =>
+            {
+                (Ok(order), Ok(0))
             }
-            _ => echo.to_reference(),
+            // The order may have been unknown when the request arrived.
+            (RequestType::Status, Ok(_)) => {
+                (get_order(echo.to_reference()), self.check_target(&echo).and(result))
+            }
+            _ => (get_order(echo.to_reference()), result),
         };
-        let order = self.orders.get_known_order(self.principal.account, &reference);
+        // While other shards caught up, later reports of the order would overtake its state.
+        if let Ok(OrderState { receipt_id: ReceiptId { shard, feed_index }, .. }) = order {
+            let index = feed_index.max(indexes[usize::from(shard.0)]);
+            indexes.fill(0);
+            indexes[usize::from(shard.0)] = index;
+        }
         let result = match &order {
             // An order can be pruned before the outcome of its request.
             Err(error) if error.code == ErrorCode::Expired => result.and(Err(error.clone())),
             _ => result,
         };
         let message = reports::create_reply(&echo, &result, &order);
-        self.next_reply = Some((message, self.stream.list_latest_indexes()));
+        self.next_reply = Some((message, indexes));
     }
 }

@@ -62,6 +62,7 @@ pub async fn serve_client(
     mut connections: mpsc::Receiver<Connection>,
 ) -> Result<(), GatewayError> {
     let (mut clients, mut next_connection) = (services.clients.subscribe(), None::<Connection>);
+    let mut application = None;
     loop {
         let principal = clients.borrow_and_update().find_principal(&id.client);
         let is_current = |connection: &Connection| {
@@ -70,7 +71,9 @@ pub async fn serve_client(
         let connection = next_connection.filter(is_current);
         next_connection = match principal {
             Some(principal) => {
-                serve_principal(&id, &services, principal, connection, &mut connections).await?
+                let successor = Application::new(&services, principal, application.take())?;
+                serve_principal(&id, application.insert(successor), connection, &mut connections)
+                    .await?
             }
             None => tokio::select! {
                 connection = connections.recv() => connection,
@@ -80,22 +83,21 @@ pub async fn serve_client(
     }
 }
 
-/// Returns once `principal` is revoked, or with a connection that has another principal.
+/// Returns once the principal is revoked, or with a connection that has another principal.
 async fn serve_principal(
     id: &SessionId,
-    Services { sdk, orders, .. }: &Services,
-    principal: Arc<Principal>,
+    application: &mut Application,
     mut next_connection: Option<Connection>,
     connections: &mut mpsc::Receiver<Connection>,
 ) -> Result<Option<Connection>, StoreError> {
-    let mut store = MessageStore::open(orders.clone(), principal.clone())?;
-    let mut application = Application::new(sdk.clone(), orders.clone(), principal.clone())?;
+    let principal = application.principal.clone();
+    let mut store = MessageStore::open(application.orders.clone(), principal.clone())?;
     loop {
         if let Some(connection) = next_connection {
             if !Arc::ptr_eq(&connection.principal, &principal) {
                 return Ok(Some(connection));
             }
-            serve_connection(id, &mut store, &mut application, connection).await?;
+            serve_connection(id, &mut store, application, connection).await?;
         }
         // The feed position advances without a connection too, so that updates can be pruned.
         next_connection = tokio::select! {
@@ -115,7 +117,7 @@ async fn serve_connection(
     let (mut reader, writer) = tokio::io::split(socket);
     let (output, receiver) = mpsc::channel(OUTPUT_QUEUE_CAPACITY);
     let writer = tokio::spawn(write_output(writer, receiver, application.orders.clone()));
-    application.activate_account();
+    application.start_connection();
     let session = Session::new(id, store, read_clock());
     let driver = Driver { session, application, decoder, output };
     tracing::info!(client = id.client, "a FIX client connected");

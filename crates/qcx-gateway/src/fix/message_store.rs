@@ -5,7 +5,7 @@
 //! the report is derived again. Every other message waits for a group commit that includes the
 //! inbound number. Otherwise a rejected order could be resent after a crash, and then execute.
 
-use super::session_store::{Origin, SessionStore, StoredMessage};
+use super::session_store::{Delivery, Origin, SessionStore, StoredMessage};
 use crate::clients::Principal;
 use crate::error::StoreError;
 use crate::orders::{Key, OrderEntry};
@@ -28,6 +28,7 @@ pub struct MessageStore {
     orders: Arc<OrderEntry>,
     principal: Arc<Principal>,
     numbers: StoredNumbers,
+    delivery: Delivery,
     has_unlogged_numbers: bool,
     next_outbound: u64,
     /// The log record that must be durable before the messages numbered so far are sent.
@@ -41,7 +42,11 @@ impl MessageStore {
         let initial = StoredNumbers { next_inbound: 1, outbound_limit: 1, index_offset: 0 };
         let key = Key::FixSession(principal.account, &principal.name);
         let numbers = orders.read_record(principal.account, key)?.unwrap_or(initial);
+        let key = Key::FixDelivery(principal.account, &principal.name);
+        let (first_unconfirmed, repetition_end) = (orders.read_record(principal.account, key)?)
+            .unwrap_or((numbers.index_offset + 1, None));
         Ok(Self {
+            delivery: Delivery { first_unconfirmed, repetition_end },
             next_outbound: numbers.outbound_limit,
             orders,
             principal,
@@ -66,9 +71,9 @@ impl MessageStore {
         self.orders.log_record(*account, Key::FixSession(*account, name), &self.numbers)
     }
 
-    fn to_message_key(&self, sequence: u64) -> Key<'_> {
+    fn to_message_key(&self, index: u64) -> Key<'_> {
         let Principal { account, name, .. } = &*self.principal;
-        Key::FixMessage(*account, name, self.numbers.index_offset + sequence)
+        Key::FixMessage(*account, name, index)
     }
 }
 
@@ -83,6 +88,21 @@ impl SessionStore for MessageStore {
 
     fn get_next_outbound(&self) -> u64 {
         self.next_outbound
+    }
+
+    fn get_index_offset(&self) -> u64 {
+        self.numbers.index_offset
+    }
+
+    fn get_delivery(&self) -> Delivery {
+        self.delivery
+    }
+
+    fn set_delivery(&mut self, delivery: Delivery) {
+        let Principal { account, name, .. } = &*self.principal;
+        let record = (delivery.first_unconfirmed, delivery.repetition_end);
+        self.orders.write_record(*account, Key::FixDelivery(*account, name), &record);
+        self.delivery = delivery;
     }
 
     fn reset_numbers(&mut self) {
@@ -106,7 +126,7 @@ impl SessionStore for MessageStore {
                 std::mem::replace(&mut self.numbers.outbound_limit, sequence + RESERVED_COUNT);
             self.next_reservation = Some((first, self.log_numbers()));
         }
-        let key = self.to_message_key(sequence);
+        let key = self.to_message_key(self.numbers.index_offset + sequence);
         match origin {
             Origin::Session => {}
             Origin::Reply => {
@@ -117,14 +137,13 @@ impl SessionStore for MessageStore {
         sequence
     }
 
-    fn get_pruned_sequence(&self) -> Result<u64, StoreError> {
+    fn get_pruned_index(&self) -> Result<u64, StoreError> {
         let key = Key::PrunedFixIndex(self.principal.account, &self.principal.name);
-        let index: u64 = self.orders.read_record(self.principal.account, key)?.unwrap_or(0);
-        Ok(index.saturating_sub(self.numbers.index_offset))
+        Ok(self.orders.read_record(self.principal.account, key)?.unwrap_or(0))
     }
 
-    fn load_message(&self, sequence: u64) -> Result<Option<StoredMessage>, StoreError> {
-        self.orders.read_record(self.principal.account, self.to_message_key(sequence))
+    fn load_message(&self, index: u64) -> Result<Option<StoredMessage>, StoreError> {
+        self.orders.read_record(self.principal.account, self.to_message_key(index))
     }
 }
 

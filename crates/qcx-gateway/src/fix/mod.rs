@@ -9,6 +9,7 @@ mod acceptor;
 mod application;
 mod builder;
 mod connection;
+mod delivery;
 mod dictionary;
 mod framing;
 mod message;

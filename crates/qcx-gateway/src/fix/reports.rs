@@ -21,7 +21,7 @@ const EXPIRED: char = 'C';
 const REPLACED: char = '5';
 const RESTATED: char = 'D';
 const TRADE: char = 'F';
-const ORDER_STATUS: char = 'I';
+pub const ORDER_STATUS: char = 'I';
 // Values of OrdStatus only.
 const PARTIALLY_FILLED: char = '1';
 const FILLED: char = '2';

@@ -39,11 +39,12 @@ impl Resend {
         sending_time: &str,
         output: &mut Vec<u8>,
     ) -> Result<(), StoreError> {
-        let end = self.remaining.end;
-        let first_lookup = self.next_lookup.max(store.get_pruned_sequence()? + 1);
+        let (end, offset) = (self.remaining.end, store.get_index_offset());
+        let first_lookup =
+            self.next_lookup.max(store.get_pruned_index()?.saturating_sub(offset) + 1);
         self.next_lookup = end.min(first_lookup + MAX_LOOKUPS_PER_STEP);
         for sequence in first_lookup..self.next_lookup {
-            let Some(message) = store.load_message(sequence)? else { continue };
+            let Some(message) = store.load_message(offset + sequence)? else { continue };
             encode_gap_fill(self.remaining.start..sequence, id, sending_time, output);
             let header = Header {
                 id,

@@ -23,6 +23,15 @@ pub enum Origin {
     Feed { is_possible_resend: bool },
 }
 
+/// Both members are message indexes.
+#[derive(Clone, Copy)]
+pub struct Delivery {
+    pub first_unconfirmed: u64,
+    /// Set while the messages from `first_unconfirmed` up to it must be sent with new numbers.
+    pub repetition_end: Option<u64>,
+}
+
+/// A message's index is its sequence number plus an offset, which a reset raises.
 pub trait SessionStore {
     fn get_next_inbound(&self) -> u64;
 
@@ -30,14 +39,24 @@ pub trait SessionStore {
 
     fn get_next_outbound(&self) -> u64;
 
-    /// Restarts both directions at 1, and forgets the sent messages.
+    fn get_index_offset(&self) -> u64;
+
+    fn get_next_index(&self) -> u64 {
+        self.get_index_offset() + self.get_next_outbound()
+    }
+
+    fn get_delivery(&self) -> Delivery;
+
+    fn set_delivery(&mut self, delivery: Delivery);
+
+    /// Restarts both directions at 1.
     fn reset_numbers(&mut self);
 
     /// Returns the sequence number of `message`.
     fn append_message(&mut self, message: &StoredMessage, origin: Origin) -> u64;
 
-    /// No message up to the returned sequence number is stored any more.
-    fn get_pruned_sequence(&self) -> Result<u64, StoreError>;
+    /// No message up to the returned index is stored any more.
+    fn get_pruned_index(&self) -> Result<u64, StoreError>;
 
-    fn load_message(&self, sequence: u64) -> Result<Option<StoredMessage>, StoreError>;
+    fn load_message(&self, index: u64) -> Result<Option<StoredMessage>, StoreError>;
 }

@@ -121,12 +121,6 @@ impl OrderEntry {
         Ok(())
     }
 
-    /// Whether an earlier run of the gateway may have reported the update.
-    pub fn is_from_earlier_run(&self, account: AccountId, id: ReceiptId) -> bool {
-        let start_index = self.get_feed(account, id.shard).start_index.get();
-        start_index.is_none_or(|&start_index| id.feed_index <= start_index)
-    }
-
     /// Continues after the last update passed to `save_fix_position`.
     pub fn resume_fix_reports(
         self: &Arc<Self>,
@@ -138,6 +132,24 @@ impl OrderEntry {
             stream.resume_after(shard, index.unwrap_or(0), true)?;
         }
         Ok(stream)
+    }
+
+    /// An imported client order ID follows its order's updates in the feed. An update with an
+    /// unlabelled order is therefore loaded again once the feed has been read.
+    pub async fn complete_labels(
+        &self,
+        account: AccountId,
+        update: &Arc<FeedUpdate>,
+    ) -> Result<Arc<FeedUpdate>, StoreError> {
+        let (id, feed) = (update.receipt_id, self.get_feed(account, update.receipt_id.shard));
+        let mut orders = update.reports.iter().flat_map(|report| &report.order);
+        if orders.all(|order| order.client_order_id.is_some())
+            || feed.start_index.get().is_some_and(|&start| id.feed_index > start)
+        {
+            return Ok(update.clone());
+        }
+        feed.wait_until(|_| feed.has_caught_up()).await;
+        self.lock_state(account).load_update(id).map(Arc::new)
     }
 
     pub fn save_fix_position(&self, Principal { account, name, .. }: &Principal, id: ReceiptId) {

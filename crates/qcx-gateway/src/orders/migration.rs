@@ -8,9 +8,9 @@ use super::label::Label;
 use super::state::{Binding, EventLabel};
 use super::store::Store;
 use crate::error::StoreError;
-use crate::values::{OrderId, ReceiptId};
+use crate::values::{OrderId, ReceiptId, Time};
 use qcx_protocol::event::Event;
-use qcx_protocol::{AccountId, Digest, ShardId, codec};
+use qcx_protocol::{AccountId, Amount, Digest, ShardId, codec};
 use qcx_storage::{Disk, WriteAheadLog};
 use serde::Deserialize;
 use std::path::Path;
@@ -38,6 +38,20 @@ enum BindingV1 {
 
 /// The first fields of an order's state.
 type OrderPrefixV1 = (OrderId, Option<Arc<str>>, Option<Source>);
+/// The index of an enum's variant that has no fields.
+type Variant = u32;
+/// The pair, side, type, price, quantity, time in force, expiry and self-trade prevention.
+type OrderTermsV1 =
+    (String, Variant, Variant, Option<Amount>, Amount, Variant, Option<Time>, Variant);
+/// After the terms: the status, six amounts, two times and the last receipt.
+type OrderV1 = (OrderPrefixV1, OrderTermsV1, Variant, [Amount; 6], [Time; 2], ReceiptId);
+/// The event, the client order IDs of the request and of its target, and the source.
+type RequestInfoV1 = (OrderId, [Option<String>; 2], Option<Source>);
+type FillV1 = ([Amount; 4], Variant);
+/// The kind, request, order, fill, cancelled count and reject reason.
+type ReportV1 =
+    (Variant, Option<RequestInfoV1>, Option<OrderV1>, Option<FillV1>, Option<u64>, Option<Variant>);
+type UpdateV1 = (ReceiptId, Time, Vec<ReportV1>);
 /// An account, and keys with their values.
 type WalRecordV1<'a> = (AccountId, Vec<[&'a [u8]; 2]>);
 
@@ -90,10 +104,6 @@ fn import_store(
 }
 
 fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-    let create_pruned_label = |client_order_id, source| {
-        let (fingerprint, target_client_order_id, import) = Default::default();
-        Label { client_order_id, source, fingerprint, target_client_order_id, import }
-    };
     match Key::decode_prunable(key) {
         _ if FIX_KEY_TAGS.contains(&key[0]) => store.insert_encoded(key, value),
         Some((account, key @ Key::Request(_, id))) => {
@@ -117,18 +127,39 @@ fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), Store
         // An order can outlive the request that placed it.
         Some((account, Key::Order(..))) => {
             let prefix = postcard::from_bytes::<OrderPrefixV1>(value);
-            if let (order_id, Some(id), source) = prefix.map_err(codec::DecodeError::from)?
-                && store.read_bytes(Key::EventLabel(account, order_id), |_| ())?.is_none()
-            {
-                let label = create_pruned_label(id.clone(), source);
-                store.insert(Key::UnpublishedId(account, &id), &label);
-                store.insert(
-                    Key::EventLabel(account, order_id),
-                    &EventLabel { label, event: None, tag_count: None },
-                );
+            import_event_label(store, account, prefix.map_err(codec::DecodeError::from)?)?;
+        }
+        // An update that a FIX client has not received outlives its orders.
+        Some((account, Key::Update(..))) => {
+            for (_, _, order, ..) in codec::decode::<UpdateV1>(value)?.2 {
+                if let Some((prefix, ..)) = order {
+                    import_event_label(store, account, prefix)?;
+                }
             }
         }
         _ => {}
+    }
+    Ok(())
+}
+
+fn create_pruned_label(client_order_id: Arc<str>, source: Option<Source>) -> Label {
+    let (fingerprint, target_client_order_id, import) = Default::default();
+    Label { client_order_id, source, fingerprint, target_client_order_id, import }
+}
+
+/// Does nothing if the order's request has supplied the label.
+fn import_event_label(
+    store: &mut Store,
+    account: AccountId,
+    (order_id, client_order_id, source): OrderPrefixV1,
+) -> Result<(), StoreError> {
+    let key = Key::EventLabel(account, order_id);
+    if let Some(id) = client_order_id
+        && store.read_bytes(key, |_| ())?.is_none()
+    {
+        let label = create_pruned_label(id.clone(), source);
+        store.insert(Key::UnpublishedId(account, &id), &label);
+        store.insert(key, &EventLabel { label, event: None, tag_count: None });
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 //! or if the client skipped it with a SequenceReset. A message above a gap waits in a queue.
 
 use super::builder::{Builder, Header, SessionId, format_time};
+use super::delivery::{Repetition, confirm_messages, schedule_repetition};
 use super::dictionary::{ROUTING_TAGS, find_body_fields};
 use super::framing::FIX_VERSION;
 use super::message::Message;
@@ -14,6 +15,7 @@ use super::session_store::{Origin, SessionStore, StoredMessage};
 use super::tags::*;
 use super::validation::validate_message;
 use crate::error::StoreError;
+use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -22,6 +24,8 @@ pub const MAX_QUEUED_COUNT: usize = 1024;
 const MAX_CLOCK_SKEW_S: u64 = 120;
 const MAX_HEARTBEAT_INTERVAL_S: u64 = 3600;
 const UNSUPPORTED_MESSAGE_TYPE: u8 = 3;
+/// How long after an application message a TestRequest asks the client to confirm it.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct ClockReading {
@@ -56,6 +60,12 @@ pub struct Session<'a, S> {
     inbound_queue: BTreeMap<u64, Option<Message>>,
     requested_gap: Option<RequestedGap>,
     resend: Resend,
+    /// The client's Logout is answered when `resend` ends.
+    has_received_logout: bool,
+    repetition: Option<Repetition>,
+    confirmation_deadline: Option<Instant>,
+    /// The answer to a TestRequest below this index confirms nothing, because the client had a gap.
+    first_confirming_index: u64,
     heartbeat_interval: Duration,
     last_receive_time: Instant,
     last_send_time: Instant,
@@ -74,6 +84,10 @@ impl<'a, S: SessionStore> Session<'a, S> {
             inbound_queue: BTreeMap::new(),
             requested_gap: None,
             resend: Resend::default(),
+            has_received_logout: false,
+            repetition: None,
+            confirmation_deadline: None,
+            first_confirming_index: 0,
             heartbeat_interval: Duration::ZERO,
             last_receive_time: now.monotonic,
             last_send_time: now.monotonic,
@@ -92,7 +106,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
 
     /// Afterwards, call `poll_request` until it returns `None`.
     pub fn receive_message(&mut self, message: Message) {
-        if matches!(self.phase, Phase::Closed { .. }) {
+        if matches!(self.phase, Phase::Closed { .. }) || self.has_received_logout {
             return;
         }
         self.reset_receive_timeout();
@@ -167,8 +181,9 @@ impl<'a, S: SessionStore> Session<'a, S> {
             LOGOUT => {
                 // A gap stays open, so that the next Logon requests the missing messages.
                 self.advance_inbound(expected + u64::from(sequence == expected));
-                self.send_message(Builder::new(LOGOUT), Origin::Session);
-                self.phase = Phase::Closed { cause: "the client logged out".into() };
+                self.has_received_logout = true;
+                self.inbound_queue.clear();
+                self.answer_logout();
                 Ok(())
             }
             _ => {
@@ -180,6 +195,14 @@ impl<'a, S: SessionStore> Session<'a, S> {
             self.reject_message(&message, &rejection);
         }
         Ok(())
+    }
+
+    /// Within a resend, the client would count the Logout as the next missing message.
+    fn answer_logout(&mut self) {
+        if self.has_received_logout && !self.resend.is_active() {
+            self.send_message(Builder::new(LOGOUT), Origin::Session);
+            self.phase = Phase::Closed { cause: "the client logged out".into() };
+        }
     }
 
     fn queue_message(&mut self, sequence: u64, message: Option<Message>) {
@@ -210,15 +233,28 @@ impl<'a, S: SessionStore> Session<'a, S> {
             let cause = "must be 1 with ResetSeqNumFlag(141)";
             return Err(Reason::IncorrectValue.with_tag(MSG_SEQ_NUM, cause));
         }
+        // The numbers of the two sides would meet by chance, with other messages behind them.
+        if next_inbound == 1 && sequence != 1 {
+            let cause = "continues a session that this gateway does not have; \
+                         log on with ResetSeqNumFlag(141)=Y";
+            return Err(Reason::IncorrectValue.with_tag(MSG_SEQ_NUM, cause));
+        }
         let first_missing = logon.find_number(NEXT_EXPECTED_MSG_SEQ_NUM).unwrap_or(next_outbound);
         if !(1..=next_outbound).contains(&first_missing) {
             let cause = format!("is not from 1 to {next_outbound}");
             return Err(Reason::IncorrectValue.with_tag(NEXT_EXPECTED_MSG_SEQ_NUM, cause));
         }
         if is_reset {
+            schedule_repetition(self.store);
             self.store.reset_numbers();
             (self.inbound_queue, self.requested_gap, self.resend) = Default::default();
         }
+        // From now on, pruning keeps the unconfirmed messages.
+        self.store.set_delivery(self.store.get_delivery());
+        self.repetition = Repetition::start(self.store);
+        self.first_confirming_index = self.store.get_next_index();
+        self.confirmation_deadline =
+            (next_outbound > 1).then(|| self.now.monotonic + Duration::from_secs(interval_s));
         (self.phase, self.heartbeat_interval) = (Phase::LoggedOn, Duration::from_secs(interval_s));
         self.advance_inbound(next_inbound + u64::from(sequence == next_inbound));
         self.queue_message(sequence, None);
@@ -277,7 +313,12 @@ impl<'a, S: SessionStore> Session<'a, S> {
         validate_message(message)?;
         check_duplicate(message)?;
         match message_type {
-            HEARTBEAT => {}
+            HEARTBEAT => {
+                let index = message.find_number(TEST_REQ_ID);
+                if let Some(index) = index.filter(|&index| index >= self.first_confirming_index) {
+                    confirm_messages(self.store, index);
+                }
+            }
             TEST_REQUEST => {
                 let id = require_value(TEST_REQ_ID, message.find_text(TEST_REQ_ID))?;
                 self.send_message(
@@ -335,19 +376,40 @@ impl<'a, S: SessionStore> Session<'a, S> {
             _ => return Err(Reason::IncorrectValue.with_tag(END_SEQ_NO, "is below BeginSeqNo(7)")),
         };
         self.resend.add_range(first.max(1)..end.min(self.store.get_next_outbound()));
+        self.first_confirming_index = self.store.get_next_index();
+        self.confirmation_deadline.get_or_insert(self.now.monotonic + self.heartbeat_interval);
         Ok(())
     }
 
-    /// Whether `continue_resend` has work to do.
+    /// Whether `continue_resend` has work to do. New reports must wait until it has none.
     pub fn is_resending(&self) -> bool {
-        self.phase == Phase::LoggedOn && self.resend.is_active()
+        self.phase == Phase::LoggedOn && (self.resend.is_active() || self.repetition.is_some())
     }
 
     pub fn continue_resend(&mut self) -> Result<(), StoreError> {
         if !self.is_resending() {
             return Ok(());
         }
-        self.resend.encode_step(self.store, self.id, &format_time(self.now.utc), &mut self.output)
+        if !self.resend.is_active() {
+            return self.continue_repetition();
+        }
+        self.resend.encode_step(
+            self.store,
+            self.id,
+            &format_time(self.now.utc),
+            &mut self.output,
+        )?;
+        self.answer_logout();
+        Ok(())
+    }
+
+    fn continue_repetition(&mut self) -> Result<(), StoreError> {
+        let Some(mut repetition) = self.repetition.take() else { return Ok(()) };
+        for StoredMessage { message_type, body, .. } in repetition.load_step(self.store)? {
+            self.send_body(message_type, body, Origin::Feed { is_possible_resend: true });
+        }
+        self.repetition = (!repetition.finish_step(self.store)).then_some(repetition);
+        Ok(())
     }
 
     /// Also call this while the connection is not being read.
@@ -356,7 +418,7 @@ impl<'a, S: SessionStore> Session<'a, S> {
     }
 
     pub fn check_timeouts(&mut self) {
-        if self.phase != Phase::LoggedOn {
+        if self.phase != Phase::LoggedOn || self.has_received_logout {
             return;
         }
         let (now, interval) = (self.now.monotonic, self.heartbeat_interval);
@@ -377,6 +439,14 @@ impl<'a, S: SessionStore> Session<'a, S> {
         {
             self.request_resend(gap.end);
         }
+        if !self.is_resending() && self.confirmation_deadline.take_if(|time| now >= *time).is_some()
+        {
+            let index = self.store.get_next_index();
+            self.send_message(
+                Builder::new(TEST_REQUEST).add_field(TEST_REQ_ID, index),
+                Origin::Session,
+            );
+        }
         if now - self.last_send_time >= interval {
             self.send_message(Builder::new(HEARTBEAT), Origin::Session);
         }
@@ -391,16 +461,26 @@ impl<'a, S: SessionStore> Session<'a, S> {
     }
 
     fn send_logout(&mut self, cause: String) {
+        schedule_repetition(self.store);
         self.send_message(Builder::new(LOGOUT).add_field(TEXT, &cause), Origin::Session);
         self.phase = Phase::Closed { cause };
     }
 
     pub fn send_message(&mut self, builder: Builder, origin: Origin) {
+        self.send_body(builder.message_type.into(), builder.into_bytes().into(), origin);
+    }
+
+    fn send_body(&mut self, message_type: String, body: Bytes, origin: Origin) {
+        if origin != Origin::Session {
+            let deadline = self.now.monotonic + CONFIRMATION_DELAY;
+            self.confirmation_deadline =
+                Some(self.confirmation_deadline.unwrap_or(deadline).min(deadline));
+        }
         let message = StoredMessage {
-            message_type: builder.message_type.into(),
+            message_type,
             sending_time: format_time(self.now.utc),
             is_possible_resend: origin == Origin::Feed { is_possible_resend: true },
-            body: builder.into_bytes().into(),
+            body,
         };
         let header = Header {
             id: self.id,

@@ -4,6 +4,7 @@ use super::*;
 use crate::fix::framing::{Decoder, MAX_BODY_LENGTH, compute_checksum};
 use crate::fix::message::{DATA_FIELDS, parse_time};
 use crate::fix::resend::MAX_LOOKUPS_PER_STEP;
+use crate::fix::session_store::Delivery;
 use std::cell::Cell;
 
 const NOW: &str = "20270101-12:00:00";
@@ -13,6 +14,8 @@ const DUPLICATE: &str = "43=Y|122=20270101-11:00:00";
 struct MemoryStore {
     last_inbound: u64,
     messages: Vec<Option<StoredMessage>>,
+    index_offset: u64,
+    delivery: Option<Delivery>,
     pruned_sequence: u64,
     lookup_count: Cell<u64>,
 }
@@ -27,25 +30,37 @@ impl SessionStore for MemoryStore {
     }
 
     fn get_next_outbound(&self) -> u64 {
-        self.messages.len() as u64 + 1
+        self.messages.len() as u64 + 1 - self.index_offset
+    }
+
+    fn get_index_offset(&self) -> u64 {
+        self.index_offset
+    }
+
+    fn get_delivery(&self) -> Delivery {
+        self.delivery.unwrap_or(Delivery { first_unconfirmed: 1, repetition_end: None })
+    }
+
+    fn set_delivery(&mut self, delivery: Delivery) {
+        self.delivery = Some(delivery);
     }
 
     fn reset_numbers(&mut self) {
-        *self = Self::default();
+        (self.last_inbound, self.index_offset) = (0, self.messages.len() as u64);
     }
 
     fn append_message(&mut self, message: &StoredMessage, origin: Origin) -> u64 {
         self.messages.push((origin != Origin::Session).then(|| message.clone()));
-        self.messages.len() as u64
+        self.get_next_outbound() - 1
     }
 
-    fn get_pruned_sequence(&self) -> Result<u64, StoreError> {
+    fn get_pruned_index(&self) -> Result<u64, StoreError> {
         Ok(self.pruned_sequence)
     }
 
-    fn load_message(&self, sequence: u64) -> Result<Option<StoredMessage>, StoreError> {
+    fn load_message(&self, index: u64) -> Result<Option<StoredMessage>, StoreError> {
         self.lookup_count.update(|count| count + 1);
-        Ok(self.messages[sequence as usize - 1].clone())
+        Ok(self.messages[index as usize - 1].clone())
     }
 }
 
@@ -304,8 +319,8 @@ fn sequence_reset_only_raises_the_number_and_logon_restarts_it() {
     fixture.assert_exchange("35=4|34=0|36=50", &[]);
     fixture.assert_exchange("35=4|34=50|36=49", &["35=3|373=5"]);
     fixture.assert_exchange("35=D|34=50|11=a", &["11=a"]);
-    fixture.assert_exchange("35=A|34=1|108=10|141=Y", &["35=A|34=1|141=Y"]);
-    fixture.assert_exchange("35=D|34=2|11=b", &["34=2|11=b"]);
+    fixture.assert_exchange("35=A|34=1|108=10|141=Y", &["35=A|34=1|141=Y", "34=2|97=Y|11=a"]);
+    fixture.assert_exchange("35=D|34=2|11=b", &["34=3|11=b"]);
 }
 
 #[test]
@@ -353,4 +368,88 @@ fn unanswered_resend_request_is_repeated() {
     fixture.assert_after_delay(10, &["35=0"]);
     fixture.assert_exchange("35=0|34=4", &[]);
     fixture.assert_after_delay(10, &["35=2|7=2"]);
+}
+
+const RESET: &str = "35=A|34=1|108=10|141=Y";
+
+#[test]
+fn reset_repeats_only_the_unconfirmed_messages() {
+    let mut fixture = Fixture::log_on();
+    fixture.assert_exchange("35=D|34=2|11=a", &["34=2|11=a"]);
+    fixture.assert_after_delay(1, &["35=1|112=3"]);
+    fixture.assert_exchange("35=D|34=3|11=b", &["34=4|11=b"]);
+    fixture.assert_exchange("35=0|34=4|112=3", &[]);
+    for _ in 0..3 {
+        fixture = Fixture::connect(std::mem::take(fixture.session.store));
+        fixture.assert_exchange(RESET, &["35=A|34=1", "34=2|97=Y|11=b"]);
+    }
+    fixture.assert_after_delay(1, &["35=1|112=11"]);
+    fixture.assert_exchange("35=0|34=2|112=11", &[]);
+    fixture.assert_exchange(RESET, &["35=A|34=1"]);
+}
+
+#[test]
+fn answer_from_above_a_gap_confirms_nothing() {
+    let mut fixture = Fixture::log_on();
+    fixture.assert_exchange("35=D|34=2|11=a", &["34=2|11=a"]);
+    fixture.assert_after_delay(1, &["35=1|112=3"]);
+    fixture.assert_exchange("35=2|34=3|7=2|16=2", &["34=2|43=Y"]);
+    fixture.assert_exchange("35=0|34=4|112=3", &[]);
+    fixture.assert_exchange("35=0|34=5|112=99", &[]);
+    fixture.assert_exchange(RESET, &["35=A", "97=Y|11=a"]);
+}
+
+#[test]
+fn interrupted_repetition_keeps_the_order_and_does_not_grow() {
+    let (mut fixture, end) = (Fixture::log_on(), 3 * MAX_LOOKUPS_PER_STEP);
+    for sequence in 2..end {
+        fixture.receive_bytes(&encode_message(&format!("35=D|34={sequence}|11={sequence}")));
+    }
+    for _ in 0..3 {
+        fixture = Fixture::connect(std::mem::take(fixture.session.store));
+        fixture.receive_bytes(&encode_message(RESET));
+        assert!(fixture.session.is_resending());
+    }
+    while fixture.session.is_resending() {
+        fixture.session.continue_resend().unwrap();
+    }
+    let answers = fixture.take_answers();
+    assert!(answers.iter().filter_map(|answer| answer.find_number(CL_ORD_ID)).eq(2..end));
+}
+
+#[test]
+fn refusal_that_may_hide_a_message_causes_its_repetition() {
+    let mut fixture = Fixture::log_on();
+    fixture.assert_exchange("35=D|34=2|11=a", &["34=2|11=a"]);
+    fixture = Fixture::connect(std::mem::take(fixture.session.store));
+    fixture.assert_exchange("35=A|34=3|108=0", &["35=5|34=3"]);
+    fixture.reconnect_client();
+    fixture.assert_exchange("35=A|34=3|108=10", &["35=A|34=4", "34=5|97=Y|11=a"]);
+}
+
+#[test]
+fn logout_is_answered_after_the_resend() {
+    let (mut fixture, end) = (Fixture::log_on(), 4 * MAX_LOOKUPS_PER_STEP);
+    for sequence in 2..end {
+        fixture.receive_bytes(&encode_message(&format!("35=D|34={sequence}|11={sequence}")));
+    }
+    fixture.take_answers();
+    fixture.receive_bytes(&encode_message(&format!("35=2|34={end}|7=2|16=0")));
+    fixture.receive_bytes(&encode_message(&format!("35=5|34={}", end + 1)));
+    while fixture.session.is_resending() {
+        fixture.session.continue_resend().unwrap();
+    }
+    let answers = fixture.take_answers();
+    assert!(answers.iter().map(|answer| answer.find_number(MSG_SEQ_NUM).unwrap()).eq(2..=end));
+    assert_eq!(answers.last().unwrap().get_type(), LOGOUT);
+}
+
+#[test]
+fn unknown_session_cannot_be_resumed() {
+    let mut fixture = Fixture::connect(MemoryStore::default());
+    for sequence in 7..10 {
+        fixture.assert_exchange(&format!("35=A|34={sequence}|108=10"), &["35=5"]);
+        fixture.reconnect_client();
+    }
+    fixture.assert_exchange(RESET, &["35=A|34=1"]);
 }

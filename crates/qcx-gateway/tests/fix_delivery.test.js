@@ -1,0 +1,178 @@
+/** A FIX client gets every fill, whatever happens to its Logons and sequence numbers. */
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { FixClient } from "./fix_client.js";
+import { BUYER, SELLER, TIMEOUT_MS, Venue, createOrder, waitUntil } from "./harness.js";
+import { Initiator, countUnreadBytes, setSessionStartTime } from "./initiator.js";
+
+const ASK = "11=a|55=BTC-USD|54=2|40=2|44=100|38=10";
+const TARGET = "55=BTC-USD|54=2";
+
+/** Leaves a fill that the gateway has sent to a QuickFIX client, which crashed before reading it. */
+async function createUnreadFill(context) {
+  const venue = await Venue.start(context);
+  const seller = await new Initiator(context, venue, SELLER).waitForLogon();
+  await seller.assertExchange(`35=D|${ASK}`, "150=0");
+  await waitUntil(() => seller.lines.some((line) => line.includes("\x0135=1\x01")));
+  seller.child.kill("SIGSTOP");
+  await venue.placeOrder("bid", "buy", "100", "1");
+  await waitUntil(() => countUnreadBytes(venue.addresses.fix_address) > 0);
+  await seller.sendSignal("SIGKILL");
+  return { venue, seller };
+}
+
+function readNextOutbound(venue) {
+  const path = `${venue.directory}/initiator/FIX.4.4-account-${SELLER}-QCX.seqnums`;
+  return parseInt(fs.readFileSync(path, "utf8"));
+}
+
+test("refused Logons lose no fill", async (context) => {
+  const { venue, seller } = await createUnreadFill(context);
+  const first = readNextOutbound(venue);
+  const refused = new Initiator(
+    context,
+    venue,
+    SELLER,
+    seller,
+    "N",
+    "Password=x ReconnectInterval=1",
+  );
+  await waitUntil(() => readNextOutbound(venue) >= first + 3);
+  await refused.sendSignal("SIGKILL");
+  await new Initiator(context, venue, SELLER, seller).assertExchange(null, "150=F|14=1");
+});
+
+test("a daily reset loses no fill", async (context) => {
+  for (const resetOnLogon of ["Y", "N"]) {
+    const { venue, seller } = await createUnreadFill(context);
+    setSessionStartTime(venue, SELLER, Date.now() - 24 * 3600_000);
+    const nextDay = new Initiator(
+      context,
+      venue,
+      SELLER,
+      seller,
+      resetOnLogon,
+      "ReconnectInterval=1",
+    );
+    await waitUntil(() => nextDay.lines.some((line) => line.includes("\x01150=F\x01")));
+  }
+});
+
+test("a session that the gateway has lost continues only with a reset", async (context) => {
+  const venue = await Venue.start(context);
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  await first.assertExchange("D", ASK, "150=0");
+  await venue.gateway.sendSignal("SIGKILL");
+  venue.runCommand(`order buy 1 BTC-USD --market -a ${BUYER}`);
+  fs.rmSync(venue.getPath("gateway/data"), { recursive: true });
+  await venue.startGateway();
+  for (const sequence of [3, 4]) {
+    const [logout] = await new FixClient(venue).assertLogon(`34=${sequence}`, "35=5");
+    assert.match(logout[58], /log on with ResetSeqNumFlag/);
+  }
+  await new FixClient(venue).assertLogon("141=Y", "35=A", "150=F|14=1");
+});
+
+test("a standby marks the reports that another gateway may have sent", async (context) => {
+  const venue = await Venue.start(context);
+  const standby = await venue.addGateway(context);
+  await standby.sendRequest(SELLER, "GET", "orders");
+  const first = await new Initiator(context, venue, SELLER).waitForLogon();
+  await first.assertExchange(`35=D|${ASK}`, "150=0");
+  await venue.placeOrder("bid", "buy", "100", "1");
+  const [fill] = await first.assertExchange(null, "150=F");
+  await new Initiator(context, standby, SELLER).assertExchange(
+    null,
+    "150=0|97=Y",
+    `97=Y|17=${fill[17]}`,
+  );
+});
+
+test("an order of an earlier tick size keeps its status", async (context) => {
+  const venue = await Venue.start(context);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("D", ASK, "150=0");
+  await client.assertExchange("F", `11=c|41=a|${TARGET}`, "150=4");
+  venue.runCommand("admin set-tick-size BTC-USD 5");
+  await waitUntil(async () => {
+    const { markets } = await venue.sendRequest(SELLER, "GET", "markets?pair=BTC-USD");
+    return markets[0].tick_size === "5";
+  });
+  await client.assertExchange("H", `11=a|${TARGET}`, "150=I|39=4");
+  await client.assertExchange("F", `11=c|41=a|${TARGET}`, "150=I|39=4");
+});
+
+test("a status is no older than the reports before it", async (context) => {
+  const ORDER_COUNT = 300;
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 100 SOL -a ${SELLER}`);
+  venue.runCommand(`deposit 100000 USD --pair SOL-USD -a ${BUYER}`);
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  await first.assertExchange("D", ASK, "150=0");
+  await first.assertExchange("D", "11=b|55=SOL-USD|54=2|40=2|44=100|38=100", "150=0");
+  await first.assertExchange("5", "58=done", "35=5");
+  const stream = await venue.openStream(BUYER);
+  for (let index = 0; index < 10 * ORDER_COUNT; index++)
+    stream.sendCall(
+      "place_order",
+      createOrder(`missed-${index}`, "buy", "100", "0.01", { pair: "SOL-USD" }),
+    );
+  await waitUntil(() => stream.messages.length === 10 * ORDER_COUNT);
+  const second = new FixClient(venue);
+  second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
+  for (let index = 0; index < ORDER_COUNT; index++) {
+    second.sendMessage("H", `11=a|${TARGET}`);
+    stream.sendCall("place_order", createOrder(`${index}`, "buy", "100", "0.01"));
+    await sleep(1);
+  }
+  const reports = await second.assertAnswers("35=A", ...Array(12 * ORDER_COUNT).fill("35=8"));
+  const quantities = reports
+    .filter((report) => report[11] === "a")
+    .map((report) => Number(report[14]));
+  assert.deepEqual(
+    quantities,
+    quantities.toSorted((left, right) => left - right),
+  );
+});
+
+test("a replace that executes after its timeout leaves an open order", async (context) => {
+  const REQUEST_TIMEOUT_MS = 8000;
+  const venue = await Venue.start(context, (config) =>
+    config.replace(`${TIMEOUT_MS}`, `${REQUEST_TIMEOUT_MS}`),
+  );
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  await first.assertExchange("D", ASK, "150=0");
+  await first.assertExchange("D", `11=old|${TARGET}|40=2|44=200|38=1`, "150=0");
+  await first.assertExchange("5", "58=done", "35=5");
+  // The report of this fill waits, so the answer to the timeout is built after the next Logon.
+  await venue.placeOrder("bid", "buy", "100", "1");
+  await venue.sendRequest(SELLER, "GET", "orders");
+  [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  const second = new FixClient(venue);
+  second.socket.cork();
+  second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
+  second.sendMessage("G", `11=new|41=old|${TARGET}|40=2|44=201|38=1`);
+  second.sendMessage("5", "58=done");
+  second.socket.uncork();
+  await second.assertAnswers("35=A", "35=5");
+  await sleep(3000);
+  venue.gateway.child.kill("SIGSTOP");
+  [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT"));
+  await sleep(REQUEST_TIMEOUT_MS + 4000);
+  venue.gateway.child.kill("SIGCONT");
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:new")).status);
+  const third = new FixClient(venue);
+  third.sendMessage("A", `34=${second.nextSequence}|98=0|108=300|554=${third.token}`);
+  let received = "";
+  third.socket.on("data", (data) => (received += data));
+  third.sendMessage("H", `11=a|790=last|${TARGET}`);
+  await waitUntil(() => received.includes("790=last"));
+  assert(received.includes("\x01150=5\x01") && !received.includes("\x0139=4\x01"), received);
+});
