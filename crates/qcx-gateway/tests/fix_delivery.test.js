@@ -1,7 +1,9 @@
 /** A FIX client gets every fill, whatever happens to its Logons and sequence numbers. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import fs from "node:fs";
+import net from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
@@ -141,9 +143,38 @@ test("a status is no older than the reports before it", async (context) => {
   );
 });
 
+/** Starts a gateway whose connections pass a proxy. `holdReplies` returns a function that releases them. */
+async function addProxiedGateway(context, venue, editConfig) {
+  const other = await venue.addGateway(context, editConfig);
+  await other.gateway.sendSignal("SIGKILL");
+  let [topology, gate] = [
+    fs.readFileSync(other.getPath("topology.toml"), "utf8"),
+    Promise.resolve(),
+  ];
+  for (const [address, port] of topology.matchAll(/"127\.0\.0\.1:(\d+)"/g)) {
+    const server = net.createServer((client) => {
+      const node = net.connect(port, "127.0.0.1");
+      client.on("error", () => node.destroy()).pipe(node);
+      node.on("data", (data) => gate.then(() => client.write(data)));
+      node.on("error", () => {}).on("close", () => client.destroy());
+    });
+    await once(server.listen(0, "127.0.0.1").unref(), "listening");
+    topology = topology.replace(address, `"127.0.0.1:${server.address().port}"`);
+  }
+  fs.writeFileSync(other.getPath("topology.toml"), topology);
+  await other.startGateway();
+  const holdReplies = () => {
+    let release;
+    gate = new Promise((resolve) => (release = resolve));
+    return release;
+  };
+  return { venue: other, holdReplies };
+}
+
 test("a replace that executes after its timeout leaves an open order", async (context) => {
   const REQUEST_TIMEOUT_MS = 8000;
-  const venue = await Venue.start(context, (config) =>
+  const direct = await Venue.start(context);
+  const { venue, holdReplies } = await addProxiedGateway(context, direct, (config) =>
     config.replace(`${TIMEOUT_MS}`, `${REQUEST_TIMEOUT_MS}`),
   );
   const first = new FixClient(venue);
@@ -154,7 +185,7 @@ test("a replace that executes after its timeout leaves an open order", async (co
   // The report of this fill waits, so the answer to the timeout is built after the next Logon.
   await venue.placeOrder("bid", "buy", "100", "1");
   await venue.sendRequest(SELLER, "GET", "orders");
-  [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  const releaseReplies = holdReplies();
   const second = new FixClient(venue);
   second.socket.cork();
   second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
@@ -162,11 +193,8 @@ test("a replace that executes after its timeout leaves an open order", async (co
   second.sendMessage("5", "58=done");
   second.socket.uncork();
   await second.assertAnswers("35=A", "35=5");
-  await sleep(3000);
-  venue.gateway.child.kill("SIGSTOP");
-  [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT"));
-  await sleep(REQUEST_TIMEOUT_MS + 4000);
-  venue.gateway.child.kill("SIGCONT");
+  await sleep(REQUEST_TIMEOUT_MS + 5000);
+  releaseReplies();
   await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:new")).status);
   const third = new FixClient(venue);
   third.sendMessage("A", `34=${second.nextSequence}|98=0|108=300|554=${third.token}`);
