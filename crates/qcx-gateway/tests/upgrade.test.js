@@ -86,3 +86,30 @@ test("the unreported fill of a pruned order of release 0.1.0 reaches its client"
   const standby = await venue.addGateway(context);
   await new Initiator(context, standby, SELLER).assertExchange(null, "150=0", "150=F|11=fix-ask");
 });
+
+test("a gateway directory of release 0.2.0 keeps its outcomes and FIX session", async (context) => {
+  const venue = await startFixture(context, "0.2.0");
+  const exchanges = JSON.parse(fs.readFileSync(`${venue.directory}/exchanges.json`));
+  async function assertOutcomes(target) {
+    for (const { request, response } of exchanges) {
+      (response.error ?? response).duplicate = true;
+      response.credit_receipt_id &&= null;
+      assertIncludes(await target.sendRequest(...request), response);
+    }
+  }
+  await assertOutcomes(venue);
+  assertIncludes(await venue.placeOrder("pruned", "sell", "200", "1"), { httpStatus: 410 });
+  const seller = await new Initiator(context, venue, SELLER).waitForLogon();
+  await seller.assertExchange(null, "150=F|11=fix-ask|14=1");
+
+  venue.runCommand("admin activate-rules");
+  await seller.assertExchange("35=F|11=stop|41=fix-ask|55=BTC-USD|54=2", "150=4|14=1");
+  const standby = await venue.addGateway(context);
+  for (const target of [venue, standby]) {
+    await assertOutcomes(target);
+    assertIncludes(await target.placeOrder("resting", "buy", "1", "1"), { httpStatus: 409 });
+  }
+  assertIncludes(await standby.sendRequest(BUYER, "DELETE", "orders/client:resting"), {
+    order: { status: "cancelled" },
+  });
+});
