@@ -5,8 +5,9 @@
 //!
 //! Format 3 is a `SnapshotPrefix` followed by a snapshot of format 1 or 2.
 
+use crate::book::BookSide;
 use crate::controls::{AccountControlState, LatestProposal, ShardControlState};
-use crate::metering::{AccountScanBudget, ShardScanBudget};
+use crate::metering::{AccountScanBudget, ShardScanBudget, UnindexedScanBudget};
 use crate::number_zones::ZoneState;
 use crate::tags::RecentTags;
 use qcx_protocol::event::Authorizer;
@@ -39,6 +40,9 @@ pub(crate) struct SnapshotPrefix {
     /// index, that number is not reused after a disaster recovery.
     pub returned_debits: Arc<BTreeSet<(ShardId, Sequence)>>,
     pub rules_proposals: Arc<BTreeMap<PairId, LatestProposal>>,
+    pub unindexed_scan_budget: UnindexedScanBudget,
+    /// The last event that uses each side's depth index.
+    pub index_expiries: BTreeMap<BookSide, Sequence>,
 }
 
 impl ShardExtension {

@@ -15,6 +15,8 @@ pub const EVENT_WORK: WorkUnits = 16;
 /// The cost of adding, filling, reducing or removing one resting order.
 pub(crate) const BOOK_CHANGE_WORK: WorkUnits = 8;
 pub(crate) const SIGNATURE_WORK: WorkUnits = 512;
+pub(crate) const INDEX_SEARCH_WORK: WorkUnits = 64;
+pub(crate) const INDEX_BUILD_WORK_PER_ORDER: WorkUnits = 4;
 /// An event with less work than this costs its sender no more than any other event.
 const MIN_ATTRIBUTED_WORK: WorkUnits = 128;
 const PROGRESS_INTERVAL: WorkUnits = 1024;
@@ -30,7 +32,7 @@ pub struct AccountWork {
 
 /// Limits rejected scans. The shard's events refill it, rather than time, so the work
 /// between two checkpoints is bounded by their event count.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ScanBudget<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits> {
     spent: WorkUnits,
     updated_at: Sequence,
@@ -40,6 +42,8 @@ pub(crate) struct ScanBudget<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: 
 pub(crate) type AccountScanBudget = ScanBudget<{ 1 << 20 }, 64>;
 /// The budgets of four accounts. Spending it takes less than the second for which a shard may lag.
 pub(crate) type ShardScanBudget = ScanBudget<{ 4 << 20 }, 256>;
+/// Replaces both under `RulesVersion::V3`. A scan that exceeds it gives its side a depth index.
+pub(crate) type UnindexedScanBudget = ScanBudget<{ 1 << 18 }, INDEX_SEARCH_WORK>;
 
 impl<const CAPACITY: WorkUnits, const REFILL_PER_EVENT: WorkUnits>
     ScanBudget<CAPACITY, REFILL_PER_EVENT>

@@ -1,10 +1,12 @@
 //! Resting orders, with their indexes by price, by account and by expiry.
 
+mod depth_index;
 mod levels;
 mod order;
 mod restore;
 mod seek_index;
 
+pub(crate) use depth_index::{BookSide, DepthIndex, FillState, IndexSettings, TakerLimits};
 pub(crate) use levels::{LevelKey, PriorityDescent};
 pub(crate) use order::{NO_BOT, NO_SLOT, OrderSlot, RestingOrder, Slot};
 
@@ -65,6 +67,7 @@ pub(crate) struct Books {
     /// Only the orders that have a bot.
     by_bot: BTreeMap<(AccountIndex, u8, OrderNumber), OrderSlot>,
     seek_index: SeekIndex,
+    depth_indexes: BTreeMap<BookSide, DepthIndex>,
 }
 
 impl Books {
@@ -105,6 +108,9 @@ impl Books {
             self.by_bot.insert((order.account, order.bot, order.number), slot);
         }
         self.seek_index.insert_order(order, slot);
+        if let Some(index) = self.depth_indexes.get_mut(&(order.market, order.side)) {
+            index.insert_order(order, slot);
+        }
         let level = self.levels.add_lots(order.level_key(), order.quantity.into());
         let previous = std::mem::replace(&mut level.last, slot);
         order.links = QueueLinks { previous, next: NO_SLOT };
@@ -121,6 +127,9 @@ impl Books {
         order.quantity = order.quantity.checked_sub(quantity).expect("quantity exceeds the order");
         let level_slot = self.levels.get_slot(order.level_key());
         let level = self.levels.remove_lots(level_slot, quantity.into());
+        if let Some(index) = self.depth_indexes.get_mut(&(order.market, order.side)) {
+            index.update_order(order, slot);
+        }
         if order.quantity > 0 {
             return;
         }

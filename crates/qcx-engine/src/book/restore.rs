@@ -149,6 +149,7 @@ impl Books {
             by_expiry,
             by_bot,
             seek_index,
+            depth_indexes: BTreeMap::new(),
         }
     }
 }

@@ -6,6 +6,7 @@ mod number_set;
 mod paged_vec;
 mod slot_index;
 mod sorted_map;
+mod sum_tree;
 #[cfg(test)]
 mod tests;
 
@@ -15,3 +16,4 @@ pub(crate) use paged_vec::PagedVec;
 pub(crate) use qcx_protocol::prefetch::{PrefetchQueue, prefetch_line};
 pub(crate) use slot_index::{Probe, SlotIndex};
 pub(crate) use sorted_map::{Descent, SortedMap};
+pub(crate) use sum_tree::{SumTree, Summand};

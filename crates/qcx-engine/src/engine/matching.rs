@@ -17,7 +17,7 @@ use std::cell::Cell;
 
 /// An outcome cannot be split across leaves. At 39 bytes per fill or fewer, this keeps it below
 /// 10 MiB, far from `MAX_NODE_FRAME_BYTES`. An order that needs more is rejected, never truncated.
-const MAX_FILLS_PER_ORDER: usize = 250_000;
+pub(super) const MAX_FILLS_PER_ORDER: usize = 250_000;
 
 /// An incoming order.
 pub(super) struct Taker<'a> {
@@ -28,8 +28,8 @@ pub(super) struct Taker<'a> {
     /// The most that a `BuyWithQuote` spends.
     pub quote_amount: Option<Amount>,
     /// The order's price, or for a market order the edge of the price band.
-    worst_price: Option<Price>,
-    fee_ppm: u32,
+    pub worst_price: Option<Price>,
+    pub fee_ppm: u32,
 }
 
 impl<'a> Taker<'a> {
@@ -58,7 +58,7 @@ impl<'a> Taker<'a> {
             && !matches!(self.order.time_in_force, TimeInForce::Ioc | TimeInForce::Fok)
     }
 
-    fn accepts_price(&self, price: u64) -> bool {
+    pub fn accepts_price(&self, price: u64) -> bool {
         self.worst_price.is_none_or(|worst| match self.order.side {
             Side::Buy => price <= worst.0,
             Side::Sell => price >= worst.0,
@@ -174,8 +174,10 @@ impl ShardEngine {
     }
 
     fn get_scan_limit(&self, taker: &Taker) -> u64 {
-        if self.rules_version() < RulesVersion::V2 {
-            return u64::MAX;
+        match self.rules_version() {
+            RulesVersion::V1 => return u64::MAX,
+            RulesVersion::V2 => {}
+            RulesVersion::V3 => return self.get_index_threshold(taker),
         }
         let account_budget = self.accounts[taker.account].settings.extension.scan_budget;
         let shard_balance = self.extension.scan_budget.get_balance(self.sequence);
@@ -187,7 +189,10 @@ impl ShardEngine {
             return;
         }
         self.meter.record_rejected_scan(taker.account_id, scan.visit_count());
-        if self.rules_version() >= RulesVersion::V2 {
+        if self.rules_version() >= RulesVersion::V3 {
+            let budget = &mut self.extension.prefix.unindexed_scan_budget;
+            budget.spend_work(scan.visit_count(), self.sequence);
+        } else if self.rules_version() == RulesVersion::V2 {
             let extension = &mut self.accounts[taker.account].settings_mut().extension;
             extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
             self.extension.scan_budget.spend_work(scan.visit_count(), self.sequence);
@@ -217,7 +222,7 @@ impl ShardEngine {
     }
 
     /// The quantities that `match_order` would fill against `makers`.
-    fn plan_fills<'a>(
+    pub(super) fn plan_fills<'a>(
         &self,
         taker: &Taker,
         makers: impl Iterator<Item = &'a RestingOrder>,

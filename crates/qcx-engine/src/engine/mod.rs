@@ -3,6 +3,7 @@
 mod controls;
 mod custody;
 mod deadlines;
+mod indexed_checks;
 mod keys;
 mod listings;
 mod matching;
@@ -166,6 +167,7 @@ impl ShardEngine {
             self.skip_expired_requests();
         }
         self.is_frozen = self.extension.has_moved && !self.is_in_dedicated_group;
+        self.books.remove_expired_indexes(self.sequence);
         for (account, work) in self.meter.finish_batch() {
             leaves.account_work.push((self.shard, account, work));
         }

@@ -68,8 +68,13 @@ impl ShardEngine {
         reject_if(required_escrow > available, RejectReason::InsufficientEscrow)?;
         let available = quote_amount.map_or(available, |amount| amount.0);
         let scan = Scan::default();
-        let result = self.check_against_book(&taker, target, available, &scan);
+        let mut result = self.check_against_book(&taker, target, available, &scan);
         self.meter.add_work(scan.visit_count());
+        if result == Err(RejectReason::ScanLimitExceeded)
+            && self.rules_version() >= RulesVersion::V3
+        {
+            result = self.check_against_index(&taker, target_slot, available);
+        }
         result.inspect_err(|_| self.charge_rejected_scan(&taker, &scan))?;
 
         if let Some(slot) = target_slot {

@@ -18,13 +18,20 @@ fn place_orders(
     (outcomes, shard.engine.last_batch_work())
 }
 
+fn create_version_2_genesis() -> Genesis {
+    Genesis { format_version: 2, ..GENESIS.clone() }
+}
+
 fn create_fok_buy(quantity: u64, price: u64) -> Order {
     Order { time_in_force: TimeInForce::Fok, ..create_buy(quantity, price) }
 }
 
 #[test]
 fn rejected_scans_are_bounded_and_leave_other_accounts_their_sweeps() {
-    let mut shard = TestShard::with_escrow(1 << 60);
+    let mut shard = TestShard::new(&create_version_2_genesis(), 0);
+    for account in [A, B, C] {
+        shard.register_account(account, &[(QUOTE, 1 << 60), (BASE, 1 << 60)]);
+    }
     place_orders(&mut shard, A, &vec![create_sell(1, 100); 30_000]);
     let (outcomes, work) = place_orders(&mut shard, A, &vec![create_fok_buy(1, 100); 10_000]);
     assert!(work < 2_000_000, "{work}");
@@ -70,7 +77,7 @@ fn open_orders_have_a_default_limit() {
 
 #[test]
 fn scan_budget_matches_the_reference_matcher() {
-    let mut shard = TestShard::new(&GENESIS, 0);
+    let mut shard = TestShard::new(&create_version_2_genesis(), 0);
     let mut actions = Vec::new();
     for account in [A, B] {
         actions.push((account, Action::Register { owner_key: get_owner_key(account) }));
@@ -86,7 +93,7 @@ fn scan_budget_matches_the_reference_matcher() {
         actions.push((A, Action::Place(order)));
         actions.extend((index % 7 == 0).then(|| (A, Action::Place(create_sell(9, 5 + index)))));
     }
-    let mut reference = ReferenceShard::new(&GENESIS, ShardId(0));
+    let mut reference = ReferenceShard::new(&create_version_2_genesis(), ShardId(0));
     let (mut requests, mut expected) = (Vec::new(), Vec::new());
     for (account, action) in actions {
         let request = shard.create_request(account, [action]);
@@ -99,8 +106,8 @@ fn scan_budget_matches_the_reference_matcher() {
 
 #[test]
 fn rejected_scans_of_many_accounts_share_the_budget_of_the_shard() {
-    let mut shard = TestShard::new(&GENESIS, 0);
-    let mut reference = ReferenceShard::new(&GENESIS, ShardId(0));
+    let mut shard = TestShard::new(&create_version_2_genesis(), 0);
+    let mut reference = ReferenceShard::new(&create_version_2_genesis(), ShardId(0));
     let (mut requests, mut expected) = (Vec::new(), Vec::new());
     for account in (1..=9).map(AccountId) {
         let mut actions = vec![Action::Register { owner_key: get_owner_key(account) }];
@@ -142,4 +149,38 @@ fn expiry_and_dead_man_switch_are_charged_to_the_owner_of_the_orders() {
     place_orders(&mut shard, B, &[create_sell(1, 100); 500]);
     shard.assert_applied(B, Action::SetDeadManSwitch { timeout_ms: Some(0) });
     assert!(shard.leaves.list_account_work(ShardId(0)).map(|(_, work)| work.total).eq([4000]));
+}
+
+#[test]
+fn rejected_scans_of_many_accounts_are_bounded_and_refuse_no_other_order() {
+    let mut shard = TestShard::new(&GENESIS, 0);
+    let mut reference = ReferenceShard::new(&GENESIS, ShardId(0));
+    let (mut requests, mut expected) = (Vec::new(), Vec::new());
+    for account in (1..=9).map(AccountId) {
+        let mut actions = vec![Action::Register { owner_key: get_owner_key(account) }];
+        actions
+            .extend([QUOTE, BASE].map(|asset| Action::Deposit { asset, amount: Amount(1 << 60) }));
+        if account.0 == 1 {
+            actions.extend((1..=20_000).map(|price| Action::Place(create_sell(1, price))));
+        } else {
+            actions.extend(vec![Action::Place(create_fok_buy(20_000, 19_999)); 50]);
+        }
+        for action in actions {
+            let request = shard.create_request(account, [action]);
+            expected
+                .push(Ok(reference.execute_event(account, &request.events[0]).unwrap().outcome));
+            requests.push(request);
+        }
+    }
+    assert!(shard.execute_block(&requests) == expected);
+    let work = shard.engine.last_batch_work();
+    assert!(work < 1_000_000, "{work}");
+    shard.engine = shard.restore_engine();
+    let (outcomes, work) = place_orders(&mut shard, B, &[create_fok_buy(20_000, 19_999)]);
+    assert_eq!(
+        (outcomes, work),
+        (vec![Outcome::Rejected(InsufficientLiquidity)], EVENT_WORK + 128)
+    );
+    let fills = Vec::from_iter((1..=20_000).map(|price| (1, price)));
+    assert!(shard.place_order(B, create_fok_buy(20_000, 20_000)) == create_placed(&fills, 0, 0));
 }

@@ -274,27 +274,84 @@ fn compare_queries(shard: &TestShard, reference: &ReferenceShard) {
     }
 }
 
+fn generate_large_fok_or_action() -> impl Strategy<Value = Action> {
+    let values = (generate_order(), weighted(0.5, 55..72u64), 1..250u64, weighted(0.3, 0..3u64));
+    let large_fok = values.prop_map(|(order, price, quantity, target)| {
+        let (price, quantity) = (price.map(Price), Quantity(quantity));
+        let order = Order { pair: PAIR, price, quantity, time_in_force: TimeInForce::Fok, ..order };
+        target
+            .map(OrderNumber)
+            .map_or(Action::Place(order), |target| Action::Replace { target, order })
+    });
+    let is_trading = |action: &Action| action.authorizer() == Authorizer::Account;
+    prop_oneof![10 => large_fok, 20 => generate_action().prop_filter("trading", is_trading), 1 => generate_action()]
+}
+
+/// `escrows` has each account's balance in every asset.
+fn create_shards(escrows: [u128; 3]) -> (TestShard, ReferenceShard) {
+    let genesis = create_genesis();
+    let mut shard = TestShard::new(&genesis, 0);
+    let mut reference = ReferenceShard::new(&genesis, ShardId(0));
+    let mut setup = Vec::new();
+    for (account, amount) in ACCOUNTS.into_iter().zip(escrows.map(Amount)) {
+        setup.push((account, 1_000, Action::Register { owner_key: get_owner_key(account) }));
+        for (number, asset) in (1_001..).zip((0..3).map(AssetId)) {
+            setup.push((account, number, Action::Deposit { asset, amount }));
+        }
+    }
+    compare_blocks(&mut shard, &mut reference, vec![setup]);
+    (shard, reference)
+}
+
+fn compare_blocks(
+    shard: &mut TestShard,
+    reference: &mut ReferenceShard,
+    blocks: Vec<Vec<(AccountId, u64, Action)>>,
+) {
+    for events in blocks {
+        shard.time = shard.time + Duration::from_millis(1);
+        compare_block(shard, reference, events);
+        compare_queries(shard, reference);
+    }
+}
+
 proptest! {
     #[test]
     fn engine_matches_the_reference_matcher(
         initial_escrow in select(vec![700, 5_000, u128::MAX / 4]),
         blocks in vec(vec((select(&ACCOUNTS[..]), 0..600u64, generate_action()), 0..10), 0..60),
     ) {
-        let genesis = create_genesis();
-        let mut shard = TestShard::new(&genesis, 0);
-        let mut reference = ReferenceShard::new(&genesis, ShardId(0));
-        let mut setup = Vec::new();
-        for account in ACCOUNTS {
-            setup.push((account, 1_000, Action::Register { owner_key: get_owner_key(account) }));
-            for (number, asset) in (1_001..).zip((0..3).map(AssetId)) {
-                let amount = Amount(initial_escrow);
-                setup.push((account, number, Action::Deposit { asset, amount }));
-            }
+        let (mut shard, mut reference) = create_shards([initial_escrow; 3]);
+        compare_blocks(&mut shard, &mut reference, blocks);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn indexed_book_matches_the_reference_matcher(
+        taker_fee_ppm in 0..100_000u32,
+        blocks in vec(vec((select(&ACCOUNTS[..]), 0..1_000u64, generate_large_fok_or_action()), 40), 15),
+    ) {
+        let (mut shard, mut reference) = create_shards([1 << 60, 1 << 60, 30_000]);
+        let rules = Box::new(MarketRules { taker_fee_ppm, ..MarketRules::default() });
+        let mut setup = vec![(A, Action::SetRules { pair: PAIR, rules, expected_rules: None })];
+        for index in 0..1_500 {
+            let (account, offset) = (ACCOUNTS[index as usize / 70 % 2], index / 50);
+            let orders = [create_sell(1, 64 + offset), create_buy(1, 63 - offset)];
+            setup.extend(orders.map(|order| (account, Action::Place(order))));
         }
-        for events in [setup].into_iter().chain(blocks) {
-            shard.time = shard.time + Duration::from_millis(1);
-            compare_block(&mut shard, &mut reference, events);
-            compare_queries(&shard, &reference);
+        let (time_in_force, self_trade) = (TimeInForce::Fok, SelfTradePrevention::CancelMaker);
+        let rejected = [create_buy(1_500, 100), create_sell(1_500, 1)]
+            .map(|order| (A, Action::Place(Order { time_in_force, self_trade, ..order })));
+        setup.extend(rejected.iter().cycle().take(200).cloned());
+        let mut numbers = 2_000..;
+        for actions in [setup, rejected.to_vec()] {
+            let events = actions.into_iter().zip(&mut numbers).map(|((account, action), number)| (account, number, action));
+            compare_block(&mut shard, &mut reference, events.collect());
         }
+        assert_eq!(shard.engine.last_batch_work(), 2 * (EVENT_WORK + 128), "a side has no index");
+        compare_blocks(&mut shard, &mut reference, blocks);
     }
 }

@@ -109,7 +109,7 @@ impl ReferenceShard {
                     plan.trade_count <= MAX_FILLS_PER_ORDER,
                     RejectReason::TooManyFills,
                 ));
-        if self.rules_version < RulesVersion::V2 {
+        if self.rules_version != RulesVersion::V2 {
             return result;
         }
         let balances =

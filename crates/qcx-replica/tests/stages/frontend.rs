@@ -251,8 +251,11 @@ fn each_connection_receives_one_message_with_exactly_its_leaves() {
 }
 
 /// Account 1 rests 2,560 sells and sends `fok_count` buys, each of which reads them all and fails.
+/// The shard has rules version 2, under which no depth index shortens the scans.
 fn send_scanning_batch(harness: &mut FrontendHarness, fok_count: usize) {
-    let venue = &harness.venue;
+    let venue = &mut TestVenue::new(1, 1);
+    Arc::make_mut(&mut venue.genesis).format_version = 2;
+    venue.committee = Committee::from_genesis(&venue.genesis);
     let mut state = GroupState::new(&venue.genesis, GROUP);
     let sell = create_order(0, Side::Sell, 100);
     let fok = event::Order { side: Side::Buy, time_in_force: event::TimeInForce::Fok, ..sell };
