@@ -58,6 +58,17 @@ pub enum Record {
     Bot { number: OrderNumber, bot: u8 },
 }
 
+impl Record {
+    pub fn get_sequence(&self) -> Option<Sequence> {
+        match *self {
+            Self::Executed { sequence, .. }
+            | Self::MakerFill { sequence, .. }
+            | Self::OrderRemoved { sequence, .. } => Some(sequence),
+            Self::Skipped { .. } | Self::Tagged { .. } | Self::Bot { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
@@ -230,8 +241,6 @@ pub enum RejectReason {
         "an authority needs 1 to 64 distinct keys, none of small order, and a threshold from 1 to their count"
     )]
     InvalidAuthority,
-    #[error("the account does not have the owner key for which the deposit was approved")]
-    OwnerKeyMismatch,
     #[error("the transfer has been returned to its source, which refunds it")]
     TransferReturned,
 }

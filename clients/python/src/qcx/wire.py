@@ -1058,7 +1058,6 @@ class RejectReason(StrEnum):
     PAIR_DELISTED = "pair_delisted"
     SUPERSEDED = "superseded"
     INVALID_AUTHORITY = "invalid_authority"
-    OWNER_KEY_MISMATCH = "owner_key_mismatch"
     TRANSFER_RETURNED = "transfer_returned"
 
 

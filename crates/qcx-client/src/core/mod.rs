@@ -486,9 +486,11 @@ impl ClientCore {
 
 /// Any other nesting encodes, but does not decode.
 fn check_wrappers(event: &Event) -> Result<(), InputError> {
-    use qcx_protocol::event::Action::{Bot, Tagged};
+    use qcx_protocol::event::Action::{Bot, Conditional, Dependent, Tagged};
     match event.action.get_untagged() {
-        Tagged(_) | Bot { .. } => Err(InputError::NestedWrappers),
+        Dependent { .. } | Tagged(_) | Bot { .. } | Conditional { .. } => {
+            Err(InputError::NestedWrappers)
+        }
         _ => Ok(()),
     }
 }

@@ -47,6 +47,7 @@ fn nested_wrappers_are_refused_before_signing() {
     let (origin, options) = (venue.origin, SubmitOptions::default());
     for action in [
         add_tag(add_tag(create_order())),
+        add_tag(Action::Dependent { predecessor: OrderNumber(0), action: create_order().into() }),
         add_bot(add_bot(create_order())),
         add_bot(add_tag(create_order())),
         add_tag(add_bot(add_bot(create_order()))),

@@ -332,7 +332,10 @@ impl ShardEngine {
         let has_controls = self.rules_version() >= RulesVersion::V2;
         match (condition, action) {
             (Condition::OwnerKey(key), &Action::Deposit { asset, amount }) => {
-                reject_if(!self.accounts[account].is_owner(&key), RejectReason::OwnerKeyMismatch)?;
+                // The other owner's feed gets the record, so every release must decode its reason.
+                let has_other_owner =
+                    self.accounts[account].owner_key.is_some_and(|owner| owner != key);
+                reject_if(has_other_owner, RejectReason::AlreadyRegistered)?;
                 self.deposit_escrow(account, asset, amount)
             }
             (Condition::ProposedAt(time), &Action::Register { owner_key }) => {

@@ -153,3 +153,12 @@ fn future_numbers_have_a_quota_that_spares_current_numbers() {
         assert_eq!(execute_numbers(&mut shard, &later), 4);
     }
 }
+
+#[test]
+#[should_panic(expected = "another key has used the number")]
+fn known_issue_trade_key_can_use_a_number_that_another_client_will_allocate() {
+    let (mut shard, numbers) = (create_shard(3), [START_MICROS + 1_000]);
+    assert_eq!(list_skip_causes(&mut shard, API_KEY, &CANCEL_ALL, &numbers), []);
+    let causes = list_skip_causes(&mut shard, get_owner_key(A), &CANCEL_ALL, &numbers);
+    assert_eq!(causes, [], "another key has used the number");
+}

@@ -76,7 +76,7 @@ fn taken_account_number_gets_no_deposit_and_no_second_owner() {
     assert_eq!(workspace.run_expecting(&submission, 3)["applied_count"], 0);
     workspace.assert_error(&format!("register {key} -a 2 --shard 1"), 3, "in shard 0");
     edit_proposal(&workspace, "file.json", |proposals| *proposals = proposals[1].take());
-    workspace.assert_rejection(&submission, "owner_key_mismatch");
+    workspace.assert_rejection(&submission, "already_registered");
 }
 
 #[test]
@@ -144,4 +144,17 @@ fn delisted_pair_is_listed_again_under_any_name() {
         workspace.run_command(command);
     }
     workspace.assert_result("order sell 1 BTC/USD -p 1 -a 1", json!({"pair": "BTC/USD"}));
+}
+
+#[test]
+fn using_the_id_of_a_proposal_revokes_its_approvals() {
+    let workspace = Workspace::start_funded_cluster();
+    for (name, keys, command, revocation) in [
+        ("halt.json", ADMINISTRATORS, "admin halt", "admin activate-rules"),
+        ("deposit.json", CUSTODIANS, "deposit 5 BTC -a 1", "deposit 0 BTC -a 1"),
+    ] {
+        let submission = approve_proposal(&workspace, &format!("{command} --id 9"), name, &keys);
+        workspace.run_expecting(&format!("{revocation} --id 9"), 3);
+        workspace.run_expecting(&submission, 7);
+    }
 }
