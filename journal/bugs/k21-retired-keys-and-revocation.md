@@ -9,4 +9,4 @@ statement later, and nothing in the verifier's input says when. Key-evolving sig
 **Revocation.** An approval covers one event number, and a number executes once, so the approvers revoke it by using that number for an event that is rejected. A new action would do no more.
 The procedure is now in the manual. It has no command for a `collect-fees`, whose number belongs to the receiving account.
 
-**Test.** `using_the_id_of_a_proposal_revokes_its_approvals`, which checks the procedure and also passes on 0.2.0's engine.
+**Test.** `using_the_id_of_a_proposal_revokes_its_approvals`.

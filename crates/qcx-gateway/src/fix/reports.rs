@@ -134,13 +134,14 @@ fn create_mass_cancel_report(has_symbol: bool, cancelled_count: Option<u64>) -> 
 /// Returns the messages about the requests and orders of `source`.
 pub fn translate_update(update: &FeedUpdate, source: &Source) -> Vec<Builder> {
     let time = format_time(update.time.to_utc());
+    let suffix = update.recovery_epoch.map(|epoch| format!("-R{epoch}")).unwrap_or_default();
     let messages = update.reports.iter().enumerate().filter_map(|(index, report)| {
         let builder = translate_report(report, source)?.add_field(TRANSACT_TIME, &time);
         if builder.message_type != "8" {
             return Some(builder);
         }
         let builder = builder.add_field(SECONDARY_EXEC_ID, update.receipt_id);
-        Some(builder.add_field(EXEC_ID, format_args!("{}-{index}", update.receipt_id)))
+        Some(builder.add_field(EXEC_ID, format_args!("{}-{index}{suffix}", update.receipt_id)))
     });
     messages.collect()
 }

@@ -277,6 +277,16 @@ pub struct FeedUpdate {
     pub receipt_id: ReceiptId,
     pub time: Time,
     pub reports: Vec<Report>,
+    /// Differs after each disaster recovery, which reuses the receipt IDs that it has lost.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
+    pub recovery_epoch: Option<std::num::NonZeroU64>,
+}
+
+/// A stored value ends before a last field that is `None`.
+fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    source: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(source).unwrap_or_default())
 }
 
 /// The answer to a request that the venue executed and did not reject.
