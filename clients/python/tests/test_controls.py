@@ -32,3 +32,12 @@ async def test_clients_follow_a_new_tick_size(cluster, maker):
         execution = await maker.place_order(PAIR, "sell", 1, price=100)
         assert execution.reject_reason == expected_reason
     assert [order.price for order in await maker.get_open_orders(PAIR)] == [Decimal("100.001"), 100]
+
+
+async def test_number_of_another_bot_is_a_conflict(maker):
+    bot, delay = maker.with_bot(1), timedelta(hours=1)
+    original = await bot.set_dead_man_switch(PAIR, delay, number=7)
+    assert await bot.set_dead_man_switch(PAIR, delay, number=7) == original
+    for other in (maker, maker.with_bot(2)):
+        with pytest.raises(qcx.NumberConflictError):
+            await other.set_dead_man_switch(PAIR, delay, number=7)

@@ -85,7 +85,7 @@ async def test_exports_match_receipts_and_balances(cluster, client, tmp_path):
         wire.ActionTransferOut(destination.shard, usd, Decimal(5)),
         wire.ActionCancel(99, 1),
     ]:
-        await accounts[0]._submit_action(source, action, None)
+        await accounts[0]._submit_action(source.name, lambda _, action=action: action, None)
     fills = [
         convert_fill(account.account_id, fill)
         for account in accounts

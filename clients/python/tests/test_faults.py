@@ -1,6 +1,7 @@
 """Trading on real nodes that are killed, paused and restarted."""
 
 import asyncio
+from contextlib import suppress
 from decimal import Decimal
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
@@ -43,9 +44,18 @@ async def test_every_order_fills_once_while_a_node_is_killed(
     assert (await maker.get_balances(PAIR))["BTC"] == qcx.Balance(8, 0)
 
 
+async def read_listing(client):
+    """Outlasts the short timeout of `client` on a loaded machine."""
+    async with asyncio.timeout(60):
+        while True:
+            with suppress(qcx.UnavailableError):
+                return await client.get_market(PAIR)
+
+
 async def test_timeout_is_unknown_and_the_retry_executes_once(cluster, maker):
     async with qcx.Client.from_directory(cluster.directory, timeout=1) as other_client:
         account = cluster.open_account(other_client, 1)
+        await read_listing(other_client)
         cluster.signal_nodes(SIGSTOP, 0, 1)
         try:
             with pytest.raises(qcx.UnknownOutcomeError) as unknown:

@@ -36,7 +36,7 @@ async def test_interrupted_transfer_is_credited_once(cluster, client, maker):
     cluster.run_command(f"deposit 1 USD --pair {DESTINATION} --account 1")
     # The state after a crash between the debit and the credit.
     debit = wire.ActionTransferOut(1, client.venue.genesis.assets.index("USD"), 100)
-    await maker._submit_action(await client.get_market(SOURCE), debit, 1)
+    await maker._submit_action(SOURCE, lambda _: debit, 1)
     with pytest.raises(qcx.NumberConflictError) as conflict:
         await maker.transfer_escrow(SOURCE, DESTINATION, "USD", 99, number=1)
     assert conflict.value.execution.action == debit
@@ -56,3 +56,19 @@ async def test_concurrent_withdrawals_with_long_addresses_are_split_into_request
     with pytest.raises(ValueError, match="bytes"):
         await maker.withdraw_funds(SOURCE, "USD", 1, "a" * 40_000, number=256)
     assert await get_available_dollars(maker, SOURCE) == 1_000_000 - 256
+
+
+async def test_status_does_not_deny_an_executed_withdrawal(maker):
+    await maker.withdraw_funds(SOURCE, "USD", 1, "iban", number=5)
+    with pytest.raises(ValueError, match="number_space"):
+        await maker.get_order_status(SOURCE, 5)
+    assert await maker.get_order_status(SOURCE, 5, number_space="account_management") == "closed"
+    assert await maker.get_order_status(SOURCE, 5, number_space="account") == "unused"
+
+
+async def test_transfer_to_an_unregistered_shard_is_refunded_once(client, maker):
+    debit = wire.ActionTransferOut(1, client.venue.genesis.assets.index("USD"), 100)
+    await maker._submit_action(SOURCE, lambda _: debit, 1)
+    for expected_reason in [None, "transfer_already_credited"]:
+        assert (await maker.refund_transfer(SOURCE, number=1)).reject_reason == expected_reason
+        assert await get_available_dollars(maker, SOURCE) == 1_000_000

@@ -23,6 +23,8 @@ pub enum ClientError {
     UnexpectedAnswer,
     #[error("pair {0:?} is not listed")]
     UnknownPair(String),
+    #[error("pair {0:?} has a new listing; subscribe to it again")]
+    PairReplaced(String),
     #[error("asset {0:?} is not listed")]
     UnknownAsset(String),
     #[error("invalid {field}: {cause}")]
@@ -55,12 +57,15 @@ pub enum ClientError {
 impl ClientError {
     /// Whether the event may have executed. If so, resubmit it under the same number.
     pub fn is_outcome_unknown(&self) -> bool {
-        use SubmissionFailure::{OutcomeInaccessible, Unknown};
+        use SubmissionFailure::{InsufficientApprovals, OutcomeInaccessible, Unknown};
         matches!(
             self,
             Self::Stopped
                 | Self::TransferIncomplete { .. }
-                | Self::Submission { failure: Unknown { .. } | OutcomeInaccessible, .. }
+                | Self::Submission {
+                    failure: Unknown { .. } | OutcomeInaccessible | InsufficientApprovals { .. },
+                    ..
+                }
         )
     }
 }

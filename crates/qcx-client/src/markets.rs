@@ -146,6 +146,11 @@ impl MarketDirectory {
         self.pairs.get(&(pair, shard))
     }
 
+    /// Yields all known listings of the name of `pair` in its shard, including replaced ones.
+    pub fn iter_listings(&self, pair: &Pair) -> impl Iterator<Item = &Pair> {
+        self.pairs.values().filter(|other| other.shard == pair.shard && other.name == pair.name)
+    }
+
     /// Omits a listing whose name has a later one. `get_pair` still finds it.
     pub fn iter_pairs(&self) -> impl Iterator<Item = &Pair> {
         self.pairs.values().filter(|pair| !self.replaced_pairs.contains(&(pair.pair, pair.shard)))

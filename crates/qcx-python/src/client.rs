@@ -8,18 +8,23 @@ use crate::values::{Node, Output, build_topology, decode_argument, locate_execut
 use futures_util::FutureExt;
 use pyo3::exceptions::PyKeyError;
 use pyo3::prelude::*;
-use qcx_client::{Account, ClientConfig, ClientError, Execution, LocalBook, Transfer, Wait};
+use qcx_client::{
+    Account, ClientConfig, ClientError, Execution, LocalBook, Pair, SubmissionFailure, Transfer,
+    Wait,
+};
 use qcx_protocol::codec::encode;
 use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::{AccountId, Amount, AssetId, OrderNumber, PairId, ShardId};
 use std::collections::HashMap;
+use std::num::NonZeroU8;
 use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-/// An account's index, the shard, the encoded action, and the number unless it is automatic.
-type Submission = (usize, u16, Vec<u8>, Option<u64>);
+/// An account's index, the shard, the encoded action, the number unless it is automatic, the bot
+/// or 0, and the timeout in seconds.
+type Submission = (usize, u16, Vec<u8>, Option<u64>, u8, f64);
 
 #[pyclass(frozen, module = "qcx._native")]
 pub struct Client {
@@ -43,6 +48,11 @@ impl State {
         self.next_token += 1;
         self.operations.insert(token, (operation, self.ready_queue.create_waker(token)));
         token
+    }
+
+    /// `timeout` is in seconds, and covers all steps of the call.
+    fn start_account_call(&self, account_index: usize, timeout: f64) -> Account {
+        self.accounts[account_index].with_timeout(Duration::from_secs_f64(timeout)).start_timeout()
     }
 
     fn get_book(&self, token: Token) -> PyResult<&LocalBook> {
@@ -74,6 +84,33 @@ async fn resolve_conflict(
 ) -> Result<Execution, ClientError> {
     let ClientError::NumberConflict(number) = error else { return Err(error) };
     account.get_outcome(shard, authorizer, number).await.ok().flatten().ok_or(error)
+}
+
+async fn has_other_bot(
+    account: &Account,
+    execution: &Execution,
+    bot: Option<NonZeroU8>,
+) -> Result<bool, ClientError> {
+    let (number, failure) =
+        (execution.event().number, SubmissionFailure::Unknown { last_refusal: None });
+    Ok(account.get_bot(execution).await.or(Err(ClientError::Submission { number, failure }))?
+        != bot)
+}
+
+async fn find_listing(
+    client: &qcx_client::Client,
+    shard: u16,
+    pair: u32,
+) -> Result<Pair, ClientError> {
+    let (shard, pair) = (ShardId(shard), PairId(pair));
+    if client.get_directory().get_pair(shard, pair).is_none() {
+        client.get_markets(shard).await?;
+    }
+    client
+        .get_directory()
+        .get_pair(shard, pair)
+        .cloned()
+        .ok_or_else(|| ClientError::UnknownPair(pair.to_string()))
 }
 
 #[pymethods]
@@ -169,12 +206,16 @@ impl Client {
 
     /// Submits in list order. Returns each event's token and number.
     fn start_events(&self, submissions: Vec<Submission>) -> PyResult<Vec<(Token, u64)>> {
-        let actions = submissions.iter().map(|(_, _, action, _)| decode_argument(action));
+        let actions = submissions.iter().map(|(_, _, action, ..)| decode_argument(action));
         let actions: Vec<Action> = actions.collect::<PyResult<_>>()?;
         self.with_state(|state| {
             let mut started = Vec::with_capacity(actions.len());
-            for (&(account_index, shard, _, number), action) in submissions.iter().zip(actions) {
-                let (account, shard) = (state.accounts[account_index].clone(), ShardId(shard));
+            for (&(account_index, shard, _, number, bot, timeout), action) in
+                submissions.iter().zip(actions)
+            {
+                let account = state.start_account_call(account_index, timeout);
+                let (shard, bot) = (ShardId(shard), NonZeroU8::new(bot));
+                let account = bot.map(|bot| account.with_bot(bot)).unwrap_or(account);
                 let authorizer = action.authorizer();
                 let pending = match number.map(OrderNumber) {
                     Some(number) => account.submit_event(shard, Event { number, action }),
@@ -183,7 +224,12 @@ impl Client {
                 let number = pending.number();
                 let token = state.add_operation(Operation::from_call(async move {
                     let (execution, is_conflict) = match pending.await {
-                        Ok(execution) => (execution, false),
+                        Ok(execution) => {
+                            let is_conflict = (execution.is_resubmission
+                                || execution.sent_at.is_none())
+                                && has_other_bot(&account, &execution, bot).await?;
+                            (execution, is_conflict)
+                        }
                         Err(error) => {
                             (resolve_conflict(error, &account, shard, authorizer).await?, true)
                         }
@@ -200,11 +246,12 @@ impl Client {
         &self,
         account_index: usize,
         number: u64,
-        source: u16,
-        destination: u16,
+        shards: (u16, u16),
         asset: u32,
         amount: u128,
+        timeout: f64,
     ) -> PyResult<Token> {
+        let (source, destination) = shards;
         let transfer = Transfer {
             number: OrderNumber(number),
             source: ShardId(source),
@@ -213,7 +260,7 @@ impl Client {
             amount: Amount(amount),
         };
         self.start_operation(|state| {
-            let account = state.accounts[account_index].clone();
+            let account = state.start_account_call(account_index, timeout);
             Operation::from_call(async move {
                 let (shard, authorizer) = (transfer.source, Authorizer::AccountManagement);
                 let (debit, credit) = match account.execute_transfer(transfer).await {
@@ -227,12 +274,72 @@ impl Client {
         })
     }
 
+    fn start_refund(
+        &self,
+        account_index: usize,
+        source: u16,
+        number: u64,
+        timeout: f64,
+    ) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let account = state.start_account_call(account_index, timeout);
+            Operation::from_call(async move {
+                let lookup = account.get_outcome(
+                    ShardId(source),
+                    Authorizer::AccountManagement,
+                    OrderNumber(number),
+                );
+                let debit = lookup.await?.ok_or(ClientError::InvalidTransferReceipt)?;
+                let credit = account.refund_transfer(&debit.to_receipt()).await?;
+                Ok(Output::Execution((locate_execution(credit), false)))
+            })
+        })
+    }
+
     fn start_read(&self, shard: u16, query: &[u8]) -> PyResult<Token> {
         let query = decode_argument(query)?;
         self.start_operation(|state| {
             let client = state.client.clone();
             Operation::from_call(async move {
                 Ok(Output::Encoded(encode(&client.read_state(ShardId(shard), query).await?.value)))
+            })
+        })
+    }
+
+    fn start_outcome_lookup(
+        &self,
+        account_index: usize,
+        shard: u16,
+        number: u64,
+        bot: u8,
+        timeout: f64,
+    ) -> PyResult<Token> {
+        self.start_operation(|state| {
+            let account = state.start_account_call(account_index, timeout);
+            Operation::from_call(async move {
+                let lookup =
+                    account.get_outcome(ShardId(shard), Authorizer::Account, OrderNumber(number));
+                let Some(execution) = lookup.await? else { return Ok(Output::Lookup((None,))) };
+                let is_conflict = has_other_bot(&account, &execution, NonZeroU8::new(bot)).await?;
+                Ok(Output::Lookup((Some((locate_execution(execution), is_conflict)),)))
+            })
+        })
+    }
+
+    fn start_status_read(
+        &self,
+        account_index: usize,
+        shard: u16,
+        authorizer: &[u8],
+        number: u64,
+    ) -> PyResult<Token> {
+        let authorizer = decode_argument(authorizer)?;
+        self.start_operation(|state| {
+            let account = state.accounts[account_index].clone();
+            Operation::from_call(async move {
+                let read =
+                    account.get_event_status(ShardId(shard), authorizer, OrderNumber(number));
+                Ok(Output::Encoded(encode(&read.await?.value)))
             })
         })
     }
@@ -277,23 +384,23 @@ impl Client {
 
     fn start_market_feed(&self, shard: u16, pair: u32, first_index: u64) -> PyResult<Token> {
         self.start_operation(|state| {
-            let feed = state.client.subscribe_market(ShardId(shard), first_index);
-            Operation::OpeningFeed(std::future::ready(Ok(Feed::Market(feed, PairId(pair)))).boxed())
+            let client = state.client.clone();
+            let opening = async move {
+                let pair = find_listing(&client, shard, pair).await?;
+                Ok(Feed::Market(client.subscribe_pair(&pair, first_index)))
+            };
+            Operation::OpeningFeed(opening.boxed())
         })
     }
 
     fn start_book_feed(&self, shard: u16, pair: u32) -> PyResult<Token> {
-        let (shard, pair_id) = (ShardId(shard), PairId(pair));
         self.start_operation(|state| {
             let client = state.client.clone();
             let opening = async move {
-                if client.get_directory().get_pair(shard, pair_id).is_none() {
-                    client.get_markets(shard).await?;
-                }
-                let directory = client.get_directory();
-                let pair = (directory.get_pair(shard, pair_id))
-                    .ok_or_else(|| ClientError::UnknownPair(pair_id.to_string()))?;
-                client.subscribe_book(pair).await.map(Feed::Book)
+                client
+                    .subscribe_book(&find_listing(&client, shard, pair).await?)
+                    .await
+                    .map(Feed::Book)
             };
             Operation::OpeningFeed(opening.boxed())
         })

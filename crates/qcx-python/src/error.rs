@@ -22,6 +22,7 @@ pub fn convert_error(error: ClientError) -> PyErr {
         ClientError::Input(_) | ClientError::Genesis(_) | ClientError::UnknownAsset(_) => {
             return PyValueError::new_err(error.to_string());
         }
+        ClientError::PairReplaced(_) => "pair_replaced",
         _ => "other",
     };
     NativeError::new_err((kind, describe_cause(&error)))

@@ -3,8 +3,7 @@
 use crate::values::Output;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use qcx_client::{AccountFeed, BookFeed, ClientError, MarketFeed};
-use qcx_protocol::PairId;
+use qcx_client::{AccountFeed, BookFeed, ClientError, PairFeed};
 use qcx_protocol::codec::encode;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
@@ -20,7 +19,7 @@ pub enum Operation {
 
 pub enum Feed {
     Account(AccountFeed),
-    Market(MarketFeed, PairId),
+    Market(PairFeed),
     Book(BookFeed),
 }
 
@@ -50,7 +49,7 @@ impl Feed {
     fn get_next_index(&self) -> u64 {
         match self {
             Self::Account(feed) => feed.next_index(),
-            Self::Market(feed, _) => feed.next_index(),
+            Self::Market(feed) => feed.next_index(),
             Self::Book(feed) => feed.book().feed_index() + 1,
         }
     }
@@ -60,12 +59,7 @@ impl Feed {
             Self::Account(feed) => {
                 return Ok(Output::Encoded(encode(&feed.next_update().await?.to_receipt())));
             }
-            Self::Market(feed, pair) => loop {
-                let changes = feed.next_update().await?.list_pair_changes(*pair);
-                if !changes.is_empty() {
-                    break (changes, feed.time());
-                }
-            },
+            Self::Market(feed) => (feed.next_update().await?, feed.time()),
             Self::Book(feed) => (feed.next_update_with_trade_ids().await?, feed.time()),
         };
         Ok(Output::MarketUpdate((self.get_next_index() - 1, time.0, encode(&changes))))

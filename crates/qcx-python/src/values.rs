@@ -19,8 +19,10 @@ pub type ExecutionLocation = (Update, usize);
 #[derive(IntoPyObject)]
 pub enum Output {
     Encoded(Vec<u8>),
-    /// The flag is set if an automatic number belongs to another event.
+    /// The flag is set if an automatic number belongs to another event, or the number to another bot.
     Execution((ExecutionLocation, bool)),
+    /// Like `Execution`, unless the number has not executed.
+    Lookup((Option<(ExecutionLocation, bool)>,)),
     Transfer((ExecutionLocation, Option<ExecutionLocation>)),
     /// The feed index, the consensus time and the encoded changes.
     MarketUpdate((u64, u64, Vec<u8>)),

@@ -293,7 +293,13 @@ impl Simulation {
                 );
                 let is_timeout =
                     is_expired || matches!(failure, Some(SubmissionFailure::Unknown { .. }));
-                let is_unauthorized = failure == Some(&SubmissionFailure::Unauthorized);
+                let is_unauthorized = matches!(
+                    failure,
+                    Some(
+                        SubmissionFailure::Unauthorized
+                            | SubmissionFailure::InsufficientApprovals { .. }
+                    )
+                );
                 let is_denied =
                     is_unauthorized || failure == Some(&SubmissionFailure::OutcomeInaccessible);
                 let is_expected = failure.is_none()

@@ -170,8 +170,11 @@ impl Submission {
         let result =
             account.submit_approved(*shard, vec![event.clone()], approvals.clone()).remove(0).await;
         // Once its approvers are replaced, an executed event is also denied to their keys.
-        if let Err(ClientError::Submission { failure: SubmissionFailure::Unauthorized, .. }) =
-            result
+        if let Err(ClientError::Submission {
+            failure:
+                SubmissionFailure::Unauthorized | SubmissionFailure::InsufficientApprovals { .. },
+            ..
+        }) = result
             && !approvals.is_empty()
             && let Err(error) =
                 account.get_outcome(*shard, event.action.authorizer(), event.number).await

@@ -6,6 +6,7 @@ from .client import Client
 from .errors import (
     NumberBelowFloorError,
     NumberConflictError,
+    PairReplacedError,
     QcxError,
     RetiredSignersError,
     UnauthorizedError,
@@ -51,6 +52,7 @@ __all__ = [
     "NumberBelowFloorError",
     "NumberConflictError",
     "OpenOrder",
+    "PairReplacedError",
     "QcxError",
     "Receipt",
     "RejectReason",

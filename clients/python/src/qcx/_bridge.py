@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import os
 import weakref
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -32,6 +33,7 @@ class Bridge:
     def __init__(self, client: _native.Client) -> None:
         self.is_closed = False
         self._client = client
+        self._process_id = os.getpid()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._callbacks: dict[int, Callable[[], None]] = {}
         self._queued_events: list[tuple[_Submission, Call[Any]]] = []
@@ -47,7 +49,7 @@ class Bridge:
 
     async def close(self) -> None:
         """Runs every callback with `is_closed` set, and stops the client's thread."""
-        if self.is_closed:
+        if self.is_closed or os.getpid() != self._process_id:
             return
         self._flush_events()
         self.is_closed = True
@@ -84,15 +86,21 @@ class Bridge:
         try:
             return await call.future
         except asyncio.CancelledError:
-            if call.token is not None and not self.is_closed:
-                self.drop_operation(call.token)
-                self._has_dropped_events |= call.number is not None
-                self._schedule_flush()
+            self.cancel_call(call)
             raise
+
+    def cancel_call(self, call: Call[Any]) -> None:
+        call.future.cancel()
+        if call.token is not None and not self.is_closed:
+            self.drop_operation(call.token)
+            self._has_dropped_events |= call.number is not None
+            self._schedule_flush()
 
     def _check_open(self) -> None:
         if self.is_closed:
             raise QcxError("the client is closed")
+        if os.getpid() != self._process_id:
+            raise RuntimeError("the client's thread does not survive a fork; create a new client")
 
     def _attach_loop(self) -> asyncio.AbstractEventLoop:
         self._check_open()

@@ -1,17 +1,11 @@
 """Resolves pair and asset names, and converts wire records to results."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from decimal import Decimal
 
 from . import wire
 from ._native import format_trade_id
-from .errors import QcxError
 from .results import Execution, FeedUpdate, Fill, Market, OpenOrder, Removal, convert_time
-
-# A call waits at most this long for a listing, and then proceeds with the known one.
-_READ_TIMEOUT_SECONDS = 2.0
 
 
 class Catalog:
@@ -25,68 +19,46 @@ class Catalog:
         self._markets = {(entry.shard, entry.pair): Market(entry) for entry in genesis.markets}
         self._markets_by_name = {market.name: market for market in self._markets.values()}
         self._asset_names: dict[tuple[int, int], str] = {}
-        self._search_lock = asyncio.Lock()
         self._current_shards: set[int] = set()
-        self._reloads: dict[int, asyncio.Task[None]] = {}
+        self._genesis_names = set(self._markets_by_name)
+        # The names that several shards have listed since genesis.
+        self.ambiguous_names: set[str] = set()
 
-    async def find_market(self, name: str) -> Market:
-        """Reads the pair's shard on first use, because its tick size may have changed."""
-        market = self._markets_by_name.get(name) or await self._search_shards(name)
-        shard = market.shard
-        if shard in self._current_shards:
-            return market
-        if shard not in self._reloads:
-            self._reloads[shard] = asyncio.create_task(self._reload_shard(shard))
-        # The waiters resume in the order of their calls.
-        await asyncio.wait([reload := self._reloads[shard]], timeout=_READ_TIMEOUT_SECONDS)
-        if reload.done():
-            self._current_shards.add(shard)
-        return self._markets_by_name[name]
+    def get_known_market(self, name: str) -> Market | None:
+        return self._markets_by_name.get(name)
+
+    def get_current_market(self, name: str) -> Market | None:
+        """Returns None until the pair's shard is read, because its tick size may have changed."""
+        market = self._markets_by_name.get(name)
+        is_current = market and market.shard in self._current_shards
+        return market if is_current and name not in self.ambiguous_names else None
+
+    def list_listings(self, market: Market) -> list[Market]:
+        """Returns all known listings of the name of `market`, including replaced ones."""
+        key = (market.shard, market.name)
+        return [other for other in self._markets.values() if (other.shard, other.name) == key]
 
     def invalidate_shard(self, shard: int) -> None:
-        """Makes the next `find_market` in `shard` read its listings again."""
-        if shard in self._current_shards:
-            self._current_shards.remove(shard)
-            self._reloads.pop(shard, None)
+        """Makes the next call in `shard` read its listings again."""
+        self._current_shards.discard(shard)
 
-    async def _reload_shard(self, shard: int) -> None:
-        # An outdated listing is safe: the shard rejects its orders, which invalidates it again.
-        with suppress(QcxError):
-            await self._load_shard(shard)
-
-    async def _search_shards(self, name: str) -> Market:
-        # The lock is first in, first out, so orders that wait for one search keep their order.
-        async with self._search_lock:
-            if name not in self._markets_by_name:
-                shards = range(len(self._genesis.shard_groups))
-                await asyncio.gather(*map(self._load_shard, shards))
-                self._current_shards.update(shards)
-                markets = self._markets.values()
-                matches = {market.shard: market for market in markets if market.name == name}
-                if not matches:
-                    raise ValueError(f"pair {name!r} is not listed; names are case-sensitive")
-                if len(matches) > 1:
-                    raise ValueError(f"pair {name!r} is listed in {len(matches)} shards")
-                (self._markets_by_name[name],) = matches.values()
-            return self._markets_by_name[name]
-
-    async def find_asset(self, shard: int, name: str) -> int:
+    def find_asset(self, shard: int, name: str) -> int:
         if name in self._genesis.assets:
             return self._genesis.assets.index(name)
-        for listed in (await self._read_markets(shard)).assets:
-            if listed.name == name:
-                return listed.asset
+        for (listing_shard, asset), asset_name in self._asset_names.items():
+            if (listing_shard, asset_name) == (shard, name):
+                return asset
         raise ValueError(f"asset {name!r} is not listed in shard {shard}; names are case-sensitive")
 
     async def get_asset_name(self, shard: int, asset: int) -> str:
         if asset < len(self._genesis.assets):
             return self._genesis.assets[asset]
         if (shard, asset) not in self._asset_names:
-            await self._load_shard(shard)
+            await self.load_shard(shard)
         return self._asset_names[shard, asset]
 
     async def convert_order(self, shard: int, order: wire.OpenOrder) -> OpenOrder:
-        market = await self._get_market(shard, order.pair)
+        market = await self.get_market(shard, order.pair)
         price, quantity = market.to_price(order.price), market.to_quantity(order.open_quantity)
         return OpenOrder(order.number, market.name, order.side, price, quantity)
 
@@ -102,7 +74,7 @@ class Catalog:
         match action, outcome:
             case _, wire.OutcomePlaced() as placed:
                 pair, side = _get_pair_and_side(action)
-                market = await self._get_market(receipt.update.shard, pair)
+                market = await self.get_market(receipt.update.shard, pair)
                 fills = tuple(
                     _convert_fill(market, receipt, record, side, fill_index, fill)
                     for fill_index, fill in enumerate(placed.fills)
@@ -114,7 +86,7 @@ class Catalog:
                 wire.ActionCancel(pair=pair) | wire.ActionReduce(pair=pair),
                 wire.OutcomeReduced() as reduced,
             ):
-                market = await self._get_market(receipt.update.shard, pair)
+                market = await self.get_market(receipt.update.shard, pair)
                 open_quantity = market.to_quantity(reduced.open_quantity)
                 cancelled_quantity = market.to_quantity(reduced.cancelled_quantity)
         return Execution(
@@ -140,31 +112,34 @@ class Catalog:
                     executions.append(await self.convert_execution(record, receipt))
                     fills.extend(executions[-1].fills)
                 case wire.RecordMakerFill(pair=pair, side=side, fill_index=fill_index, fill=fill):
-                    market = await self._get_market(shard, pair)
+                    market = await self.get_market(shard, pair)
                     fills.append(_convert_fill(market, receipt, record, side, fill_index, fill))
                 case wire.RecordOrderRemoved():
                     if record.cause is wire.RemovalCause.PAIR_DELISTED:
                         self.invalidate_shard(shard)
-                    market = await self._get_market(shard, record.pair)
+                    market = await self.get_market(shard, record.pair)
                     quantity = market.to_quantity(record.quantity)
                     removals.append(Removal(market.name, record.order, quantity, record.cause))
         return FeedUpdate(feed_index, tuple(executions), tuple(fills), tuple(removals), receipt)
 
-    async def _get_market(self, shard: int, pair_id: int) -> Market:
+    async def get_market(self, shard: int, pair_id: int) -> Market:
         if (shard, pair_id) not in self._markets:
-            await self._load_shard(shard)
+            await self.load_shard(shard)
         return self._markets[shard, pair_id]
 
-    async def _load_shard(self, shard: int) -> None:
+    async def load_shard(self, shard: int) -> None:
         listed = await self._read_markets(shard)
         for listing in listed.listings:
             if (shard, listing.market.pair) not in self._markets:
                 market = self._markets[shard, listing.market.pair] = Market(listing.market)
                 predecessor = self._markets_by_name.get(market.name)
-                if predecessor and predecessor.shard == shard:
+                if not predecessor or predecessor.shard == shard:
                     self._markets_by_name[market.name] = market
+                elif market.name not in self._genesis_names:
+                    self.ambiguous_names.add(market.name)
         for asset in listed.assets:
             self._asset_names[shard, asset.asset] = asset.name
+        self._current_shards.add(shard)
 
 
 def _get_pair_and_side(action: wire.Action) -> tuple[int, wire.Side]:

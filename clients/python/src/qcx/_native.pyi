@@ -8,7 +8,7 @@ __all__ = ["Client", "NativeError", "SigningKey", "Update", "format_trade_id"]
 
 _Output_co = TypeVar("_Output_co", covariant=True)
 _Node: TypeAlias = tuple[int, list[int], str]
-_Submission: TypeAlias = tuple[int, int, bytes, int | None]
+_Submission: TypeAlias = tuple[int, int, bytes, int | None, int, float]
 _ExecutionLocation: TypeAlias = tuple[Update, int]
 _MarketUpdate: TypeAlias = tuple[int, int, bytes]
 
@@ -59,12 +59,21 @@ class Client:
         self,
         account_index: int,
         number: int,
-        source: int,
-        destination: int,
+        shards: tuple[int, int],
         asset: int,
         amount: int,
+        timeout: float,
     ) -> Token[tuple[_ExecutionLocation, _ExecutionLocation | None]]: ...
+    def start_refund(
+        self, account_index: int, source: int, number: int, timeout: float
+    ) -> Token[tuple[_ExecutionLocation, bool]]: ...
     def start_read(self, shard: int, query: bytes) -> Token[bytes]: ...
+    def start_outcome_lookup(
+        self, account_index: int, shard: int, number: int, bot: int, timeout: float
+    ) -> Token[tuple[tuple[_ExecutionLocation, bool] | None]]: ...
+    def start_status_read(
+        self, account_index: int, shard: int, authorizer: bytes, number: int
+    ) -> Token[bytes]: ...
     def start_open_orders_read(self, account_index: int, shard: int) -> Token[bytes]: ...
     def start_connection_check(self) -> Token[list[str]]: ...
     def start_account_feed(

@@ -3,7 +3,10 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import lru_cache
 from typing import TypeVar
@@ -11,19 +14,23 @@ from typing import TypeVar
 from . import _native, wire
 from ._bridge import Bridge, Call, ExecutionLocation
 from ._catalog import Catalog
+from ._resolver import Resolver
 from .codec import decode, encode
 from .errors import (
     NumberBelowFloorError,
+    PairReplacedError,
     QcxError,
     UnauthorizedError,
     UnavailableError,
     UnknownOutcomeError,
 )
-from .results import Execution
+from .results import Execution, Market
 from .venue import Topology, Venue
 
 _LOGGER = logging.getLogger("qcx")
 _CONNECTION_CHECK_INTERVAL_SECONDS = 1
+# Lets a read's own timeout, whose error has more detail, fire first.
+_TIMEOUT_MARGIN_SECONDS = 0.1
 _MAX_TIMEOUT_SECONDS = 10**9  # Stands for `math.inf`.
 
 _Result = TypeVar("_Result")
@@ -31,23 +38,58 @@ _Result = TypeVar("_Result")
 
 class Session:
     def __init__(self, venue: Venue, topology: Topology, timeout: float) -> None:
+        self._timeout = min(timeout, _MAX_TIMEOUT_SECONDS)
         client = _native.Client(
             genesis=encode(venue.genesis),
             committee_changes=encode(
                 venue.committees.changes, tuple[wire.CertifiedCommitteeChange, ...]
             ),
             nodes=list_nodes(topology),
-            timeout=timedelta(seconds=min(timeout, _MAX_TIMEOUT_SECONDS)),
+            timeout=timedelta(seconds=self._timeout),
             seed=secrets.randbits(64),
         )
         self.bridge = Bridge(client)
         self.catalog = Catalog(venue.genesis, self.read_markets)
+        self._resolver = Resolver(self.catalog, len(venue.genesis.shard_groups), self._timeout)
         self._logging_task: asyncio.Task[None] | None = None
 
     async def close(self) -> None:
         if self._logging_task:
             self._logging_task.cancel()
         await self.bridge.close()
+
+    def start_timeout(self) -> Callable[[], float]:
+        """Returns a function that gives the seconds left of a timeout that starts now."""
+        deadline = time.monotonic() + self._timeout
+        return lambda: max(0, deadline - time.monotonic())
+
+    @asynccontextmanager
+    async def limit_reads(self, pair: str) -> AsyncIterator[None]:
+        """Makes the reads of one call share the timeout. They must have no effect."""
+        try:
+            async with asyncio.timeout(self._timeout + _TIMEOUT_MARGIN_SECONDS):
+                yield
+        except TimeoutError:
+            error = _native.NativeError("unavailable", "no answer arrived within the timeout")
+            raise await self.convert_error(error, f"pair {pair}") from None
+
+    async def run_with_market(self, pair: str, callback: Callable[[Market], _Result]) -> _Result:
+        """See `Resolver.run_with_market`."""
+        try:
+            return await self._resolver.run_with_market(pair, callback)
+        except _native.NativeError as error:
+            raise await self.convert_error(error, f"pair {pair}") from None
+
+    async def find_shard(self, pair: str) -> int:
+        """A name never changes its shard, so a known name needs no read."""
+        market = self.catalog.get_known_market(pair)
+        if market and pair not in self.catalog.ambiguous_names:
+            return market.shard
+        return await self.run_with_market(pair, lambda market: market.shard)
+
+    async def read_market(self, pair: str) -> Market:
+        await self.catalog.load_shard(await self.find_shard(pair))
+        return await self.run_with_market(pair, lambda market: market)
 
     async def complete_call(self, call: Call[_Result], subject: str) -> _Result:
         """Returns the call's output. `subject` names its shard and its account in an error."""
@@ -70,6 +112,7 @@ class Session:
             return UnknownOutcomeError(number, message)
         error_types: dict[str, type[QcxError]] = {
             "below_floor": NumberBelowFloorError,
+            "pair_replaced": PairReplacedError,
             "unauthorized": UnauthorizedError,
             "unavailable": UnavailableError,
         }

@@ -1,12 +1,14 @@
 """Trading, reads and feeds of one account."""
 
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing, suppress
 from copy import copy
 from datetime import UTC, datetime, timedelta
 from typing import Literal, Self, TypeAlias, TypeVar
 
 from . import wire
+from ._bridge import Call, ExecutionLocation
 from ._native import SigningKey
 from ._session import Session
 from .amounts import DecimalLike, from_units, to_units
@@ -18,13 +20,10 @@ from .results import Balance, Execution, Market, OpenOrder, SideLike, Transfer
 TimeInForce: TypeAlias = Literal["gtc", "ioc", "fok", "post_only"] | datetime
 SelfTrade: TypeAlias = Literal["cancel_maker", "cancel_taker", "cancel_both"]
 
+NumberSpace: TypeAlias = Literal["account", "account_management"]
+_ActionBuilder: TypeAlias = Callable[[Market], wire.Action]
+
 _Result = TypeVar("_Result")
-_BOT_ACTIONS = (
-    wire.ActionPlace,
-    wire.ActionReplace,
-    wire.ActionConditionalReplace,
-    wire.ActionSetDeadManSwitch,
-)
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 _TIME_IN_FORCE_BY_NAME: dict[str, wire.TimeInForce] = {
     "gtc": wire.TimeInForceGtc(),
@@ -76,9 +75,12 @@ class Account:
         number: int | None = None,
     ) -> Execution:
         """Places an order. `price=None` is a market order, and a datetime is good-till-time."""
-        market = await self._session.catalog.find_market(pair)
-        order = _build_order(market, side, quantity, price, time_in_force, self_trade)
-        return await self._submit_action(market, wire.ActionPlace(order), number)
+
+        def build_action(market: Market) -> wire.Action:
+            order = _build_order(market, side, quantity, price, time_in_force, self_trade)
+            return wire.ActionPlace(order)
+
+        return await self._submit_action(pair, build_action, number)
 
     async def buy_with_quote(
         self,
@@ -89,11 +91,10 @@ class Account:
         number: int | None = None,
     ) -> Execution:
         """Buys at market the lots that `amount` of the quote asset pays for, fees included."""
-        market = await self._session.catalog.find_market(pair)
-        action = wire.ActionBuyWithQuote(
-            market.pair_id, from_units(to_units(amount)), wire.SelfTradePrevention(self_trade)
+        terms = (from_units(to_units(amount)), wire.SelfTradePrevention(self_trade))
+        return await self._submit_action(
+            pair, lambda market: wire.ActionBuyWithQuote(market.pair_id, *terms), number
         )
-        return await self._submit_action(market, action, number)
 
     async def replace_order(
         self,
@@ -113,39 +114,46 @@ class Account:
         It is rejected with `target_changed` if the target's open quantity differs from
         `expected_open_quantity`.
         """
-        market = await self._session.catalog.find_market(pair)
-        order = _build_order(market, side, quantity, price, time_in_force, self_trade)
-        action: wire.Action = wire.ActionReplace(target, order)
-        if expected_open_quantity is not None:
+
+        def build_action(market: Market) -> wire.Action:
+            order = _build_order(market, side, quantity, price, time_in_force, self_trade)
+            if expected_open_quantity is None:
+                return wire.ActionReplace(target, order)
             lot_count = market.to_lots(expected_open_quantity)
-            action = wire.ActionConditionalReplace(target, order, lot_count)
-        return await self._submit_action(market, action, number)
+            return wire.ActionConditionalReplace(target, order, lot_count)
+
+        return await self._submit_action(pair, build_action, number)
 
     async def cancel_order(self, pair: str, target: int, *, number: int | None = None) -> Execution:
         """Cancels the order whose number is `target`."""
-        market = await self._session.catalog.find_market(pair)
-        return await self._submit_action(market, wire.ActionCancel(market.pair_id, target), number)
+        return await self._submit_action(
+            pair, lambda market: wire.ActionCancel(market.pair_id, target), number
+        )
 
     async def reduce_order(
         self, pair: str, target: int, quantity: DecimalLike, *, number: int | None = None
     ) -> Execution:
         """Lowers the open quantity of order `target` by `quantity`, and keeps its priority."""
-        market = await self._session.catalog.find_market(pair)
-        action = wire.ActionReduce(market.pair_id, target, market.to_lots(quantity))
-        return await self._submit_action(market, action, number)
+        return await self._submit_action(
+            pair,
+            lambda market: wire.ActionReduce(market.pair_id, target, market.to_lots(quantity)),
+            number,
+        )
 
     async def cancel_all_orders(self, pair: str, *, number: int | None = None) -> Execution:
         """Cancels the account's orders in `pair`."""
-        market = await self._session.catalog.find_market(pair)
-        return await self._submit_action(market, wire.ActionCancelAll(market.pair_id), number)
+        return await self._submit_action(
+            pair, lambda market: wire.ActionCancelAll(market.pair_id), number
+        )
 
     async def set_dead_man_switch(
         self, pair: str, delay: timedelta | None, *, number: int | None = None
     ) -> Execution:
         """Cancels all orders in the shard after `delay`, unless it is set again. None disarms."""
-        market = await self._session.catalog.find_market(pair)
         timeout_ms = None if delay is None else delay // timedelta(milliseconds=1)
-        return await self._submit_action(market, wire.ActionSetDeadManSwitch(timeout_ms), number)
+        return await self._submit_action(
+            pair, lambda _: wire.ActionSetDeadManSwitch(timeout_ms), number
+        )
 
     async def withdraw_funds(
         self, pair: str, asset: str, amount: DecimalLike, address: str, *, number: int
@@ -154,10 +162,12 @@ class Account:
 
         Store `number` before the call, so that a repetition cannot withdraw again.
         """
-        market = await self._session.catalog.find_market(pair)
-        asset_id = await self._session.catalog.find_asset(market.shard, asset)
-        action = wire.ActionWithdraw(asset_id, from_units(to_units(amount)), address)
-        return await self._submit_action(market, action, number)
+
+        def build_action(market: Market) -> wire.Action:
+            asset_id = self._session.catalog.find_asset(market.shard, asset)
+            return wire.ActionWithdraw(asset_id, from_units(to_units(amount)), address)
+
+        return await self._submit_action(pair, build_action, number)
 
     async def transfer_escrow(
         self,
@@ -173,17 +183,21 @@ class Account:
         Store `number` before the call. After an error, a crash or a rejected credit, repeat the
         call with it: the debit and the credit each take effect once.
         """
-        catalog = self._session.catalog
-        source = await catalog.find_market(source_pair)
-        destination = await catalog.find_market(destination_pair)
-        asset_id = await catalog.find_asset(source.shard, asset)
-        action = wire.ActionTransferOut(destination.shard, asset_id, from_units(to_units(amount)))
-        encode(wire.Event(number, action))  # Checks the ranges.
         session = self._session
+        get_timeout = session.start_timeout()
+        async with session.limit_reads(source_pair):
+            destination = await session.find_shard(destination_pair)
+            source, asset_id = await session.run_with_market(
+                source_pair,
+                lambda market: (market.shard, session.catalog.find_asset(market.shard, asset)),
+            )
+        action = wire.ActionTransferOut(destination, asset_id, from_units(to_units(amount)))
+        encode(wire.Event(number, action))  # Checks the ranges.
+        shards = (source, destination)
         token = session.bridge.client.start_transfer(
-            self._account_index, number, source.shard, destination.shard, asset_id, to_units(amount)
+            self._account_index, number, shards, asset_id, to_units(amount), get_timeout()
         )
-        subject = f"{self._describe_shard(source.shard)} to shard {destination.shard}"
+        subject = f"{self._describe_shard(source)} to shard {destination}"
         debit_location, credit_location = await session.complete_call(
             session.bridge.start_call(token, number), subject
         )
@@ -194,36 +208,79 @@ class Account:
             debit, await session.convert_execution(credit_location) if credit_location else None
         )
 
+    async def refund_transfer(self, source_pair: str, *, number: int) -> Execution:
+        """Undoes transfer `number`, and returns the credit in the shard of `source_pair`.
+
+        Raises `QcxError` if the destination has credited it. A repetition credits nothing more.
+        """
+        _check_number(number)
+        session = self._session
+        get_timeout, shard = session.start_timeout(), await session.find_shard(source_pair)
+        token = session.bridge.client.start_refund(
+            self._account_index, shard, number, get_timeout()
+        )
+        location, _ = await session.complete_call(
+            session.bridge.start_call(token, number), self._describe_shard(shard)
+        )
+        return await session.convert_execution(location)
+
     async def get_balances(self, pair: str) -> dict[str, Balance]:
         """Reads the escrow in the shard of `pair`, by asset name."""
         catalog = self._session.catalog
-        shard = (await catalog.find_market(pair)).shard
-        return {
-            await catalog.get_asset_name(shard, row.asset): Balance(row.available, row.reserved)
-            for row in (await self._read_summary(shard)).balances
-        }
+        async with self._session.limit_reads(pair):
+            shard = await self._session.find_shard(pair)
+            return {
+                await catalog.get_asset_name(shard, row.asset): Balance(row.available, row.reserved)
+                for row in (await self._read_summary(shard)).balances
+            }
 
     async def get_open_orders(self, pair: str) -> list[OpenOrder]:
         """Reads the open orders in `pair`. Each page of 10,000 is a separate verified read."""
         session = self._session
-        market = await session.catalog.find_market(pair)
-        token = session.bridge.client.start_open_orders_read(self._account_index, market.shard)
-        rows = await session.complete_call(
-            session.bridge.start_call(token), self._describe_shard(market.shard)
-        )
-        orders = [
-            await session.catalog.convert_order(market.shard, row)
-            for row in decode(rows, tuple[wire.OpenOrder, ...])
-        ]
+        async with session.limit_reads(pair):
+            shard = await session.find_shard(pair)
+            token = session.bridge.client.start_open_orders_read(self._account_index, shard)
+            rows = await session.complete_call(
+                session.bridge.start_call(token), self._describe_shard(shard)
+            )
+            orders = [
+                await session.catalog.convert_order(shard, row)
+                for row in decode(rows, tuple[wire.OpenOrder, ...])
+            ]
         return [order for order in orders if order.pair == pair]
 
     async def get_order_status(
-        self, pair: str, number: int
+        self, pair: str, number: int, *, number_space: NumberSpace | None = None
     ) -> OpenOrder | Literal["unused", "closed", "below_floor"]:
-        """Reads the state of event `number`. An `unused` number in flight can still execute."""
-        shard = (await self._session.catalog.find_market(pair)).shard
-        query = wire.AccountQueryOrderStatus(wire.Authorizer.ACCOUNT, number)
-        status = (await self._read_state(shard, query, wire.QueryResultOrderStatus)).value
+        """Reads the state of event `number`. An `unused` number in flight can still execute.
+
+        Orders have the `number_space` "account". Withdrawals, transfers and key changes have
+        "account_management". The argument is required if only the latter has executed `number`.
+        """
+        _check_number(number)
+        async with self._session.limit_reads(pair):
+            shard = await self._session.find_shard(pair)
+            status = await self._read_status(shard, number_space or "account", number)
+            if (
+                number_space is None
+                and status in ("unused", "below_floor")
+                and await self._read_status(shard, "account_management", number) == "closed"
+            ):
+                raise ValueError(
+                    f"number {number} has executed as a withdrawal, transfer or key change, but "
+                    'not as an order; pass number_space="account" or "account_management"'
+                )
+        return status
+
+    async def _read_status(
+        self, shard: int, number_space: NumberSpace, number: int
+    ) -> OpenOrder | Literal["unused", "closed", "below_floor"]:
+        bridge, authorizer = self._session.bridge, encode(wire.Authorizer(number_space))
+        token = bridge.client.start_status_read(self._account_index, shard, authorizer, number)
+        encoded = await self._session.complete_call(
+            bridge.start_call(token), self._describe_shard(shard)
+        )
+        status: wire.OrderStatus = decode(encoded, wire.OrderStatus)
         match status:
             case wire.OrderStatusOpen(value=order):
                 return await self._session.catalog.convert_order(shard, order)
@@ -239,7 +296,7 @@ class Account:
         self, pair: str, *, first_index: int | None = None
     ) -> AsyncIterator[AccountFeed]:
         """Follows the account in the shard of `pair` from `first_index`, by default from now."""
-        shard = (await self._session.catalog.find_market(pair)).shard
+        shard = await self._session.find_shard(pair)
         check_first_index(first_index)
         token = self._session.bridge.client.start_account_feed(
             self._account_index, shard, first_index
@@ -249,21 +306,72 @@ class Account:
             yield feed
 
     async def _submit_action(
-        self, market: Market, action: wire.Action, number: int | None
+        self, pair: str, build_action: _ActionBuilder, number: int | None
     ) -> Execution:
-        if number is not None and (type(number) is not int or not 0 <= number < 2**64):
-            raise ValueError(f"number {number!r} is not an unsigned 64-bit integer")
-        session, shard = self._session, market.shard
-        sent_action = action
-        if self._bot and isinstance(action, _BOT_ACTIONS):
-            sent_action = wire.ActionBot(self._bot, action)
-        call = session.bridge.queue_event(
-            (self._account_index, shard, encode(sent_action, wire.Action), number)
+        if number is not None:
+            _check_number(number)
+        session, bot = self._session, self._bot or 0
+        bridge, get_timeout = session.bridge, session.start_timeout()
+        calls: list[Call[tuple[ExecutionLocation, bool]]] = []
+
+        def queue_event(market: Market) -> tuple[Market, wire.Action]:
+            action = build_action(market)
+            encoded = encode(action, wire.Action)
+            submission = (self._account_index, market.shard, encoded, number, bot, get_timeout())
+            calls.append(bridge.queue_event(submission))
+            return market, action
+
+        try:
+            market, action = await session.run_with_market(pair, queue_event)
+        except asyncio.CancelledError:
+            for call in calls:  # The event is queued before this task resumes.
+                bridge.cancel_call(call)
+            raise
+        except ValueError:
+            if number is not None and (
+                original := await self._find_original(pair, build_action, number, get_timeout())
+            ):
+                return original
+            raise
+        location, is_conflict = await session.complete_call(
+            calls[0], self._describe_shard(market.shard)
         )
-        location, is_conflict = await session.complete_call(call, self._describe_shard(shard))
         execution = await session.convert_execution(location)
-        if is_conflict or execution.action != action:
+        if not is_conflict and execution.action != action:
+            await session.catalog.load_shard(market.shard)
+            is_conflict = execution.action not in self._list_variants(market, build_action)
+        if is_conflict:
             raise NumberConflictError(execution)
+        return execution
+
+    def _list_variants(self, market: Market, build_action: _ActionBuilder) -> list[wire.Action]:
+        """Returns the actions that one call has under the successive listings of its pair."""
+        actions = []
+        for listing in self._session.catalog.list_listings(market):
+            with suppress(ValueError):
+                encode(action := build_action(listing), wire.Action)
+                actions.append(action)
+        return actions
+
+    async def _find_original(
+        self, pair: str, build_action: _ActionBuilder, number: int, timeout: float
+    ) -> Execution | None:
+        """Looks up a call that is invalid now, but may have executed under an earlier listing."""
+        session, market = self._session, self._session.catalog.get_current_market(pair)
+        if not market or not (variants := self._list_variants(market, build_action)):
+            return None
+        token = session.bridge.client.start_outcome_lookup(
+            self._account_index, market.shard, number, self._bot or 0, timeout
+        )
+        (result,) = await session.complete_call(
+            session.bridge.start_call(token, number), self._describe_shard(market.shard)
+        )
+        if not result:
+            return None
+        location, is_conflict = result
+        execution = await session.convert_execution(location)
+        if is_conflict or execution.action not in variants:
+            raise NumberConflictError(execution) from None
         return execution
 
     def _describe_shard(self, shard: int) -> str:
@@ -278,6 +386,11 @@ class Account:
     ) -> _Result:
         account_query = wire.QueryAccount(self.account_id, self._key.public_key, query)
         return await self._session.read_state(shard, account_query, expected)
+
+
+def _check_number(number: int) -> None:
+    if type(number) is not int or not 0 <= number < 2**64:
+        raise ValueError(f"number {number!r} is not an unsigned 64-bit integer")
 
 
 def _build_order(

@@ -21,7 +21,7 @@ _DEFAULT_TIMEOUT_SECONDS = 10.0
 class Client:
     """Connects to a group's four nodes on first use. Use it from one event loop.
 
-    `timeout` limits each event and each read, in seconds.
+    `timeout` limits each call, in seconds.
     """
 
     def __init__(
@@ -65,27 +65,35 @@ class Client:
         return self._accounts[identity]
 
     async def get_market(self, pair: str) -> Market:
-        """Returns the grids and the shard of `pair`, which may have been listed after genesis."""
-        return await self._session.catalog.find_market(pair)
+        """Reads the current grids of `pair` and its shard. It may be listed after genesis."""
+        async with self._session.limit_reads(pair):
+            return await self._session.read_market(pair)
 
     async def get_depth(self, pair: str, *, max_levels: int = 20) -> Depth:
         """Reads the best `max_levels` price levels of each side, as two operators signed them."""
-        market = await self.get_market(pair)
-        depth = await self._read_depth(market, max_levels)
-        if not depth.bids and not depth.asks:  # A change of the tick size empties the old listing.
-            self._session.catalog.invalidate_shard(market.shard)
-            if await self.get_market(pair) is not market:
-                return await self.get_depth(pair, max_levels=max_levels)
-        return convert_depth(market, depth, max_levels)
+        session = self._session
+        async with session.limit_reads(pair):
+            market = session.catalog.get_current_market(pair) or await session.read_market(pair)
+            while True:
+                depth = await self._read_depth(market, max_levels)
+                # A change of the tick size empties the old listing.
+                if (
+                    depth.bids
+                    or depth.asks
+                    or (latest := await session.read_market(pair)) is market
+                ):
+                    return convert_depth(market, depth, max_levels)
+                market = latest
 
     @asynccontextmanager
     async def open_market_feed(
         self, pair: str, *, first_index: int | None = None
     ) -> AsyncIterator[MarketFeed]:
         """Follows the trades and book changes of `pair` from `first_index`, by default from now."""
-        market = await self.get_market(pair)
         check_first_index(first_index)
-        latest_index = (await self._read_depth(market, 0)).feed_index
+        async with self._session.limit_reads(pair):
+            market = await self._session.run_with_market(pair, lambda market: market)
+            latest_index = (await self._read_depth(market, 0)).feed_index
         token = self._session.bridge.client.start_market_feed(
             market.shard, market.pair_id, first_index or latest_index + 1
         )

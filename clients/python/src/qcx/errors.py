@@ -37,6 +37,14 @@ class UnknownOutcomeError(QcxError):
             f"repeat the call with number={number}"
         )
         self.number = number
+        self._cause = cause
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.number, self._cause), self.__dict__
+
+
+class PairReplacedError(QcxError):
+    """A change of the tick size has replaced the listing that a book follows. Open it again."""
 
 
 class NumberBelowFloorError(QcxError):
@@ -49,3 +57,6 @@ class NumberConflictError(QcxError):
     def __init__(self, execution: Execution) -> None:
         super().__init__(f"number {execution.number} was already used by {execution.action}")
         self.execution = execution
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.execution,), self.__dict__

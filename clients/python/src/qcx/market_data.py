@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import sys
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -62,16 +63,21 @@ class MarketFeed(Feed["_MarketUpdate"]):
     def __init__(self, session: Session, token: Token[int | _MarketUpdate], market: Market) -> None:
         super().__init__(session, token, f"shard {market.shard}")
         self._market = market
+        self._lock = asyncio.Lock()
+        # A conversion that reads a new listing can fail or be cancelled. Its update stays here.
+        self._update: _MarketUpdate | None = None
 
     async def __anext__(self) -> MarketUpdate:
-        feed_index, time_ns, encoded_changes = await self._receive_update()
-        self._next_index = feed_index + 1
-        decoded = decode(encoded_changes, tuple[tuple[wire.BookChange, str | None], ...])
-        changes = tuple(self._convert_change(change, trade_id) for change, trade_id in decoded)
-        return MarketUpdate(feed_index, convert_time(time_ns), changes)
+        async with self._lock:
+            self._update = self._update or await self._receive_update()
+            feed_index, time_ns, encoded_changes = self._update
+            decoded = decode(encoded_changes, tuple[tuple[wire.BookChange, str | None], ...])
+            changes = [await self._convert_change(change, trade_id) for change, trade_id in decoded]
+            self._update, self._next_index = None, feed_index + 1
+            return MarketUpdate(feed_index, convert_time(time_ns), tuple(changes))
 
-    def _convert_change(self, change: wire.BookChange, trade_id: str | None) -> BookChange:
-        market = self._market
+    async def _convert_change(self, change: wire.BookChange, trade_id: str | None) -> BookChange:
+        market = await self._session.catalog.get_market(self._market.shard, change.pair)
         price, quantity = market.to_price(change.price), market.to_quantity(change.quantity)
         return BookChange(
             change.kind, change.order_sequence, change.side, price, quantity, trade_id

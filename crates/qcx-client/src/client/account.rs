@@ -2,6 +2,7 @@
 
 use super::worker::{Reply, Worker};
 use super::{Client, Verified, extract_result};
+use crate::core::extract_bot;
 use crate::{ClientError, Execution, OperatorSet, Origin, Pair, SubmissionFailure, SubmitOptions};
 use futures_channel::oneshot;
 use qcx_protocol::controls::AccountControls;
@@ -85,6 +86,12 @@ impl Account {
         Self { client: self.client.with_timeout(timeout), ..self.clone() }
     }
 
+    /// Returns a handle whose calls share one timeout, which starts now.
+    #[must_use]
+    pub fn start_timeout(&self) -> Self {
+        Self { client: self.client.start_timeout(), ..self.clone() }
+    }
+
     /// See `SubmitOptions::is_chained`.
     #[must_use]
     pub fn without_chaining(&self) -> Self {
@@ -117,7 +124,7 @@ impl Account {
         command: impl FnOnce(&mut Worker, Origin, SubmitOptions) + Send + 'static,
     ) {
         let (account, key, options, timeout) =
-            (self.id, self.key.clone(), self.options, self.client.timeout);
+            (self.id, self.key.clone(), self.options, self.client.get_remaining_timeout());
         self.client.shared.worker.send_command(move |worker| {
             let key = worker.core_mut().add_key(SecretKey::clone(&key));
             let deadline = Some(worker.driver.now() + timeout);
@@ -314,16 +321,43 @@ impl Account {
         extract_result!(self.read_state(shard, AccountQuery::Controls).await?, AccountControls)
     }
 
+    /// Reads the status of a trading event. Withdrawals, transfers and key changes have their own
+    /// numbers; see `get_event_status`.
     pub async fn get_order_status(
         &self,
         shard: ShardId,
         number: OrderNumber,
     ) -> Result<Verified<OrderStatus>, ClientError> {
-        let query = AccountQuery::OrderStatus { authorizer: Authorizer::Account, number };
-        extract_result!(self.read_state(shard, query).await?, OrderStatus)
+        self.get_event_status(shard, Authorizer::Account, number).await
     }
 
-    /// Obtains the certified outcome of a number, or `None` if it is unused. Submits nothing.
+    /// Reads the status of a number. It is `BelowFloor` only if history shows that it never executed.
+    pub async fn get_event_status(
+        &self,
+        shard: ShardId,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    ) -> Result<Verified<OrderStatus>, ClientError> {
+        let (account, query) =
+            (self.start_timeout(), AccountQuery::OrderStatus { authorizer, number });
+        let mut status = extract_result!(account.read_state(shard, query).await?, OrderStatus)?;
+        if status.value == OrderStatus::BelowFloor {
+            match account.get_outcome(shard, authorizer, number).await {
+                Ok(Some(_)) => status.value = OrderStatus::Closed,
+                Ok(None) => {}
+                Err(ClientError::Submission {
+                    failure: SubmissionFailure::Unknown { last_refusal },
+                    ..
+                }) => {
+                    return Err(crate::ReadTimeout { last_refusal }.into());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(status)
+    }
+
+    /// Obtains the certified outcome of a number, or `None` if it has not executed. Submits nothing.
     pub async fn get_outcome(
         &self,
         shard: ShardId,
@@ -337,11 +371,40 @@ impl Account {
             worker.register_reply(result, number, reply);
         });
         match pending.await {
-            Err(ClientError::Submission { failure: SubmissionFailure::Expired { .. }, .. }) => {
-                Ok(None)
-            }
+            Err(ClientError::Submission {
+                failure: SubmissionFailure::Expired { .. } | SubmissionFailure::BelowFloor,
+                ..
+            }) => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Obtains the bot of an event of this account, which `Execution::event` omits. If that needs
+    /// the account's previous update, the key must have the read scope.
+    pub async fn get_bot(&self, execution: &Execution) -> Result<Option<NonZeroU8>, ClientError> {
+        if let Some(record) = execution.get_preceding_record() {
+            return Ok(extract_bot(record));
+        }
+        // Such a record would end the preceding leaf of the same batch.
+        let certified = execution.update();
+        let (Some(index @ 2..), 1.., true) = (
+            certified.update.feed_index,
+            certified.proof.leaf_index,
+            execution.event().action.can_have_bot(),
+        ) else {
+            return Ok(None);
+        };
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(certified.update.shard, move |worker, origin, options| {
+            worker.look_up_update(
+                origin,
+                index - 1,
+                options.deadline.unwrap_or(Timestamp::MAX),
+                reply,
+            );
+        });
+        let previous = receiver.await.unwrap_or(Err(ClientError::Stopped))?;
+        Ok(previous.update.records.last().and_then(extract_bot))
     }
 
     /// Reads all open orders in number order. Each page of 10,000 is a separate read; the height,

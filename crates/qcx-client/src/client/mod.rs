@@ -2,17 +2,20 @@
 
 mod account;
 mod numbers;
+mod pair_feed;
 mod refund;
 mod subscription;
 mod transfer;
 mod worker;
 
 pub use account::{Account, PendingEvent};
+pub use pair_feed::PairFeed;
 pub use subscription::{AccountFeed, BookFeed, MarketFeed};
 pub use transfer::Transfer;
 
 use crate::*;
 use futures_channel::oneshot;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use numbers::NumberAllocator;
 use qcx_protocol::controls::ShardControls;
 use qcx_protocol::market_data::Depth;
@@ -88,6 +91,8 @@ struct Shared {
 pub struct Client {
     shared: Arc<Shared>,
     timeout: Duration,
+    /// Set if `timeout` counts from this time instead of from each call.
+    started_at: Option<Instant>,
 }
 
 impl Client {
@@ -108,14 +113,23 @@ impl Client {
             subscription_queue_capacity,
             worker: WorkerHandle::spawn(core).map_err(ClientError::Startup)?,
         };
-        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT })
+        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT, started_at: None })
     }
 
     /// Returns a handle whose reads and submissions have `timeout` instead of `DEFAULT_TIMEOUT`.
     /// A submission takes up to `ClientConfig::expiry_check_timeout` longer to report its result.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout, started_at: None, ..self.clone() }
+    }
+
+    /// Returns a handle for a call with several steps, which share one timeout.
+    fn start_timeout(&self) -> Self {
+        Self { started_at: Some(self.started_at.unwrap_or_else(Instant::now)), ..self.clone() }
+    }
+
+    fn get_remaining_timeout(&self) -> Duration {
+        self.timeout.saturating_sub(self.started_at.map_or(Duration::ZERO, |time| time.elapsed()))
     }
 
     /// Returns a handle that acts for `account` with `key`. It sends nothing.
@@ -226,7 +240,7 @@ impl Client {
         shard: ShardId,
         query: Query,
     ) -> Result<Verified<QueryResult>, ClientError> {
-        let timeout = self.timeout;
+        let timeout = self.get_remaining_timeout();
         let answer =
             self.call_worker(move |worker, reply| worker.start_read(shard, query, timeout, reply));
         let ReadAnswer { height, time, sequence, result, .. } = *answer.await?;
@@ -289,21 +303,28 @@ impl Client {
         Ok(self.get_directory())
     }
 
-    /// Finds a pair by name. If it is not in the directory, all shards' listings are read first.
-    /// Otherwise its shard's listings are read once, because its tick size may have changed. After
-    /// `RejectReason::PairDelisted`, call `get_markets` and find the pair again.
+    /// Reads the current listing of a pair. Find it again after `RejectReason::PairDelisted`,
+    /// because a change of the tick size replaces the listing.
     pub async fn find_pair(&self, name: &str) -> Result<Pair, ClientError> {
-        if let Ok(pair) = self.get_directory().find_pair(name) {
-            if !self.get_directory().read_shards.contains(&pair.shard) {
-                self.get_markets(pair.shard).await?;
+        let shards = match self.get_directory().find_pair(name) {
+            Ok(pair) => pair.shard.0..pair.shard.0 + 1,
+            Err(_) => 0..self.genesis().shard_groups.len() as u16,
+        };
+        let mut reads = FuturesUnordered::from_iter(
+            shards
+                .map(ShardId)
+                .map(|shard| async move { self.get_markets(shard).await.map(|_| shard) }),
+        );
+        // The pair needs only its own shard's answer. That it is not listed needs all of them.
+        let mut error = ClientError::UnknownPair(name.to_owned());
+        while let Some(result) = reads.next().await {
+            match (result, self.get_directory().find_pair(name)) {
+                (Ok(shard), Ok(pair)) if pair.shard == shard => return Ok(pair.clone()),
+                (Ok(_), _) => {}
+                (Err(read_error), _) => error = read_error,
             }
-            return self.get_directory().find_pair(name).cloned();
         }
-        let refresh_error = self.refresh_directory().await.err();
-        self.get_directory()
-            .find_pair(name)
-            .cloned()
-            .map_err(|error| refresh_error.unwrap_or(error))
+        Err(error)
     }
 
     /// Finds an asset by name. If it is not in the directory, the shard's listings are read first.

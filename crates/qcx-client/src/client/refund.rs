@@ -17,10 +17,11 @@ impl Account {
             .filter(|(_, proof)| receipt.update.account == self.id() && !proof.is_refund())
             .ok_or(ClientError::InvalidTransferReceipt)?;
         let action = Action::ReturnTransfer(Box::new(proof));
-        let execution = self.without_chaining().submit_action(shard, action).await?;
+        let account = self.start_timeout();
+        let execution = account.without_chaining().submit_action(shard, action).await?;
         match *execution.outcome() {
             Outcome::Rejected(reason) => Err(ClientError::TransferRejected { shard, reason }),
-            _ => self.credit_transfer(&execution.to_receipt()).await,
+            _ => account.credit_transfer(&execution.to_receipt()).await,
         }
     }
 }

@@ -4,7 +4,7 @@
 //! from history. Every `next_update` future may be dropped without losing an update.
 
 use super::worker::Subscriber;
-use super::{Account, Client, Verified, extract_result};
+use super::{Account, Client, PairFeed, Verified, extract_result};
 use crate::{CertifiedUpdate, ClientError, ClientEvent, FeedId, LocalBook, Pair};
 use futures_channel::mpsc;
 use futures_util::{Stream, StreamExt};
@@ -126,7 +126,8 @@ impl MarketFeed {
 /// A local book of one pair that follows the market feed.
 pub struct BookFeed {
     book: LocalBook,
-    feed: MarketFeed,
+    feed: PairFeed,
+    is_replaced: bool,
 }
 
 impl BookFeed {
@@ -136,7 +137,7 @@ impl BookFeed {
 
     /// The feed's next update is the next one for `LocalBook::apply_update`.
     pub fn into_parts(self) -> (LocalBook, MarketFeed) {
-        (self.book, self.feed)
+        (self.book, self.feed.market_feed)
     }
 
     /// See `MarketFeed::time`.
@@ -146,6 +147,8 @@ impl BookFeed {
 
     /// Applies the next update that changes this pair, and returns those changes. The trades are
     /// the changes of kind `Traded`; their `side` is the maker's.
+    ///
+    /// Fails with `PairReplaced` once a later listing of the name has an order.
     pub async fn next_update(&mut self) -> Result<Vec<BookChange>, ClientError> {
         Ok(self.next_update_with_trade_ids().await?.into_iter().map(|(change, _)| change).collect())
     }
@@ -154,14 +157,16 @@ impl BookFeed {
     pub async fn next_update_with_trade_ids(
         &mut self,
     ) -> Result<Vec<(BookChange, Option<TradeId>)>, ClientError> {
-        loop {
-            let update = self.feed.next_update().await?;
+        while !self.is_replaced {
+            let (update, mut changes) = self.feed.receive_update().await?;
             self.book.apply_update(&update)?;
-            let changes = update.list_pair_changes(self.book.pair());
+            let others = changes.extract_if(.., |(change, _)| change.pair != self.book.pair());
+            self.is_replaced = others.count() > 0;
             if !changes.is_empty() {
                 return Ok(changes);
             }
         }
+        Err(ClientError::PairReplaced(self.feed.name.clone()))
     }
 }
 
@@ -200,14 +205,23 @@ impl Client {
 
     /// Reads the pair's whole book and follows it from there.
     pub async fn subscribe_book(&self, pair: &Pair) -> Result<BookFeed, ClientError> {
-        let bid_pages = self.read_book_pages(pair, Side::Buy).await?;
-        let ask_pages = self.read_book_pages(pair, Side::Sell).await?;
+        let client = self.start_timeout();
+        let bid_pages = client.read_book_pages(pair, Side::Buy).await?;
+        let ask_pages = client.read_book_pages(pair, Side::Sell).await?;
         let mut book = LocalBook::from_pages(pair.pair, &bid_pages, &ask_pages);
-        let mut feed = self.subscribe_market(pair.shard, book.feed_index() + 1);
+        let mut feed = self.subscribe_pair(pair, book.feed_index() + 1);
         while !book.is_consistent() {
-            book.apply_update(&*feed.next_update().await?)?;
+            book.apply_update(&*feed.market_feed.next_update().await?)?;
         }
-        Ok(BookFeed { book, feed })
+        // A listing that has been replaced has no orders.
+        if bid_pages.iter().chain(&ask_pages).all(|page| page.orders.is_empty()) {
+            let listings = client.get_markets(pair.shard).await?.value.listings;
+            let latest = listings.iter().rfind(|listing| listing.market.name == pair.name);
+            if latest.is_some_and(|listing| listing.market.pair != pair.pair) {
+                return Err(ClientError::PairReplaced(pair.name.clone()));
+            }
+        }
+        Ok(BookFeed { book, feed, is_replaced: false })
     }
 
     async fn read_book_pages(

@@ -44,25 +44,26 @@ impl Account {
         transfer: Transfer,
     ) -> Result<(Execution, Option<Execution>), ClientError> {
         let Transfer { number, source, destination, asset, amount } = transfer;
-        if let Err(error) = self.check_destination(&transfer).await {
-            // Only the debit of an earlier call is a reason to continue.
-            match self.get_outcome(source, Authorizer::AccountManagement, number).await {
-                Ok(Some(_)) => {}
-                Ok(None) | Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
-                    return Err(error);
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        let account = self.start_timeout();
         let event = Event { number, action: Action::TransferOut { destination, asset, amount } };
-        let debit = self.submit_event(source, event.clone()).await?;
+        let debit = match account.get_outcome(source, Authorizer::AccountManagement, number).await {
+            Ok(Some(mut debit)) => {
+                debit.is_resubmission = true;
+                debit
+            }
+            Ok(None) | Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
+                account.check_destination(&transfer).await?;
+                account.submit_event(source, event.clone()).await?
+            }
+            Err(error) => return Err(error),
+        };
         if *debit.event() != event {
             return Err(ClientError::NumberConflict(number));
         }
         if let Outcome::Rejected(_) = debit.outcome() {
             return Ok((debit, None));
         }
-        let credit = self.submit_credit(&debit.to_receipt()).await;
+        let credit = account.submit_credit(&debit.to_receipt()).await;
         let to_error = |cause| ClientError::TransferIncomplete { number, cause: Box::new(cause) };
         Ok((debit, Some(credit.map_err(to_error)?)))
     }

@@ -6,7 +6,7 @@ use futures_channel::{mpsc, oneshot};
 use qcx_protocol::event::Event;
 use qcx_protocol::query::{Query, QueryError, ReadAnswer};
 use qcx_protocol::request::Approval;
-use qcx_protocol::{AccountId, OrderNumber, ShardId};
+use qcx_protocol::{AccountId, OrderNumber, ShardId, Timestamp};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -45,12 +45,13 @@ impl WorkerHandle {
             is_notified: is_notified.clone(),
             thread: None,
         };
-        let (submissions, reads, subscribers, feed_watchers) = Default::default();
+        let (submissions, reads, updates, subscribers, feed_watchers) = Default::default();
         let worker = Worker {
             driver,
             core_index,
             submissions,
             reads,
+            updates,
             subscribers,
             feed_watchers,
             stop_sender: None,
@@ -102,6 +103,7 @@ pub(super) struct Worker {
     pub core_index: CoreIndex,
     submissions: HashMap<SubmissionId, (OrderNumber, Reply<Execution>)>,
     reads: HashMap<ReadId, Reply<Box<ReadAnswer>>>,
+    updates: HashMap<UpdateId, Vec<Reply<Arc<CertifiedUpdate>>>>,
     subscribers: HashMap<FeedId, Vec<Subscriber>>,
     feed_watchers: HashMap<AccountId, Vec<mpsc::Sender<ShardId>>>,
     /// Makes the loop return. Its channel closes when the worker has been dropped.
@@ -132,6 +134,7 @@ impl Worker {
             self.driver.poll(timeout, |_, event| events.push(event))?;
             events.drain(..).for_each(|event| self.dispatch_event(event));
             self.publish_announced_feeds();
+            self.dispatch_update_results();
             if self.stop_sender.is_some() {
                 return Ok(());
             }
@@ -200,6 +203,30 @@ impl Worker {
         match self.core_mut().start_read(shard, query, Some(deadline)) {
             Ok(id) => drop(self.reads.insert(id, reply)),
             Err(error) => send_reply(reply, Err(error)),
+        }
+    }
+
+    pub fn look_up_update(
+        &mut self,
+        origin: Origin,
+        index: u64,
+        deadline: Timestamp,
+        reply: Reply<Arc<CertifiedUpdate>>,
+    ) {
+        match self.core_mut().look_up_update(origin, index, deadline) {
+            Ok(id) => self.updates.entry(id).or_default().push(reply),
+            Err(error) => send_reply(reply, Err(error)),
+        }
+    }
+
+    fn dispatch_update_results(&mut self) {
+        if !self.driver.core(self.core_index).has_update_results() {
+            return;
+        }
+        for (id, update) in self.core_mut().take_update_results() {
+            for reply in self.updates.remove(&id).into_iter().flatten() {
+                send_reply(reply, update.clone().ok_or(ReadTimeout { last_refusal: None }));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Approvals outlive the request that carries them: whoever has seen them can submit them again.
 //!
-//! An authority can be replaced at any time, so only the shard knows which keys suffice.
+//! Approvals that a shard has denied can suffice later: with further ones, without an invalid one,
+//! or once their keys have become the authority.
 
 use super::pipeline::ApprovedEvents;
 use super::types::NumberSpace;
@@ -8,27 +9,18 @@ use qcx_protocol::request::{Approval, ApprovalStatement};
 use qcx_protocol::{Digest, Timestamp};
 
 impl ApprovedEvents {
-    /// Yields the expiry of each approval that is correctly signed.
-    pub(super) fn iter_valid_expiries(
+    /// Returns the latest expiry of an approval that is correctly signed.
+    pub(super) fn find_last_expiry(
         &self,
         cluster_id: &Digest,
         NumberSpace { shard, account, .. }: NumberSpace,
-    ) -> impl Iterator<Item = Timestamp> {
-        self.approvals.iter().filter_map(move |&Approval { key, expires_at, ref signature }| {
-            let statement = ApprovalStatement { shard, account, events: &self.events, expires_at };
-            key.verify(cluster_id, &statement, signature).then_some(expires_at)
-        })
-    }
-
-    /// Whether some approvals may suffice although the shard has denied all of them together.
-    /// One invalid or expired approval voids a request.
-    pub(super) fn may_have_sufficient_subset(
-        &self,
-        cluster_id: &Digest,
-        space: NumberSpace,
-    ) -> bool {
-        let expiries = Vec::from_iter(self.iter_valid_expiries(cluster_id, space));
-        (1..self.approvals.len()).contains(&expiries.len())
-            || expiries.iter().min() != expiries.iter().max()
+    ) -> Option<Timestamp> {
+        let expiries =
+            self.approvals.iter().filter_map(|&Approval { key, expires_at, ref signature }| {
+                let statement =
+                    ApprovalStatement { shard, account, events: &self.events, expires_at };
+                key.verify(cluster_id, &statement, signature).then_some(expires_at)
+            });
+        expiries.max()
     }
 }

@@ -293,7 +293,7 @@ impl Assembler {
 
     /// Drops old batches, and returns the leaves of headers that stalled with two signatures. One
     /// signer is honest, so these leaves are committed and history will have their certificates.
-    pub fn collect_stalled_leaves(&mut self, context: &Context) -> Vec<Leaf> {
+    pub fn collect_stalled_leaves(&mut self, context: &mut Context) -> Vec<Leaf> {
         let mut leaves = Vec::new();
         while let Some((_, id)) =
             self.stall_deadlines.pop_front_if(|(deadline, _)| *deadline <= context.now)
@@ -326,7 +326,7 @@ impl Assembler {
 
 impl Candidate {
     /// Appends the leaves under two valid signatures, and returns whether announced ones are missing.
-    fn collect_leaves(&self, context: &Context, leaves: &mut Vec<Leaf>) -> bool {
+    fn collect_leaves(&self, context: &mut Context, leaves: &mut Vec<Leaf>) -> bool {
         let committee = context.verifier.committees.latest();
         let header = self.header.filter(|header| {
             let valid_shares = self.iter_shares().filter(|share| {
@@ -338,7 +338,14 @@ impl Candidate {
         for batch in self.batches.iter().flatten() {
             counts.add_message(batch.share.operator, batch.format);
             let Some(Header { outcomes_root, .. }) = &header else { continue };
-            let verified = batch.format.verify_leaves(&batch.leaves, outcomes_root, |_| true);
+            if context.sessions.has_sent_invalid_proof(batch.node) {
+                continue;
+            }
+            let is_new = |index| !leaf_indexes.contains(&index);
+            let verified = batch.format.verify_leaves(&batch.leaves, outcomes_root, is_new);
+            if verified.is_none() {
+                context.report_fault(batch.node, NodeFault::InvalidProof);
+            }
             for (leaf, proof) in verified.into_iter().flatten() {
                 leaves.extend(leaf_indexes.insert(proof.leaf_index).then_some(leaf));
             }
@@ -366,6 +373,10 @@ impl CertifiedHeader {
         output: &mut Vec<VerifiedLeaf>,
     ) {
         self.announced_counts.add_message(context.sessions.get_operator(node), format);
+        // Each invalid message would be hashed in full, and thousands can be buffered.
+        if context.sessions.has_sent_invalid_proof(node) {
+            return;
+        }
         let is_new = |index| !self.verified_leaf_indexes.contains(&index);
         let root = &self.certificate.header().outcomes_root;
         let Some(leaves) = format.verify_leaves(encoded, root, is_new) else {

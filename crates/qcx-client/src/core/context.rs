@@ -5,7 +5,7 @@ use super::config::ClientConfig;
 use super::pipeline::ApprovedEvents;
 use super::sessions::Sessions;
 use super::types::*;
-use qcx_protocol::{Epoch, GroupId, Height, Timestamp};
+use qcx_protocol::{Epoch, GroupId, Height, ShardId, Timestamp};
 use std::collections::VecDeque;
 
 pub(super) struct Context {
@@ -17,19 +17,32 @@ pub(super) struct Context {
     pub events: VecDeque<ClientEvent>,
     pub statistics: ClientStatistics,
     pub pending_submission_count: usize,
+    /// Its parts, indexed by `ShardId`.
+    pub shard_submission_counts: Vec<usize>,
 }
 
 impl Context {
     pub fn complete_submission(
         &mut self,
+        shard: ShardId,
         id: SubmissionId,
         result: Result<Execution, SubmissionFailure>,
     ) {
         self.pending_submission_count -= 1;
+        self.shard_submission_counts[usize::from(shard.0)] -= 1;
         self.events.push_back(ClientEvent::Completed(id, result));
     }
 
-    /// Returns `denial`, or `Unknown` if `approved` can still execute after consensus time `time`.
+    /// Whether the group of `shard` has at least `count` pending submissions.
+    pub fn has_pending_submissions(&self, shard: ShardId, count: usize) -> bool {
+        let group = self.sessions.get_group(shard);
+        let counts = self.sessions.iter_shards().zip(&self.shard_submission_counts);
+        let group_counts = counts.filter(|&(other, _)| self.sessions.get_group(other) == group);
+        self.pending_submission_count >= count
+            && group_counts.map(|entry| entry.1).sum::<usize>() >= count
+    }
+
+    /// Returns `denial`, unless `approved` can still execute after consensus time `time`.
     pub fn confirm_denial(
         &self,
         denial: SubmissionFailure,
@@ -37,17 +50,22 @@ impl Context {
         space: NumberSpace,
         time: Timestamp,
     ) -> SubmissionFailure {
-        let cluster_id = &self.sessions.cluster_id;
-        let can_execute = approved.is_some_and(|approved| {
-            approved.iter_valid_expiries(cluster_id, space).any(|expires_at| expires_at >= time)
-                && (denial != SubmissionFailure::Unauthorized
-                    || approved.may_have_sufficient_subset(cluster_id, space))
-        });
-        if can_execute { SubmissionFailure::Unknown { last_refusal: None } } else { denial }
+        let last_expiry = approved
+            .and_then(|approved| approved.find_last_expiry(&self.sessions.cluster_id, space));
+        match last_expiry.filter(|&expires_at| expires_at >= time) {
+            None => denial,
+            Some(expires_at) if denial == SubmissionFailure::Unauthorized => {
+                SubmissionFailure::InsufficientApprovals { expires_at }
+            }
+            Some(_) => SubmissionFailure::Unknown { last_refusal: None },
+        }
     }
 
     pub fn report_fault(&mut self, node: NodeIndex, fault: NodeFault) {
         self.statistics.node_fault_count += 1;
+        if fault == NodeFault::InvalidProof {
+            self.sessions.record_invalid_proof(node);
+        }
         if self.sessions.mark_faulty(node) {
             self.events.push_back(ClientEvent::NodeFault(node, fault));
         }

@@ -7,6 +7,7 @@ use super::calls::{CallTable, MAX_CALLS_IN_FLIGHT};
 use super::context::Context;
 use super::feeds::Feeds;
 use super::types::{EventId, FeedId, NodeIndex, OperatorSet};
+use super::update_lookups::UpdateId;
 use qcx_protocol::message::{CallId, ClientMessage, Lookup};
 use qcx_protocol::*;
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ const MAX_OUTCOME_BYTES_IN_FLIGHT: usize = 4 << 20;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LookupTarget {
     Outcome(EventId),
+    Update(UpdateId),
     Feed(FeedId),
     /// The gaps in the feeds of the group that has this first shard.
     Gaps(ShardId),
@@ -35,7 +37,7 @@ impl LookupTarget {
     fn shard(self) -> ShardId {
         match self {
             Self::Outcome(event) => event.space.shard,
-            Self::Feed(feed) => feed.shard(),
+            Self::Feed(feed) | Self::Update((feed, _)) => feed.shard(),
             Self::Gaps(shard) => shard,
         }
     }
@@ -58,7 +60,7 @@ pub(super) struct MissReports {
 
 struct PendingLookup {
     target: LookupTarget,
-    /// Only for `LookupTarget::Outcome`.
+    /// Only for `LookupTarget::Outcome` and `LookupTarget::Update`.
     lookup: Option<Lookup>,
     attempt_count: u32,
     /// The recipient of the latest attempt.
@@ -170,10 +172,11 @@ impl Lookups {
             reports: MissReports::default(),
         };
         self.calls.insert(target, call);
+        let group = context.sessions.get_group(target.shard());
         match target {
             // The updates behind a gap fill a bounded buffer meanwhile.
-            LookupTarget::Gaps(_) => self.table.insert_first(call, pending),
-            _ => self.table.insert(call, pending),
+            LookupTarget::Gaps(_) => self.table.insert_first(group, call, pending),
+            _ => self.table.insert(group, call, pending),
         }
     }
 
@@ -217,8 +220,8 @@ impl Lookups {
                 return context.now;
             }
             let lookup = match pending.target {
-                LookupTarget::Outcome(_) => {
-                    pending.lookup.clone().expect("an outcome has a lookup")
+                LookupTarget::Outcome(_) | LookupTarget::Update(_) => {
+                    pending.lookup.clone().expect("the target has a lookup")
                 }
                 LookupTarget::Feed(id) => feeds.create_own_lookup(context, id),
                 LookupTarget::Gaps(shard) => Lookup::Feeds(feeds.list_gaps(context, shard, call)),

@@ -82,7 +82,12 @@ impl ClientCore {
                 context.sessions.on_refusal(now, cause);
                 self.submissions.on_refusal(context, node, request, cause);
             }
-            NodeMessage::Pong { call, time } => context.sessions.on_pong(now, node, call, time),
+            NodeMessage::Pong { call, time } => {
+                if context.sessions.on_pong(now, node, call, time) {
+                    // Reads that found no upper bound on shard time are waiting for a tick.
+                    self.next_tick_at = now;
+                }
+            }
             NodeMessage::ReadReply { call, answer, signature } => {
                 self.reads.on_reply(context, node, call, answer, &signature);
                 self.dispatch_read_results();
@@ -160,7 +165,7 @@ impl ClientCore {
 
     /// Must precede the `Welcome` of the next connection to `node`.
     pub fn on_disconnected(&mut self, node: NodeIndex) {
-        self.context.sessions.close_session(node);
+        self.context.sessions.on_disconnected(node);
         self.delivery_modes.update_modes(self.context.now, &mut self.context.sessions);
     }
 
@@ -229,6 +234,7 @@ impl ClientCore {
                     self.on_certified_records(&certified, is_outcome_lookup);
                     let Some(index) = update.feed_index else { continue };
                     let feed = FeedId::Account(update.shard, update.account);
+                    self.complete_update_lookup((feed, index), &certified);
                     (feed, index, ClientEvent::AccountUpdate(certified))
                 }
                 VerifiedLeaf::Market(update, certificate) => {
@@ -296,7 +302,7 @@ impl ClientCore {
             Some((LookupTarget::Gaps(shard), reports)) => {
                 self.feeds.on_gap_lookup_miss(&mut self.context, &mut self.lookups, shard, reports);
             }
-            None => {}
+            Some((LookupTarget::Update(_), _)) | None => {}
         }
     }
 

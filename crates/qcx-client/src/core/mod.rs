@@ -25,12 +25,14 @@ mod signing;
 mod submissions;
 mod topology;
 mod types;
+mod update_lookups;
 
 pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
 pub use config::ClientConfig;
 pub(crate) use messages::decode_frame;
 pub(crate) use outputs::QueuedOutput;
 pub use types::*;
+pub(crate) use update_lookups::UpdateId;
 
 use assembler::{Assembler, VerifiedLeaf};
 use certificate::Verifier;
@@ -77,6 +79,7 @@ pub struct ClientCore {
     lookups: Lookups,
     lookup_replies: Vec<lookup_replies::LookupReply>,
     feeds: Feeds,
+    update_lookups: update_lookups::UpdateLookups,
     /// Empty between calls; kept for its capacity.
     leaf_buffer: Vec<VerifiedLeaf>,
     next_submission_id: u64,
@@ -107,6 +110,7 @@ impl ClientCore {
             events: VecDeque::new(),
             statistics: ClientStatistics::default(),
             pending_submission_count: 0,
+            shard_submission_counts: vec![0; genesis.shard_groups.len()],
         };
         Ok(Self {
             context,
@@ -119,6 +123,7 @@ impl ClientCore {
             lookups: Lookups::default(),
             lookup_replies: Vec::new(),
             feeds: Feeds::default(),
+            update_lookups: Default::default(),
             leaf_buffer: Vec::new(),
             next_submission_id: 0,
             next_tick_at: Timestamp::ZERO,
@@ -196,7 +201,8 @@ impl ClientCore {
         let (Origin { shard, account, .. }, authorizer) = (origin, event.action.authorizer());
         let limit =
             self.context.config.max_pending_count - self.context.config.max_pending_count / 4;
-        let is_refused = self.context.pending_submission_count >= limit
+        self.context.sessions.check_shard(shard)?;
+        let is_refused = self.context.has_pending_submissions(shard, limit)
             && !event.action.is_cancellation()
             && self.submissions.is_chain_refused(NumberSpace { shard, account, authorizer });
         if is_refused { Err(InputError::TooManyPending(limit)) } else { Ok(()) }
@@ -209,7 +215,9 @@ impl ClientCore {
         byte_count: usize,
     ) -> Result<(), InputError> {
         let limit = self.context.config.max_pending_count;
-        if self.context.pending_submission_count + event_count > limit {
+        self.context.sessions.check_shard(origin.shard)?;
+        if self.context.has_pending_submissions(origin.shard, limit.saturating_sub(event_count - 1))
+        {
             return Err(InputError::TooManyPending(limit));
         }
         if byte_count + REQUEST_OVERHEAD_BYTES > MAX_REQUEST_BYTES {
@@ -218,7 +226,8 @@ impl ClientCore {
         self.log_in(origin.key, origin.shard)
     }
 
-    fn allocate_submission(&mut self) -> SubmissionId {
+    fn allocate_submission(&mut self, shard: ShardId) -> SubmissionId {
+        self.context.shard_submission_counts[usize::from(shard.0)] += 1;
         self.context.pending_submission_count += 1;
         self.next_submission_id += 1;
         SubmissionId(self.next_submission_id - 1)
@@ -233,7 +242,7 @@ impl ClientCore {
         approved: Option<Arc<ApprovedEvents>>,
     ) -> SubmissionId {
         prefetch::prefetch(self.context.sessions.get_key(key));
-        let id = self.allocate_submission();
+        let id = self.allocate_submission(shard);
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
         let send_deadline = options.deadline.unwrap_or(Timestamp::MAX);
         let submission =
@@ -251,8 +260,8 @@ impl ClientCore {
         deadline: Option<Timestamp>,
     ) -> Result<ReadId, InputError> {
         let Context { sessions, config, .. } = &mut self.context;
-        sessions.mark_shard_used(shard)?;
-        if self.reads.count_pending() >= config.max_pending_count {
+        let group = sessions.mark_shard_used(shard)?;
+        if self.reads.count_group_reads(group) >= config.max_pending_count {
             return Err(InputError::TooManyPending(config.max_pending_count));
         }
         for key in query.iter_keys() {
@@ -261,7 +270,7 @@ impl ClientCore {
         let call = sessions.allocate_call();
         let read = Read { shard, min_height: 0, min_time: Timestamp::ZERO, query };
         let deadline = deadline.unwrap_or(Timestamp::MAX);
-        self.reads.start_read(call, ReadPurpose::Caller(ReadId(call)), read, deadline);
+        self.reads.start_read(group, call, ReadPurpose::Caller(ReadId(call)), read, deadline);
         Ok(ReadId(call))
     }
 
@@ -369,7 +378,7 @@ impl ClientCore {
         if self.context.pending_submission_count > 0 {
             self.context.sessions.reconnect_silent_nodes(self.context.now);
         }
-        for leaf in self.assembler.collect_stalled_leaves(&self.context) {
+        for leaf in self.assembler.collect_stalled_leaves(&mut self.context) {
             self.on_stalled_leaf(&leaf);
         }
         if self.assembler.has_overdue_leaves() {
@@ -391,6 +400,7 @@ impl ClientCore {
         self.dispatch_read_results();
         self.lookups.on_tick(self.context.now);
         self.time_out_detached();
+        self.time_out_update_lookups();
     }
 
     /// When `flush` is due. It is not in the future while something is ready to be sent.

@@ -2,6 +2,7 @@
 
 use super::ClientCore;
 use super::certificate::CertifiedUpdate;
+use super::context::Context;
 use super::lookups::{LookupTarget, MissReports};
 use super::pipeline::{ApprovedEvents, SentSubmission, Submission};
 use super::reads::{ReadPurpose, ReadResult};
@@ -14,12 +15,17 @@ use qcx_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// How far the estimate of shard time is assumed to exceed consensus time at most.
+const MAX_CLOCK_SKEW: Duration = Duration::from_millis(500);
+
 /// Why a submission is no longer retried.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum DetachCause {
     /// A certificate shows that the number is used or below the floor.
     Duplicate,
-    /// Two operators show that the number is used or below the floor.
+    /// Like `Duplicate`, with only two signatures.
+    StalledDuplicate,
+    /// Two operators show that the number has executed.
     Used,
     Deadline,
     /// Like `Deadline`, but no request carried the event.
@@ -41,19 +47,53 @@ pub(super) struct DetachedSubmission {
     approved: Option<Arc<ApprovedEvents>>,
     last_refusal: Option<RefusalCause>,
     was_retried: bool,
+    /// The estimated shard time at which the event was first sent, unless its number is new.
+    first_sent_time: Option<Timestamp>,
+    /// Whether a verified read shows the number below the floor.
+    is_below_floor: bool,
     cause: DetachCause,
     timeout_at: Timestamp,
 }
 
 impl DetachedSubmission {
-    fn new(sent: SentSubmission, cause: DetachCause, timeout_at: Timestamp) -> Self {
+    fn new(
+        context: &Context,
+        shard: ShardId,
+        sent: SentSubmission,
+        cause: DetachCause,
+        timeout_at: Timestamp,
+    ) -> Self {
         let SentSubmission {
-            submission: Submission { id, key, event, approved, .. },
+            submission: Submission { id, key, event, approved, options, .. },
+            first_sent_at,
             last_refusal,
             was_retried,
             ..
         } = sent;
-        Self { id, key, event: Some(event), approved, last_refusal, was_retried, cause, timeout_at }
+        let shard_time = context.sessions.estimate_time(context.now, shard);
+        let first_sent_time = shard_time
+            .filter(|_| !options.is_number_new)
+            .map(|time| time - (context.now - first_sent_at));
+        Self {
+            id,
+            key,
+            event: Some(event),
+            approved,
+            last_refusal,
+            was_retried,
+            first_sent_time,
+            is_below_floor: false,
+            cause,
+            timeout_at,
+        }
+    }
+
+    /// Whether an execution of the number at consensus time `time` came from another submission.
+    fn is_resubmission(&self, time: Timestamp) -> bool {
+        use DetachCause::{Duplicate, NotSent, StalledDuplicate};
+        // After a retry, the duplicate may be a later version of the same submission.
+        (matches!(self.cause, Duplicate | StalledDuplicate | NotSent) && !self.was_retried)
+            || self.first_sent_time.is_some_and(|sent_time| time + MAX_CLOCK_SKEW < sent_time)
     }
 }
 
@@ -71,28 +111,28 @@ impl ClientCore {
     ) {
         for (record_index, record) in certified.update.records.iter().enumerate() {
             let Record::Executed { event, .. } = record else {
-                self.on_skipped_record(&certified.update, record, DetachCause::Duplicate);
+                let time = certified.header().time;
+                self.on_skipped_record(&certified.update, record, time, DetachCause::Duplicate);
                 continue;
             };
             let id = identify_event(&certified.update, event);
-            let create_execution = |is_resubmission, send_times: Option<_>| {
+            let create_execution = |submitted: Option<&Event>, send_times: Option<_>| {
                 let (first_sent_at, sent_at) = send_times.unzip();
-                Ok(Execution {
+                let mut execution = Execution {
                     update: certified.clone(),
                     record_index,
-                    is_resubmission,
+                    is_resubmission: false,
                     sent_at,
                     first_sent_at,
-                })
+                };
+                execution.is_resubmission =
+                    submitted.is_some_and(|event| execution.differs_from(event));
+                execution
             };
             for detached in self.take_detached(id, |_| true) {
-                // After a retry, the duplicate may be a later version of the same submission.
-                let is_resubmission = (detached.cause == DetachCause::Duplicate
-                    && !detached.was_retried)
-                    || detached.cause == DetachCause::NotSent
-                    || detached.event.is_some_and(|submitted| !submitted.executes_as(event));
-                self.context
-                    .complete_submission(detached.id, create_execution(is_resubmission, None));
+                let mut execution = create_execution(detached.event.as_ref(), None);
+                execution.is_resubmission |= detached.is_resubmission(certified.header().time);
+                self.context.complete_submission(id.space.shard, detached.id, Ok(execution));
             }
             // A leaf that was fetched for another number may be older than a submission in flight.
             // Only that submission's own record shows whether it is a duplicate.
@@ -100,13 +140,9 @@ impl ClientCore {
                 && let Some(SentSubmission { submission, first_sent_at, sent_at, .. }) =
                     self.submissions.take_used(&self.context, id)
             {
-                self.context.complete_submission(
-                    submission.id,
-                    create_execution(
-                        !submission.event.executes_as(event),
-                        Some((first_sent_at, sent_at)),
-                    ),
-                );
+                let execution =
+                    create_execution(Some(&submission.event), Some((first_sent_at, sent_at)));
+                self.context.complete_submission(id.space.shard, submission.id, Ok(execution));
             }
         }
     }
@@ -121,7 +157,7 @@ impl ClientCore {
         deadline: Timestamp,
     ) -> Result<SubmissionId, InputError> {
         self.admit_request(Origin { shard, account, key }, 1, 0)?;
-        let id = self.allocate_submission();
+        let id = self.allocate_submission(shard);
         let detached = DetachedSubmission {
             id,
             key,
@@ -129,6 +165,8 @@ impl ClientCore {
             approved: None,
             last_refusal: None,
             was_retried: false,
+            first_sent_time: None,
+            is_below_floor: false,
             cause: DetachCause::LookupOnly,
             timeout_at: deadline,
         };
@@ -144,15 +182,22 @@ impl ClientCore {
                 Record::Executed { event, .. } => {
                     self.on_number_used(identify_event(update, event), DetachCause::Used);
                 }
-                _ => self.on_skipped_record(update, record, DetachCause::Used),
+                _ => self.on_skipped_record(
+                    update,
+                    record,
+                    Timestamp::ZERO,
+                    DetachCause::StalledDuplicate,
+                ),
             }
         }
     }
 
+    /// Consensus time has reached `time`.
     fn on_skipped_record(
         &mut self,
         update: &AccountUpdate,
         record: &Record,
+        time: Timestamp,
         duplicate_cause: DetachCause,
     ) {
         let Record::Skipped { event, cause, request } = record else { return };
@@ -183,20 +228,30 @@ impl ClientCore {
                     }
                     Some(sent) => {
                         let result = Err(SubmissionFailure::TagRefused(*cause));
-                        self.context.complete_submission(sent.submission.id, result);
+                        self.context.complete_submission(
+                            id.space.shard,
+                            sent.submission.id,
+                            result,
+                        );
                     }
                     None => {}
                 }
             }
             SkipCause::Unauthorized => {
                 match self.submissions.take_denied(&self.context, id, *request) {
-                    // One expired approval voids a request, although the others may suffice.
-                    Some(sent) if sent.was_retried || self.has_valid_approvals(id, &sent) => {
+                    Some(sent) if sent.was_retried => {
                         self.start_expiry_check(id, sent, DetachCause::Unauthorized);
                     }
                     Some(sent) => {
-                        let result = Err(SubmissionFailure::Unauthorized);
-                        self.context.complete_submission(sent.submission.id, result);
+                        let (denial, approved) =
+                            (SubmissionFailure::Unauthorized, sent.submission.approved.as_deref());
+                        let result =
+                            Err(self.context.confirm_denial(denial, approved, id.space, time));
+                        self.context.complete_submission(
+                            id.space.shard,
+                            sent.submission.id,
+                            result,
+                        );
                     }
                     None => {}
                 }
@@ -204,18 +259,14 @@ impl ClientCore {
         }
     }
 
-    fn has_valid_approvals(&self, id: EventId, sent: &SentSubmission) -> bool {
-        sent.submission.approved.as_ref().is_some_and(|approved| {
-            approved.may_have_sufficient_subset(&self.context.sessions.cluster_id, id.space)
-        })
-    }
-
     fn on_number_used(&mut self, id: EventId, cause: DetachCause) {
         let Some(sent) = self.submissions.take_used(&self.context, id) else { return };
         let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
         let timeout_at = deadline + self.context.config.expiry_check_timeout;
         self.start_outcome_lookup(id, sent.submission.key);
-        self.detached.entry(id).or_default().push(DetachedSubmission::new(sent, cause, timeout_at));
+        let detached =
+            DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
+        self.detached.entry(id).or_default().push(detached);
     }
 
     fn start_outcome_lookup(&mut self, id: EventId, key: KeyId) {
@@ -229,11 +280,12 @@ impl ClientCore {
         if reports.unauthorized.len() >= QUORUM {
             self.fail_detached(id, |_| true, |_| SubmissionFailure::OutcomeInaccessible);
         } else if reports.absent.len() >= QUORUM {
-            // The three include an honest signer of the certified duplicate, whose history
-            // covers every batch before it.
-            let is_duplicate =
-                |detached: &DetachedSubmission| detached.cause == DetachCause::Duplicate;
-            self.fail_detached(id, is_duplicate, |_| SubmissionFailure::BelowFloor);
+            // The number can no longer execute, and the three include an honest signer of
+            // every certified batch in which it could have.
+            let is_final = |detached: &DetachedSubmission| {
+                detached.cause == DetachCause::Duplicate || detached.is_below_floor
+            };
+            self.fail_detached(id, is_final, |_| SubmissionFailure::BelowFloor);
         }
     }
 
@@ -248,6 +300,8 @@ impl ClientCore {
             approved,
             last_refusal: None,
             was_retried: false,
+            first_sent_time: None,
+            is_below_floor: false,
             cause: DetachCause::NotSent,
             timeout_at: options.deadline.unwrap_or(self.context.now),
         });
@@ -276,7 +330,9 @@ impl ClientCore {
         let timeout_at = if timeout.is_zero() { now } else { now + remaining_lifetime + timeout };
         // After `DetachCause::Unauthorized`, the caller's deadline can be later.
         let timeout_at = timeout_at.max(sent.submission.options.deadline.unwrap_or(Timestamp::MAX));
-        self.start_status_read(id, DetachedSubmission::new(sent, cause, timeout_at), min_time);
+        let detached =
+            DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
+        self.start_status_read(id, detached, min_time);
     }
 
     fn start_status_read(
@@ -295,7 +351,13 @@ impl ClientCore {
         };
         let read = Read { shard, min_height: 0, min_time, query };
         let purpose = ReadPurpose::ExpiryCheck(id, detached.id);
-        self.reads.start_read(sessions.allocate_call(), purpose, read, detached.timeout_at);
+        self.reads.start_read(
+            sessions.get_group(shard),
+            sessions.allocate_call(),
+            purpose,
+            read,
+            detached.timeout_at,
+        );
         self.detached.entry(id).or_default().push(detached);
     }
 
@@ -306,7 +368,7 @@ impl ClientCore {
         result: ReadResult,
     ) {
         let is_checked = |detached: &DetachedSubmission| detached.id == submission;
-        let mut candidates = self.detached.get(&id).into_iter().flatten();
+        let mut candidates = self.detached.get_mut(&id).into_iter().flatten();
         let (Some(detached), Ok(answer)) = (candidates.find(|item| is_checked(item)), result)
         else {
             return;
@@ -322,7 +384,12 @@ impl ClientCore {
                 };
                 self.context.confirm_denial(denial, detached.approved.as_deref(), id.space, time)
             }
-            Ok(_) => return self.start_outcome_lookup(id, detached.key),
+            Ok(status) => {
+                detached.is_below_floor =
+                    status == QueryResult::OrderStatus(OrderStatus::BelowFloor);
+                let key = detached.key;
+                return self.start_outcome_lookup(id, key);
+            }
             Err(_) => SubmissionFailure::OutcomeInaccessible,
         };
         self.fail_detached(id, is_checked, |_| failure.clone());
@@ -344,7 +411,7 @@ impl ClientCore {
                     ),
                     _ => SubmissionFailure::Unknown { last_refusal: detached.last_refusal },
                 };
-                self.context.complete_submission(detached.id, Err(failure));
+                self.context.complete_submission(id.space.shard, detached.id, Err(failure));
             }
         }
     }
@@ -356,7 +423,11 @@ impl ClientCore {
         create_failure: impl Fn(&DetachedSubmission) -> SubmissionFailure,
     ) {
         for detached in self.take_detached(id, predicate) {
-            self.context.complete_submission(detached.id, Err(create_failure(&detached)));
+            self.context.complete_submission(
+                id.space.shard,
+                detached.id,
+                Err(create_failure(&detached)),
+            );
         }
     }
 

@@ -54,12 +54,17 @@ impl Reads {
         self.table.count_calls()
     }
 
+    pub fn count_group_reads(&self, group: GroupId) -> usize {
+        self.table.count_group_calls(group)
+    }
+
     pub fn can_send(&self) -> bool {
         self.table.can_start_attempt()
     }
 
     pub fn start_read(
         &mut self,
+        group: GroupId,
         call: CallId,
         purpose: ReadPurpose,
         read: Read,
@@ -76,16 +81,16 @@ impl Reads {
             answers: Vec::new(),
             last_refusal: None,
         };
-        self.table.insert(call, pending);
+        self.table.insert(group, call, pending);
     }
 
     /// Discards the answers and the `min_height` that belong to the shard's previous group.
     pub fn restart_reads(&mut self, shard: ShardId) {
         let reads = self.table.iter().filter(|(_, pending)| pending.read.shard == shard);
         for call in Vec::from_iter(reads.map(|(&call, _)| call)) {
-            let pending = self.table.get_mut(call).expect("the call is pending");
+            let mut pending = self.table.remove(call).expect("the call is pending");
             (pending.attempt_count, pending.answers) = (0, Vec::new());
-            self.table.end_attempt(call, None);
+            self.table.insert(shard.to_dedicated_group(), call, pending);
         }
     }
 
@@ -93,7 +98,7 @@ impl Reads {
         self.table.start_attempts(|call, pending| {
             let Context { now, sessions, config, .. } = context;
             let shard = pending.read.shard;
-            let Some(time) = sessions.estimate_time(*now, shard) else { return *now };
+            let Some(time) = sessions.estimate_read_time(*now, shard) else { return *now };
             let has_disagreement = pending.answers.len() >= WEAK_QUORUM;
             if has_disagreement {
                 pending.lead_time = (pending.lead_time * 4).clamp(MIN_LEAD_TIME, MAX_LEAD_TIME);

@@ -27,7 +27,9 @@ const TWO_SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
 /// A group's third session causes a retry of every request. The first two get their requests
 /// only after this time without it, or the group would order the backlog of an outage twice.
 pub(super) const THIRD_SESSION_TIMEOUT: Duration = Duration::from_millis(400);
-const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUTE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How far two clocks can drift apart between two pings.
+const MAX_CLOCK_DRIFT: Duration = Duration::from_millis(1);
 
 /// The state of a connection that has received its `Welcome`.
 struct Session {
@@ -54,8 +56,14 @@ struct Node {
     /// Set between a `Welcome` and its deferred session.
     paced_logins: Option<PacedLogins>,
     has_reported_fault: bool,
+    /// Since its last valid `Welcome`.
+    has_sent_invalid_proof: bool,
+    /// Whether its latest connection or connection attempt has ended.
+    has_disconnected: bool,
     /// The node's clock minus the local clock, in nanoseconds. It outlives the session.
     clock_offset: Option<i128>,
+    /// An upper bound on that offset, from the pongs of the latest session.
+    max_clock_offset: Option<i128>,
     first_welcome_at: Option<Timestamp>,
     round_trip: Duration,
 }
@@ -149,7 +157,10 @@ impl Sessions {
             min_session_count: 0,
             paced_logins: None,
             has_reported_fault: false,
+            has_sent_invalid_proof: false,
+            has_disconnected: false,
             clock_offset: None,
+            max_clock_offset: None,
             first_welcome_at: None,
             round_trip: Duration::ZERO,
         }));
@@ -410,13 +421,21 @@ impl Sessions {
         });
         entry.first_welcome_at.get_or_insert(now);
         entry.has_reported_fault = false;
+        entry.has_sent_invalid_proof = false;
+        entry.has_disconnected = false;
+        entry.max_clock_offset = None;
         entry.clock_offset = Some(i128::from(node_time.0) - i128::from(now.0));
         self.update_groups();
         self.send_ping(now, node);
         self.list_keys(node).into_iter().for_each(|key| self.send_login(node, key));
     }
 
-    pub fn close_session(&mut self, node: NodeIndex) {
+    pub fn on_disconnected(&mut self, node: NodeIndex) {
+        self.nodes[node].has_disconnected = true;
+        self.close_session(node);
+    }
+
+    fn close_session(&mut self, node: NodeIndex) {
         let Node { session, paced_logins, .. } = &mut self.nodes[node];
         if session.take().is_some() || paced_logins.take().is_some() {
             self.outputs.remove_messages(node);
@@ -458,6 +477,14 @@ impl Sessions {
         !std::mem::replace(&mut self.nodes[node].has_reported_fault, true)
     }
 
+    pub fn record_invalid_proof(&mut self, node: NodeIndex) {
+        self.nodes[node].has_sent_invalid_proof = true;
+    }
+
+    pub fn has_sent_invalid_proof(&self, node: NodeIndex) -> bool {
+        self.nodes[node].has_sent_invalid_proof
+    }
+
     /// Sends `message` to those `operators` that have a session for `shard`.
     pub fn send_message(
         &mut self,
@@ -496,33 +523,52 @@ impl Sessions {
 
     fn send_ping(&mut self, now: Timestamp, node: NodeIndex) {
         let call = self.allocate_call();
-        let Some(session) = &mut self.nodes[node].session else { return };
+        let Node { session: Some(session), max_clock_offset, .. } = &mut self.nodes[node] else {
+            return;
+        };
         if session.silent_ping_count >= MAX_SILENT_PING_COUNT {
             return self.reconnect_node(node);
         }
         session.silent_ping_count += 1;
-        session.ping = Some((call, now));
+        // Reads need the first pong, even from a link that is slower than `ping_interval`.
+        let (call, _) = *match max_clock_offset {
+            Some(_) => session.ping.insert((call, now)),
+            None => session.ping.get_or_insert((call, now)),
+        };
         self.outputs.push_message([node], ClientMessage::Ping { call });
     }
 
-    pub fn on_pong(&mut self, now: Timestamp, node: NodeIndex, call: CallId, time: Timestamp) {
+    /// Returns whether this is the session's first pong.
+    pub fn on_pong(
+        &mut self,
+        now: Timestamp,
+        node: NodeIndex,
+        call: CallId,
+        time: Timestamp,
+    ) -> bool {
         let node = &mut self.nodes[node];
-        if let Some(session) = &mut node.session
-            && let Some((_, sent_at)) = session.ping.take_if(|(expected, _)| *expected == call)
-        {
-            let offset = Some(i128::from(time.0) - i128::from(now.0));
-            node.round_trip = now - sent_at;
-            if node.round_trip <= MAX_SAMPLE_ROUND_TRIP || offset > node.clock_offset {
-                node.clock_offset = offset;
-                self.update_groups();
-            }
+        let ping = (node.session.as_mut())
+            .and_then(|session| session.ping.take_if(|(expected, _)| *expected == call));
+        let Some((_, sent_at)) = ping else { return false };
+        let [offset, max_offset] =
+            [now, sent_at].map(|local| i128::from(time.0) - i128::from(local.0));
+        let is_first = node.max_clock_offset.is_none();
+        // A slow pong does not loosen an earlier bound that it is consistent with.
+        let earlier = node.max_clock_offset.map(|bound| bound + MAX_CLOCK_DRIFT.as_nanos() as i128);
+        node.max_clock_offset =
+            earlier.filter(|bound| (offset..max_offset).contains(bound)).or(Some(max_offset));
+        node.round_trip = now - sent_at;
+        if node.round_trip <= MAX_SAMPLE_ROUND_TRIP || Some(offset) > node.clock_offset {
+            node.clock_offset = Some(offset);
+            self.update_groups();
         }
+        is_first
     }
 
     /// Drops the clock samples of the nodes of `seat`, which its former operator may have given.
     pub fn forget_retired_clocks(&mut self, seat: OperatorId) {
         for node in self.nodes.iter_mut().filter(|node| node.operator == seat) {
-            node.clock_offset = None;
+            (node.clock_offset, node.max_clock_offset) = (None, None);
         }
         self.update_groups();
     }
@@ -536,7 +582,22 @@ impl Sessions {
         }
         let offset = (self.groups[self.get_group(shard)].clock_offset)
             .or_else(|| self.find_agreed_offset(now, shard))?;
-        Some(Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64))
+        Some(add_offset(now, offset))
+    }
+
+    /// Like `estimate_time`, but never too low by a link's delay. That would let two lagging
+    /// replicas answer a read with state from before the call.
+    pub fn estimate_read_time(&self, now: Timestamp, shard: ShardId) -> Option<Timestamp> {
+        let time = self.estimate_time(now, shard)?;
+        let nodes = || self.iter_nodes(shard).filter(|node| node.max_clock_offset.is_some());
+        let connected = nodes().filter(|node| node.session.is_some());
+        let offset = find_median(connected.filter_map(|node| node.max_clock_offset))
+            .or_else(|| find_median(nodes().filter_map(|node| node.max_clock_offset)))
+            .or_else(|| {
+                select_agreed_offset(nodes().filter_map(|node| node.clock_offset))?;
+                nodes().filter_map(|node| node.max_clock_offset).max()
+            })?;
+        Some(time.max(add_offset(now, offset)))
     }
 
     /// Like `estimate_time`, but `None` while no node would receive a request. Such a request's
@@ -555,7 +616,8 @@ impl Sessions {
         let Some(dedicated) = self.groups.get(shard.to_dedicated_group()) else { return false };
         let nodes = dedicated.nodes.iter().flatten().map(|&index| &self.nodes[index]);
         let is_waiting_for_move = |node: &&Node| {
-            !node.round_trip.is_zero() && !dedicated.announcers.contains(node.operator)
+            (node.has_disconnected || !node.round_trip.is_zero())
+                && !dedicated.announcers.contains(node.operator)
         };
         dedicated.announcers.len() < QUORUM
             && nodes.filter(is_waiting_for_move).count() < WEAK_QUORUM
@@ -565,20 +627,27 @@ impl Sessions {
                 .all(|time| now < time + ROUTE_TIMEOUT)
     }
 
-    /// The larger of the only two samples. One is honest, so a Byzantine replica adds at most the
-    /// tolerance.
     fn find_agreed_offset(&self, now: Timestamp, shard: ShardId) -> Option<i128> {
-        let mut offsets = self.iter_nodes(shard).filter_map(|node| {
+        select_agreed_offset(self.iter_nodes(shard).filter_map(|node| {
             (now >= node.first_welcome_at? + THIRD_SAMPLE_TIMEOUT).then_some(node.clock_offset?)
-        });
-        let (first, second) = (offsets.next()?, offsets.next()?);
-        (first.abs_diff(second) <= TWO_SAMPLE_TOLERANCE.as_nanos()).then_some(first.max(second))
+        }))
     }
 
     pub fn estimate_round_trip(&self, shard: ShardId) -> Duration {
         let median = find_median(self.iter_nodes(shard).map(|node| Reverse(node.round_trip)));
         median.unwrap_or_default().0.min(MAX_SAMPLE_ROUND_TRIP)
     }
+}
+
+fn add_offset(now: Timestamp, offset: i128) -> Timestamp {
+    Timestamp((i128::from(now.0) + offset).clamp(0, u64::MAX.into()) as u64)
+}
+
+/// The larger of the only two samples. One is honest, so a Byzantine replica adds at most the
+/// tolerance.
+fn select_agreed_offset(mut offsets: impl Iterator<Item = i128>) -> Option<i128> {
+    let (first, second) = (offsets.next()?, offsets.next()?);
+    (first.abs_diff(second) <= TWO_SAMPLE_TOLERANCE.as_nanos()).then_some(first.max(second))
 }
 
 /// Returns the second smallest of three or four samples.

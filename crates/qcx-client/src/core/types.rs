@@ -1,7 +1,7 @@
 //! The inputs and outputs of `ClientCore`.
 
 use super::certificate::{Certificate, CertifiedUpdate};
-use qcx_protocol::event::{Authorizer, Event};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::market_data::MarketUpdate;
 use qcx_protocol::message::{ClientMessage, RefusalCause};
 use qcx_protocol::outcome::{Outcome, Record, SkipCause};
@@ -9,6 +9,7 @@ use qcx_protocol::query::ReadAnswer;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::*;
 use serde::Serialize;
+use std::num::NonZeroU8;
 use std::sync::Arc;
 
 /// An index into `Topology::nodes`. A core has one connection per node.
@@ -200,6 +201,19 @@ impl Execution {
         self.get_fields().2
     }
 
+    /// The record before the outcome, which names the event's bot if it has one. `None` if that
+    /// record is in the account's previous update.
+    pub(crate) fn get_preceding_record(&self) -> Option<&Record> {
+        self.update.update.records[..self.record_index].last()
+    }
+
+    /// Whether this update shows other content or another bot than `submitted` has.
+    pub(super) fn differs_from(&self, submitted: &Event) -> bool {
+        let bot = extract_action_bot(&submitted.action);
+        !submitted.executes_as(self.event())
+            || self.get_preceding_record().is_some_and(|record| extract_bot(record) != bot)
+    }
+
     /// The event's trades. Their time is that of the update's header.
     pub fn iter_fills(&self) -> impl Iterator<Item = (trade::TradeId, outcome::Fill)> {
         self.outcome().iter_fills(self.update.update.shard, self.sequence())
@@ -218,6 +232,19 @@ impl Execution {
     pub fn to_receipt(&self) -> Receipt {
         self.update.to_receipt()
     }
+}
+
+/// Returns the bot that `Action::with_bot` has assigned. Compare it with `Account::get_bot`.
+pub fn extract_action_bot(action: &Action) -> Option<NonZeroU8> {
+    match action.strip_dependency() {
+        Action::Tagged(tagged) => extract_action_bot(&tagged.action),
+        Action::Bot { bot, .. } => NonZeroU8::new(*bot),
+        _ => None,
+    }
+}
+
+pub(crate) fn extract_bot(record: &Record) -> Option<NonZeroU8> {
+    if let Record::Bot { bot, .. } = *record { NonZeroU8::new(bot) } else { None }
 }
 
 /// Why a submission has no outcome. Resubmitting the same number is always safe.
@@ -250,6 +277,12 @@ pub enum SubmissionFailure {
     /// The shard refused the tag of an `Action::Tagged`, or the bot of an `Action::Bot`.
     #[error(transparent)]
     TagRefused(SkipCause),
+    /// Whoever holds the approvals can submit them again until `expires_at`.
+    #[error(
+        "the approvals do not authorize this event now, but it can still execute until they \
+         expire, if approvals are added or the authority changes; use no other number for it"
+    )]
+    InsufficientApprovals { expires_at: Timestamp },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -271,7 +304,7 @@ pub enum InputError {
     TooFewNodes { group: GroupId, node_count: usize },
     #[error("the key was not added to this client")]
     UnknownKey,
-    #[error("max_pending_count ({0}) submissions or reads are pending")]
+    #[error("max_pending_count ({0}) submissions or reads are pending in the shard's group")]
     TooManyPending(usize),
     #[error("events that share approvals must have the same authorizer")]
     MixedAuthorizers,

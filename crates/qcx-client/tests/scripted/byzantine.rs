@@ -276,3 +276,29 @@ fn clock_of_a_replaced_operator_does_not_count() {
     let time = venue.core.estimate_shard_time(venue.get_client_time(), SHARD);
     assert_eq!(time, Some(venue.time));
 }
+
+#[test]
+fn only_the_first_invalid_proof_of_a_connection_is_verified() {
+    // The longer delay lets the header stall with two signatures.
+    for delay_ms in [5, 500] {
+        let (mut venue, (sender, receiver)) = (Venue::new(), std::sync::mpsc::channel());
+        venue.replicas[0].ignores_delivery_mode = true;
+        venue.replicas[0].set_filter(move |message| match message {
+            NodeMessage::Batch(batch) => sender.send(batch).ok().and(None),
+            _ => Some(message),
+        });
+        venue.replicas[2..].iter_mut().for_each(|replica| replica.is_delayed = true);
+        let id = venue.submit_event(create_buy(1));
+        venue.run_milliseconds(5);
+        let mut batch = receiver.try_recv().unwrap();
+        batch.leaves[0].bytes = encode_forged_rejection().into();
+        for _ in 0..1000 {
+            venue.core.on_message(venue.get_client_time(), 0, NodeMessage::Batch(batch.clone()));
+        }
+        venue.run_milliseconds(delay_ms);
+        venue.update_replicas(|replica| replica.is_delayed = false);
+        venue.run_milliseconds(5);
+        assert_placed(&venue, id);
+        assert_eq!(venue.core.statistics().node_fault_count, 1);
+    }
+}

@@ -5,6 +5,7 @@ mod call_order;
 mod connections;
 mod delivery_modes;
 mod feeds;
+mod group_isolation;
 mod markets;
 mod overload;
 mod parts;

@@ -125,3 +125,20 @@ fn concurrent_reads_never_return_a_lower_sequence_number() {
     venue.run_milliseconds(50);
     assert_eq!(get_read_result(&venue, slow_read).unwrap().sequence, 7);
 }
+
+#[test]
+fn slow_replies_do_not_lower_the_min_time_of_a_read() {
+    for (delay_ms, node_count) in [(300, 4), (1200, 2), (2500, 3)] {
+        let mut venue = Venue::new();
+        for node in 0..OPERATOR_COUNT {
+            venue.disconnect_node(node);
+            venue.replicas[node].is_unreachable = node >= node_count;
+        }
+        venue.reply_latency = Duration::from_millis(delay_ms);
+        venue.run_milliseconds(10_000);
+        let (start_time, read) = (venue.time, start_summary_read(&mut venue, 10_000));
+        venue.run_milliseconds(delay_ms + 100);
+        let min_time = get_read_result(&venue, read).unwrap().read.min_time;
+        assert!(min_time >= start_time, "delay_ms {delay_ms}");
+    }
+}

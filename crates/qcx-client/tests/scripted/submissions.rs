@@ -174,6 +174,15 @@ fn unused_number_below_the_floor_is_reported() {
     venue.run_milliseconds(100);
     assert_eq!(venue.get_failure(unused), SubmissionFailure::BelowFloor);
     assert!(venue.get_execution(used).is_resubmission);
+    let [unused, used] = [3, 4].map(OrderNumber).map(|number| {
+        venue
+            .core
+            .look_up_outcome(venue.origin, Authorizer::Account, number, Timestamp::MAX)
+            .unwrap()
+    });
+    venue.run_milliseconds(100);
+    assert_eq!(venue.get_failure(unused), SubmissionFailure::BelowFloor);
+    assert_eq!(*venue.get_execution(used).event(), create_buy(4));
 }
 
 #[test]
@@ -218,7 +227,37 @@ fn invalid_approval_with_the_latest_expiry_does_not_deny_the_valid_ones() {
     let approvals = vec![Approval { expires_at: Timestamp::MAX, ..first }, first, second];
     let ids = venue.core.submit_approved(origin, events, approvals, Default::default()).unwrap();
     venue.run_milliseconds(10_000);
-    assert_eq!(venue.get_failure(ids[0]), SubmissionFailure::Unknown { last_refusal: None });
+    assert_eq!(venue.get_failure(ids[0]), SubmissionFailure::InsufficientApprovals { expires_at });
+}
+
+#[test]
+fn approval_of_a_future_authority_is_denied_only_after_its_expiry() {
+    let (mut venue, successor) = (Venue::new(), derive_test_key("successor", 0));
+    let cluster_id = venue.core.committee().cluster_id;
+    let submit_deposit = |venue: &mut Venue, expires_at| {
+        let action = Action::Deposit { asset: AssetId(0), amount: Amount::ONE };
+        let events = vec![Event { number: OrderNumber(10), action }];
+        let statement =
+            ApprovalStatement { shard: SHARD, account: TRADER, events: &events, expires_at };
+        let approvals = vec![statement.sign(&cluster_id, &successor)];
+        let ids = venue.core.submit_approved(venue.origin, events, approvals, Default::default());
+        venue.run_milliseconds(100);
+        ids.unwrap()[0]
+    };
+    let expired = submit_deposit(&mut venue, Timestamp(1));
+    assert_eq!(venue.get_failure(expired), SubmissionFailure::Unauthorized);
+    let expires_at = Timestamp::MAX;
+    let early = submit_deposit(&mut venue, expires_at);
+    assert_eq!(venue.get_failure(early), SubmissionFailure::InsufficientApprovals { expires_at });
+
+    let authority =
+        Box::new(genesis::Authority { threshold: 1, keys: vec![successor.public_key()] });
+    let action = Action::SetCustodians { authority, proposed_at: venue.time };
+    let events = vec![Event { number: OrderNumber(11), action }];
+    venue.inject_request(TRADER, &successor, venue.approve_events(TRADER, &events), events);
+    venue.run_milliseconds(5);
+    let replayed = submit_deposit(&mut venue, expires_at);
+    assert_eq!(*venue.get_execution(replayed).outcome(), outcome::Outcome::Applied);
 }
 
 #[test]
@@ -409,4 +448,36 @@ fn equal_number_in_another_number_space_completes_nothing() {
     assert!(venue.find_result(order).is_none());
     venue.run_milliseconds(4000);
     assert_eq!(*venue.get_execution(order).event(), create_buy(1));
+}
+
+#[test]
+fn resubmission_is_flagged_after_a_retry_and_with_two_signatures() {
+    for is_retried in [false, true] {
+        let mut venue = Venue::new();
+        venue.inject_event(TRADER, create_buy(1));
+        venue.run_milliseconds(1000);
+        venue.replicas[..2].iter_mut().for_each(|replica| replica.is_unreachable = !is_retried);
+        venue.update_replicas(|replica| {
+            replica.refusal = is_retried.then_some(RefusalCause::Unavailable)
+        });
+        let ids = [1, 2].map(|number| venue.resubmit_event(create_buy(number)));
+        venue.run_milliseconds(100);
+        venue.update_replicas(|replica| replica.refusal = None);
+        venue.run_milliseconds(1000);
+        assert_eq!(ids.map(|id| venue.get_execution(id).is_resubmission), [true, false]);
+    }
+}
+
+#[test]
+fn concurrent_event_of_another_bot_is_flagged() {
+    let mut venue = Venue::new();
+    let [first, second] = [1, 2].map(|bot| {
+        let action = Box::new(Action::SetDeadManSwitch { timeout_ms: Some(5000) });
+        Event { number: OrderNumber(7), action: Action::Bot { bot, action } }
+    });
+    let id = venue.submit_event(second);
+    venue.flush_client();
+    venue.inject_event(TRADER, first);
+    venue.run_milliseconds(20);
+    assert!(venue.get_execution(id).is_resubmission);
 }

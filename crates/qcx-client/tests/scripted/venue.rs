@@ -73,6 +73,7 @@ struct Connection {
     delivery_count: usize,
     reads: Vec<(CallId, Read)>,
     outbox: VecDeque<NodeMessage>,
+    replies_in_transit: VecDeque<(Timestamp, NodeMessage)>,
 }
 
 impl Replica {
@@ -106,6 +107,7 @@ pub struct Venue {
     pub admitted_requests: Vec<RequestPart>,
     /// The time from the client's sending of a request to its admission.
     pub request_latency: Duration,
+    pub reply_latency: Duration,
     requests_in_transit: VecDeque<(Timestamp, RequestPart)>,
     pub history: Vec<(Leaf, ProvenLeaves)>,
     ordered_digests: BTreeSet<Digest>,
@@ -136,6 +138,7 @@ impl Venue {
             is_stalled: false,
             admitted_requests: Vec::new(),
             request_latency: Duration::ZERO,
+            reply_latency: Duration::ZERO,
             requests_in_transit: VecDeque::new(),
             history: Vec::new(),
             ordered_digests: BTreeSet::new(),
@@ -540,8 +543,12 @@ impl Venue {
         else {
             return;
         };
-        for message in connection.outbox.drain(..).filter_map(filter.get_or_insert(Box::new(Some)))
-        {
+        let Connection { outbox, replies_in_transit, .. } = connection;
+        replies_in_transit
+            .extend(outbox.drain(..).map(|message| (now + self.reply_latency, message)));
+        let arrived =
+            std::iter::from_fn(|| Some(replies_in_transit.pop_front_if(|reply| reply.0 <= now)?.1));
+        for message in arrived.filter_map(filter.get_or_insert(Box::new(Some))) {
             self.core.on_frame(now, node, &codec::encode(&message)).unwrap();
         }
     }

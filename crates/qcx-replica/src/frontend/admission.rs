@@ -295,7 +295,10 @@ impl Admission {
         }
         let limit = sender.get_limit(&self.config);
         let may_scan = || usage.scan_bucket.has_tokens(0, REJECTED_SCAN_LIMIT, now);
-        if !(usage.bucket.has_tokens(cost, limit, now) && (is_cancellation || may_scan())) {
+        // A request that costs more than the burst needs a full bucket, and leaves a deficit.
+        if !(usage.bucket.has_tokens(cost.min(limit.burst.max(1)), limit, now)
+            && (is_cancellation || may_scan()))
+        {
             return Err(RefusalCause::RateLimited);
         }
 

@@ -63,6 +63,17 @@ fn account_limit_spans_connections_and_refills() {
 }
 
 #[test]
+fn request_above_the_burst_needs_a_full_bucket_and_pays_its_whole_cost() {
+    let mut harness = create_limited_harness();
+    let connection = harness.connect_registered_account(1);
+    for (elapsed_ms, expected) in [(0, Ok(())), (295, Err(RateLimited)), (305, Ok(()))] {
+        harness.now = START_TIME + Duration::from_millis(elapsed_ms);
+        let request = harness.sign_actions(0, 1, vec![create_place(); 30]);
+        assert_eq!(harness.submit_requests(connection, &[request]), [expected]);
+    }
+}
+
+#[test]
 fn forged_replayed_and_foreign_key_requests_leave_the_allowance_intact() {
     let mut harness = create_limited_harness();
     let (victim, other) =

@@ -182,7 +182,7 @@ fn replaced_approvers_lose_their_unused_approvals() {
     }
     let shard = json!({"custodians": {"keys": [key]}, "administrators": {"keys": [key]}});
     workspace.assert_result("admin status", json!({"shards": [shard, shard]}));
-    workspace.assert_error("submit unused.json --key new.key", 1, "do not authorize");
+    workspace.assert_error("submit unused.json --key new.key", 4, "do not authorize");
     workspace.assert_result("submit used.json --key new.key", json!({"is_resubmission": true}));
     workspace.assert_error(&used, 4, "current approver");
 

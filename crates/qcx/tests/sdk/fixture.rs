@@ -9,7 +9,7 @@ use qcx_cluster::{AuthorityRole, Cluster, ClusterSpec, ProcessMode};
 pub const USD: AssetId = AssetId(0);
 pub const INITIAL_BALANCE: u64 = 10_000_000;
 /// Only a failure reaches it, also on a heavily loaded machine.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Fixture {
     pub client: Client,
@@ -96,6 +96,18 @@ impl Fixture {
             .into_iter()
             .map(wait_for_outcome)
             .collect()
+    }
+
+    /// Leaves later clients without an address of `group`.
+    pub fn disconnect_group(&mut self, group: GroupId) {
+        let nodes = &mut self.cluster.topology.nodes;
+        nodes.iter_mut().for_each(|node| node.groups.retain(|&other| other != group));
+        nodes.extend(OperatorId::ALL.map(|operator| topology::NodeAddress {
+            operator,
+            groups: vec![group],
+            client_address: String::new(),
+            peer_address: String::new(),
+        }));
     }
 
     pub fn place_order(

@@ -1,0 +1,65 @@
+//! Fetches single updates of account feeds from history.
+
+use super::lookups::LookupTarget;
+use super::{CertifiedUpdate, ClientCore, FeedId, InputError, Origin};
+use qcx_protocol::Timestamp;
+use qcx_protocol::message::{FeedRange, FeedReader, Lookup};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A feed and an index in it.
+pub(crate) type UpdateId = (FeedId, u64);
+/// The update is `None` after a timeout.
+type UpdateResult = (UpdateId, Option<Arc<CertifiedUpdate>>);
+
+#[derive(Default)]
+pub(super) struct UpdateLookups {
+    deadlines: BTreeMap<UpdateId, Timestamp>,
+    results: Vec<UpdateResult>,
+}
+
+impl ClientCore {
+    /// Concurrent lookups of one update have one result, by the earliest of their deadlines.
+    pub(crate) fn look_up_update(
+        &mut self,
+        Origin { shard, account, key }: Origin,
+        index: u64,
+        deadline: Timestamp,
+    ) -> Result<UpdateId, InputError> {
+        self.log_in(key, shard)?;
+        let id = (FeedId::Account(shard, account), index);
+        let earliest = self.update_lookups.deadlines.entry(id).or_insert_with(|| {
+            let key = self.context.sessions.get_key(key).public_key();
+            let reader = Some(FeedReader { account, key });
+            let range = FeedRange { shard, reader, first_index: index, last_index: index };
+            let lookup = Some(Lookup::Feeds(vec![range]));
+            self.lookups.start_lookup(&mut self.context, LookupTarget::Update(id), lookup);
+            deadline
+        });
+        *earliest = deadline.min(*earliest);
+        Ok(id)
+    }
+
+    pub(crate) fn has_update_results(&self) -> bool {
+        !self.update_lookups.results.is_empty()
+    }
+
+    pub(crate) fn take_update_results(&mut self) -> Vec<UpdateResult> {
+        std::mem::take(&mut self.update_lookups.results)
+    }
+
+    pub(super) fn complete_update_lookup(&mut self, id: UpdateId, update: &Arc<CertifiedUpdate>) {
+        if self.update_lookups.deadlines.remove(&id).is_some() {
+            self.lookups.cancel_lookup(LookupTarget::Update(id));
+            self.update_lookups.results.push((id, Some(update.clone())));
+        }
+    }
+
+    pub(super) fn time_out_update_lookups(&mut self) {
+        let UpdateLookups { deadlines, results } = &mut self.update_lookups;
+        for (id, _) in deadlines.extract_if(.., |_, deadline| *deadline <= self.context.now) {
+            self.lookups.cancel_lookup(LookupTarget::Update(id));
+            results.push((id, None));
+        }
+    }
+}

@@ -1,0 +1,4 @@
+# The read of a listing ignores `--timeout`
+
+**Found by** a model-run test of the clients. `qcx order --timeout 300ms` took 5.3 s on a stalled group. The fixed wait of 2
+s went with [the fallback to the genesis listing](clients-outage-selects-old-listing.md).

@@ -1,0 +1,14 @@
+# `is_resubmission` is false for a repeat
+
+**Found by** a review of the documented limits.
+
+**Cause.** After a retry, a duplicate can be the submission's own earlier version, so the SDK did not set the flag. It also
+ignored a duplicate that had only two signatures.
+
+**Fix.** Such a duplicate counts. After a retry, the flag is set if the event executed over 500 ms before the first send; the
+margin covers clock skew. A number that is known to be new is never flagged that way.
+
+**Cost.** An identical repeat within that margin that needs a retry, or one in flight together with the original, can still
+lack the flag: the executed record does not name its request.
+
+**Test.** `resubmission_is_flagged_after_a_retry_and_with_two_signatures` in `qcx-client/tests/scripted/submissions.rs`.
