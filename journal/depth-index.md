@@ -1,6 +1,6 @@
 # A depth index instead of scan limits
 
-Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+This entry describes commit `62981b7`, which was reverted. The product has [a changed version](bugs/k19-failing-fok-orders.md).
 
 ## Problem
 

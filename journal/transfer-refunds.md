@@ -1,6 +1,6 @@
 # Refunds of transfers
 
-Not in the product: this entry describes commit `62981b7`, which was reverted. [The refused changes](refused-changes.md) says what was reapplied.
+This entry describes commit `62981b7`, which was reverted. The product has [a changed version](bugs/k5-transfer-refund.md).
 
 ## Problem
 

@@ -9,6 +9,8 @@ and large orders that could fill were then rejected.
 That work replaced the checks of version 2, which would now break the replay of released history. Here the scan is unchanged, and the index takes over exactly where version 2 rejects.
 
 **Cost.** An indexed side updates two more trees for each change, and needs their memory, until the index expires.
+One run of `colluding-fok` per version, on a machine with a load average above 100, shows no gain in time: the same shard waited 430 ms before and 516 ms after, the other 108 and 401 ms, and
+the node used 282 and 351 MiB. It was not timed on an idle machine or at scale 10.
 
 **Tests.** `rejected_scans_of_many_accounts_are_bounded_and_refuse_no_other_order` bounds the work at 1,000,000 units, where version 2 needs over 4,000,000.
 `indexed_book_matches_the_reference_matcher` compares random orders on an indexed book with the reference.
