@@ -13,8 +13,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -22,6 +23,8 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 
 const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that reads nothing for this long is disconnected.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONNECTION_COUNT: u64 = 65_536;
 
 trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -57,6 +60,19 @@ impl AsyncWrite for Socket {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    /// Otherwise hyper copies a body, which releases its share of the client's output quota.
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
@@ -168,10 +184,34 @@ impl Listener {
 
 async fn complete_handshake(
     tls: Option<TlsAcceptor>,
-    socket: TcpStream,
+    socket: impl ByteStream + 'static,
 ) -> io::Result<Box<dyn ByteStream>> {
+    let mut socket = Box::pin(TimeoutWriter::new(socket));
+    socket.as_mut().set_timeout_pinned(Some(WRITE_TIMEOUT));
     Ok(match tls {
         Some(tls) => Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??),
         None => Box::new(socket),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::{Instant, sleep};
+
+    #[tokio::test(start_paused = true)]
+    async fn write_times_out_only_without_progress() {
+        let (socket, mut client) = tokio::io::duplex(1);
+        let (mut socket, start) = (complete_handshake(None, socket).await.unwrap(), Instant::now());
+        let read_slowly = async {
+            for _ in 0..6 {
+                sleep(WRITE_TIMEOUT / 2).await;
+                client.read_u8().await.unwrap();
+            }
+        };
+        let (result, ()) = tokio::join!(socket.write_all(&[0; 100]), read_slowly);
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(start.elapsed(), 4 * WRITE_TIMEOUT);
+    }
 }

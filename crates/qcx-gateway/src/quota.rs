@@ -86,6 +86,10 @@ impl Quota {
         Output { text, permit: permit.expect("the semaphore is never closed") }
     }
 
+    pub fn try_reserve_output(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        self.output_bytes.clone().try_acquire_many_owned(byte_count.try_into().ok()?).ok()
+    }
+
     /// Runs a job whose size follows a book or an account, off the threads that serve orders.
     /// The job returns a message and any other value.
     pub async fn run_bulk_job<T: Send + 'static>(

@@ -138,7 +138,8 @@ export class Stream {
     socket.onmessage = ({ data }) => {
       const message = JSON.parse(data);
       hasReceived = true;
-      if (message.id === PROBE_ID) return;
+      // `not_executed` answers a subscription that a later call has superseded.
+      if (message.id === PROBE_ID || message.error?.code === "not_executed") return;
       if (message.type === "error") replaceConnection();
       else if (message.type === "result") this.#calls.get(message.id)?.(message.result);
       else listener.onMessage(message);

@@ -68,10 +68,13 @@ test("the console's orders and activity", async (context) => {
   });
 
   await context.test("updates without an order hide no fill", async (context) => {
-    await repeatCall(venue, 650, "set_dead_man_switch", () => ({
-      shard: 0,
-      timeout_ms: 3_000_000,
-    }));
+    const stream = await venue.openStream(SELLER);
+    for (let count = 0; count < 450; count++)
+      await stream.callMethod("set_dead_man_switch", { shard: 0, timeout_ms: 3_000_000 });
+    assert(
+      stream.messages.every(({ result }) => result),
+      JSON.stringify(stream.messages[0]),
+    );
     await venue.placeOrder("second", "sell", "101", "1");
     await venue.placeOrder("second", "buy", "101", "1");
     const { waitForText } = await openConsole(context, venue);

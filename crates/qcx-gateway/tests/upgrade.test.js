@@ -77,6 +77,9 @@ test("client order IDs of release 0.1.0 migrate and then survive disk loss", asy
 test("the unreported fill of a pruned order of release 0.1.0 reaches its client", async (context) => {
   const venue = await startFixture(context, "0.1.0-pruned-fill");
   await new Initiator(context, venue, SELLER).assertExchange(null, "150=F|11=fix-ask|14=1");
+  assertIncludes(await venue.sendRequest(BUYER, "GET", "markets/BTC-USD/trades"), {
+    trades: [{ trade_id: null }],
+  });
 
   venue.runCommand("admin activate-rules");
   const observer = await venue.addGateway(context);

@@ -19,7 +19,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufWriter, ReadHalf, Wri
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
 
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 16 * 1024;
@@ -242,9 +241,9 @@ async fn write_output(
     while queue.recv_many(&mut outputs, OUTPUT_QUEUE_CAPACITY).await > 0 {
         for (bytes, wal_sequence) in outputs.drain(..) {
             orders.wait_until_logged(wal_sequence).await;
-            timeout(WRITE_TIMEOUT, socket.write_all(&bytes)).await??;
+            socket.write_all(&bytes).await?;
         }
-        timeout(WRITE_TIMEOUT, socket.flush()).await??;
+        socket.flush().await?;
     }
     timeout(CLOSE_TIMEOUT, socket.shutdown()).await?
 }

@@ -1,7 +1,7 @@
 //! The WebSocket channels. Each subscription is a task that ends with `None` if its queue closes.
 
 use super::extractors::encode_json;
-use super::responder::Responder;
+use super::responder::SubscriptionResponder;
 use crate::clients::Reader;
 use crate::error::ApiError;
 use crate::market_data::{Book, BookUpdate, Level, Market};
@@ -82,18 +82,18 @@ impl Subscriber {
         account: AccountId,
         after: BTreeMap<ShardId, u64>,
         skip_pruned: bool,
-        responder: Responder,
+        responder: SubscriptionResponder,
     ) -> Option<()> {
         self.services.orders.wait_until_started(account).await;
         let mut stream = self.services.orders.subscribe_reports(account);
         for (shard, index) in after {
             if let Err(error) = stream.resume_after(shard, index, skip_pruned) {
-                responder.send_error(error.into());
+                responder.into_inner().send_error(error.into());
                 return None;
             }
         }
         let positions: BTreeMap<_, _> = stream.last_indexes.iter().enumerate().collect();
-        responder.send_result(Ok(json!({"after": positions})));
+        responder.into_inner().send_result(Ok(json!({"after": positions})));
         let quota = &self.reader.quota;
         loop {
             let slot = self.queue.reserve().await.ok()?;
@@ -119,10 +119,10 @@ impl Subscriber {
         self,
         channel: Channel,
         pair: String,
-        responder: Responder,
+        responder: SubscriptionResponder,
     ) -> Option<()> {
         let result = self.services.market_data.get_market(&pair, (&self.reader).into()).await;
-        responder.send_result(result.clone().map(drop));
+        responder.into_inner().send_result(result.clone().map(drop));
         let market = result.ok()?;
         if channel == Channel::Trades {
             market.history.wait_for_trades(&market.name, SNAPSHOT_TRADE_COUNT).await;
@@ -131,9 +131,7 @@ impl Subscriber {
             let mut cursor = self.send_snapshot(market.clone(), channel).await?;
             let mut sent_sequence = cursor.sequence;
             // A subscriber that falls behind starts again from a snapshot.
-            while let Ok(Some(update)) = cursor.updates.recv().await
-                && update.previous_sequence == cursor.sequence
-            {
+            while let Ok(Some(update)) = cursor.updates.recv().await {
                 if cursor.apply_update(&update) {
                     self.send_update(|| cursor.encode_update(&update, sent_sequence)).await?;
                     sent_sequence = update.sequence;

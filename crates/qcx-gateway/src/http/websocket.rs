@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
@@ -35,8 +35,6 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message};
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client that reads nothing for this long is disconnected.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// With this many unanswered requests, the gateway stops reading from the connection.
 const MAX_PENDING_REQUESTS: usize = 8192;
@@ -153,14 +151,18 @@ pub async fn accept_connection(
         let (stream_queue, stream_receiver) = mpsc::channel(STREAM_QUEUE_CAPACITY);
         let subscriptions = HashMap::new();
         let (principal, mut authentication) = watch::channel(principal);
-        let revocation = async {
-            let principal = authentication.wait_for(Option::is_some).await.ok()?.clone()?;
+        let is_public = public_reader.is_some();
+        let end_of_access = async {
+            let admission =
+                timeout(AUTHENTICATION_TIMEOUT, authentication.wait_for(Option::is_some));
+            let principal = admission.await.ok()?.ok()?.clone()?;
             principal.wait_for_revocation().await;
             Some(())
         };
         let connection = Connection {
             services,
-            principal,
+            // The channel stays open while the last answers are written.
+            principal: principal.clone(),
             responses,
             stream_queue,
             quota: quota.clone(),
@@ -171,7 +173,7 @@ pub async fn accept_connection(
         tokio::select! {
             _ = connection.read_messages(source) => writer.await.unwrap_or_default(),
             _ = &mut writer => {}
-            Some(()) = revocation => {}
+            _ = end_of_access, if !is_public => {}
         }
     });
     Ok(response)
@@ -194,21 +196,21 @@ async fn send_fragments(
 /// Ends when the connection fails, or when the reader has ended and every response is written.
 async fn write_messages(
     mut sink: SplitSink<WebSocket, Message>,
-    mut responses: mpsc::UnboundedReceiver<(String, OwnedSemaphorePermit)>,
+    mut responses: mpsc::UnboundedReceiver<(Output, Option<OwnedSemaphorePermit>)>,
     mut stream_queue: mpsc::Receiver<Output>,
 ) -> Option<()> {
     let mut pings = tokio::time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
-        let (message, _permit) = tokio::select! {
+        let (message, _permits) = tokio::select! {
             biased;
             response = responses.recv() => match response {
-                Some((text, permit)) => (Message::text(text), Some(permit)),
-                None => return timeout(WRITE_TIMEOUT, sink.close()).await.ok()?.ok(),
+                Some((Output { text, permit }, bytes)) => (Message::text(text), [Some(permit), bytes]),
+                None => return sink.close().await.ok(),
             },
             Some(Output { text, permit }) = stream_queue.recv() => {
-                (Message::text(text), Some(permit))
+                (Message::text(text), [Some(permit), None])
             },
-            _ = pings.tick() => (Message::Ping(Bytes::new()), None),
+            _ = pings.tick() => (Message::Ping(Bytes::new()), [None, None]),
         };
         let write = async {
             match message {
@@ -222,7 +224,7 @@ async fn write_messages(
             }
             Ok::<_, tungstenite::Error>(())
         };
-        timeout(WRITE_TIMEOUT, write).await.ok()?.ok()?;
+        write.await.ok()?;
     }
 }
 
@@ -231,17 +233,12 @@ impl Connection {
         let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUESTS));
         let withheld_count = (MAX_PENDING_REQUESTS - MAX_ANONYMOUS_REQUESTS) as u32;
         let mut withheld_permits = permits.try_acquire_many(withheld_count).ok();
-        let authentication_deadline = Instant::now() + AUTHENTICATION_TIMEOUT;
         while !self.quota.is_exceeded() {
             withheld_permits.take_if(|_| self.principal.borrow().is_some());
             let permit = permits.clone().acquire_owned().await.ok()?;
-            let responder = Responder { id: None, queue: self.responses.clone(), permit };
-            let is_admitted = self.public_reader.is_some() || self.principal.borrow().is_some();
-            let message = match is_admitted {
-                true => source.next().await?,
-                false => timeout_at(authentication_deadline, source.next()).await.ok()??,
-            };
-            match message {
+            let quota = self.principal.borrow().as_ref().map(|client| client.quota.clone());
+            let responder = Responder { id: None, queue: self.responses.clone(), permit, quota };
+            match source.next().await? {
                 Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
                     self.handle_message(&message.into_data(), responder);
                 }
@@ -279,14 +276,18 @@ impl Connection {
             }
             Ok(Step::SubscribeMarket(subscriber, channel, pair)) => {
                 let key = (channel, Some(pair.clone()));
-                self.start_subscription(key, subscriber.stream_market(channel, pair, responder));
+                self.start_subscription(
+                    key,
+                    subscriber.stream_market(channel, pair, responder.into()),
+                );
             }
             Ok(Step::SubscribeAccount(
                 subscriber,
                 account,
                 Subscription { after, skip_pruned, .. },
             )) => {
-                let stream = subscriber.stream_account(account, after, skip_pruned, responder);
+                let stream =
+                    subscriber.stream_account(account, after, skip_pruned, responder.into());
                 self.start_subscription((Channel::Account, None), stream);
             }
             Err(error) => responder.send_error(error),

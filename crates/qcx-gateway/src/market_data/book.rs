@@ -2,9 +2,9 @@
 
 use super::trades::{Trade, iter_trades};
 use crate::values::{Time, scale_step};
-use qcx_client::{ClientError, LocalBook, Pair};
+use qcx_client::{ClientError, LocalBook, MarketDirectory, Pair};
 use qcx_protocol::event::Side;
-use qcx_protocol::market_data::{BookChangeKind, MarketUpdate};
+use qcx_protocol::market_data::{BookChangeKind, BookOrders, MarketUpdate};
 use qcx_protocol::{Amount, Price, Sequence};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +26,6 @@ pub struct OrderChange {
 /// The effect of one market update on one pair. Arrays are indexed by `Side`.
 pub struct BookUpdate {
     pub sequence: u64,
-    pub previous_sequence: u64,
     pub time: Time,
     pub changes: Vec<OrderChange>,
     /// The new totals of the levels that changed.
@@ -40,7 +39,7 @@ pub struct Book {
     orders: LocalBook,
     /// Lots by price, indexed by `Side`.
     levels: [BTreeMap<Price, u128>; 2],
-    /// The feed index of the initial snapshot, or of the last update that changed this pair.
+    /// The index that the book has reached in its shard's feed, which all gateways count alike.
     pub sequence: u64,
 }
 
@@ -81,14 +80,39 @@ impl Book {
         })
     }
 
-    /// Returns `None` if `update` concerns only other pairs of the shard.
+    /// Returns `None` if `update` concerns only other pairs of the shard. `directory` has all its pairs.
     pub fn apply_update(
         &mut self,
         update: &MarketUpdate,
         time: Time,
+        directory: &MarketDirectory,
     ) -> Result<Option<BookUpdate>, ClientError> {
+        let (changes, levels, best_levels, trades) = Default::default();
+        let sequence = update.feed_index;
+        let mut result = BookUpdate { sequence, time, changes, levels, best_levels, trades };
+        self.apply_listing_changes(update, &mut result)?;
+        // A change of the tick size removes all orders, and continues with an empty listing.
+        for change in &update.changes {
+            if change.pair != self.pair.pair
+                && let Some(pair) = directory.get_pair(update.shard, change.pair)
+                && pair.name == self.pair.name
+            {
+                let pages = [BookOrders { feed_index: sequence - 1, orders: Vec::new() }];
+                *self = Self::new(pair.clone(), LocalBook::from_pages(pair.pair, &pages, &pages));
+                self.apply_listing_changes(update, &mut result)?;
+            }
+        }
+        self.sequence = sequence;
+        Ok((!result.changes.is_empty())
+            .then(|| BookUpdate { best_levels: self.get_best_levels(), ..result }))
+    }
+
+    fn apply_listing_changes(
+        &mut self,
+        update: &MarketUpdate,
+        result: &mut BookUpdate,
+    ) -> Result<(), ClientError> {
         self.orders.apply_update(update)?;
-        let mut changes = Vec::new();
         let mut changed_prices: [BTreeSet<Price>; 2] = Default::default();
         for (change, _) in update.list_pair_changes(self.pair.pair) {
             let (kind, side, order) = (change.kind, change.side, change.order_sequence);
@@ -103,26 +127,16 @@ impl Book {
             }
             changed_prices[side as usize].insert(change.price);
             let [price, quantity] = self.to_level(change.price, change.quantity.0);
-            changes.push(OrderChange { kind, order, side, price, quantity });
+            result.changes.push(OrderChange { kind, order, side, price, quantity });
         }
-        if changes.is_empty() {
-            return Ok(None);
-        }
-        let levels = std::array::from_fn(|side| {
+        for (side, prices) in changed_prices.iter().enumerate() {
             let get_total = |price| self.levels[side].get(price).copied().unwrap_or(0);
-            let prices = changed_prices[side].iter();
-            prices.map(|price| self.to_level(*price, get_total(price))).collect()
-        });
+            result.levels[side]
+                .extend(prices.iter().map(|price| self.to_level(*price, get_total(price))));
+        }
         let trades =
-            iter_trades(update, time.0).filter(|trade| trade.change.pair == self.pair.pair);
-        Ok(Some(BookUpdate {
-            sequence: update.feed_index,
-            previous_sequence: std::mem::replace(&mut self.sequence, update.feed_index),
-            time,
-            changes,
-            levels,
-            best_levels: self.get_best_levels(),
-            trades: trades.map(|trade| trade.to_trade(&self.pair)).collect(),
-        }))
+            iter_trades(update, result.time.0).filter(|trade| trade.change.pair == self.pair.pair);
+        result.trades.extend(trades.map(|trade| trade.to_trade(&self.pair)));
+        Ok(())
     }
 }

@@ -4,11 +4,9 @@ use super::book::{Book, BookUpdate, Level};
 use super::candles::Statistics;
 use super::feed_reader::FeedReader;
 use super::history::{RETRY_INTERVAL, ShardHistory};
-use crate::health::Probe;
 use crate::values::Time;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use qcx_client::{Client, ClientError, Pair};
-use qcx_protocol::PairId;
+use qcx_client::{ClientError, Pair};
 use serde::Serialize;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -32,8 +30,8 @@ pub struct Market {
     pub updates: broadcast::Sender<Option<Arc<BookUpdate>>>,
     pub history: Arc<ShardHistory>,
     book: Mutex<Option<Book>>,
-    /// The listing of `book`, and the shard's feed index that it has reached.
-    pub(super) position: watch::Sender<Option<(PairId, u64)>>,
+    /// The shard's feed index that `book` has reached.
+    pub(super) position: watch::Sender<Option<u64>>,
 }
 
 impl Market {
@@ -55,37 +53,41 @@ impl Market {
         Ticker { pair: &self.name, bid, ask, statistics }
     }
 
-    /// Each of `probes` may have added a new listing of the pair to the directory.
-    pub(super) async fn follow_book(
-        self: Arc<Self>,
-        reader: Arc<FeedReader>,
-        mut probes: watch::Receiver<Probe>,
-    ) {
-        let find_listing = || reader.sdk.get_directory().find_pair(&self.name).ok().cloned();
-        while let Some(pair) = find_listing() {
-            let is_replaced =
-                |_: &Probe| find_listing().is_some_and(|other| other.pair != pair.pair);
-            let Err(error) = tokio::select! {
-                result = self.apply_updates(&reader.live_sdk, &pair) => result,
-                Ok(_) = probes.wait_for(is_replaced) => continue,
-            };
+    pub(super) async fn follow_book(self: Arc<Self>, reader: Arc<FeedReader>) {
+        while let Ok(pair) = reader.sdk.get_directory().find_pair(&self.name) {
+            let Err(error) = self.apply_updates(&reader, pair).await;
             tracing::warn!(pair = self.name, %error, "cannot follow the book");
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
-    async fn apply_updates(&self, sdk: &Client, pair: &Pair) -> Result<Infallible, ClientError> {
+    async fn apply_updates(
+        &self,
+        reader: &FeedReader,
+        pair: &Pair,
+    ) -> Result<Infallible, ClientError> {
+        let (sdk, mut directory) = (&reader.live_sdk, reader.sdk.get_directory());
         let orders = sdk.subscribe_book(pair).await?.book().clone();
         let mut feed = sdk.subscribe_market(pair.shard, orders.feed_index() + 1);
         *self.book.lock() = Some(Book::new(pair.clone(), orders));
         // Sending fails only if the market has no subscriber.
         let _ = self.updates.send(None);
         loop {
-            self.position.send_replace(Some((pair.pair, feed.next_index() - 1)));
+            self.position.send_replace(Some(feed.next_index() - 1));
             tokio::task::coop::consume_budget().await;
             let update = feed.next_update().await?;
+            if update
+                .changes
+                .iter()
+                .any(|change| directory.get_pair(pair.shard, change.pair).is_none())
+            {
+                while let Err(ClientError::ReadTimeout(_)) =
+                    reader.sdk.get_markets(pair.shard).await
+                {}
+                directory = reader.sdk.get_directory();
+            }
             let mut book = self.lock_book();
-            if let Some(update) = book.apply_update(&update, Time(feed.time()))? {
+            if let Some(update) = book.apply_update(&update, Time(feed.time()), &directory)? {
                 let _ = self.updates.send(Some(Arc::new(update)));
             }
         }

@@ -19,7 +19,7 @@ use crate::health::HealthMonitor;
 use history::ShardHistory;
 use parking_lot::Mutex;
 use qcx_client::Pair;
-use qcx_protocol::{PairId, ShardId};
+use qcx_protocol::ShardId;
 use std::collections::HashMap;
 use std::sync::Arc;
 use tokio::runtime::Handle;
@@ -72,8 +72,7 @@ impl MarketData {
     fn follow_pair(&self, pair: &Pair) -> Arc<Market> {
         let create_market = || {
             let market = Arc::new(Market::new(pair.name.clone(), self.follow_history(pair)));
-            let probes = self.health.get_probe(pair.shard).subscribe();
-            self.runtime.spawn(market.clone().follow_book(self.reader.clone(), probes));
+            self.runtime.spawn(market.clone().follow_book(self.reader.clone()));
             market
         };
         self.markets.lock().entry(pair.name.clone()).or_insert_with(create_market).clone()
@@ -88,12 +87,7 @@ impl MarketData {
             }
             return Ok(0);
         }
-        let depth = self.reader.sdk.get_depth(pair, 1).await?.value;
-        // The book of a listing that has been replaced is empty.
-        if depth.bids.is_empty() && depth.asks.is_empty() {
-            self.reader.sdk.get_markets(pair.shard).await?;
-        }
-        Ok(depth.feed_index)
+        Ok(self.reader.sdk.get_depth(pair, 1).await?.value.feed_index)
     }
 
     pub async fn get_market(&self, name: &str, freshness: Freshness) -> ApiResult<Arc<Market>> {
@@ -101,14 +95,10 @@ impl MarketData {
         let pair = directory.find_pair(name)?;
         let market = self.follow_pair(pair);
         let min_index = self.find_min_index(pair, freshness).await?;
-        let is_reached = |(id, index): (PairId, u64)| {
-            index >= min_index
-                && self.reader.sdk.get_directory().find_pair(name).is_ok_and(|pair| pair.pair == id)
-        };
         let mut position = market.position.subscribe();
         let catch_up = async {
             market.history.wait_for_update(min_index).await;
-            position.wait_for(|position| position.is_some_and(is_reached)).await.map(drop)
+            position.wait_for(|&position| position >= Some(min_index)).await.map(drop)
         };
         if tokio::time::timeout(self.reader.timeout, catch_up).await.is_err() {
             let message = format!("the gateway is still reading the book of {name}");

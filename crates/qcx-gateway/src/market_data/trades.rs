@@ -19,7 +19,7 @@ const STATISTICS_INTERVAL_S: u64 = 60;
 
 #[derive(Serialize)]
 pub struct Trade {
-    trade_id: String,
+    trade_id: Option<TradeId>,
     price: Amount,
     quantity: Amount,
     taker_side: Side,
@@ -29,7 +29,7 @@ pub struct Trade {
 /// A trade in ticks and lots.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct TradeRecord {
-    /// `None` under rules version 1, where the position in the feed serves as the ID.
+    /// `None` under rules version 1, whose market feed has no trade IDs.
     id: Option<TradeId>,
     feed_index: u64,
     change_index: usize,
@@ -53,10 +53,7 @@ pub fn iter_trades(update: &MarketUpdate, time: Timestamp) -> impl Iterator<Item
 impl TradeRecord {
     pub fn to_trade(self, pair: &Pair) -> Trade {
         Trade {
-            trade_id: match self.id {
-                Some(id) => id.to_string(),
-                None => format!("{}-{}-{}", pair.shard, self.feed_index, self.change_index),
-            },
+            trade_id: self.id,
             price: scale_step(pair.tick_size, self.change.price.0),
             quantity: scale_step(pair.lot_size, self.change.quantity.0),
             taker_side: self.change.side.opposite(),
@@ -165,7 +162,9 @@ impl PairView<'_> {
     pub fn list_trades(&self, last_index: u64, max_count: usize) -> Vec<Trade> {
         let trades = (self.listings.iter())
             .flat_map(|(pair, history)| history.trades.iter().map(move |trade| (pair, trade)));
-        let trades = trades.rev().skip_while(|(_, trade)| trade.feed_index > last_index);
+        // Beyond this count, a listing's evicted trades would be missing between two listings.
+        let trades = trades.rev().take(MAX_TRADE_COUNT);
+        let trades = trades.skip_while(|(_, trade)| trade.feed_index > last_index);
         trades.take(max_count).map(|(pair, trade)| trade.to_trade(pair)).collect()
     }
 
