@@ -54,11 +54,22 @@ pub fn read_table<const N: usize>(
         if position.record() <= header.record_count || record.iter().all(is_blank) {
             continue;
         }
-        let result = check_record(&record, header.names.len()).and_then(|()| {
+        let result = check_record(&record, &header, required_count).and_then(|()| {
             parse_row(std::array::from_fn(|index| {
                 let bytes = field_indices[index].and_then(|field_index| record.get(field_index));
                 let bytes = bytes.unwrap_or_default().trim_ascii();
-                Field { column: columns[index], bytes, decimal_mark: &decimal_mark }
+                let next_index = field_indices[index].map(|field_index| field_index + 1);
+                let may_be_split = header.separator == b','
+                    && (record.len() > header.names.len() || !field_indices.contains(&next_index));
+                let continuation =
+                    next_index.filter(|_| may_be_split).and_then(|next| record.get(next));
+                Field {
+                    column: columns[index],
+                    bytes,
+                    continuation: continuation.unwrap_or_default(),
+                    separator: header.separator,
+                    decimal_mark: &decimal_mark,
+                }
             }))
         });
         if let Err(cause) = result {
@@ -79,7 +90,16 @@ fn is_blank(bytes: &[u8]) -> bool {
     bytes.trim_ascii().is_empty()
 }
 
-fn check_record(record: &ByteRecord, column_count: usize) -> Result<(), String> {
+fn check_record(record: &ByteRecord, header: &Header, required_count: usize) -> Result<(), String> {
+    // An unclosed quote in an ignored column hides the rows up to the next quote or the file's end.
+    for field in record.iter().filter(|field| field.contains(&b'\n') || field.contains(&b'\r')) {
+        let value_count = field.split(|&byte| byte == header.separator).count();
+        if value_count >= required_count || field.ends_with(b"\n") {
+            let start = String::from_utf8_lossy(&field[..field.len().min(MAX_VALUE_BYTES)]);
+            return Err(format!("the quote before {start:?} is not closed on its line"));
+        }
+    }
+    let column_count = header.names.len();
     if record.len() > column_count && !record.iter().skip(column_count).all(is_blank) {
         return Err(format!(
             "the row has {} fields but the header has {column_count}; quote values that contain \
@@ -87,12 +107,29 @@ fn check_record(record: &ByteRecord, column_count: usize) -> Result<(), String> 
             record.len()
         ));
     }
-    // An unclosed quote in an ignored column would otherwise hide all the following rows.
-    let line_break_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
-    if line_break_count > 0 && record.as_slice().ends_with(b"\n") {
-        return Err(format!(
-            "a quote opened within the last {line_break_count} lines is not closed"
-        ));
+    Ok(())
+}
+
+/// Whether a mark between `left` and `right` may be a thousands separator.
+fn may_be_grouped(left: &[u8], right: &[u8]) -> bool {
+    (1..=3).contains(&left.len())
+        && left[0] != b'0'
+        && right.len() == 3
+        && left.iter().chain(right).all(u8::is_ascii_digit)
+}
+
+/// Fails if a row of `title`, the text above the header, has enough values to be a data row.
+fn check_title(title: &[u8], required_count: usize) -> Result<(), String> {
+    let records = SEPARATORS.map(|separator| create_reader(title, separator).into_byte_records());
+    for record in records.into_iter().flatten().flatten() {
+        let value_count = record.iter().filter(|field| !is_blank(field)).count();
+        if value_count >= required_count {
+            let line = record.position().map_or(1, csv::Position::line);
+            return Err(format!(
+                "line {line} has {value_count} values but is above the header; remove it, or move \
+                 it below the header"
+            ));
+        }
     }
     Ok(())
 }
@@ -109,12 +146,14 @@ impl Header {
     /// Finds the first record that names the most `columns`, under any separator.
     fn find(prefix: &[u8], columns: &[&str], required_count: usize) -> Result<Self, String> {
         let (mut header, mut best_match_count) = (Self::default(), 0);
+        let mut title_length = 0;
         for separator in SEPARATORS {
             let records = create_reader(prefix, separator).into_byte_records().flatten();
             for (record, record_count) in records.zip(1..) {
                 let names: Vec<_> = record.iter().map(|name| match_column(name, columns)).collect();
                 let match_count = names.iter().filter(|name| columns.contains(&&name[..])).count();
                 if match_count > best_match_count {
+                    title_length = record.position().map_or(0, csv::Position::byte) as usize;
                     (header, best_match_count) =
                         (Self { separator, record_count, names }, match_count);
                 }
@@ -133,6 +172,7 @@ impl Header {
                 _ => {}
             }
         }
+        check_title(&prefix[..title_length], required_count)?;
         Ok(header)
     }
 }
@@ -174,6 +214,9 @@ fn parse_decimal(text: &str) -> Result<Amount, AmountError> {
 pub struct Field<'a> {
     column: &'static str,
     pub bytes: &'a [u8],
+    /// The next field, if an unquoted comma may have split it from this one.
+    continuation: &'a [u8],
+    separator: u8,
     /// The decimal mark that earlier values of the file use.
     decimal_mark: &'a Cell<Option<u8>>,
 }
@@ -218,12 +261,12 @@ impl<'a> Field<'a> {
         })
     }
 
-    /// Parses a positive decimal, with a decimal point or an unambiguous decimal comma.
+    /// Parses a positive decimal, with an unambiguous decimal point or comma.
     pub fn parse_amount(self) -> Result<Amount, String> {
         let text = self.require_text()?;
         let mark = text.bytes().find(|byte| b".,".contains(byte));
+        self.check_thousands_separator(text, mark)?;
         let parsed = if mark == Some(b',') {
-            self.check_decimal_comma(text)?;
             parse_decimal(&text.replace(',', "."))
         } else {
             parse_decimal(text)
@@ -243,14 +286,24 @@ impl<'a> Field<'a> {
         (amount.0 > 0).then_some(amount).ok_or_else(|| self.describe_error("must be positive"))
     }
 
-    fn check_decimal_comma(self, text: &str) -> Result<(), String> {
-        let (integer, fraction) = text.split_once(',').unwrap_or_default();
-        let may_be_grouped =
-            fraction.len() == 3 && (1..=3).contains(&integer.len()) && !integer.starts_with('0');
-        let is_ambiguous = may_be_grouped && self.decimal_mark.get() != Some(b',');
-        if is_ambiguous || fraction.contains(['.', ',']) {
+    fn check_thousands_separator(self, text: &str, mark: Option<u8>) -> Result<(), String> {
+        let Some((integer, fraction)) = text.split_once(['.', ',']) else {
+            let next = self.continuation.trim_ascii_end().split(|&byte| byte == b'.').next();
+            if may_be_grouped(self.bytes, next.unwrap_or_default()) {
+                return Err(self.describe_error(format_args!(
+                    "the comma after it may be a thousands separator; remove it, or write {text}.0"
+                )));
+            }
+            return Ok(());
+        };
+        // Locales that group digits with a point do not separate fields with a comma.
+        let is_decimal_mark =
+            self.decimal_mark.get() == mark || (mark, self.separator) == (Some(b'.'), b',');
+        if !is_decimal_mark && may_be_grouped(integer.as_bytes(), fraction.as_bytes())
+            || fraction.contains(['.', ','])
+        {
             return Err(self.describe_error(
-                "the comma may be a thousands separator; use a decimal point and no separators",
+                "the value may have a thousands separator; remove it, or append a 0 to the decimals",
             ));
         }
         Ok(())

@@ -55,7 +55,9 @@ fn converts_every_action_to_its_event() {
 #[test]
 fn reads_saved_variants_like_the_clean_files() {
     let expected = read_modified(str::to_owned).unwrap();
-    let variants: [fn(&str) -> String; 11] = [
+    let variants: [fn(&str) -> String; 13] = [
+        |text| text.replace('\n', ",\"two, short\nlines\"\n"),
+        |text| text.replace('\n', ",\n").replacen(",\n", "\n", 1),
         |text| text.replace("0.0001", "1e-04").replace("0.25", "2.5E-1"),
         |text| format!("\u{feff}{}", text.replace('\n', "\r\n")),
         |text| text.replace('\n', "\r"),
@@ -96,6 +98,36 @@ fn errors_name_the_file_line_value_and_cause() {
         ("0.0001", "0.00000000000000001", "markets.csv, line 2", "18 decimal places"),
         ("BTC,USD", "=BTC,USD", "markets.csv, line 2: base \"=BTC\"", "letters and digits"),
         ("gtc,", "gtc,\"", "orders.csv", "not closed"),
+        (
+            "amount\n1,1,USD,1000000\n2,1,BTC,5",
+            "amount,note\n1,1,USD,1,\"a\n2,1,BTC,5,\"b\"",
+            "deposits.csv, line 3",
+            "not closed",
+        ),
+        (
+            "account,shard,asset",
+            "account,asset,amount\n3,1,USD,1\naccount,shard,asset",
+            "deposits.csv",
+            "above the header",
+        ),
+        (
+            "amount\n1,1,USD,1000000",
+            "amount,note\n1,1,USD,100,000,",
+            "deposits.csv, line 2",
+            "thousands",
+        ),
+        (
+            "amount\n1,1,USD,1000000",
+            "amount,note\n1,1,USD,100,000.5",
+            "deposits.csv, line 2",
+            "thousands",
+        ),
+        (
+            DEPOSITS,
+            "account;shard;asset;amount\n1;1;USD;100.000\n",
+            "deposits.csv, line 2",
+            "thousands",
+        ),
     ];
     for (original, replacement, location, cause) in cases {
         for line_ending in ["\n", "\r\n"] {
