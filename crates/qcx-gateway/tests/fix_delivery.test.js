@@ -110,30 +110,30 @@ test("an order of an earlier tick size keeps its status", async (context) => {
 });
 
 test("a status is no older than the reports before it", async (context) => {
-  const ORDER_COUNT = 300;
+  const [MISSED_COUNT, LIVE_COUNT] = [8000, 300];
   const venue = await Venue.start(context);
-  venue.runCommand(`deposit 200 SOL -a ${SELLER}`);
-  venue.runCommand(`deposit 100000 USD --pair SOL-USD -a ${BUYER}`);
   const first = new FixClient(venue);
   await first.assertLogon("141=Y", "35=A");
   await first.assertExchange("D", ASK, "150=0");
-  await first.assertExchange("D", "11=b|55=SOL-USD|54=2|40=2|44=100|38=200", "150=0");
   await first.assertExchange("5", "58=done", "35=5");
   const stream = await venue.openStream(BUYER);
-  for (let index = 0; index < 60 * ORDER_COUNT; index++)
-    stream.sendCall(
-      "place_order",
-      createOrder(`missed-${index}`, "buy", "100", "0.01", { pair: "SOL-USD" }),
-    );
-  await waitUntil(() => stream.messages.length === 60 * ORDER_COUNT);
+  const placeBid = (id) => stream.sendCall("place_order", createOrder(id, "buy", "100", "0.001"));
+  for (let index = 0; index < MISSED_COUNT; index++) placeBid(`missed-${index}`);
+  await waitUntil(() => stream.messages.length === MISSED_COUNT);
+  // The session reads this update of shard 1 after all those of shard 0.
+  venue.runCommand(`deposit 1 SOL -a ${SELLER}`);
+  await venue.sendRequest(SELLER, "GET", "orders");
   const second = new FixClient(venue);
   second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
-  for (let index = 0; index < ORDER_COUNT; index++) {
-    second.sendMessage("H", `11=a|${TARGET}`);
-    stream.sendCall("place_order", createOrder(`${index}`, "buy", "100", "0.01"));
+  second.sendMessage("H", `11=a|${TARGET}`);
+  for (let index = 0; index < LIVE_COUNT; index++) {
+    placeBid(`live-${index}`);
     await sleep(1);
   }
-  const reports = await second.assertAnswers("35=A", ...Array(62 * ORDER_COUNT).fill("35=8"));
+  const reports = await second.assertAnswers(
+    "35=A",
+    ...Array(MISSED_COUNT + LIVE_COUNT + 1).fill("35=8"),
+  );
   const quantities = reports
     .filter((report) => report[11] === "a")
     .map((report) => Number(report[14]));

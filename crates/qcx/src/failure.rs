@@ -38,6 +38,19 @@ impl Failure {
     }
 }
 
+/// An unavailable shard says nothing about an earlier run with the same `--id`. Only a failure that
+/// names the ID has the shard's proof that it is unused.
+pub fn mark_outcome_unknown(error: &mut anyhow::Error, id: OrderNumber) {
+    if let Some(failure @ Failure { kind: FailureKind::Unavailable, id: None, .. }) =
+        error.downcast_mut()
+    {
+        (failure.kind, failure.id) = (FailureKind::UnknownOutcome, Some(id));
+        failure.message += &format!(
+            "\nThis run sent nothing, but an earlier one with --id {id} may have executed"
+        );
+    }
+}
+
 /// Prints a JSON error to standard output, or a text error to standard error.
 pub fn print_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     let failure = error.downcast_ref::<Failure>();

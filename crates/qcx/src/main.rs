@@ -18,9 +18,11 @@ mod session;
 mod stored_history;
 mod submission;
 
-use clap::Parser;
+use clap::{ArgMatches, Args, CommandFactory, Parser};
 use failure::{Failure, FailureKind};
+use qcx_protocol::OrderNumber;
 use std::process::ExitCode;
+use submission::EventArguments;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -62,7 +64,26 @@ fn main() -> ExitCode {
     };
     match command.run(&context) {
         Ok(report) => report.finish(context.is_json),
-        Err(error) => failure::print_error(&error, context.is_json),
+        Err(mut error) => {
+            if let Some(id) = find_event_id(&CommandLine::command().get_matches()) {
+                failure::mark_outcome_unknown(&mut error, id);
+            }
+            failure::print_error(&error, context.is_json)
+        }
+    }
+}
+
+/// Returns the `--id` of a command that has `EventArguments`.
+fn find_event_id(matches: &ArgMatches) -> Option<OrderNumber> {
+    match matches.subcommand() {
+        Some((_, matches)) => find_event_id(matches),
+        None => {
+            matches
+                .try_contains_id(EventArguments::group_id()?.as_str())
+                .ok()
+                .filter(|&has| has)?;
+            matches.get_one("id").copied()
+        }
     }
 }
 

@@ -5,7 +5,10 @@ use crate::decimals::ShardFormatter;
 use crate::failure::{Failure, FailureKind};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures_util::future::{join_all, select_ok};
-use qcx_client::{Client, ClientConfig, ClientError, Pair, Verified, Wait};
+use qcx_client::{
+    Account, Client, ClientConfig, ClientError, Execution, Pair, ReadTimeout, SubmissionFailure,
+    Verified, Wait,
+};
 use qcx_protocol::controls::ShardControls;
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::genesis::Authority;
@@ -15,7 +18,6 @@ use qcx_protocol::topology::{NodeAddress, Topology};
 use qcx_protocol::*;
 use std::time::{Duration, Instant};
 
-const LISTING_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Time to connect to the nodes of a local cluster that `qcx cluster up` did not start.
 const STOPPED_CHECK_DELAY: Duration = Duration::from_millis(500);
@@ -160,6 +162,27 @@ impl Session {
         Ok(self.read_shards(&[shard], |_| read())?.remove(0))
     }
 
+    /// Returns `None` if `number` has not executed, or if the key may not read its outcome.
+    pub fn fetch_outcome(
+        &self,
+        account: &Account,
+        shard: ShardId,
+        authorizer: Authorizer,
+        number: OrderNumber,
+    ) -> Result<Option<Execution>> {
+        use SubmissionFailure::{OutcomeInaccessible, Unknown};
+        // The SDK reports a lookup's failures as those of a submission.
+        self.read_shard(shard, async || {
+            match account.get_outcome(shard, authorizer, number).await {
+                Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => Ok(None),
+                Err(ClientError::Submission { failure: Unknown { last_refusal }, .. }) => {
+                    Err(ReadTimeout { last_refusal }.into())
+                }
+                result => result,
+            }
+        })
+    }
+
     /// Fetches the certified update of a withdrawal or a transfer's debit from the venue's history.
     /// Returns `None` if `number` is unused. `key` is a custodian's, or may read the account.
     pub fn fetch_debit(
@@ -223,26 +246,20 @@ impl Session {
         self.read_shard(self.resolve_pair_shard(name)?, || self.client.find_pair(name))
     }
 
-    /// Like `resolve_market`, but a stalled shard does not keep the event from being sent. An
-    /// outdated listing is safe here, because the shard rejects its ID.
-    pub fn resolve_event_market(&self, name: &str) -> Result<Pair> {
-        self.connect_shard(self.resolve_pair_shard(name)?)?;
-        match self.client.with_timeout(LISTING_READ_TIMEOUT).find_pair(name).wait() {
-            Err(ClientError::ReadTimeout(_)) => {
-                Ok(self.client.get_directory().find_pair(name)?.clone())
-            }
-            result => Ok(result?),
-        }
-    }
-
     /// Asks the cluster only for a name that is not in the directory.
     pub fn resolve_pair_shard(&self, name: &str) -> Result<ShardId> {
-        if self.client.get_directory().find_pair(name).is_err() {
-            self.fetch_listings(&self.list_shards())
-                .with_context(|| format!("pair {name:?} is not in the genesis file"))?;
+        if let Ok(pair) = self.client.get_directory().find_pair(name) {
+            return Ok(pair.shard);
         }
-        (self.client.get_directory().find_pair(name).map(|pair| pair.shard))
-            .map_err(|error| anyhow::anyhow!("{error}; `qcx markets` prints the pairs"))
+        self.connect_any_shard(&self.list_shards())?;
+        match self.client.find_pair(name).wait() {
+            Ok(pair) => Ok(pair.shard),
+            Err(ClientError::ReadTimeout(cause)) => bail!(Failure::new(
+                FailureKind::Unavailable,
+                format!("pair {name:?} is not in a shard that answered: {cause}")
+            )),
+            Err(error) => bail!("{error}; `qcx markets` prints the pairs"),
+        }
     }
 
     /// Asks the cluster only for a name that is not in the directory.

@@ -7,8 +7,8 @@ use crate::json_file::{PendingFile, read_json};
 use crate::report::{Report, join_values, print_notice};
 use crate::session::Session;
 use anyhow::{Result, ensure};
-use qcx_client::{Account, ClientError, Execution, SubmissionFailure, Wait};
-use qcx_protocol::event::{Action, Event};
+use qcx_client::{Account, ClientError, Execution, Pair, SubmissionFailure, Wait};
+use qcx_protocol::event::{Action, Authorizer, Event};
 use qcx_protocol::outcome::Outcome;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::request::Approval;
@@ -72,6 +72,53 @@ impl SenderArguments {
         let submission = self.create_submission(session, shard, action)?;
         Ok(submission.execute(session, self.event.receipt_path.as_deref())?.0)
     }
+
+    /// Whether `--id` has executed. The checks of a new event do not apply to such a repetition.
+    pub fn is_repetition(
+        &self,
+        session: &Session,
+        shard: ShardId,
+        authorizer: Authorizer,
+    ) -> Result<bool> {
+        let Some(id) = self.event.id else { return Ok(false) };
+        let account = self.account.open_account(session)?;
+        Ok(session.fetch_outcome(&account, shard, authorizer, id)?.is_some())
+    }
+
+    /// Submits the action for the pair's current listing. An earlier run of the command may have
+    /// used another listing, so `create_action` is called again for each, with the executed action.
+    pub fn submit_pair_action(
+        &self,
+        session: &Session,
+        pair_name: &str,
+        create_action: impl Fn(&Pair, Option<&Action>) -> Result<Action>,
+    ) -> Result<Report> {
+        let market = session.resolve_market(pair_name)?;
+        let directory = session.client.get_directory();
+        let list_actions = |executed: Option<&Action>| -> Vec<_> {
+            let listings = directory.iter_listings(&market);
+            listings.filter_map(|listing| create_action(listing, executed).ok()).collect()
+        };
+        let action =
+            create_action(&market, None).or_else(|error| match list_actions(None).pop() {
+                Some(action)
+                    if self.is_repetition(session, market.shard, Authorizer::Account)? =>
+                {
+                    Ok(action)
+                }
+                _ => Err(error),
+            })?;
+        let mut submission = self.create_submission(session, market.shard, action)?;
+        let receipt_file =
+            self.event.receipt_path.as_deref().map(create_receipt_file).transpose()?;
+        let execution = submission.wait_for_execution(session)?;
+        let executed = &execution.event().action;
+        let mut actions = list_actions(Some(executed)).into_iter();
+        if let Some(action) = actions.find(|action| is_same_command(executed, action)) {
+            submission.event.action = action;
+        }
+        Ok(submission.report_execution(session, &execution, receipt_file)?.0)
+    }
 }
 
 #[derive(clap::Args)]
@@ -133,9 +180,21 @@ impl Submission {
         receipt_path: Option<&Path>,
     ) -> Result<(Report, Receipt)> {
         let receipt_file = receipt_path.map(create_receipt_file).transpose()?;
-        let execution = self.wait_for_execution(session)?;
+        self.report_execution(session, &self.wait_for_execution(session)?, receipt_file)
+    }
+
+    fn report_execution(
+        &self,
+        session: &Session,
+        execution: &Execution,
+        receipt_file: Option<PendingFile>,
+    ) -> Result<(Report, Receipt)> {
+        let has_other_bot = (execution.is_resubmission || execution.sent_at.is_none())
+            && self.account.get_bot(execution).wait().map_err(|error| {
+                self.create_unknown_outcome(format!("cannot read the bot of the used ID: {error}"))
+            })? != qcx_client::extract_action_bot(&self.event.action);
         let (mut report, receipt) =
-            (self.describe_result(session, &execution), execution.to_receipt());
+            (self.describe_outcome(session, execution, has_other_bot), execution.to_receipt());
         if let Some(file) = receipt_file {
             let to_failure =
                 |error| self.create_unknown_outcome(format!("the ID has executed, but {error:#}"));
@@ -145,8 +204,18 @@ impl Submission {
     }
 
     pub fn describe_result(&self, session: &Session, execution: &Execution) -> Report {
+        self.describe_outcome(session, execution, false)
+    }
+
+    fn describe_outcome(
+        &self,
+        session: &Session,
+        execution: &Execution,
+        has_other_bot: bool,
+    ) -> Report {
         let mut report = describe_receipt(session, execution);
-        let is_conflict = !is_same_command(&execution.event().action, &self.event.action);
+        let is_conflict =
+            has_other_bot || !is_same_command(&execution.event().action, &self.event.action);
         report.json["is_resubmission"] = json!(execution.is_resubmission || is_conflict);
         report.json["is_id_conflict"] = json!(is_conflict);
         if is_conflict {
@@ -221,7 +290,9 @@ impl Submission {
             }
             _ => FailureKind::Error,
         };
-        Failure::new(kind, format!("account {}, shard {}, {error}", self.account.id(), self.shard))
+        let message = format!("account {}, shard {}, {error}", self.account.id(), self.shard);
+        let is_proved = matches!(error, ClientError::Submission { failure: Expired { .. }, .. });
+        Failure { kind, message, id: is_proved.then_some(self.event.number) }
     }
 
     fn create_unknown_outcome(&self, cause: impl std::fmt::Display) -> Failure {
@@ -260,24 +331,28 @@ pub fn save_receipt(file: PendingFile, receipt: &Receipt) -> Result<Report> {
     Ok(Report::new(format!("Receipt saved to {path}"), json!({"receipt_file": path})))
 }
 
-/// Calls `submit` for each shard in turn. An error names the shards that already have an outcome.
+/// Calls `submit` for all shards concurrently, so that an unavailable shard delays no other. It
+/// returns `None` to skip its shard. An error names the shards that have an outcome.
 pub fn submit_to_shards(
-    shards: impl IntoIterator<Item = ShardId>,
-    mut submit: impl FnMut(ShardId) -> Result<Report>,
-) -> Result<Report> {
-    let (mut reports, mut completed_shards) = (Vec::new(), Vec::new());
-    for shard in shards {
-        match submit(shard) {
-            Ok(report) => reports.push(report),
-            Err(error) if reports.is_empty() => return Err(error),
-            Err(error) => {
-                return Err(error.context(format!(
-                    "completed only in shards {}",
-                    join_values(completed_shards)
-                )));
+    shards: &[ShardId],
+    submit: impl Fn(ShardId) -> Result<Option<Report>> + Sync,
+) -> Result<Vec<Report>> {
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = shards.iter().map(|shard| scope.spawn(|| submit(*shard))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("`submit` panicked")).collect()
+    });
+    let is_completed = |(_, result): &(_, &Result<_>)| matches!(result, Ok(Some(_)));
+    let completed_shards =
+        join_values(shards.iter().zip(&results).filter(is_completed).map(|(shard, _)| shard));
+    match results.into_iter().filter_map(Result::transpose).collect::<Result<_>>() {
+        Err(mut error) if !completed_shards.is_empty() => {
+            if let Some(failure @ Failure { kind: FailureKind::Unavailable, .. }) =
+                error.downcast_mut()
+            {
+                failure.kind = FailureKind::UnknownOutcome;
             }
+            Err(error.context(format!("completed only in shards {completed_shards}")))
         }
-        completed_shards.push(shard);
+        result => result,
     }
-    Ok(Report::join("results", reports))
 }

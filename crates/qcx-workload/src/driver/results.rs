@@ -118,6 +118,8 @@ impl Worker<'_> {
         }
         if !is_preload {
             self.result.samples.push(sample);
+        } else if sample.is_rejected || !sample.is_certified() {
+            self.result.failed_preload_count += 1;
         }
         self.unreported_count += 1;
     }

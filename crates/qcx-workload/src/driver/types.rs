@@ -171,6 +171,8 @@ pub struct LoadResult {
     pub refusal_counts: BTreeMap<String, u64>,
     /// Submissions and reads that failed, by cause.
     pub failure_counts: BTreeMap<String, u64>,
+    /// Preload rows that were rejected or have no receipt.
+    pub failed_preload_count: u64,
     /// Probe resubmissions that returned a receipt.
     pub resubmission_count: u64,
     /// Also covers the reads after the timed phase.
@@ -202,6 +204,7 @@ impl LoadResult {
         for (shard, latency) in other.max_read_latencies {
             self.record_read_latency(shard, latency);
         }
+        self.failed_preload_count += other.failed_preload_count;
         self.resubmission_count += other.resubmission_count;
         self.thread_cpu_times.extend(other.thread_cpu_times);
         self.stalled_phase = self.stalled_phase.or(other.stalled_phase);

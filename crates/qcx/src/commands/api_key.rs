@@ -4,11 +4,12 @@ use crate::describe::list_scopes;
 use crate::report::Report;
 use crate::session::Session;
 use crate::submission::{SenderArguments, submit_to_shards};
-use anyhow::Result;
-use qcx_client::Account;
+use anyhow::{Result, bail, ensure};
+use qcx_client::{Account, ClientError};
 use qcx_protocol::PublicKey;
 use qcx_protocol::event::Action;
 use qcx_protocol::event::{ApiKey, Scopes};
+use qcx_protocol::query::QueryError;
 use serde_json::json;
 
 /// Add, revoke or list an account's API keys
@@ -93,23 +94,37 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
 
 fn change_key(session: &Session, change: &ChangeArguments, action: Action) -> Result<Report> {
     let ChangeArguments { public_key, shard, sender } = change;
-    let mut shards = sender.account.read_shards(session, shard, Account::get_settings)?;
-    if let Action::RevokeKey { .. } = action {
-        shards.retain(|(_, settings)| {
-            settings.api_keys.iter().any(|api_key| api_key.key == *public_key)
-        });
-        anyhow::ensure!(
-            !shards.is_empty(),
-            "{public_key} is not an API key of account {}",
-            sender.account.account
+    let account = sender.account.open_account(session)?;
+    let is_affected = |shard| {
+        let settings =
+            session.read_shard(shard, async || match account.get_settings(shard).await {
+                Err(ClientError::Query(QueryError::Unauthorized)) => Ok(None),
+                result => result.map(Some),
+            })?;
+        let Some(settings) = settings else { return Ok(false) };
+        anyhow::Ok(
+            matches!(action, Action::SetKey(_))
+                || settings.value.api_keys.iter().any(|api_key| api_key.key == *public_key)
+                || sender.is_repetition(session, shard, action.authorizer())?,
+        )
+    };
+    let shards = shard.resolve_shards(session)?;
+    if sender.event.receipt_path.is_some() {
+        let counts = shards.iter().map(|&shard| is_affected(shard).map(usize::from));
+        let count = counts.sum::<Result<usize>>()?;
+        ensure!(
+            count <= 1,
+            "--receipt needs one shard, but the change applies to {count}; pass --pair or --shard"
         );
     }
-    anyhow::ensure!(
-        shards.len() == 1 || sender.event.receipt_path.is_none(),
-        "--receipt needs one shard, but the change applies to {}; pass --pair or --shard",
-        shards.len()
-    );
-    submit_to_shards(shards.into_iter().map(|(shard, _)| shard), |shard| {
-        sender.submit_action(session, shard, action.clone())
-    })
+    let reports = submit_to_shards(&shards, |shard| {
+        is_affected(shard)?
+            .then(|| sender.submit_action(session, shard, action.clone()))
+            .transpose()
+    })?;
+    if reports.is_empty() {
+        sender.account.read_shards(session, shard, Account::get_settings)?;
+        bail!("{public_key} is not an API key of account {}", sender.account.account);
+    }
+    Ok(Report::join("results", reports))
 }

@@ -21,7 +21,7 @@ pub struct Arguments {
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
-    let market = session.resolve_event_market(&arguments.pair)?;
-    let action = Action::Cancel { pair: market.pair, target: arguments.target };
-    arguments.sender.submit_action(session, market.shard, action)
+    arguments.sender.submit_pair_action(session, &arguments.pair, |market, _| {
+        Ok(Action::Cancel { pair: market.pair, target: arguments.target })
+    })
 }

@@ -16,7 +16,7 @@ pub struct Arguments {
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
-    let market = session.resolve_event_market(&arguments.pair)?;
-    let action = Action::CancelAll { pair: market.pair };
-    arguments.sender.submit_action(session, market.shard, action)
+    arguments.sender.submit_pair_action(session, &arguments.pair, |market, _| {
+        Ok(Action::CancelAll { pair: market.pair })
+    })
 }

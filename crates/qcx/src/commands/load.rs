@@ -104,6 +104,9 @@ fn describe_result(result: &LoadResult) -> Report {
          Latency      {latency}",
         result.duration
     );
+    if let count @ 1.. = result.failed_preload_count {
+        text += &format!("\n{count} preload rows were rejected or have no receipt");
+    }
     for (cause, count) in &result.refusal_counts {
         text += &format!("\n{count} refusals, each by one node or the SDK: {cause}");
     }
@@ -116,6 +119,7 @@ fn describe_result(result: &LoadResult) -> Report {
         "events_rejected": rejected_count,
         "events_resubmitted": resubmitted_count,
         "events_refused": refused_count,
+        "preload_rows_failed": result.failed_preload_count,
         "events_per_second": rate,
         "latency_ms": latency,
         "refusals": result.refusal_counts,

@@ -4,9 +4,10 @@ use crate::report::Report;
 use crate::session::Session;
 use crate::submission::{BotArguments, SenderArguments};
 use anyhow::Result;
+use qcx_client::Pair;
 use qcx_protocol::event::{Action, Order, SelfTradePrevention, Side, TimeInForce};
-use qcx_protocol::{Amount, ShardId, Timestamp};
-use std::time::UNIX_EPOCH;
+use qcx_protocol::{Amount, Timestamp};
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Place an order and wait for its receipt
 #[derive(clap::Args)]
@@ -31,7 +32,7 @@ pub struct OrderArguments {
     /// Quantity of the base asset, a multiple of the pair's lot size
     quantity: Amount,
     /// Pair name, such as BTC-USD
-    pair: String,
+    pub pair: String,
     /// Limit price, a multiple of the pair's tick size
     #[arg(long, short)]
     price: Option<Amount>,
@@ -44,7 +45,7 @@ pub struct OrderArguments {
     /// Rest until this UTC time (2030-01-31T16:00:00Z) or for this duration (10m)
     #[arg(long, value_name = "TIME", value_parser = parse_expiry)]
     #[arg(conflicts_with_all = ["time_in_force", "is_market"])]
-    good_till: Option<Timestamp>,
+    good_till: Option<Expiry>,
     /// Which order to cancel when this order would trade with one of the same account
     #[arg(long, default_value = "cancel-maker", ignore_case = true)]
     self_trade: SelfTradeName,
@@ -79,47 +80,71 @@ enum SelfTradeName {
     Both,
 }
 
-fn parse_expiry(text: &str) -> Result<Timestamp, &'static str> {
+#[derive(Clone, Copy)]
+enum Expiry {
+    Absolute(Timestamp),
+    Relative(Duration),
+}
+
+impl Expiry {
+    /// A duration counts from the command's first run, whose action is `executed`.
+    fn resolve_time(self, executed: Option<&Action>) -> Timestamp {
+        match (self, executed) {
+            (Self::Absolute(time), _) => time,
+            (_, Some(Action::Place(order) | Action::Replace { order, .. }))
+                if let TimeInForce::GoodTillTime(time) = order.time_in_force =>
+            {
+                time
+            }
+            (Self::Relative(duration), _) => {
+                Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default() + duration
+            }
+        }
+    }
+}
+
+fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
     if let Ok(duration) = humantime::parse_duration(text) {
-        return Ok(Timestamp::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default() + duration);
+        return Ok(Expiry::Relative(duration));
     }
     let time = humantime::parse_rfc3339(text).map_err(
         |_| "expected a UTC time such as 2030-01-31T16:00:00Z, or a duration such as 10m",
     )?;
-    Ok(Timestamp::ZERO + time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    Ok(Expiry::Absolute(Timestamp::ZERO + time.duration_since(UNIX_EPOCH).unwrap_or_default()))
 }
 
 impl OrderArguments {
-    pub fn resolve_order(&self, session: &Session) -> Result<(ShardId, Order)> {
-        let market = session.resolve_event_market(&self.pair)?;
-        let order = Order {
+    pub fn resolve_order(&self, market: &Pair, executed: Option<&Action>) -> Result<Order> {
+        let expiry_time = self.good_till.map(|expiry| expiry.resolve_time(executed));
+        Ok(Order {
             pair: market.pair,
             side: match self.side {
                 SideName::Buy => Side::Buy,
                 SideName::Sell => Side::Sell,
             },
-            price: self.price.map(|price| convert_price(&market, price)).transpose()?,
-            quantity: convert_quantity(&market, self.quantity)?,
+            price: self.price.map(|price| convert_price(market, price)).transpose()?,
+            quantity: convert_quantity(market, self.quantity)?,
             time_in_force: match self.time_in_force {
                 Some(TimeInForceName::Gtc) => TimeInForce::Gtc,
                 Some(TimeInForceName::Ioc) => TimeInForce::Ioc,
                 Some(TimeInForceName::Fok) => TimeInForce::Fok,
                 Some(TimeInForceName::PostOnly) => TimeInForce::PostOnly,
                 None if self.is_market => TimeInForce::Ioc,
-                None => self.good_till.map_or(TimeInForce::Gtc, TimeInForce::GoodTillTime),
+                None => expiry_time.map_or(TimeInForce::Gtc, TimeInForce::GoodTillTime),
             },
             self_trade: match self.self_trade {
                 SelfTradeName::Maker => SelfTradePrevention::CancelMaker,
                 SelfTradeName::Taker => SelfTradePrevention::CancelTaker,
                 SelfTradeName::Both => SelfTradePrevention::CancelBoth,
             },
-        };
-        Ok((market.shard, order))
+        })
     }
 }
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
-    let (shard, order) = arguments.order.resolve_order(session)?;
-    arguments.sender.submit_action(session, shard, arguments.bot.assign_bot(Action::Place(order)))
+    arguments.sender.submit_pair_action(session, &arguments.order.pair, |market, executed| {
+        let order = arguments.order.resolve_order(market, executed)?;
+        Ok(arguments.bot.assign_bot(Action::Place(order)))
+    })
 }

@@ -25,8 +25,8 @@ pub struct Arguments {
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
-    let market = session.resolve_event_market(&arguments.pair)?;
-    let quantity = convert_quantity(&market, arguments.quantity)?;
-    let action = Action::Reduce { pair: market.pair, target: arguments.target, quantity };
-    arguments.sender.submit_action(session, market.shard, action)
+    arguments.sender.submit_pair_action(session, &arguments.pair, |market, _| {
+        let quantity = convert_quantity(market, arguments.quantity)?;
+        Ok(Action::Reduce { pair: market.pair, target: arguments.target, quantity })
+    })
 }

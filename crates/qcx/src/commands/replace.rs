@@ -26,7 +26,8 @@ pub struct Arguments {
 
 pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
-    let (shard, order) = arguments.order.resolve_order(session)?;
-    let action = Action::Replace { target: arguments.target, order };
-    arguments.sender.submit_action(session, shard, arguments.bot.assign_bot(action))
+    arguments.sender.submit_pair_action(session, &arguments.order.pair, |market, executed| {
+        let order = arguments.order.resolve_order(market, executed)?;
+        Ok(arguments.bot.assign_bot(Action::Replace { target: arguments.target, order }))
+    })
 }

@@ -5,7 +5,7 @@ use crate::report::Report;
 use crate::session::Session;
 use crate::submission::describe_receipt;
 use anyhow::Result;
-use qcx_client::{Account, ClientError, Execution, ReadTimeout, SubmissionFailure};
+use qcx_client::{Account, Execution};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::query::OrderStatus;
 use qcx_protocol::{OrderNumber, ShardId};
@@ -15,7 +15,7 @@ use serde_json::json;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  qcx status 17 BTC-USD --account 2")]
 pub struct Arguments {
-    /// ID of an order, or of a cancellation or reduction
+    /// ID of an order, or of another of the account's events
     #[arg(value_name = "ORDER_ID")]
     id: OrderNumber,
     /// The order's pair
@@ -28,11 +28,15 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     let (id, shard) = (arguments.id, session.resolve_market(&arguments.pair)?.shard);
     let account = arguments.account.open_account(session)?;
-    let status = session.read_shard(shard, || account.get_order_status(shard, id))?.value;
-    let execution = match status {
-        OrderStatus::Unused => None,
-        _ => session.read_shard(shard, || fetch_outcome(&account, shard, id))?,
-    };
+    let (mut status, mut execution) =
+        fetch_status(session, &account, shard, Authorizer::Account, id)?;
+    // Withdrawals, transfers and key changes have their own IDs.
+    if execution.is_none()
+        && let found @ (_, Some(_)) =
+            fetch_status(session, &account, shard, Authorizer::AccountManagement, id)?
+    {
+        (status, execution) = found;
+    }
     let (state, text, order) = match status {
         OrderStatus::Open(order) => session.format_values(shard, |formatter| {
             let quantity = formatter.format_quantity(order.pair, order.open_quantity);
@@ -43,10 +47,10 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
             )
         })?,
         OrderStatus::Unused => ("unused", "has not executed yet".to_owned(), None),
-        OrderStatus::BelowFloor if execution.is_none() => {
+        OrderStatus::BelowFloor => {
             ("unusable", "has not executed, and is too low to execute now".to_owned(), None)
         }
-        OrderStatus::Closed | OrderStatus::BelowFloor => ("closed", "is closed".to_owned(), None),
+        OrderStatus::Closed => ("closed", "is closed".to_owned(), None),
     };
     let report =
         Report::new(format!("ID {id} {text}"), json!({"id": id, "state": state, "order": order}));
@@ -55,18 +59,15 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     Ok(report.merge(". Its original outcome:\n", Report::new(text, json!({"outcome": json}))))
 }
 
-/// The SDK reports a lookup's failures as those of a submission.
-async fn fetch_outcome(
+fn fetch_status(
+    session: &Session,
     account: &Account,
     shard: ShardId,
+    authorizer: Authorizer,
     id: OrderNumber,
-) -> Result<Option<Execution>, ClientError> {
-    use SubmissionFailure::{BelowFloor, Unknown};
-    match account.get_outcome(shard, Authorizer::Account, id).await {
-        Err(ClientError::Submission { failure: BelowFloor, .. }) => Ok(None),
-        Err(ClientError::Submission { failure: Unknown { last_refusal }, .. }) => {
-            Err(ReadTimeout { last_refusal }.into())
-        }
-        result => result,
+) -> Result<(OrderStatus, Option<Execution>)> {
+    match session.read_shard(shard, || account.get_event_status(shard, authorizer, id))?.value {
+        status @ (OrderStatus::Unused | OrderStatus::BelowFloor) => Ok((status, None)),
+        status => Ok((status, session.fetch_outcome(account, shard, authorizer, id)?)),
     }
 }

@@ -7,7 +7,7 @@ use crate::session::Session;
 use crate::submission::{SenderArguments, describe_receipt};
 use anyhow::{Result, bail, ensure};
 use qcx_client::{Account, ClientError, Execution, Transfer, Wait};
-use qcx_protocol::event::Action;
+use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{Amount, ShardId};
@@ -45,8 +45,9 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
         "--from and --to both select shard {source}, whose pairs share escrow"
     );
     let asset = session.resolve_asset(source, &asset_name)?;
+    let is_new = !sender.is_repetition(session, source, Authorizer::AccountManagement)?;
     ensure!(
-        session.resolve_asset(destination, &asset_name)? == asset,
+        !is_new || session.resolve_asset(destination, &asset_name)? == asset,
         "shards {source} and {destination} list {asset_name} under different asset IDs"
     );
     if session.context.is_local_cluster() && sender.account.key_path.is_none() {
@@ -60,7 +61,9 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     )?;
     let id = debit.event.number;
     let transfer = Transfer { number: id, source, destination, asset, amount };
-    session.read_shard(destination, || debit.account.check_destination(&transfer))?;
+    if is_new {
+        session.read_shard(destination, || debit.account.check_destination(&transfer))?;
+    }
     print_notice(format_args!("If this command is interrupted, repeat it with --id {id}"));
     let (report, receipt) = debit.execute(session, sender.event.receipt_path.as_deref())?;
     if report.failure.is_some() {

@@ -64,7 +64,14 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let has_current_signers = verify_signers(&receipt, chain, &current)
         .map_err(|error| to_failure(format!("is not valid for cluster {cluster_id}: {error}")))?;
 
-    let formatter = ShardFormatter::from_genesis(&genesis, receipt.update.shard);
+    let formatter = match session.as_ref().filter(|_| arguments.key_path.is_some()) {
+        // The custodian needs the name of an asset that was listed after genesis.
+        Some(session) => {
+            session.fetch_listings(&[receipt.update.shard])?;
+            session.get_formatter(receipt.update.shard)
+        }
+        None => ShardFormatter::from_genesis(&genesis, receipt.update.shard),
+    };
     let epoch = current.epoch.max(receipt.committee_changes.len() as Epoch);
     let title = match (has_current_signers, is_online) {
         (true, true) => "Valid receipt".to_owned(),

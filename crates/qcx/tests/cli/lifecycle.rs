@@ -102,10 +102,17 @@ fn an_order_in_a_partition_has_an_unknown_outcome_and_executes_once_when_repeate
     let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
     client.with_timeout(TIMEOUT).wait_until_ready().unwrap();
     let order = "order sell 1 BTC-USD -p 100 -a 1";
-    let id = workspace.run_expecting(&format!("{order} --timeout 3s"), 4)["error"]["id"].take();
+    // An order is not sent without its pair's current listing. A withdrawal needs no read.
+    workspace.run_expecting(&format!("{order} --timeout 3s"), 6);
+    let withdrawal = "withdraw 0.25 BTC --to address -a 1";
+    let [id, withdrawal_id] = [&format!("{order} --id 5"), withdrawal].map(|command| {
+        workspace.run_expecting(&format!("{command} --timeout 3s"), 4)["error"]["id"].take()
+    });
 
     restart_nodes(&mut cluster.nodes, &cluster.topology);
     workspace.assert_result(&format!("{order} --id {id}"), json!({"status": "open"}));
     workspace.assert_result("orders -a 1", json!({"open_orders": [{"id": id}]}));
     changes.assert_next(json!({"asks": [{"quantity": "1"}]}));
+    workspace.run_command(&format!("{withdrawal} --id {withdrawal_id}"));
+    workspace.assert_result("balance -a 1", json!({"balances": [{"available": "0.75"}]}));
 }

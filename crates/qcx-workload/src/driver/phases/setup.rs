@@ -44,18 +44,33 @@ impl TaskSource for Connection {
 #[derive(Default)]
 pub struct Funding {
     next_account: usize,
+    /// Deposits wait for all registrations, because an account number may have another owner.
+    has_registered_all: bool,
 }
 
 impl TaskSource for Funding {
     fn start_tasks(&mut self, worker: &mut Worker, now: Timestamp) -> WakeResult {
         for _ in 0..MAX_ACCOUNTS_PER_ITERATION {
-            let Some(plan) = worker.plan.accounts.get(self.next_account) else { return Ok(None) };
+            let Some(plan) = worker.plan.accounts.get(self.next_account) else {
+                if self.has_registered_all {
+                    return Ok(None);
+                }
+                if worker.count_pending() > 0 {
+                    return Ok(AFTER_NEXT_EVENT);
+                }
+                *self = Self { next_account: 0, has_registered_all: true };
+                continue;
+            };
             if !has_window_space(worker) {
                 return Ok(AFTER_NEXT_EVENT);
             }
             let account = plan.account;
             for (shard, deposits) in plan.deposits.clone() {
-                fund_account(worker, (shard, account), &deposits, now)?;
+                let id = (shard, account);
+                let mut events = list_funding_events(worker.origins[&id].public_key, &deposits);
+                let deposits = events.split_off(1);
+                let events = if self.has_registered_all { deposits } else { events };
+                fund_account(worker, id, &events, now)?;
             }
             self.next_account += 1;
         }
@@ -64,22 +79,25 @@ impl TaskSource for Funding {
 }
 
 /// The events are numbered from 1, so a second run of the workload deposits nothing twice.
+fn list_funding_events(owner_key: PublicKey, deposits: &[Deposit]) -> Vec<Event> {
+    let deposits =
+        deposits.iter().map(|&Deposit { asset, amount, .. }| Action::Deposit { asset, amount });
+    (std::iter::once(Action::Register { owner_key }).chain(deposits).zip(0..))
+        .map(|(action, number)| Event { number: OrderNumber(number), action })
+        .collect()
+}
+
 fn fund_account(
     worker: &mut Worker,
     id @ (shard, account): OriginId,
-    deposits: &[Deposit],
+    events: &[Event],
     now: Timestamp,
 ) -> Result<(), LoadError> {
     let context = worker.context;
-    let OriginState { client, origin, public_key: owner_key, .. } = worker.origins[&id];
+    let OriginState { client, origin, .. } = worker.origins[&id];
     if context.options.is_recording {
         worker.driver.core_mut(client).subscribe_account(origin, FeedStart::Upcoming(1))?;
     }
-    let deposits =
-        deposits.iter().map(|&Deposit { asset, amount, .. }| Action::Deposit { asset, amount });
-    let events: Vec<_> = (std::iter::once(Action::Register { owner_key }).chain(deposits).zip(0..))
-        .map(|(action, number)| Event { number: OrderNumber(number), action })
-        .collect();
     for events in events.chunks(MAX_EVENTS_PER_REQUEST) {
         events.iter().for_each(|event| worker.record_send(id, event, now));
         let statement = ApprovalStatement { shard, account, events, expires_at: Timestamp::MAX };

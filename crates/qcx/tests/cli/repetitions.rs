@@ -1,0 +1,129 @@
+//! A command that is repeated with its `--id`, and commands while one shard is unavailable.
+
+use crate::harness::*;
+use qcx_protocol::GroupId;
+use serde_json::json;
+
+fn assert_same_outcome(workspace: &Workspace, command: &str, change_venue: impl FnOnce()) {
+    let sequence = workspace.run_command(command)["sequence"].as_u64().unwrap();
+    change_venue();
+    workspace.assert_result(command, json!({"is_resubmission": true, "sequence": sequence}));
+}
+
+/// Account 1 has 2 BTC and 100 USD in shard 0. Each shard has its own nodes.
+fn start_separate_shards() -> Workspace {
+    let workspace =
+        Workspace::start_custom_cluster(|spec| (spec.group_count, spec.cell_count) = (2, 2));
+    workspace.run_command("deposit 2 BTC -a 1");
+    workspace.run_command("deposit 100 USD --shard 0 -a 1");
+    workspace
+}
+
+fn kill_second_shard(workspace: &mut Workspace) {
+    let cluster = workspace.cluster.as_mut().unwrap();
+    let group: GroupId = cluster.genesis.shard_groups[1];
+    for node in cluster.nodes.iter_mut().filter(|node| node.info.groups.contains(&group)) {
+        node.kill().unwrap();
+    }
+}
+
+#[test]
+fn repetition_does_not_depend_on_the_clock() {
+    let workspace = Workspace::start_funded_cluster();
+    let order = "order sell 1 BTC-USD -p 100 -a 1 --id 5 --good-till";
+    assert_same_outcome(&workspace, &format!("{order} 10m"), || {});
+    workspace.run_expecting(&format!("{order} 2200-01-01T00:00:00Z"), 7);
+}
+
+#[test]
+fn repetition_does_not_depend_on_the_tick_size() {
+    let workspace = Workspace::start_funded_cluster();
+    // The price is off the second grid.
+    for tick_size in ["0.5", "7"] {
+        assert_same_outcome(&workspace, "order sell 1 BTC-USD -p 100.5 -a 1 --id 5", || {
+            workspace.run_command(&format!("admin set-tick-size BTC-USD {tick_size}"));
+        });
+    }
+    workspace.run_expecting("order sell 1 BTC-USD -p 101.5 -a 1 --id 5", 7);
+    workspace.assert_error("order sell 1 BTC-USD -p 100.5 -a 1 --id 6", 1, "multiple");
+}
+
+#[test]
+fn repetition_does_not_depend_on_the_keys() {
+    let workspace = Workspace::start_funded_cluster();
+    let key = workspace.generate_key("bot.key");
+    workspace.run_command(&format!("api-key add {key} --scopes read -a 1"));
+    for is_resubmission in [false, true] {
+        let expected = json!({"results": [{"is_resubmission": is_resubmission}]});
+        workspace.assert_result(&format!("api-key revoke {key} -a 1 --id 5"), expected);
+    }
+}
+
+#[test]
+fn id_of_another_bot_is_a_conflict() {
+    let workspace = Workspace::start_funded_cluster();
+    let command = "dead-man-switch arm 1h --shard 0 -a 1 --id 7";
+    assert_same_outcome(&workspace, &format!("{command} --bot 1"), || {});
+    for suffix in ["--bot 2", ""] {
+        workspace.run_expecting(&format!("{command} {suffix}"), 7);
+    }
+}
+
+#[test]
+fn status_finds_a_withdrawal() {
+    let workspace = Workspace::start_funded_cluster();
+    workspace.run_command("withdraw 1 BTC --to address -a 1 --id 5");
+    workspace.assert_result("status 5 BTC-USD -a 1", json!({"state": "closed"}));
+    workspace.assert_result("status 6 BTC-USD -a 1", json!({"state": "unused"}));
+}
+
+#[test]
+fn unavailable_shard_does_not_deny_an_executed_id() {
+    let mut workspace = start_separate_shards();
+    let commands =
+        ["transfer 5 USD --from 0 --to 1 -a 1 --id 5", "order buy 1 SOL-USD -p 1 -a 1 --id 5"];
+    commands.iter().for_each(|command| drop(workspace.run_command(command)));
+    kill_second_shard(&mut workspace);
+    for command in commands {
+        workspace.assert_error(&format!("{command} --timeout 1s"), 4, "--id 5");
+    }
+}
+
+#[test]
+fn unavailable_shard_blocks_no_revocation_and_no_other_pair() {
+    let mut workspace = start_separate_shards();
+    let key = workspace.generate_key("bot.key");
+    workspace.run_command(&format!("api-key add {key} --scopes read -a 1"));
+    workspace.run_command("admin list-pair USD BTC --shard 0 --tick-size 1 --lot-size 1");
+    kill_second_shard(&mut workspace);
+    workspace.run_command("order buy 1 USD-BTC -p 1 -a 1");
+    let revocation = format!("api-key revoke {key} -a 1 --timeout 10s");
+    workspace.assert_error(&revocation, 4, "completed only in shards 0");
+    workspace
+        .assert_result("api-key list --shard 0 -a 1", json!({"keys": [{"scopes": ["owner"]}]}));
+}
+
+#[test]
+fn command_during_a_stall_uses_the_current_listing() {
+    let mut workspace = Workspace::start_funded_cluster();
+    workspace.run_command("admin set-tick-size BTC-USD 0.5");
+    workspace.run_command("order sell 1 BTC-USD -p 100 -a 1");
+    let mut cluster = workspace.cluster.take().unwrap();
+    // Nodes with wrong peer addresses accept clients, but form no quorum.
+    let mut broken = cluster.topology.clone();
+    let wrong_address = broken.nodes[0].client_address.clone();
+    broken.nodes.iter_mut().for_each(|node| node.peer_address = wrong_address.clone());
+    for node in &mut cluster.nodes {
+        node.override_topology(&broken).unwrap();
+        node.kill().unwrap();
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    let output = workspace.start_stream("cancel-all BTC-USD -a 1");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    for node in &mut cluster.nodes {
+        node.override_topology(&cluster.topology).unwrap();
+        node.restart().unwrap();
+    }
+    output.assert_next(json!({"is_id_conflict": false}));
+    workspace.assert_result("orders -a 1", json!({"open_orders": []}));
+}
