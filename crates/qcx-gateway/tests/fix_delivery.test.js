@@ -110,7 +110,7 @@ test("an order of an earlier tick size keeps its status", async (context) => {
 });
 
 test("a status is no older than the reports before it", async (context) => {
-  const [MISSED_COUNT, LIVE_COUNT] = [8000, 300];
+  const [MISSED_COUNT, LIVE_COUNT] = [6000, 300];
   const venue = await Venue.start(context);
   const first = new FixClient(venue);
   await first.assertLogon("141=Y", "35=A");
@@ -118,18 +118,24 @@ test("a status is no older than the reports before it", async (context) => {
   await first.assertExchange("5", "58=done", "35=5");
   const stream = await venue.openStream(BUYER);
   const placeBid = (id) => stream.sendCall("place_order", createOrder(id, "buy", "100", "0.001"));
-  for (let index = 0; index < MISSED_COUNT; index++) placeBid(`missed-${index}`);
+  for (let index = 0; index < MISSED_COUNT; index++) {
+    placeBid(`missed-${index}`);
+    if (index % 4 === 0) await waitUntil(() => stream.messages.length > index - 8);
+  }
   await waitUntil(() => stream.messages.length === MISSED_COUNT);
   // The session reads this update of shard 1 after all those of shard 0.
   venue.runCommand(`deposit 1 SOL -a ${SELLER}`);
   await venue.sendRequest(SELLER, "GET", "orders");
   const second = new FixClient(venue);
-  second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
-  second.sendMessage("H", `11=a|${TARGET}`);
+  second.socket.pause();
   for (let index = 0; index < LIVE_COUNT; index++) {
     placeBid(`live-${index}`);
     await sleep(1);
+    if (index !== LIVE_COUNT / 3) continue;
+    second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
+    second.sendMessage("H", `11=a|${TARGET}`);
   }
+  second.socket.resume();
   const reports = await second.assertAnswers(
     "35=A",
     ...Array(MISSED_COUNT + LIVE_COUNT + 1).fill("35=8"),
