@@ -72,3 +72,14 @@ async def test_transfer_to_an_unregistered_shard_is_refunded_once(client, maker)
     for expected_reason in [None, "transfer_already_credited"]:
         assert (await maker.refund_transfer(SOURCE, number=1)).reject_reason == expected_reason
         assert await get_available_dollars(maker, SOURCE) == 1_000_000
+
+
+async def test_transfer_keeps_its_position_among_withdrawals(cluster, maker):
+    cluster.run_command(f"deposit 1 USD --pair {DESTINATION} --account 1")
+    for number in (10, 20):  # Only the first calls wait for the listing.
+        first, transfer, last = await asyncio.gather(
+            maker.withdraw_funds(SOURCE, "USD", 1, "iban", number=number),
+            maker.transfer_escrow(SOURCE, DESTINATION, "USD", 1, number=number + 1),
+            maker.withdraw_funds(SOURCE, "USD", 1, "iban", number=number + 2),
+        )
+        assert first.sequence < transfer.debit.sequence < last.sequence

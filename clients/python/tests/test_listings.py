@@ -90,3 +90,8 @@ async def test_subscriptions_do_not_stay_on_a_replaced_listing(cluster, client, 
                 await anext(book)
     async with client.open_book(PAIR) as book:
         assert book.get_depth().asks[0].price == Decimal("100.5")
+    async with client.open_market_feed(PAIR, first_index=1) as feed:
+        prices = [(await anext(feed)).changes[0].price]
+        while prices[-1] == 100:
+            prices.append((await anext(feed)).changes[0].price)
+        assert prices == [100, 100, Decimal("100.5")]

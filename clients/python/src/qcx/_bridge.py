@@ -51,7 +51,7 @@ class Bridge:
         """Runs every callback with `is_closed` set, and stops the client's thread."""
         if self.is_closed or os.getpid() != self._process_id:
             return
-        self._flush_events()
+        self.flush_events()
         self.is_closed = True
         if self._loop:
             self._loop.remove_reader(self._client)
@@ -137,9 +137,9 @@ class Bridge:
     def _schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            asyncio.get_running_loop().call_soon(self._flush_events)
+            asyncio.get_running_loop().call_soon(self.flush_events)
 
-    def _flush_events(self) -> None:
+    def flush_events(self) -> None:
         self._is_flush_scheduled = False
         if self.is_closed:
             return

@@ -23,6 +23,7 @@ SelfTrade: TypeAlias = Literal["cancel_maker", "cancel_taker", "cancel_both"]
 NumberSpace: TypeAlias = Literal["account", "account_management"]
 _ActionBuilder: TypeAlias = Callable[[Market], wire.Action]
 
+_TransferLocations: TypeAlias = tuple[ExecutionLocation, ExecutionLocation | None]
 _Result = TypeVar("_Result")
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 _TIME_IN_FORCE_BY_NAME: dict[str, wire.TimeInForce] = {
@@ -184,23 +185,27 @@ class Account:
         call with it: the debit and the credit each take effect once.
         """
         session = self._session
-        get_timeout = session.start_timeout()
-        async with session.limit_reads(source_pair):
-            destination = await session.find_shard(destination_pair)
-            source, asset_id = await session.run_with_market(
-                source_pair,
-                lambda market: (market.shard, session.catalog.find_asset(market.shard, asset)),
+        bridge, get_timeout = session.bridge, session.start_timeout()
+        destination, units = await session.find_shard(destination_pair), to_units(amount)
+
+        def start_transfer(market: Market) -> tuple[Call[_TransferLocations], wire.Action]:
+            asset_id = session.catalog.find_asset(market.shard, asset)
+            action = wire.ActionTransferOut(destination, asset_id, from_units(units))
+            encode(wire.Event(number, action))  # Checks the ranges.
+            bridge.flush_events()  # Earlier calls precede the debit.
+            token = bridge.client.start_transfer(
+                self._account_index,
+                number,
+                (market.shard, destination),
+                asset_id,
+                units,
+                get_timeout(),
             )
-        action = wire.ActionTransferOut(destination, asset_id, from_units(to_units(amount)))
-        encode(wire.Event(number, action))  # Checks the ranges.
-        shards = (source, destination)
-        token = session.bridge.client.start_transfer(
-            self._account_index, number, shards, asset_id, to_units(amount), get_timeout()
-        )
-        subject = f"{self._describe_shard(source)} to shard {destination}"
-        debit_location, credit_location = await session.complete_call(
-            session.bridge.start_call(token, number), subject
-        )
+            return bridge.start_call(token, number), action
+
+        source, call, action = await self._start_in_order(source_pair, start_transfer)
+        subject = f"{self._describe_shard(source.shard)} to shard {destination}"
+        debit_location, credit_location = await session.complete_call(call, subject)
         debit = await session.convert_execution(debit_location)
         if debit.action != action:
             raise NumberConflictError(debit)
@@ -305,6 +310,20 @@ class Account:
             await feed.wait_until_open()
             yield feed
 
+    async def _start_in_order(
+        self, pair: str, start_call: Callable[[Market], tuple[Call[_Result], wire.Action]]
+    ) -> tuple[Market, Call[_Result], wire.Action]:
+        started: list[tuple[Market, Call[_Result], wire.Action]] = []
+        try:
+            await self._session.run_with_market(
+                pair, lambda market: started.append((market, *start_call(market)))
+            )
+        except asyncio.CancelledError:
+            for _, call, _ in started:  # The call starts before this task resumes.
+                self._session.bridge.cancel_call(call)
+            raise
+        return started[0]
+
     async def _submit_action(
         self, pair: str, build_action: _ActionBuilder, number: int | None
     ) -> Execution:
@@ -312,21 +331,15 @@ class Account:
             _check_number(number)
         session, bot = self._session, self._bot or 0
         bridge, get_timeout = session.bridge, session.start_timeout()
-        calls: list[Call[tuple[ExecutionLocation, bool]]] = []
 
-        def queue_event(market: Market) -> tuple[Market, wire.Action]:
+        def queue_event(market: Market) -> tuple[Call[tuple[ExecutionLocation, bool]], wire.Action]:
             action = build_action(market)
             encoded = encode(action, wire.Action)
             submission = (self._account_index, market.shard, encoded, number, bot, get_timeout())
-            calls.append(bridge.queue_event(submission))
-            return market, action
+            return bridge.queue_event(submission), action
 
         try:
-            market, action = await session.run_with_market(pair, queue_event)
-        except asyncio.CancelledError:
-            for call in calls:  # The event is queued before this task resumes.
-                bridge.cancel_call(call)
-            raise
+            market, call, action = await self._start_in_order(pair, queue_event)
         except ValueError:
             if number is not None and (
                 original := await self._find_original(pair, build_action, number, get_timeout())
@@ -334,7 +347,7 @@ class Account:
                 return original
             raise
         location, is_conflict = await session.complete_call(
-            calls[0], self._describe_shard(market.shard)
+            call, self._describe_shard(market.shard)
         )
         execution = await session.convert_execution(location)
         if not is_conflict and execution.action != action:

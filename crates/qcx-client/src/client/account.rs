@@ -56,7 +56,7 @@ pub struct Account {
     pub(super) client: Client,
     id: AccountId,
     pub(super) key: Arc<SecretKey>,
-    options: SubmitOptions,
+    pub(super) options: SubmitOptions,
     bot: Option<NonZeroU8>,
 }
 
@@ -132,7 +132,7 @@ impl Account {
         });
     }
 
-    fn create_pending(&self, number: OrderNumber) -> (Reply<Execution>, PendingEvent) {
+    pub(super) fn create_pending(&self, number: OrderNumber) -> (Reply<Execution>, PendingEvent) {
         let (reply, receiver) = oneshot::channel();
         (
             reply,

@@ -1,6 +1,7 @@
 //! The thread-safe handle for applications.
 
 mod account;
+mod held_event;
 mod numbers;
 mod pair_feed;
 mod refund;

@@ -1,5 +1,6 @@
 //! Moves escrow between shards: the receipt of the debit is the proof for the credit.
 
+use super::held_event::HeldEvent;
 use crate::SubmissionFailure::OutcomeInaccessible;
 use crate::{Account, ClientError, Execution};
 use qcx_protocol::event::{Action, Authorizer, Event};
@@ -46,14 +47,16 @@ impl Account {
         let Transfer { number, source, destination, asset, amount } = transfer;
         let account = self.start_timeout();
         let event = Event { number, action: Action::TransferOut { destination, asset, amount } };
+        let held_debit = HeldEvent::new(&account, source, event.clone());
         let debit = match account.get_outcome(source, Authorizer::AccountManagement, number).await {
             Ok(Some(mut debit)) => {
+                drop(held_debit);
                 debit.is_resubmission = true;
                 debit
             }
             Ok(None) | Err(ClientError::Submission { failure: OutcomeInaccessible, .. }) => {
                 account.check_destination(&transfer).await?;
-                account.submit_event(source, event.clone()).await?
+                held_debit.send_event().await?
             }
             Err(error) => return Err(error),
         };
@@ -97,7 +100,8 @@ impl Account {
         let (shard, proof) = TransferProof::from_receipt(receipt)
             .filter(|_| receipt.update.account == self.id())
             .ok_or(ClientError::InvalidTransferReceipt)?;
-        self.submit_action(shard, Action::TransferIn(Box::new(proof))).await
+        // A transfer out of this shard may be waiting for a stalled destination.
+        self.without_chaining().submit_action(shard, Action::TransferIn(Box::new(proof))).await
     }
 }
 

@@ -27,6 +27,9 @@ pub struct ClientConfig {
     pub ping_interval: Duration,
     /// Updates that a subscription of a `Client` buffers before it falls back to history.
     pub subscription_queue_capacity: u32,
+    /// Feeds that are checked per `ping_interval` for a revoked key or a lost last update. Below
+    /// this limit, each feed is checked once in five intervals.
+    pub max_polled_feeds: usize,
     /// Connects to a shard's nodes at the first call that names the shard, not at start.
     pub connects_on_demand: bool,
     /// Seeds the backoff jitter and the choice of replicas. Give each client its own.
@@ -49,6 +52,7 @@ impl Default for ClientConfig {
             call_timeout: Duration::from_millis(200),
             ping_interval: Duration::from_secs(2),
             subscription_queue_capacity: 8192,
+            max_polled_feeds: 256,
             connects_on_demand: false,
             seed: 0,
             committee_changes: Vec::new(),

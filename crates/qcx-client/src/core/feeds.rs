@@ -16,6 +16,7 @@ use std::ops::Bound;
 
 /// Updates behind gaps, over all feeds. Further ones are dropped and fetched from history.
 const MAX_BUFFERED_UPDATES: usize = 16_384;
+const POLLS_PER_ROTATION: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FeedLookup {
@@ -277,8 +278,15 @@ impl Feeds {
         self.synchronize_group(context, lookups, shard.to_dedicated_group());
     }
 
-    /// Synchronizes one feed, in rotation. This finds a last update that only one node delivered.
-    pub fn poll_next_feed(&mut self, context: &mut Context, lookups: &mut Lookups) {
+    /// Synchronizes feeds in rotation. This finds a last update that only one node delivered, and
+    /// a revocation, of which the revoked key gets no update.
+    pub fn poll_feeds(&mut self, context: &mut Context, lookups: &mut Lookups) {
+        let count = self.feed_ids.len().div_ceil(POLLS_PER_ROTATION);
+        (0..count.min(context.config.max_polled_feeds))
+            .for_each(|_| self.poll_next_feed(context, lookups));
+    }
+
+    fn poll_next_feed(&mut self, context: &mut Context, lookups: &mut Lookups) {
         let start = self.last_polled.map_or(Bound::Unbounded, Bound::Excluded);
         let next = self.feed_ids.range((start, Bound::Unbounded)).next();
         self.last_polled = next.or(self.feed_ids.first()).copied();

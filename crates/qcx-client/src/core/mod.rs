@@ -31,6 +31,7 @@ pub use certificate::{Certificate, CertifiedUpdate, VerificationCache};
 pub use config::ClientConfig;
 pub(crate) use messages::decode_frame;
 pub(crate) use outputs::QueuedOutput;
+pub(crate) use pipeline::HoldState;
 pub use types::*;
 pub(crate) use update_lookups::UpdateId;
 
@@ -42,7 +43,7 @@ use feeds::Feeds;
 use lookups::Lookups;
 use outcomes::{DetachCause, DetachedSubmission};
 use pipeline::{ApprovedEvents, REQUEST_OVERHEAD_BYTES, Submission};
-use qcx_protocol::event::Event;
+use qcx_protocol::event::{Authorizer, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::query::{Query, Read};
 use qcx_protocol::request::*;
@@ -190,6 +191,18 @@ impl ClientCore {
         Ok(ids.collect())
     }
 
+    /// `HoldState::Held` must precede the `flush` that follows the submission.
+    pub(crate) fn set_hold_state(
+        &mut self,
+        Origin { shard, account, .. }: Origin,
+        authorizer: Authorizer,
+        id: SubmissionId,
+        state: HoldState,
+    ) {
+        let space = NumberSpace { shard, account, authorizer };
+        self.submissions.set_hold_state(self.context.now, space, id, state);
+    }
+
     /// Moves the deadline of the matching submissions to the present. It scans all pending ones.
     pub fn expire_submissions(&mut self, is_match: impl Fn(SubmissionId) -> bool) {
         self.submissions.expire_submissions(self.context.now, is_match);
@@ -245,8 +258,16 @@ impl ClientCore {
         let id = self.allocate_submission(shard);
         let space = NumberSpace { shard, account, authorizer: event.action.authorizer() };
         let send_deadline = options.deadline.unwrap_or(Timestamp::MAX);
-        let submission =
-            Submission { id, key, event, event_byte_count, options, send_deadline, approved };
+        let submission = Submission {
+            id,
+            key,
+            event,
+            event_byte_count,
+            options,
+            send_deadline,
+            is_held: false,
+            approved,
+        };
         self.submissions.enqueue_submission(self.context.now, space, submission);
         id
     }
@@ -356,7 +377,7 @@ impl ClientCore {
                 };
             self.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
             self.context.sessions.ping_nodes(now);
-            self.feeds.poll_next_feed(&mut self.context, &mut self.lookups);
+            self.feeds.poll_feeds(&mut self.context, &mut self.lookups);
         }
         let has_pending = self.context.pending_submission_count > 0;
         self.pending_since = if has_pending { self.pending_since.min(now) } else { Timestamp::MAX };

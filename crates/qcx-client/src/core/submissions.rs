@@ -1,7 +1,7 @@
 //! Routes submissions, certified records and refusals to their pipelines.
 
 use super::context::Context;
-use super::pipeline::{DigestIndex, Pipeline, SentSubmission, SignedPart, Submission};
+use super::pipeline::{DigestIndex, HoldState, Pipeline, SentSubmission, SignedPart, Submission};
 use super::retry_budget::RetryBudget;
 use super::sessions::THIRD_SESSION_TIMEOUT;
 use super::shrink_table;
@@ -72,6 +72,16 @@ impl Submissions {
         for pipeline in self.pipelines.values_mut() {
             pipeline.expire_submissions(now, &is_match);
         }
+    }
+
+    pub fn set_hold_state(
+        &mut self,
+        now: Timestamp,
+        space: NumberSpace,
+        id: SubmissionId,
+        state: HoldState,
+    ) {
+        self.update_pipeline(space, |pipeline, _| pipeline.set_hold_state(now, id, state));
     }
 
     pub fn send_queued(&mut self, context: &mut Context) {
@@ -177,7 +187,7 @@ impl Submissions {
         self.activate_digest_index(context.now);
         let sent = self.take_submission(context, event, Some(digest))?;
         self.update_pipeline(event.space, |pipeline, _| {
-            pipeline.schedule_successor_retries(event.number)
+            pipeline.schedule_successor_retries(context.now, &sent.submission)
         });
         Some(sent)
     }

@@ -20,3 +20,21 @@ fn resubmission_does_not_release_its_successor_before_a_lost_request() {
         assert_eq!(venue.get_execution(resubmission).sequence(), 7);
     }
 }
+
+#[test]
+fn unchained_resubmission_of_an_expired_event_does_not_release_its_former_successor() {
+    let mut venue = Venue::new();
+    venue.update_replicas(|replica| replica.is_censoring = true);
+    let lost = venue.submit_event(create_buy(1));
+    venue.flush_client();
+    venue.update_replicas(|replica| replica.is_censoring = false);
+    let expired = venue.submit_with_timeout(create_buy(2), 100);
+    venue.flush_client();
+    let successor = venue.submit_event(create_buy(3));
+    venue.run_milliseconds(200);
+    assert!(matches!(venue.get_failure(expired), SubmissionFailure::Expired { .. }));
+    let options = SubmitOptions { is_chained: false, ..Default::default() };
+    venue.core.submit_event(venue.origin, create_buy(2), options).unwrap();
+    venue.run_milliseconds(5000);
+    assert!(venue.get_execution(lost).sequence() < venue.get_execution(successor).sequence());
+}

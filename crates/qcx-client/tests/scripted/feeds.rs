@@ -167,3 +167,28 @@ fn repeated_lookup_fetches_no_update_that_has_arrived_live() {
     assert!(venue.core.statistics().lookup_count > 1);
     assert_feeds_complete(&venue);
 }
+
+#[test]
+fn revocation_ends_a_feed_within_ten_seconds_among_many_others() {
+    let mut venue = Venue::new();
+    for account in (100..200).map(AccountId) {
+        venue
+            .core
+            .subscribe_account(Origin { account, ..venue.origin }, FeedStart::Upcoming(1))
+            .unwrap();
+    }
+    let api_key = derive_test_key("api", 0);
+    let key = api_key.public_key();
+    let action = Action::SetKey(ApiKey { key, scopes: Scopes::ALL });
+    venue.inject_event(TRADER, Event { number: OrderNumber(1), action });
+    venue.run_milliseconds(5);
+    let origin = Origin { key: venue.core.add_key(api_key), ..venue.origin };
+    venue.core.subscribe_account(origin, FeedStart::Resume(1)).unwrap();
+    venue.run_milliseconds(3000);
+    venue.inject_event(TRADER, Event { number: OrderNumber(2), action: Action::RevokeKey { key } });
+    venue.run_milliseconds(10_000);
+    assert!(matches!(
+        venue.events.last(),
+        Some(ClientEvent::FeedUnauthorized(FeedId::Account(_, TRADER)))
+    ));
+}

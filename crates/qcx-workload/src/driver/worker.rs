@@ -112,6 +112,7 @@ impl<'a> Worker<'a> {
         let RunContext { target, options, cache, .. } = self.context;
         for client in 0..self.plan.client_count {
             let config = ClientConfig {
+                max_polled_feeds: 1,
                 max_events_per_request: options.max_events_per_request,
                 max_requests_in_flight: options.max_requests_in_flight,
                 connects_on_demand: true,

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod digests;
+mod holds;
 mod overtaking;
 mod queue;
 mod retries;
@@ -12,9 +13,10 @@ use super::context::Context;
 use super::signing::send_request;
 use super::types::*;
 pub(super) use digests::DigestIndex;
+pub(crate) use holds::HoldState;
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::{ClientMessage, RefusalCause};
-use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, Request};
+use qcx_protocol::request::{Approval, MAX_REQUEST_BYTES, MAX_REQUEST_LIFETIME, Request};
 use qcx_protocol::*;
 use queue::SubmissionQueue;
 use retries::RequestState;
@@ -39,6 +41,7 @@ pub(super) struct Submission {
     pub options: SubmitOptions,
     /// When its retries stop and its requests expire. No later than `options.deadline`.
     pub send_deadline: Timestamp,
+    pub is_held: bool,
     pub approved: Option<Arc<ApprovedEvents>>,
 }
 
@@ -159,6 +162,8 @@ pub(super) struct Pipeline {
     requests: RequestTable,
     /// Numbers that will not execute. The next scan retries the requests that wait for them.
     failed_numbers: Vec<OrderNumber>,
+    /// Failed numbers for which a request may still wait in the shard, and until when.
+    awaited_numbers: foldhash::HashMap<OrderNumber, Timestamp>,
     /// Set during a backoff.
     retry_at: Option<Timestamp>,
     /// Retries since the last result.
@@ -220,6 +225,10 @@ impl Pipeline {
 
     pub fn push(&mut self, now: Timestamp, mut submission: Submission) {
         submission.options.can_overtake &= submission.options.is_chained;
+        // Outside the chain, this event would release such a request before its predecessors.
+        if self.awaited_numbers.contains_key(&submission.event.number) {
+            (submission.options.is_chained, submission.options.can_overtake) = (true, false);
+        }
         self.unchain_if_independent(&mut submission);
         if let SubmitOptions { is_chained: true, deadline: Some(deadline), .. } = submission.options
         {
@@ -382,7 +391,8 @@ impl Pipeline {
                 }
             }
         }
-        self.failed_numbers.extend(sent.iter().map(|sent| sent.submission.event.number));
+        self.awaited_numbers.retain(|_, awaited_until| now < *awaited_until);
+        sent.iter().for_each(|sent| self.schedule_successor_retries(now, &sent.submission));
         self.retry_successors_of_failures();
         if sent.iter().any(|sent| sent.submission.options.is_chained) {
             // A backoff would use up the time until the next shared deadline.

@@ -35,6 +35,13 @@ impl SubmissionQueue {
         self.submissions.iter_mut()
     }
 
+    /// The caller may change its deadline.
+    pub fn find_submission(&mut self, id: SubmissionId) -> Option<&mut Submission> {
+        self.has_unsorted_deadlines = true;
+        let index = self.submissions.binary_search_by_key(&id, |submission| submission.id).ok()?;
+        self.submissions.get_mut(index)
+    }
+
     pub fn push(&mut self, submission: Submission) {
         self.has_unsorted_deadlines = self.submissions.back().is_some_and(|last| {
             self.has_unsorted_deadlines || last.get_deadline() > submission.get_deadline()
@@ -44,13 +51,15 @@ impl SubmissionQueue {
         self.submissions.push_back(submission);
     }
 
-    /// Removes the longest prefix that fits in one request and precedes `end_id`.
+    /// Removes the longest prefix that fits in one request and precedes `end_id` and any held event.
     pub fn take_batch(
         &mut self,
         max_event_count: usize,
         end_id: Option<SubmissionId>,
     ) -> Option<VecDeque<Submission>> {
-        let precedes_end = |submission: &&Submission| end_id.is_none_or(|id| submission.id < id);
+        let precedes_end = |submission: &&Submission| {
+            !submission.is_held && end_id.is_none_or(|id| submission.id < id)
+        };
         let first = self.submissions.front().filter(precedes_end)?;
         let max_count =
             first.approved.as_ref().map_or(max_event_count, |approved| approved.events.len());

@@ -29,9 +29,12 @@ impl InFlightRequest {
 }
 
 impl Pipeline {
-    /// Schedules a retry of the requests that wait for `number`, which will not execute.
-    pub fn schedule_successor_retries(&mut self, number: OrderNumber) {
-        self.failed_numbers.push(number);
+    /// Schedules a retry of the requests that wait for `failed`, which will not execute.
+    pub fn schedule_successor_retries(&mut self, now: Timestamp, failed: &Submission) {
+        if failed.options.is_chained {
+            self.awaited_numbers.insert(failed.event.number, now + MAX_REQUEST_LIFETIME);
+        }
+        self.failed_numbers.push(failed.event.number);
         self.next_scan_at = Timestamp::ZERO;
     }
 

@@ -1,0 +1,73 @@
+//! An event that has its position in call order, but is sent only after a check.
+
+use super::{Account, PendingEvent};
+use crate::core::HoldState;
+use crate::{ClientError, Execution, SubmissionId};
+use qcx_protocol::ShardId;
+use qcx_protocol::event::Event;
+use std::sync::{Arc, OnceLock};
+
+/// Dropping it cancels the event.
+pub(super) struct HeldEvent<'a> {
+    account: &'a Account,
+    shard: ShardId,
+    event: Event,
+    /// Set by the client's thread.
+    id: Arc<OnceLock<SubmissionId>>,
+    /// `None` without chaining, and after the release.
+    pending: Option<PendingEvent>,
+}
+
+impl<'a> HeldEvent<'a> {
+    pub fn new(account: &'a Account, shard: ShardId, event: Event) -> Self {
+        let id = Arc::new(OnceLock::new());
+        let pending = account.options.is_chained.then(|| {
+            let ((reply, pending), event, id) =
+                (account.create_pending(event.number), event.clone(), id.clone());
+            account.client.lock_numbers().record_submission(event.number);
+            account.send_command(shard, move |worker, origin, options| {
+                let (number, authorizer) = (event.number, event.action.authorizer());
+                let result = worker.core_mut().submit_event(origin, event, options);
+                if let Ok(submission) = result {
+                    id.get_or_init(|| submission);
+                    worker.core_mut().set_hold_state(
+                        origin,
+                        authorizer,
+                        submission,
+                        HoldState::Held,
+                    );
+                }
+                worker.register_reply(result, number, reply);
+            });
+            pending
+        });
+        Self { account, shard, event, id, pending }
+    }
+
+    pub async fn send_event(mut self) -> Result<Execution, ClientError> {
+        match self.pending.take() {
+            Some(pending) => {
+                self.set_state(HoldState::Released);
+                pending.await
+            }
+            None => self.account.submit_event(self.shard, self.event.clone()).await,
+        }
+    }
+
+    fn set_state(&self, state: HoldState) {
+        let (id, authorizer) = (self.id.clone(), self.event.action.authorizer());
+        self.account.send_command(self.shard, move |worker, origin, _| {
+            if let Some(&id) = id.get() {
+                worker.core_mut().set_hold_state(origin, authorizer, id, state);
+            }
+        });
+    }
+}
+
+impl Drop for HeldEvent<'_> {
+    fn drop(&mut self) {
+        if self.pending.is_some() {
+            self.set_state(HoldState::Cancelled);
+        }
+    }
+}
