@@ -46,6 +46,12 @@ impl Principal {
         let _ = self.is_revoked.subscribe().wait_for(|&is_revoked| is_revoked).await;
     }
 
+    pub fn check_not_revoked(&self) -> ApiResult<()> {
+        let message = "the client was removed, or its token or settings have changed";
+        let is_valid = !*self.is_revoked.borrow();
+        is_valid.then_some(()).ok_or_else(|| ErrorCode::Unauthenticated.with_message(message))
+    }
+
     /// A client that exceeds its limit with other requests can still lower its exposure.
     pub fn admit_command(&self, is_cancellation: bool) -> ApiResult<()> {
         if is_cancellation {
@@ -64,7 +70,7 @@ impl Principal {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Protocol {
     Rest,

@@ -26,7 +26,7 @@ pub struct GatewayConfig {
     pub thread_count: u16,
     /// How long outcomes, closed orders, reports and sent FIX messages are kept.
     pub history_retention_s: u32,
-    /// How long a client order ID stays reserved after its outcome is pruned. `None` is forever.
+    /// Has no effect, because a client order ID stays reserved forever. Earlier releases read it.
     pub expired_id_retention_s: Option<u32>,
     pub tls: Option<TlsSection>,
     pub fix: Option<FixSection>,

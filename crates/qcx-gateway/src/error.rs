@@ -63,7 +63,13 @@ impl StoreError {
         match self {
             Self::Database(
                 fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)),
-            ) => error.raw_os_error().is_none() || matches!(error.kind(), NotFound | AlreadyExists),
+            ) => {
+                error.raw_os_error().is_none()
+                    || matches!(
+                        error.kind(),
+                        NotFound | AlreadyExists | InvalidInput | IsADirectory | NotADirectory
+                    )
+            }
             Self::Database(fjall::Error::Locked | fjall::Error::Poisoned) => false,
             Self::Database(_) | Self::Decode(_) | Self::Damaged(_) | Self::MissingRecord => true,
             _ => false,

@@ -68,18 +68,13 @@ impl Gateway {
         };
         let sdk = Client::new(genesis, topology, sdk_config.clone())?.with_timeout(timeout);
         let mut tasks = Tasks::new();
-        let orders = OrderEntry::start(config, &sdk, &clients, &mut tasks)?;
+        let receipts = Receipts::new(sdk_config.clone(), timeout);
+        let orders = OrderEntry::start(config, &sdk, &clients, receipts, &mut tasks)?;
         let health = HealthMonitor::start(&sdk, &mut tasks);
-        let feed_reader = FeedReader::new(
-            sdk.clone(),
-            topology,
-            sdk_config.clone(),
-            &config.data_directory,
-            timeout,
-        )?;
+        let feed_reader =
+            FeedReader::new(sdk.clone(), topology, sdk_config, &config.data_directory, timeout)?;
         let services = Arc::new(Services {
             orders,
-            receipts: Receipts::new(sdk_config, timeout),
             market_data: MarketData::start(
                 feed_reader,
                 health.clone(),

@@ -3,7 +3,7 @@
 use crate::clients::ClientRegistry;
 use crate::health::HealthMonitor;
 use crate::market_data::MarketData;
-use crate::orders::{OrderEntry, Receipts};
+use crate::orders::OrderEntry;
 use qcx_client::Client;
 use std::sync::Arc;
 
@@ -11,7 +11,6 @@ pub struct Services {
     pub sdk: Client,
     pub clients: ClientRegistry,
     pub orders: Arc<OrderEntry>,
-    pub receipts: Receipts,
     pub market_data: MarketData,
     pub health: Arc<HealthMonitor>,
 }

@@ -121,7 +121,7 @@ test("two gateways that receive the same requests at once execute each once", as
     });
   }
 
-  // Different requests for different shards can race with one ID. Each keeps its own answer.
+  // Different requests for different shards race with one ID. Each keeps its answer.
   const pairs = ["BTC-USD", "SOL-USD"];
   const placeOrder = (target, pair) => target.placeOrder("reused", "buy", "1", "1", { pair });
   const answers = await Promise.all(pairs.map((pair, index) => placeOrder(venues[index], pair)));

@@ -65,8 +65,13 @@ test("a fill that races with a replace cannot exceed OrderQty", async (context) 
   }
   await venue.placeOrder("bid", "buy", "100", "4");
   await venue.sendRequest(SELLER, "GET", "orders?pair=BTC-USD");
-  await sendConcurrently(`35=D|11=a|${ASK}|44=100|38=10`, `35=G|11=b|41=a|${ASK}|44=101|38=10`);
-  await seller.assertExchange(null, "150=0", "150=F|14=4", "35=9|11=b|434=2|39=1");
+  // The order and its replace wait behind the first request, and are sent together.
+  await sendConcurrently(
+    `35=D|11=first|${ASK}|44=200|38=1`,
+    `35=D|11=a|${ASK}|44=100|38=10`,
+    `35=G|11=b|41=a|${ASK}|44=101|38=10`,
+  );
+  await seller.assertExchange(null, "150=0", "150=0", "150=F|14=4", "35=9|11=b|434=2|39=1");
 
   await sendConcurrently(`35=G|11=c|41=a|${ASK}|44=101|38=9`, `35=G|11=d|41=c|${ASK}|44=102|38=8`);
   await seller.assertExchange(null, "150=5|11=c|38=9|14=4|151=5", "150=5|11=d|38=8|14=4|151=4");

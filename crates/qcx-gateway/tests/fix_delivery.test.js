@@ -1,14 +1,13 @@
 /** A FIX client gets every fill, whatever happens to its Logons and sequence numbers. */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import fs from "node:fs";
-import net from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FixClient } from "./fix_client.js";
 import { BUYER, SELLER, TIMEOUT_MS, Venue, createOrder, waitUntil } from "./harness.js";
 import { Initiator, countUnreadBytes, setSessionStartTime } from "./initiator.js";
+import { addProxiedGateway } from "./proxy.js";
 
 const ASK = "11=a|55=BTC-USD|54=2|40=2|44=100|38=10";
 const TARGET = "55=BTC-USD|54=2";
@@ -149,38 +148,10 @@ test("a status is no older than the reports before it", async (context) => {
   );
 });
 
-/** Starts a gateway whose connections pass a proxy. `holdReplies` returns a function that releases them. */
-async function addProxiedGateway(context, venue, editConfig) {
-  const other = await venue.addGateway(context, editConfig);
-  await other.gateway.sendSignal("SIGKILL");
-  let [topology, gate] = [
-    fs.readFileSync(other.getPath("topology.toml"), "utf8"),
-    Promise.resolve(),
-  ];
-  for (const [address, port] of topology.matchAll(/"127\.0\.0\.1:(\d+)"/g)) {
-    const server = net.createServer((client) => {
-      const node = net.connect(port, "127.0.0.1");
-      client.on("error", () => node.destroy()).pipe(node);
-      node.on("data", (data) => gate.then(() => client.write(data)));
-      node.on("error", () => {}).on("close", () => client.destroy());
-    });
-    await once(server.listen(0, "127.0.0.1").unref(), "listening");
-    topology = topology.replace(address, `"127.0.0.1:${server.address().port}"`);
-  }
-  fs.writeFileSync(other.getPath("topology.toml"), topology);
-  await other.startGateway();
-  const holdReplies = () => {
-    let release;
-    gate = new Promise((resolve) => (release = resolve));
-    return release;
-  };
-  return { venue: other, holdReplies };
-}
-
 test("a replace that executes after its timeout leaves an open order", async (context) => {
   const REQUEST_TIMEOUT_MS = 8000;
   const direct = await Venue.start(context);
-  const { venue, holdReplies } = await addProxiedGateway(context, direct, (config) =>
+  const venue = await addProxiedGateway(context, direct, (config) =>
     config.replace(`${TIMEOUT_MS}`, `${REQUEST_TIMEOUT_MS}`),
   );
   const first = new FixClient(venue);
@@ -191,7 +162,7 @@ test("a replace that executes after its timeout leaves an open order", async (co
   // The report of this fill waits, so the answer to the timeout is built after the next Logon.
   await venue.placeOrder("bid", "buy", "100", "1");
   await venue.sendRequest(SELLER, "GET", "orders");
-  const releaseReplies = holdReplies();
+  venue.proxy.setState("replies-stalled");
   const second = new FixClient(venue);
   second.socket.cork();
   second.sendMessage("A", `34=${first.nextSequence}|98=0|108=300|554=${second.token}`);
@@ -200,7 +171,7 @@ test("a replace that executes after its timeout leaves an open order", async (co
   second.socket.uncork();
   await second.assertAnswers("35=A", "35=5");
   await sleep(REQUEST_TIMEOUT_MS + 5000);
-  releaseReplies();
+  venue.proxy.setState("open");
   await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders/client:new")).status);
   const third = new FixClient(venue);
   third.sendMessage("A", `34=${second.nextSequence}|98=0|108=300|554=${third.token}`);
@@ -209,4 +180,18 @@ test("a replace that executes after its timeout leaves an open order", async (co
   third.sendMessage("H", `11=a|790=last|${TARGET}`);
   await waitUntil(() => received.includes("790=last"));
   assert(received.includes("\x01150=5\x01") && !received.includes("\x0139=4\x01"), received);
+});
+
+test("a request that expired gets its final answer, also after a reload", async (context) => {
+  const venue = await Venue.start(context, (config) => config.replace(`${TIMEOUT_MS}`, "2000"));
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders")).orders);
+  const first = new FixClient(venue);
+  await first.assertLogon("141=Y", "35=A");
+  venue.runCommand("cluster down");
+  await first.assertExchange("D", ASK, "150=A");
+  const configPath = venue.getPath("gateway/gateway.toml");
+  fs.writeFileSync(configPath, fs.readFileSync(configPath, "utf8").replace("= 50000", "= 40000"));
+  await first.waitUntilClosed();
+  venue.runCommand("cluster up");
+  await new FixClient(venue).assertLogon(`34=${first.nextSequence}`, "35=A", "150=C|11=a");
 });

@@ -84,13 +84,10 @@ test("FIX requests execute as the client wrote them", async (context) => {
     // The first cancel arrives while its target is in flight.
     [0, 1].forEach((index) => venue.signalNode(index, "SIGSTOP"));
     client.sendMessage("D", `11=target|${ORDER}`);
-    const refusal = client.assertExchange(
-      "F",
-      "11=c3|41=target|55=BTC-USD|54=1",
-      "35=9|434=1|39=A",
-    );
-    await refusal.finally(() => [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT")));
-    const [order] = await client.assertExchange("0", "112=x", "150=0");
+    client.sendMessage("F", "11=c3|41=target|55=BTC-USD|54=1");
+    const isQueued = client.assertExchange("1", "112=x", "35=0");
+    await isQueued.finally(() => [0, 1].forEach((index) => venue.signalNode(index, "SIGCONT")));
+    const [order] = await client.assertAnswers("150=0", "35=9|434=1|39=0");
     for (const fields of ["55=ETH-USD|54=2", "55=X|54=2", "55=BTC-USD|54=1", `${TARGET}|37=0-1`]) {
       await client.assertExchange("F", `11=c3|41=target|${fields}`, "35=9|434=1|39=0");
       await client.assertExchange(

@@ -4,7 +4,9 @@ import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./
 
 test("a client above its rate limit can still cancel and repeat a request", async (context) => {
   const venue = await Venue.start(context, (config) =>
-    config.replace(/max_requests_per_second.*/, "max_requests_per_second = 1"),
+    config
+      .replace(/request_timeout_ms.*/, "request_timeout_ms = 5000")
+      .replace(/max_requests_per_second.*/, "max_requests_per_second = 1"),
   );
   const placeOrder = (id) => venue.placeOrder(id, "sell", "100", "0.01");
   const [{ order }, stream] = [await placeOrder("first"), await venue.openStream(SELLER)];

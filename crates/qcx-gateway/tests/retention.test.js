@@ -45,12 +45,13 @@ test("a pruned request is refused, and its open order and receipt remain", async
   });
 });
 
-test("expired_id_retention_s frees the IDs of closed orders only", async (context) => {
+test("the former setting expired_id_retention_s frees no ID", async (context) => {
   const venue = await startVenue(context, "expired_id_retention_s = 0");
-  await venue.placeOrder("a-open", "sell", "100", "1");
-  const placeOrder = () =>
-    venue.placeOrder("b-closed", "sell", "100", "1", { time_in_force: "ioc" });
-  const { order } = await placeOrder();
-  await waitUntil(async () => ((await placeOrder()).order ?? order).order_id !== order.order_id);
-  assertIncludes(await venue.placeOrder("a-open", "sell", "100", "1"), { httpStatus: 410 });
+  const placeOrder = (id) => venue.placeOrder(id, "sell", "100", "1", { time_in_force: "ioc" });
+  const { receipt_id } = await placeOrder("first");
+  // Each iteration takes a retention period and a scan of the store.
+  for (const id of ["first", "second", "third"]) {
+    await waitUntil(async () => (await placeOrder(id)).error);
+  }
+  assertIncludes(await placeOrder("first"), { error: { code: "expired", receipt_id } });
 });

@@ -8,7 +8,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
-import { BUYER, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+import { BUYER, EXECUTABLE, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 import { Initiator, setSessionStartTime } from "./initiator.js";
 
 /** Replaces everything but the addresses of a new cluster. */
@@ -115,4 +115,51 @@ test("a gateway directory of release 0.2.0 keeps its outcomes and FIX session", 
   assertIncludes(await standby.sendRequest(BUYER, "DELETE", "orders/client:resting"), {
     order: { status: "cancelled" },
   });
+});
+
+/** Returns the fixture before its first import, and the exchange of its withdrawal. */
+async function prepareImport(context) {
+  const venue = await startFixture(context);
+  await venue.gateway.sendSignal("SIGKILL");
+  fs.rmSync(venue.getPath("gateway/data/cache"), { recursive: true });
+  const exchanges = JSON.parse(fs.readFileSync(`${venue.directory}/exchanges.json`));
+  return [venue, exchanges.find(({ request }) => request[2] === "withdrawals")];
+}
+
+test("imported IDs are kept while their feed is unreadable", async (context) => {
+  const [venue, { request, response }] = await prepareImport(context);
+  venue.runCommand("admin activate-rules");
+  const standby = await venue.addGateway(context);
+  const waitForPublication = (account, id) =>
+    waitUntil(async () => {
+      const answer = await standby.sendRequest(account, "GET", `orders/client:${id}`);
+      return (answer.error ?? answer).receipt_id;
+    });
+  const keyName = `gateway/account-${BUYER}.key`;
+  fs.copyFileSync(venue.getPath(`gateway/account-${SELLER}.key`), venue.getPath(keyName));
+  await venue.startGateway();
+  assertIncludes(await venue.sendRequest(...request), { httpStatus: 504 });
+  await waitForPublication(SELLER, "fix-ask");
+  await venue.gateway.sendSignal("SIGKILL");
+  fs.copyFileSync(standby.getPath(keyName), venue.getPath(keyName));
+  await venue.startGateway();
+  await waitForPublication(BUYER, "withdrawal");
+  assertIncludes(await standby.sendRequest(...request), { ...response, duplicate: true });
+});
+
+test("an imported request without an outcome is resent only after it expired", async (context) => {
+  const [venue, { request }] = await prepareImport(context);
+  // Without the nodes' data, no imported request has executed.
+  venue.runCommand("cluster down");
+  for (const index of [0, 1, 2, 3]) {
+    fs.rmSync(venue.getPath(`nodes/node-${index}/data`), { recursive: true });
+    execFileSync(EXECUTABLE, ["init", "--config", venue.getPath(`nodes/node-${index}/node.toml`)]);
+  }
+  venue.runCommand("cluster up");
+  venue.runCommand("admin activate-rules");
+  for (const shard of [0, 1]) venue.runCommand(`deposit 1000 USD --shard ${shard} -a ${BUYER}`);
+  const startTime = performance.now();
+  await venue.startGateway();
+  assertIncludes(await venue.sendRequest(...request), { httpStatus: 200, duplicate: false });
+  assert(performance.now() - startTime > 3000);
 });

@@ -10,11 +10,13 @@ use super::session_store::Origin;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::orders::{
-    FeedUpdate, OrderEntry, OrderReference, OrderState, ReportStream, Request, Source,
+    Command, Completion, FeedUpdate, OrderEntry, OrderReference, OrderState, ReportStream, Request,
+    RequestOptions, Source,
 };
 use crate::services::Services;
 use crate::values::{ReceiptId, iter_shards};
 use futures_util::FutureExt;
+use parking_lot::Mutex;
 use qcx_client::Client;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -82,7 +84,6 @@ impl Application {
 
     pub fn start_connection(&mut self) {
         let account = self.principal.account;
-        self.orders.activate_account(account);
         (self.logon_indexes, self.logon_index_reads) = Default::default();
         for shard in iter_shards(&self.sdk) {
             let (orders, index) = (self.orders.clone(), Arc::new(OnceLock::new()));
@@ -107,23 +108,7 @@ impl Application {
             return queue_reply(echo, Err(error));
         }
         match instruction {
-            Instruction::Submit(command) => {
-                let request =
-                    Request { client_order_id: Some(echo.client_order_id.clone()), command };
-                self.orders.submit_request(
-                    &self.principal,
-                    Protocol::Fix,
-                    request,
-                    move |result| match result {
-                        Ok(completion) if !completion.duplicate => {}
-                        Err(error) if error.code == ErrorCode::Rejected && !error.duplicate => {}
-                        _ => queue_reply(
-                            echo,
-                            result.map(|result| result.cancelled_count.unwrap_or(0)),
-                        ),
-                    },
-                );
-            }
+            Instruction::Submit(command) => self.submit_command(echo, command),
             Instruction::CancelAllPairs => {
                 let (principal, id) = (self.principal.clone(), echo.client_order_id.clone());
                 match self.orders.cancel_all_pairs(principal, Protocol::Fix, id) {
@@ -144,6 +129,33 @@ impl Application {
                 });
             }
         }
+    }
+
+    fn submit_command(&self, echo: Echo, command: Command) {
+        let request = Request { client_order_id: Some(echo.client_order_id.clone()), command };
+        let (target_order_id, sender) =
+            (echo.order_id, Mutex::new(Some(self.reply_sender.clone())));
+        let queue_reply = Arc::new(move |result: ApiResult<Completion>, is_late: bool| {
+            let is_in_feed = match &result {
+                Ok(completion) => !completion.duplicate,
+                Err(error) => error.code == ErrorCode::Rejected && !error.duplicate,
+            };
+            let mut sender = sender.lock();
+            if let Some(sender) = sender.as_ref().filter(|_| !is_in_feed) {
+                let count = result.map(|result| result.cancelled_count.unwrap_or(0));
+                drop(sender.send((echo.clone(), count)));
+            }
+            // The timeout comes from another thread, and must not follow the final result.
+            sender.take_if(|_| is_late);
+        });
+        let queue_late_reply = queue_reply.clone();
+        let options = RequestOptions {
+            target_order_id,
+            late_reply: Some(Box::new(move |result| queue_late_reply(result, true))),
+            ..Default::default()
+        };
+        let reply = move |result| queue_reply(result, false);
+        self.orders.submit_with_options(&self.principal, Protocol::Fix, request, options, reply);
     }
 
     /// Fails if the request describes its target incorrectly. Order entry reports a missing target.

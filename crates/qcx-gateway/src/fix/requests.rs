@@ -26,6 +26,7 @@ pub enum RequestType {
 }
 
 /// The fields of a request that its answer repeats.
+#[derive(Clone)]
 pub struct Echo {
     pub request_type: RequestType,
     pub client_order_id: Arc<str>,

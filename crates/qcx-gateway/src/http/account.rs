@@ -16,17 +16,22 @@ use qcx_protocol::receipt::Receipt;
 use qcx_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use std::sync::Arc;
 
 const MAX_PAGE_SIZE: usize = 10_000;
 
 type CompletionResponse = ApiResult<Json<Completion>>;
 
-pub async fn execute_request(
+async fn execute_request(
     services: &Services,
-    principal: &Principal,
+    principal: &Arc<Principal>,
     request: Request,
 ) -> CompletionResponse {
-    services.orders.execute_request(principal, Protocol::Rest, request).await.map(Json)
+    services
+        .orders
+        .execute_request(principal, Protocol::Rest, request, Default::default())
+        .await
+        .map(Json)
 }
 
 pub async fn place_order(
@@ -221,5 +226,5 @@ pub async fn get_receipt(
 ) -> ApiResult<Json<Receipt>> {
     let id = ReceiptId::parse(&text)
         .ok_or_else(|| to_invalid_request(format!("{text:?} is not a receipt_id such as 0-17")))?;
-    services.receipts.get_receipt(&services.orders, principal.account, id).await.map(Json)
+    services.orders.get_receipt(principal.account, id).await.map(Json)
 }

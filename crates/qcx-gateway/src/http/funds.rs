@@ -1,9 +1,9 @@
 //! REST endpoints that move escrow: withdrawals, and transfers between shards.
 
-use super::account::execute_request;
 use super::extractors::{Authenticated, Json, SharedServices};
+use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
-use crate::orders::{Command, Request};
+use crate::orders::{Command, Completion, Request, RequestOptions, check_client_order_id};
 use crate::services::Services;
 use crate::values::ReceiptId;
 use qcx_protocol::outcome::Outcome;
@@ -11,6 +11,8 @@ use qcx_protocol::{AccountId, Amount, ShardId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
+use std::time::Instant;
+use tokio::time::timeout_at;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +34,29 @@ pub struct Transfer {
     amount: Amount,
 }
 
+/// Executes `command` if `check` succeeds. Both share one timeout.
+async fn execute_debit(
+    services: &Services,
+    principal: &Arc<Principal>,
+    client_order_id: Arc<str>,
+    command: Command,
+    check: impl Future<Output = ApiResult<()>>,
+) -> ApiResult<Completion> {
+    check_client_order_id(&client_order_id)?;
+    let (orders, received_at) = (&services.orders, Instant::now());
+    let mut options = RequestOptions { received_at: Some(received_at), ..Default::default() };
+    if !orders.is_bound(principal.account, &client_order_id)? {
+        let result = timeout_at(orders.compute_deadlines(received_at).0.into(), check).await;
+        options.admission = match result {
+            Ok(Ok(())) => None,
+            Ok(Err(error)) if error.code != ErrorCode::Unavailable => Some(Err(error)),
+            _ => Some(Err(ErrorCode::NotExecuted.with_message("a shard did not answer in time"))),
+        };
+    }
+    let request = Request { client_order_id: Some(client_order_id), command };
+    orders.execute_request(principal, Protocol::Rest, request, options).await
+}
+
 pub async fn withdraw_funds(
     services: SharedServices,
     Authenticated(principal): Authenticated,
@@ -39,13 +64,8 @@ pub async fn withdraw_funds(
 ) -> ApiResult<Json<Value>> {
     principal.check_withdrawal_permission()?;
     let check_asset = async { Ok(services.sdk.find_asset(shard, &asset).await.map(drop)?) };
-    services
-        .orders
-        .confirm_refusal(principal.account, shard, &client_order_id, check_asset)
-        .await?;
-    let command = Command::Withdraw { shard, asset, amount, address };
-    let request = Request { client_order_id: Some(client_order_id), command };
-    let Json(debit) = execute_request(&services, &principal, request).await?;
+    let command = Command::Withdraw { shard, asset: asset.clone(), amount, address };
+    let debit = execute_debit(&services, &principal, client_order_id, command, check_asset).await?;
     Ok(Json(json!({"receipt_id": debit.receipt_id, "duplicate": debit.duplicate})))
 }
 
@@ -69,17 +89,25 @@ pub async fn transfer_escrow(
         }
         check_withdraw_scope(&services, account, destination).await
     };
-    services.orders.confirm_refusal(account, source, &client_order_id, check_shards).await?;
-    let command = Command::Transfer { source, destination, asset, amount };
-    let request = Request { client_order_id: Some(client_order_id), command };
-    let result = execute_request(&services, &principal, request).await;
+    let (_, answer_deadline) = services.orders.compute_deadlines(Instant::now());
+    // The credit continues after the deadline.
+    let credit_transfer = async |id| {
+        let services = Arc::clone(&services);
+        let credit = tokio::spawn(async move { credit_transfer(&services, account, id).await });
+        match timeout_at(answer_deadline.into(), credit).await {
+            Ok(Ok(result)) => result,
+            _ => Err(ErrorCode::Unknown.with_message("no receipt arrived")),
+        }
+    };
+    let command = Command::Transfer { source, destination, asset: asset.clone(), amount };
+    let result = execute_debit(&services, &principal, client_order_id, command, check_shards).await;
     if let Err(ApiError { code: ErrorCode::Expired, receipt_id: Some(id), .. }) = result
-        && let Err(error) = credit_transfer(&services, account, id).await
+        && let Err(error) = credit_transfer(id).await
     {
         tracing::warn!(%account, receipt_id = %id, error.message, "cannot credit a pruned request");
     }
-    let Json(debit) = result?;
-    let credit = credit_transfer(&services, principal.account, debit.receipt_id).await;
+    let debit = result?;
+    let credit = credit_transfer(debit.receipt_id).await;
     let credit_receipt_id = credit.map_err(|ApiError { message, .. }| ApiError {
         receipt_id: Some(debit.receipt_id),
         ..ErrorCode::Unknown.with_message(format!(
@@ -129,7 +157,7 @@ async fn credit_transfer(
     account: AccountId,
     debit_id: ReceiptId,
 ) -> ApiResult<Option<ReceiptId>> {
-    let receipt = services.receipts.get_receipt(&services.orders, account, debit_id).await?;
+    let receipt = services.orders.get_receipt(account, debit_id).await?;
     let credit = services.orders.get_account(account).credit_transfer(&receipt).await?;
     let update = &credit.update().update;
     let feed_index =

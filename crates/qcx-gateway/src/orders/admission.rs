@@ -1,26 +1,22 @@
-//! Turns a request into an event with a new number, or recognizes it as a repetition.
+//! Turns a request into an action, or recognizes it as a repetition.
 
 use super::command::*;
 use super::keys::Key;
-use super::label::{CARRIER_ACTION, Label};
+use super::label::{CARRIER_ACTION, CLAIMED_SUFFIX, HOME_SHARD_SUFFIX, Label};
+use super::queue::Call;
 use super::report::{Completion, iter_event_reports, summarize_reports};
 use super::state::*;
-use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
+use crate::error::{ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, scale_step};
 use qcx_client::{Client, MarketDirectory, Pair};
-use qcx_protocol::event::{Action, Event, MAX_TEXT_BYTES, Order};
+use qcx_protocol::event::{Action, MAX_TEXT_BYTES, Order};
 use qcx_protocol::tag::TaggedAction;
 use qcx_protocol::{Amount, PairId, Quantity, ShardId};
 
-pub enum Admission {
-    New,
-    Pending(OrderId),
-    Executed(Box<ApiResult<Completion>>),
-}
-
-fn describe_conflict(id: &str) -> ApiError {
-    let message = format!("client_order_id {id:?} was used for a different request");
-    ErrorCode::ClientOrderIdConflict.with_message(message)
+pub fn check_shard(sdk: &Client, shard: ShardId) -> ApiResult<ShardId> {
+    let describe =
+        || ErrorCode::InvalidRequest.with_message(format!("shard {shard} does not exist"));
+    sdk.genesis().get_group(shard).map(|_| shard).ok_or_else(describe)
 }
 
 fn get_listed_pair(directory: &MarketDirectory, shard: ShardId, pair: PairId) -> ApiResult<&Pair> {
@@ -29,45 +25,35 @@ fn get_listed_pair(directory: &MarketDirectory, shard: ShardId, pair: PairId) ->
 }
 
 impl State {
-    pub fn recognize_repetition(&mut self, request: &Request) -> ApiResult<Admission> {
-        let Some(id) = &request.client_order_id else { return Ok(Admission::New) };
-        let binding = self.store.get(Key::Request(self.account, id))?;
-        let pending_id = self.pending_ids.get(id).copied();
-        if binding.is_none() && pending_id.is_none() {
-            return self.admit_unused_id(id, &request.command);
-        }
-        let fingerprint = request.command.compute_fingerprint();
+    /// Returns `None` unless a request with the same client order ID has executed.
+    pub fn find_original_result(&mut self, request: &Request) -> Option<ApiResult<Completion>> {
+        self.recognize_repetition(request.client_order_id.as_ref()?, &request.command).transpose()
+    }
+
+    fn recognize_repetition(
+        &mut self,
+        id: &str,
+        command: &Command,
+    ) -> ApiResult<Option<Completion>> {
+        let Some(binding) = self.store.get(Key::Request(self.account, id))? else {
+            // A mass cancel that has ended gains no part.
+            let Command::MassCancelPart { parent_id, .. } = command else { return Ok(None) };
+            if self.find_claim(parent_id)?.is_some() {
+                return Err(describe_conflict(parent_id));
+            }
+            let end = Command::MassCancelEnd { shard: ShardId::default() };
+            return self.recognize_repetition(parent_id, &end);
+        };
+        let fingerprint = command.compute_fingerprint();
         let stored = match binding {
-            Some(Binding::Active(stored)) if stored.fingerprint == fingerprint => Some(stored),
-            Some(Binding::Expired { receipt_id, .. }) => {
+            Binding::Active(stored) if stored.fingerprint == fingerprint => Some(stored),
+            Binding::Expired { receipt_id, .. } => {
                 return Err(describe_expired_request(id, receipt_id));
             }
             _ => self.store.get(Key::ConflictingRequest(self.account, id, fingerprint))?,
         };
-        if let Some(stored) = stored {
-            let original = self.load_outcome(id, &stored);
-            return Ok(Admission::Executed(Box::new(mark_duplicate(original))));
-        }
-        let is_same_request = |event_id: &OrderId| {
-            self.pending[event_id].call.request.command.compute_fingerprint() == fingerprint
-        };
-        pending_id
-            .filter(is_same_request)
-            .map(Admission::Pending)
-            .ok_or_else(|| describe_conflict(id))
-    }
-
-    fn admit_unused_id(&mut self, id: &str, command: &Command) -> ApiResult<Admission> {
-        match command {
-            // A mass cancel that has ended gains no part.
-            Command::MassCancelPart { parent_id, .. } => self.recognize_repetition(&Request {
-                client_order_id: Some(parent_id.clone()),
-                command: Command::MassCancelEnd { shard: ShardId::default() },
-            }),
-            Command::MassCancelEnd { .. } => Ok(Admission::New),
-            _ if self.mass_cancel_counts.contains_key(id) => Err(describe_conflict(id)),
-            _ => Ok(Admission::New),
-        }
+        let stored = stored.ok_or_else(|| describe_conflict(id))?;
+        mark_duplicate(self.load_outcome(id, &stored)).map(Some)
     }
 
     fn load_outcome(&mut self, id: &str, stored: &StoredRequest) -> ApiResult<Completion> {
@@ -81,18 +67,34 @@ impl State {
         summarize_reports(update.receipt_id, found.ok_or(StoreError::MissingRecord)?.1)
     }
 
-    pub fn create_event(&mut self, sdk: &Client, call: &Call) -> ApiResult<(OrderId, Event)> {
+    /// Returns the call's action with its bot and its tag.
+    pub fn create_wrapped_action(
+        &mut self,
+        sdk: &Client,
+        shard: ShardId,
+        call: &Call,
+    ) -> ApiResult<Action> {
         let Request { client_order_id, command } = &call.request;
-        let (shard, mut action) = self.create_action(sdk, command)?;
-        if let Some(bot) = call.bot {
+        let (actual_shard, mut action) = self.create_action(sdk, command)?;
+        if actual_shard != shard {
+            let message = format!("the target is in shard {actual_shard}, not in shard {shard}");
+            return Err(ErrorCode::NotExecuted.with_message(message));
+        }
+        if let Some((expected_id, target)) = call.target_order_id.zip(command.get_target())
+            && let (id, _) = self.resolve_reference(target)?
+            && id != expected_id
+        {
+            let message = format!("OrderID(37) does not match order {id}");
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        if let Some(bot) = call.principal.bot {
             action = action.with_bot(bot);
         }
         if let Some(id) = client_order_id {
             let label = Label::new(id.clone(), call.source.clone(), command);
             action = self.add_tag(shard, label, action)?;
         }
-        let number = sdk.allocate_number();
-        Ok((OrderId { shard, number }, Event { number, action }))
+        Ok(action)
     }
 
     /// The caller has checked `label` against the store without releasing the account's lock.
@@ -103,18 +105,24 @@ impl State {
         action: Action,
     ) -> Result<Action, StoreError> {
         let known_tag_count = self.store.get(Key::TagCount(self.account, shard))?.unwrap_or(0);
-        let tag = label.into_tag();
+        let suffix = if self.home.is_some_and(|home| home.shard == shard && home.has_all_ids) {
+            Some(HOME_SHARD_SUFFIX)
+        } else {
+            let is_claimed =
+                label.import.is_none() && self.needs_claim(shard, &label.client_order_id);
+            is_claimed.then_some(CLAIMED_SUFFIX)
+        };
+        let mut tag = label.into_tag();
+        tag.metadata.extend(suffix);
         Ok(Action::Tagged(Box::new(TaggedAction { tag, known_tag_count, action })))
     }
 
     /// Equal commands have the same shard on every gateway. Returns `None` if it is not known.
     pub fn find_command_shard(&mut self, sdk: &Client, command: &Command) -> Option<ShardId> {
         match command {
-            Command::Place(OrderTerms { pair, .. })
-            | Command::Amend { terms: OrderTerms { pair, .. }, .. }
-            | Command::BuyWithQuote { pair, .. }
-            | Command::MassCancelPart { pair, .. }
-            | Command::CancelAll { pair } => Some(sdk.get_directory().find_pair(pair).ok()?.shard),
+            _ if let Some(pair) = command.get_pair() => {
+                Some(sdk.get_directory().find_pair(pair).ok()?.shard)
+            }
             Command::SetDeadManSwitch { shard, .. }
             | Command::MassCancelEnd { shard }
             | Command::Withdraw { shard, .. }
@@ -123,18 +131,17 @@ impl State {
         }
     }
 
-    fn create_action(&mut self, sdk: &Client, command: &Command) -> ApiResult<(ShardId, Action)> {
+    pub fn create_action(
+        &mut self,
+        sdk: &Client,
+        command: &Command,
+    ) -> ApiResult<(ShardId, Action)> {
         let directory = sdk.get_directory();
         let mut find_target = |reference| -> ApiResult<_> {
             let (id, order) = self.find_target(&directory, reference)?;
             Ok((get_listed_pair(&directory, id.shard, order.pair)?, id.number, order))
         };
-        let check_shard = |shard| match sdk.genesis().get_group(shard) {
-            Some(_) => Ok(shard),
-            None => {
-                Err(ErrorCode::InvalidRequest.with_message(format!("shard {shard} does not exist")))
-            }
-        };
+        let check_shard = |shard| check_shard(sdk, shard);
         Ok(match command {
             Command::Place(terms) => {
                 let pair = directory.find_pair(&terms.pair)?;
@@ -160,7 +167,11 @@ impl State {
                 let (pair, target, order) = find_target(target)?;
                 let id = OrderId { shard: pair.shard, number: target };
                 let submitted = scale_step(pair.lot_size, order.quantity.0);
-                let (filled, open) = self.find_fill_state(id, submitted)?;
+                let (filled, open) = match self.find_fill_state(id, submitted)? {
+                    // The shard rejects any quantities for a closed target as `unknown_target`.
+                    (_, Amount::ZERO) => (Amount::ZERO, pair.lot_size),
+                    quantities => quantities,
+                };
                 let order = terms.to_remainder(pair, order.side, filled)?;
                 let open_quantity = count_lots(pair, open)?;
                 (pair.shard, Action::ConditionalReplace { target, order, open_quantity })
@@ -215,9 +226,9 @@ impl State {
         if let Some(order) = self.find_order(id)? {
             return Ok((order.sum_chain_fills().0, order.open_quantity));
         }
-        match &self.pending.get(&id).ok_or(StoreError::MissingRecord)?.call.request.command {
-            Command::Place(terms) | Command::Amend { terms, .. } => {
-                let filled_quantity = Amount(terms.quantity.0.saturating_sub(submitted_quantity.0));
+        match self.drafts.get(&id).ok_or(StoreError::MissingRecord)?.chain_quantity {
+            Some(quantity) => {
+                let filled_quantity = Amount(quantity.0.saturating_sub(submitted_quantity.0));
                 Ok((filled_quantity, submitted_quantity))
             }
             _ => Err(ErrorCode::Unavailable
@@ -225,7 +236,7 @@ impl State {
         }
     }
 
-    /// Returns the order that `reference` names, which may still be in flight.
+    /// Returns the order that `reference` names, which may be a draft.
     pub fn find_target(
         &mut self,
         directory: &MarketDirectory,

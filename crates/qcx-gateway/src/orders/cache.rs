@@ -2,7 +2,7 @@
 
 use super::database::Database;
 use super::keys::Key;
-use super::migration::import_version_1;
+use super::migration::{import_version_1, record_import};
 use super::store::Store;
 use crate::error::StoreError;
 use qcx_protocol::{AccountId, Digest};
@@ -34,7 +34,9 @@ pub fn open_cache(
                 disk.rename_file(CACHE_NAME, TEMPORARY_NAME)?;
                 fs::remove_dir_all(&temporary_path)?;
             }
-            result => return result,
+            result => {
+                return result.and_then(|database| record_import(directory).map(|()| database));
+            }
         }
     }
     let database = Arc::new(Database::open(&temporary_path)?);
@@ -44,6 +46,7 @@ pub fn open_cache(
     database.commit_batch(store.take_changes().as_slice())?;
     drop((store, database));
     disk.rename_file(TEMPORARY_NAME, CACHE_NAME)?;
+    record_import(directory)?;
     Database::open_existing(&path, identity)
 }
 
@@ -51,7 +54,7 @@ pub fn open_cache(
 mod tests {
     use super::*;
     use qcx_storage::DirectoryDisk;
-    use std::os::unix::fs::FileExt;
+    use std::os::unix::fs::{FileExt, MetadataExt};
 
     const KEY: Key = Key::Request(AccountId(7), "id");
 
@@ -86,6 +89,48 @@ mod tests {
         assert!(!reopen_after(|path| fs::write(path.join("version"), "invalid").unwrap()));
         assert!(!reopen_after(|path| fs::remove_file(path.join("version")).unwrap()));
         assert!(!reopen_after(|path| fs::write(path.join("damaged"), "").unwrap()));
+    }
+
+    fn list_files(directory: &Path) -> Vec<std::path::PathBuf> {
+        let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        let expand =
+            |path: std::path::PathBuf| if path.is_dir() { list_files(&path) } else { vec![path] };
+        let mut files: Vec<_> = paths.flat_map(expand).collect();
+        files.sort();
+        files
+    }
+
+    #[test]
+    fn cache_opens_after_any_file_is_truncated() {
+        let mut file_count = 0;
+        reopen_after(|path| file_count = list_files(path).len());
+        assert!(file_count > 8);
+        for index in 0..file_count {
+            for length in [0, 3] {
+                reopen_after(|path| {
+                    let file = fs::File::options().write(true).open(&list_files(path)[index]);
+                    file.unwrap().set_len(length).unwrap();
+                });
+            }
+        }
+    }
+
+    #[test]
+    fn overflowing_sequence_number_causes_a_rebuild() {
+        for sequence_number in [1 << 63, u64::MAX] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("cache/0.jnl");
+            // Opening a cache truncates its journal after the last batch.
+            let database = open_store(directory.path(), Digest::ZERO).unwrap();
+            let batch_offset = fs::metadata(&path).unwrap().len();
+            database.commit_batch(&[]).unwrap();
+            drop(database);
+            let journal = fs::File::options().write(true).open(&path).unwrap();
+            // The number follows the batch's tag and item count.
+            journal.write_all_at(&u64::to_le_bytes(sequence_number), batch_offset + 5).unwrap();
+            let _database = open_store(directory.path(), Digest::ZERO).unwrap();
+            assert_eq!(journal.metadata().unwrap().nlink(), 0, "{sequence_number}");
+        }
     }
 
     #[test]

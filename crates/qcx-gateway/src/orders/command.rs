@@ -4,7 +4,7 @@ use crate::clients::Protocol;
 use crate::error::{ApiResult, ErrorCode};
 use crate::values::{OrderId, Time};
 use qcx_client::Pair;
-use qcx_protocol::event::{self, Order, SelfTradePrevention, Side};
+use qcx_protocol::event::{self, Authorizer, Order, SelfTradePrevention, Side};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::{Amount, Price, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
@@ -71,7 +71,7 @@ pub enum Command {
         parent_id: Arc<str>,
         pair: String,
     },
-    /// Binds the ID of a mass cancel, in any shard of the account.
+    /// Binds the ID of a mass cancel, in the account's home shard.
     MassCancelEnd {
         shard: ShardId,
     },
@@ -114,6 +114,24 @@ impl Command {
                 | MassCancelEnd { .. }
                 | SetDeadManSwitch { .. }
         )
+    }
+
+    pub fn get_authorizer(&self) -> Authorizer {
+        match self {
+            Self::Withdraw { .. } | Self::Transfer { .. } => Authorizer::AccountManagement,
+            _ => Authorizer::Account,
+        }
+    }
+
+    /// Returns the name of the pair that determines the command's shard.
+    pub fn get_pair(&self) -> Option<&str> {
+        match self {
+            Self::Place(OrderTerms { pair, .. })
+            | Self::BuyWithQuote { pair, .. }
+            | Self::MassCancelPart { pair, .. }
+            | Self::CancelAll { pair } => Some(pair),
+            _ => None,
+        }
     }
 
     pub fn get_target(&self) -> Option<&OrderReference> {
@@ -185,7 +203,7 @@ pub enum TimeInForce {
 }
 
 /// The gateway client that sent a request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Source {
     pub client: Arc<str>,
     pub protocol: Protocol,

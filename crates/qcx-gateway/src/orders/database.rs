@@ -7,6 +7,7 @@ use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;
 use qcx_protocol::{Digest, codec};
 use serde::de::DeserializeOwned;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
@@ -15,6 +16,9 @@ const CACHE_BYTES: u64 = 256 << 20;
 /// These two limits bound the journal that a start replays. fjall accepts no smaller journal.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
+/// fjall's checksum omits a batch's sequence number. The markers show one that is out of order, and
+/// this limit one that would overflow.
+const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 /// This file exists in a database in which a read has found damage.
 const DAMAGE_FILE_NAME: &str = "damaged";
 
@@ -76,11 +80,17 @@ pub fn compute_age_s(commit_time: u32) -> u32 {
 impl Database {
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let builder = fjall::Database::builder(path).cache_size(CACHE_BYTES);
-        let database = builder.max_journaling_size(MAX_JOURNAL_BYTES).open()?;
+        let open = AssertUnwindSafe(|| builder.max_journaling_size(MAX_JOURNAL_BYTES).open());
+        let database = catch_unwind(open)
+            .map_err(|_| StoreError::Damaged("fjall cannot recover its files".to_owned()))??;
         let create_options =
             || KeyspaceCreateOptions::default().max_memtable_size(MAX_MEMTABLE_BYTES);
         let keyspaces = KEYSPACE_NAMES.iter().map(|name| database.keyspace(name, create_options));
         let keyspaces = keyspaces.collect::<Result<Vec<_>, _>>()?;
+        let sequence_numbers = keyspaces.iter().map(|keyspace| keyspace.tree.get_highest_seqno());
+        if let Some(number @ MAX_SEQUENCE_NUMBER..) = sequence_numbers.flatten().max() {
+            return Err(StoreError::Damaged(format!("a batch has the sequence number {number}")));
+        }
         let last_batch_number = read_batch_number(&keyspaces)?.into();
         let (memtables, damage) = Default::default();
         Ok(Self { database, keyspaces, memtables, last_batch_number, path: path.into(), damage })
@@ -148,7 +158,7 @@ impl Database {
                 None => batch.remove(keyspace, key),
             }
         }
-        batch.commit()?;
+        self.check_read(batch.commit())?;
         self.retain_memtables();
         Ok(())
     }

@@ -12,6 +12,7 @@ use qcx_client::Client;
 use qcx_protocol::message::FeedReader;
 use qcx_protocol::{AccountId, ShardId};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
@@ -53,7 +54,6 @@ impl OrderEntry {
         account: AccountId,
         shard: ShardId,
     ) -> ApiResult<u64> {
-        self.activate_account(account);
         let (key, (reply, index)) =
             (self.accounts[&account].key.borrow().public_key(), oneshot::channel());
         // A failure drops `reply`.
@@ -74,7 +74,7 @@ impl OrderEntry {
     }
 
     /// Returns when a registration may have been missed.
-    pub(super) async fn discover_feeds(&self, account: AccountId) {
+    pub(super) async fn discover_feeds(self: &Arc<Self>, account: AccountId) {
         let mut announcements = self.get_account(account).watch_new_feeds();
         let (mut due_shards, mut reading_shards) =
             (BTreeSet::from_iter(iter_shards(&self.sdk)), BTreeSet::new());
@@ -92,6 +92,7 @@ impl OrderEntry {
                 Some((shard, Ok(index))) = reads.next() => {
                     reading_shards.remove(&shard);
                     self.get_feed(account, shard).set_start_index(index);
+                    self.dispatch_calls(account, |_| ());
                     if index > 0 || self.is_registered(account, shard) {
                         self.activate_feed(account, shard);
                     }

@@ -4,6 +4,7 @@ use super::accounts::AccountTable;
 use super::database::Database;
 use super::discovery::IndexRequest;
 use super::keys::Key;
+use super::receipts::Receipts;
 use super::report::FeedUpdate;
 use super::state::State;
 use crate::error::{ApiResult, StoreError};
@@ -71,8 +72,7 @@ impl ShardFeed {
 
 pub(super) struct AccountEntry {
     pub key: watch::Sender<SecretKey>,
-    /// Set at the first use. Until then, the account has no login, subscription or task.
-    pub account: Mutex<Option<Account>>,
+    pub account: Mutex<Account>,
     /// Whether the feeds of the reachable shards have been read once.
     pub is_started: watch::Sender<bool>,
     /// The shards that have revoked or replaced `key`.
@@ -92,7 +92,7 @@ pub(super) struct CommitRounds {
     pub request: Notify,
 }
 
-/// Sent once, at the first use of an account or a feed.
+/// Sent once, for each account and at the first use of a feed.
 #[derive(Clone, Copy)]
 pub(super) enum Activation {
     Account(AccountId),
@@ -106,6 +106,7 @@ pub struct OrderEntry {
     /// By shard.
     pub(super) index_requests: Vec<mpsc::UnboundedSender<IndexRequest>>,
     pub(super) database: Arc<Database>,
+    pub(super) receipts: Receipts,
     pub(super) commits: CommitRounds,
     pub(super) timeout: Duration,
     /// Holds the lock on the data directory.
@@ -126,41 +127,24 @@ impl OrderEntry {
     }
 
     pub fn get_account(&self, id: AccountId) -> Account {
-        self.use_account(id, Account::clone)
-    }
-
-    pub(super) fn use_account<T>(&self, id: AccountId, convert: impl FnOnce(&Account) -> T) -> T {
-        convert(self.accounts[&id].account.lock().get_or_insert_with(|| {
-            // This fails only while the gateway stops.
-            let _ = self.activations.send(Activation::Account(id));
-            self.sdk.open_account(id, self.get_key(id))
-        }))
-    }
-
-    /// Starts to follow the account's feeds, unless that has happened.
-    pub fn activate_account(&self, id: AccountId) {
-        self.use_account(id, |_| ());
+        self.accounts[&id].account.lock().clone()
     }
 
     /// Returns once the gateway has read the account's feeds in the reachable shards, or times out.
     pub async fn wait_until_started(&self, id: AccountId) {
-        self.activate_account(id);
         let mut is_started = self.accounts[&id].is_started.subscribe();
         let _ = tokio::time::timeout(self.timeout, is_started.wait_for(|&value| value)).await;
     }
 
-    pub(super) fn iter_active_accounts(&self) -> impl Iterator<Item = AccountId> {
-        self.accounts.iter().filter_map(|(id, entry)| entry.account.lock().is_some().then_some(id))
+    pub fn update_metrics(&self) {
+        let counts = self.accounts.iter().map(|(_, entry)| entry.state.lock().queues.count_calls());
+        METRICS.followed_account_count.set(self.accounts.iter().count() as i64);
+        METRICS.pending_request_count.set(counts.sum::<usize>() as i64);
     }
 
-    pub fn update_metrics(&self) {
-        let count_pending = |account| {
-            let state = self.lock_state(account);
-            let queued_count = state.startup_queue.as_ref().map_or(0, Vec::len);
-            (state.pending.len() + state.deferred_count + queued_count) as i64
-        };
-        METRICS.followed_account_count.set(self.iter_active_accounts().count() as i64);
-        METRICS.pending_request_count.set(self.iter_active_accounts().map(count_pending).sum());
+    /// Whether a request with `id` has executed.
+    pub fn is_bound(&self, account: AccountId, id: &str) -> Result<bool, StoreError> {
+        self.lock_state(account).is_bound(id)
     }
 
     pub fn watch_forbidden_shards(&self, id: AccountId) -> watch::Receiver<BTreeSet<ShardId>> {

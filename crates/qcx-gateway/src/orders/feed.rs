@@ -43,7 +43,7 @@ fn needs_listings(record: &Record, shard: ShardId, directory: &MarketDirectory) 
 
 impl OrderEntry {
     pub(super) async fn follow_feed(
-        &self,
+        self: &Arc<Self>,
         account: AccountId,
         shard: ShardId,
     ) -> Result<(), GatewayError> {
@@ -66,7 +66,11 @@ impl OrderEntry {
         }
     }
 
-    async fn apply_updates(&self, id: AccountId, shard: ShardId) -> Result<(), GatewayError> {
+    async fn apply_updates(
+        self: &Arc<Self>,
+        id: AccountId,
+        shard: ShardId,
+    ) -> Result<(), GatewayError> {
         let (account, feed) = (self.get_account(id), self.get_feed(id, shard));
         let first_index = feed.get_index() + 1;
         let mut subscription = account.subscribe_feed(shard, Some(first_index)).await?;
@@ -86,7 +90,7 @@ impl OrderEntry {
     }
 
     fn apply_update(
-        &self,
+        self: &Arc<Self>,
         account: AccountId,
         id: ReceiptId,
         certified: Arc<CertifiedUpdate>,
@@ -114,10 +118,11 @@ impl OrderEntry {
         // This fails only if the account has no subscriber.
         let _ = self.accounts[&account].updates.send(update.clone());
         for (event_id, reports) in iter_event_reports(&update) {
-            if let Some((_, call)) = completed.pop_front_if(|(id, _)| *id == event_id) {
-                call.send_result(summarize_reports(id, reports));
+            if let Some((_, reply)) = completed.pop_front_if(|(id, _)| *id == event_id) {
+                reply(summarize_reports(id, reports));
             }
         }
+        self.dispatch_calls(account, |_| ());
         Ok(())
     }
 

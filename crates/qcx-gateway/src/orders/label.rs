@@ -3,10 +3,10 @@
 
 use super::command::{Command, Source, check_client_order_id};
 use crate::clients::Protocol;
-use qcx_protocol::event::Action;
+use qcx_protocol::event::{Action, Authorizer};
 use qcx_protocol::hash::HashDomain;
 use qcx_protocol::tag::Tag;
-use qcx_protocol::{OrderNumber, PairId, Quantity};
+use qcx_protocol::{Amount, AssetId, OrderNumber, PairId, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -16,6 +16,20 @@ pub const CARRIER_ACTION: Action =
 /// No client order ID has a space.
 const PART_ID_PREFIX: &str = "part ";
 const PART_ID_DOMAIN: HashDomain = HashDomain::new("qcx/1/gateway-part-id");
+
+/// Ends the metadata of a tag in a home shard that has all IDs. Release 0.2.0 ignores whitespace
+/// after the JSON value, but would not decode another element.
+pub const HOME_SHARD_SUFFIX: char = ' ';
+/// Ends the metadata of a tag whose ID was claimed in another shard.
+pub const CLAIMED_SUFFIX: char = '\t';
+
+/// Returns an action of `authorizer` that is always rejected.
+pub fn create_carrier(authorizer: Authorizer) -> Action {
+    match authorizer {
+        Authorizer::Account => CARRIER_ACTION,
+        _ => Action::Withdraw { asset: AssetId(0), amount: Amount::ZERO, address: String::new() },
+    }
+}
 
 /// Returns the tag ID of one pair's part of the request `parent_id`.
 pub fn derive_part_id(parent_id: &str, pair: &str) -> Arc<str> {
@@ -60,6 +74,23 @@ impl Label {
             target_client_order_id: command.get_target_client_order_id(),
             import: None,
         }
+    }
+
+    /// A claim is an import from feed index 0, which does not exist, with `shard` as its fingerprint.
+    /// Release 0.2.0 therefore only reserves the ID.
+    pub fn new_claim(client_order_id: Arc<str>, shard: ShardId) -> Self {
+        Self {
+            client_order_id,
+            source: None,
+            fingerprint: Some(shard.0.into()),
+            target_client_order_id: None,
+            import: Some(ImportedEvent { number: None, order: None, feed_index: 0 }),
+        }
+    }
+
+    pub fn get_claimed_shard(&self) -> Option<ShardId> {
+        self.import.filter(|import| import.feed_index == 0)?;
+        self.fingerprint?.try_into().ok().map(ShardId)
     }
 
     pub fn into_tag(self) -> Tag {

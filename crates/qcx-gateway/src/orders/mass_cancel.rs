@@ -6,14 +6,17 @@
 
 use super::command::{Command, Request, check_client_order_id};
 use super::entry::OrderEntry;
+use super::home_shard::HomeShard;
 use super::label::derive_part_id;
-use super::report::Completion;
+use super::report::{Completion, OrderState};
 use super::state::describe_unknown_outcome;
+use super::submission::RequestOptions;
 use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use qcx_client::Pair;
-use qcx_protocol::AccountId;
 use qcx_protocol::outcome::RejectReason;
+use qcx_protocol::{AccountId, PairId, ShardId};
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
@@ -52,12 +55,16 @@ impl OrderEntry {
     ) -> ApiResult<impl Future<Output = ApiResult<u64>> + use<>> {
         check_client_order_id(&id)?;
         let reservation = IdReservation::new(self.clone(), principal.account, id.clone());
+        // The request counts once against the rate limit, however many pairs the venue has.
+        let admission = principal.admit_command(true);
         let submit_part = |pair: &Pair| {
             let request = Request {
                 client_order_id: Some(derive_part_id(&id, &pair.name)),
                 command: Command::MassCancelPart { parent_id: id.clone(), pair: pair.name.clone() },
             };
-            (pair.clone(), self.execute_request(&principal, protocol, request))
+            let options =
+                RequestOptions { admission: Some(admission.clone()), ..Default::default() };
+            (pair.clone(), self.execute_request(&principal, protocol, request, options))
         };
         let parts: Vec<_> = self.sdk.get_directory().iter_pairs().map(submit_part).collect();
         Ok(async move {
@@ -71,12 +78,13 @@ impl OrderEntry {
 
     async fn finish_mass_cancel(
         self: &Arc<Self>,
-        principal: &Principal,
+        principal: &Arc<Principal>,
         protocol: Protocol,
         id: Arc<str>,
         results: Vec<(Pair, ApiResult<Completion>)>,
     ) -> ApiResult<u64> {
-        let (mut cancelled_count, mut executed_shard) = (0, None);
+        let pairs = results.iter().map(|(pair, _)| (pair.shard, pair.pair)).collect();
+        let (mut cancelled_count, mut has_executed) = (0, false);
         let (mut rejection, mut refusal, mut missing_registration) = (None, None, None);
         for (pair, result) in results {
             let add_pair = |error: ApiError| ApiError {
@@ -97,20 +105,47 @@ impl OrderEntry {
                     continue;
                 }
             }
-            executed_shard.get_or_insert(pair.shard);
+            has_executed = true;
         }
-        let Some(shard) = executed_shard else {
-            return refusal.or(missing_registration).map_or(Ok(0), Err);
-        };
+        if !has_executed && let Some(refusal) = refusal {
+            return Err(refusal);
+        }
         // A refusal would deny the parts that have executed.
         let describe_incomplete = |error: ApiError| match error.code {
             ErrorCode::Expired => error,
             _ => describe_unknown_outcome(error.message),
         };
         refusal.map_or(Ok(()), Err).map_err(describe_incomplete)?;
+        if !self.is_bound(principal.account, &id)? {
+            self.check_no_other_pair(principal.account, pairs)
+                .await
+                .map_err(describe_incomplete)?;
+        }
+        let home = self.lock_state(principal.account).home;
+        let Some(HomeShard { shard, .. }) = home.filter(|_| has_executed) else {
+            return missing_registration.map_or(Ok(0), Err);
+        };
         let request =
             Request { client_order_id: Some(id), command: Command::MassCancelEnd { shard } };
-        self.execute_request(principal, protocol, request).await.map_err(describe_incomplete)?;
+        let options = RequestOptions { admission: Some(Ok(())), ..Default::default() };
+        let end = self.execute_request(principal, protocol, request, options);
+        end.await.map_err(describe_incomplete)?;
         rejection.map_or(Ok(cancelled_count), Err)
+    }
+
+    /// Fails if an order is open outside `pairs`, which are from a cached list. A further part
+    /// would execute after the client's later requests.
+    async fn check_no_other_pair(
+        &self,
+        account: AccountId,
+        pairs: BTreeSet<(ShardId, PairId)>,
+    ) -> ApiResult<()> {
+        self.read_all_feeds(account).await?;
+        let is_omitted =
+            |order: &OrderState| !pairs.contains(&(order.order_id.shard, order.pair_id));
+        self.list_open_orders(account, None, 1, is_omitted).first().map_or(Ok(()), |order| {
+            let message = format!("{}: the gateway had not read the pair's listing", order.pair);
+            Err(ErrorCode::Unavailable.with_message(message))
+        })
     }
 }

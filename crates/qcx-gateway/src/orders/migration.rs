@@ -3,7 +3,7 @@
 
 use super::command::{Command, Source};
 use super::database::{Database, split_value};
-use super::keys::{Key, get_marker_tag};
+use super::keys::{FEED_INDEX_TAG, KNOWN_SHARD_TAG, Key, get_marker_tag};
 use super::label::Label;
 use super::state::{Binding, EventLabel};
 use super::store::Store;
@@ -13,10 +13,13 @@ use qcx_protocol::event::Event;
 use qcx_protocol::{AccountId, Amount, Digest, ShardId, codec};
 use qcx_storage::{Disk, WriteAheadLog};
 use serde::Deserialize;
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
 const DATABASE_NAME: &str = "orders";
+/// This file exists once a cache has continued the store's FIX sessions.
+const IMPORT_MARKER_NAME: &str = "orders.imported";
 const MAX_BATCH_BYTES: usize = 16 << 20;
 /// The first bytes of the keys of FIX sessions, whose format is unchanged.
 const FIX_KEY_TAGS: [u8; 4] = [0x18, 0x19, 0x1a, 0x21];
@@ -55,6 +58,15 @@ type UpdateV1 = (ReceiptId, Time, Vec<ReportV1>);
 /// An account, and keys with their values.
 type WalRecordV1<'a> = (AccountId, Vec<[&'a [u8]; 2]>);
 
+/// Keeps a later rebuild of the cache from importing outdated FIX sessions.
+pub fn record_import(directory: &Path) -> Result<(), StoreError> {
+    if directory.join(DATABASE_NAME).try_exists()? {
+        File::create(directory.join(IMPORT_MARKER_NAME))?;
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(())
+}
+
 /// Does nothing if `directory` has no such store.
 pub fn import_version_1(
     disk: Arc<dyn Disk>,
@@ -77,6 +89,14 @@ fn import_store(
 ) -> Result<(), StoreError> {
     let database = Database::open_existing(path, (1, cluster_id))?;
     let mut store = Store::new(cache, AccountId::default());
+    let is_rebuild = path.with_file_name(IMPORT_MARKER_NAME).try_exists()?;
+    let import_entry = |store: &mut Store, key: &[u8], value: &[u8]| {
+        if is_rebuild && FIX_KEY_TAGS.contains(&key[0]) {
+            Ok(())
+        } else {
+            import_entry(store, key, value)
+        }
+    };
     for entry in database.keyspaces.iter().flat_map(|keyspace| keyspace.iter()) {
         let (key, value) = entry.into_inner()?;
         import_entry(&mut store, &key, split_value(&value)?.1)?;
@@ -106,6 +126,10 @@ fn import_store(
 fn import_entry(store: &mut Store, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
     match Key::decode_prunable(key) {
         _ if FIX_KEY_TAGS.contains(&key[0]) => store.insert_encoded(key, value),
+        _ if key[0] == FEED_INDEX_TAG => {
+            let key = [&[KNOWN_SHARD_TAG], &key[1..]].concat();
+            store.insert_encoded(&key, &codec::encode(&None::<ShardId>));
+        }
         Some((account, key @ Key::Request(_, id))) => {
             let label = match codec::decode(value)? {
                 BindingV1::Active { command, source, shard, event, .. } => {

@@ -1,8 +1,9 @@
 //! Order entry for all protocols.
 //!
-//! 1. `admission` turns a request into an event that carries the client order ID as a tag. A shard
-//!    executes a tag at most once, whichever gateway sends it.
-//! 2. `submission` sends the event, and confirms every refusal against the account's feed.
+//! 1. `submission` queues a request, and `dispatch` finds its shard. `admission` turns it into an
+//!    event that carries the client order ID as a tag. A shard executes a tag at most once,
+//!    whichever gateway sends it, and `claims` extends that to all shards.
+//! 2. `batches` sends the events in order, and `refusals` confirms every refusal against the feed.
 //! 3. `feed` receives the account's certified updates, and `tracker` turns them into reports.
 //!    Every answer comes from those reports, so none precedes its receipt.
 //!
@@ -10,27 +11,34 @@
 
 mod accounts;
 mod admission;
+mod batches;
 mod cache;
 mod changes;
+mod claims;
 mod command;
 mod database;
 mod discovery;
+mod dispatch;
 mod entry;
 mod feed;
 mod history;
+mod home_shard;
 mod keys;
 mod label;
 mod mass_cancel;
 mod migration;
 mod pruning;
 mod publication;
+mod queue;
 mod reads;
 mod receipts;
+mod refusals;
 mod report;
 mod startup;
 mod state;
 mod store;
 mod submission;
+mod synchronization;
 mod tracker;
 mod writer;
 
@@ -41,3 +49,4 @@ pub use history::{HistoryPosition, HistoryQuery};
 pub use keys::{HistoryKind, Key};
 pub use receipts::Receipts;
 pub use report::*;
+pub use submission::RequestOptions;

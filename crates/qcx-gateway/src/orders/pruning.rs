@@ -24,7 +24,6 @@ const MAX_BATCH_BYTES: usize = 16 << 20;
 pub struct Pruner {
     entry: Arc<OrderEntry>,
     history_s: u32,
-    expired_id_s: Option<u32>,
     /// An update is kept until it has been reported to these clients' FIX sessions.
     fix_clients: Option<ClientRegistry>,
 }
@@ -35,19 +34,16 @@ impl Pruner {
         config: &GatewayConfig,
         clients: &ClientRegistry,
     ) -> Arc<Self> {
+        if config.expired_id_retention_s.is_some() {
+            tracing::warn!(
+                "expired_id_retention_s has no effect; to reserve the IDs that it has freed, stop \
+                 the gateway and delete the cache in data_directory"
+            );
+        }
         Arc::new(Self {
             entry,
             history_s: config.history_retention_s,
-            expired_id_s: config.expired_id_retention_s,
             fix_clients: config.fix.is_some().then(|| clients.clone()),
-        })
-    }
-
-    fn find_period_s(&self, key: Key, value: &[u8]) -> Result<u32, StoreError> {
-        let Key::Request(..) = key else { return Ok(self.history_s) };
-        Ok(match codec::decode::<Binding>(value)? {
-            Binding::Active(_) => self.history_s,
-            Binding::Expired { .. } => self.expired_id_s.unwrap_or(u32::MAX),
         })
     }
 
@@ -83,7 +79,8 @@ impl Pruner {
             if let Some((account, key)) = Key::decode_prunable(&encoded_key)
                 && self.entry.accounts.get(account).is_some()
                 && let (commit_time, value) = split_value(&value)?
-                && compute_age_s(commit_time) > self.find_period_s(key, value)?
+                && compute_age_s(commit_time) > self.history_s
+                && !is_expired_request(key, value)?
             {
                 let state = &mut *self.entry.lock_state(account);
                 if state.store.count_uncommitted_bytes() >= MAX_BATCH_BYTES {
@@ -99,7 +96,10 @@ impl Pruner {
 
     fn prune_entry(&self, state: &mut State, key: Key, value: &[u8]) -> Result<(), StoreError> {
         match key {
-            Key::Request(..) => self.prune_binding(state, key, codec::decode(value)?),
+            Key::Request(..) if let Binding::Active(request) = codec::decode(value)? => {
+                let (order_id, receipt_id) = (request.order_id, Some(request.receipt_id));
+                state.store.insert(key, &Binding::Expired { order_id, receipt_id });
+            }
             Key::Order(account, id) if !state.open_orders.contains_key(&id) => {
                 prune_indexed(state, key, Key::PrunedOrderNumber(account, id.shard), id.number.0)?;
             }
@@ -121,20 +121,6 @@ impl Pruner {
         Ok(())
     }
 
-    fn prune_binding(&self, state: &mut State, key: Key, binding: Binding) {
-        match binding {
-            Binding::Active(request) => {
-                let (order_id, receipt_id) = (request.order_id, Some(request.receipt_id));
-                state.store.insert(key, &Binding::Expired { order_id, receipt_id });
-            }
-            Binding::Expired { order_id, .. } => {
-                if order_id.is_none_or(|id| !state.open_orders.contains_key(&id)) {
-                    state.store.remove(key);
-                }
-            }
-        }
-    }
-
     fn is_reported(&self, state: &mut State, id: ReceiptId) -> Result<bool, StoreError> {
         let account = state.account;
         let Some(clients) = &self.fix_clients else { return Ok(true) };
@@ -147,6 +133,10 @@ impl Pruner {
         }
         Ok(true)
     }
+}
+
+fn is_expired_request(key: Key, value: &[u8]) -> Result<bool, StoreError> {
+    Ok(matches!(key, Key::Request(..)) && matches!(codec::decode(value)?, Binding::Expired { .. }))
 }
 
 /// Removes `key`, and raises the value of `marker` to `index`.

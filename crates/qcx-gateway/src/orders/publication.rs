@@ -4,15 +4,18 @@ use super::entry::OrderEntry;
 use super::keys::{Key, UNPUBLISHED_ID_TAG, encode_account_prefix};
 use super::label::{CARRIER_ACTION, ImportedEvent, Label};
 use super::state::Binding;
-use crate::error::StoreError;
+use crate::error::{ApiResult, StoreError};
 use futures_util::future::join_all;
 use qcx_protocol::AccountId;
+use std::sync::Arc;
 use std::time::Duration;
 
 const CHUNK_ID_COUNT: usize = 1024;
 /// Each chunk is read after the previous one's removals have been committed.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Exceeds the 3 s for which a signed request of release 0.1.0 is valid.
+const IMPORTED_REQUEST_LIFETIME: Duration = Duration::from_secs(4);
 
 impl OrderEntry {
     pub(super) fn list_unpublished_labels(
@@ -23,15 +26,21 @@ impl OrderEntry {
             .list_values(&encode_account_prefix(UNPUBLISHED_ID_TAG, account), CHUNK_ID_COUNT)
     }
 
-    pub(super) async fn publish_imported_ids(&self, account: AccountId) -> Result<(), StoreError> {
+    pub(super) async fn publish_imported_ids(
+        self: &Arc<Self>,
+        account: AccountId,
+    ) -> Result<(), StoreError> {
         let list_labels = || self.list_unpublished_labels(account);
         if list_labels()?.is_empty() {
             return Ok(());
         }
-        for feed in &self.accounts[&account].shards {
-            feed.wait_until(|index| feed.start_index.get().is_some_and(|&start| index >= start))
-                .await;
+        // That release's events have no tags, so no shard would recognize their repetitions.
+        tokio::time::sleep(IMPORTED_REQUEST_LIFETIME).await;
+        while let Err(error) = self.read_imported_outcomes(account).await {
+            tracing::warn!(%account, error.message, "cannot read the outcomes of imported requests");
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
+        self.dispatch_calls(account, |dispatcher| dispatcher.state.are_imports_final = true);
         while let labels = list_labels()?
             && !labels.is_empty()
         {
@@ -46,6 +55,11 @@ impl OrderEntry {
         }
         tracing::info!(%account, "published all imported client order IDs");
         Ok(())
+    }
+
+    async fn read_imported_outcomes(&self, account: AccountId) -> ApiResult<()> {
+        self.determine_home_shard(account).await?;
+        self.read_all_feeds(account).await.map(drop)
     }
 
     /// Returns the venue's refusal, if there is one. A request that never executed is dropped.

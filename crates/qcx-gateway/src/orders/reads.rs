@@ -1,16 +1,17 @@
 //! Reads of an account's orders.
 
-use super::command::OrderReference;
+use super::command::{OrderReference, check_client_order_id};
 use super::entry::OrderEntry;
+use super::keys::Key;
 use super::report::OrderState;
-use super::state::{describe_unknown_order, describe_unknown_outcome};
-use crate::error::{ApiResult, ErrorCode};
+use super::state::{Binding, describe_unknown_order, describe_unknown_outcome};
+use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, iter_shards};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qcx_client::{ClientError, InputError};
 use qcx_protocol::event::Order;
-use qcx_protocol::query::{AccountSummary, QueryError};
+use qcx_protocol::query::AccountSummary;
 use qcx_protocol::{AccountId, ShardId};
 use std::ops::Bound;
 use std::time::Instant;
@@ -27,13 +28,51 @@ impl OrderEntry {
             return Err(ClientError::Input(InputError::UnknownShard(shard)).into());
         }
         let synchronize = async {
+            let summary = self.synchronize_feed(account, shard).await?;
+            // The venue gives an unauthorized key the same answer as for an unregistered account.
+            // The feed of the home shard tells which shards the account has used.
+            if summary.is_none() {
+                self.determine_home_shard(account).await?;
+                let home = self.lock_state(account).home.expect("the home shard is determined");
+                let feed = self.get_feed(account, home.shard);
+                feed.wait_until(|_| feed.has_caught_up()).await;
+                if self.is_known_shard(account, shard)? {
+                    return self.synchronize_feed(account, shard).await;
+                }
+            }
+            Ok(summary)
+        };
+        self.limit_read_time(shard, synchronize).await
+    }
+
+    /// Like `synchronize_shard`, but it also returns `None` if the key has never read the shard.
+    pub(super) async fn synchronize_feed(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> ApiResult<Option<AccountSummary>> {
+        let synchronize = async {
             let Some(summary) = self.read_summary(account, shard).await? else { return Ok(None) };
             let feed = self.get_feed(account, shard);
             self.activate_feed(account, shard);
             feed.wait_until(|index| index >= summary.feed_index).await;
             Ok(Some(summary))
         };
-        tokio::time::timeout(self.timeout, synchronize).await.unwrap_or_else(|_| {
+        self.limit_read_time(shard, synchronize).await
+    }
+
+    fn is_known_shard(&self, account: AccountId, shard: ShardId) -> Result<bool, StoreError> {
+        let key = Key::KnownShard(account, shard);
+        Ok(self.is_registered(account, shard)
+            || self.read_record::<Option<ShardId>>(account, key)?.is_some())
+    }
+
+    async fn limit_read_time<T>(
+        &self,
+        shard: ShardId,
+        read: impl Future<Output = ApiResult<T>>,
+    ) -> ApiResult<T> {
+        tokio::time::timeout(self.timeout, read).await.unwrap_or_else(|_| {
             let message = format!("the account feed of shard {shard} could not be read in time");
             Err(ErrorCode::Unavailable.with_message(message))
         })
@@ -44,7 +83,8 @@ impl OrderEntry {
         account: AccountId,
         shard: ShardId,
     ) -> ApiResult<Option<AccountSummary>> {
-        if !self.is_registered(account, shard) && self.read_feed_index(account, shard).await? == 0 {
+        if !self.is_known_shard(account, shard)? && self.read_feed_index(account, shard).await? == 0
+        {
             return Ok(None);
         }
         let called_at = Instant::now();
@@ -54,24 +94,20 @@ impl OrderEntry {
         {
             return result.clone();
         }
-        let (started_at, is_registered) = (Instant::now(), self.is_registered(account, shard));
-        let result = match self.get_account(account).get_summary(shard).await {
-            // For a registered account, this error means that its key has been revoked.
-            Err(ClientError::Query(QueryError::Unauthorized)) if !is_registered => Ok(None),
-            result => result.map(|summary| Some(summary.value)).map_err(Into::into),
-        };
+        let started_at = Instant::now();
+        let result = self.get_account(account).get_summary(shard).await;
+        let result = result.map(|summary| Some(summary.value)).map_err(Into::into);
         last_read.insert(Box::new((started_at, result))).1.clone()
     }
 
-    /// Synchronizes `shard`, or all shards if it is `None`. It ends early once `is_found` holds, so
+    /// Synchronizes all shards. It ends early once `is_found` holds, so
     /// that a stalled shard delays only the searches that find nothing.
-    pub(super) async fn synchronize_until(
+    async fn synchronize_until(
         &self,
         account: AccountId,
-        shard: Option<ShardId>,
         is_found: impl Fn(ShardId) -> bool,
     ) -> ApiResult<()> {
-        let shards = iter_shards(&self.sdk).filter(|&other| shard.is_none_or(|id| id == other));
+        let shards = iter_shards(&self.sdk);
         let synchronize =
             |shard| async move { self.synchronize_shard(account, shard).await.map(|_| shard) };
         let mut reads: FuturesUnordered<_> = shards.map(synchronize).collect();
@@ -94,7 +130,7 @@ impl OrderEntry {
         let find_shard = || self.lock_state(account).find_order_shard(reference);
         match find_shard() {
             Some(shard) => drop(self.synchronize_shard(account, shard).await?),
-            None => self.synchronize_until(account, None, |id| find_shard() == Some(id)).await?,
+            None => self.synchronize_until(account, |id| find_shard() == Some(id)).await?,
         }
         self.get_known_order(account, reference)
     }
@@ -106,18 +142,28 @@ impl OrderEntry {
         reference: &OrderReference,
     ) -> ApiResult<OrderState> {
         let mut state = self.lock_state(account);
-        let (id, submitted) = state.resolve_reference(reference)?;
+        let mut receipt_id = None;
+        if let OrderReference::ClientOrderId(id) = reference {
+            check_client_order_id(id)?;
+            match state.store.get(Key::Request(account, id))? {
+                Some(Binding::Active(request)) => receipt_id = Some(request.receipt_id),
+                Some(Binding::Expired { receipt_id: id, .. }) => receipt_id = id,
+                None if state.queues.find_active_id(id, u64::MAX).is_some() => {
+                    return Err(describe_unknown_outcome("the request has no receipt yet"));
+                }
+                None => {}
+            }
+        }
+        let add_receipt_id = |error| ApiError { receipt_id, ..error };
+        let (id, _) = state.resolve_reference(reference).map_err(add_receipt_id)?;
         if let Some(order) = state.find_order(id)? {
             return Ok(order);
         }
-        if submitted.is_some() {
-            return Err(describe_unknown_outcome("the order has no receipt yet"));
-        }
         state.check_not_pruned(reference, id)?;
-        Err(describe_unknown_order(id))
+        Err(add_receipt_id(describe_unknown_order(id)))
     }
 
-    /// Returns the ID and the terms of an order, which may still be in flight.
+    /// Returns the ID and the terms of an order that has a receipt.
     pub fn find_target(
         &self,
         account: AccountId,

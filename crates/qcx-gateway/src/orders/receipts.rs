@@ -24,19 +24,12 @@ impl Receipts {
         Self { sdk_config, timeout, lookup_permits }
     }
 
-    pub async fn get_receipt(
+    pub(super) async fn fetch_receipt(
         &self,
         orders: &OrderEntry,
         account: AccountId,
         id: ReceiptId,
     ) -> ApiResult<Receipt> {
-        if let Some(certified) = orders.find_recent_receipt(account, id) {
-            return Ok(certified.to_receipt());
-        }
-        let summary = orders.synchronize_shard(account, id.shard).await?;
-        if !summary.is_some_and(|summary| (1..=summary.feed_index).contains(&id.feed_index)) {
-            return Err(ErrorCode::NotFound.with_message(format!("receipt {id} does not exist")));
-        }
         let fetch_receipt = async {
             let _permit = self.lookup_permits.acquire().await;
             let topology = orders.sdk.get_topology().await?;
@@ -54,6 +47,17 @@ impl Receipts {
 }
 
 impl OrderEntry {
+    pub async fn get_receipt(&self, account: AccountId, id: ReceiptId) -> ApiResult<Receipt> {
+        if let Some(certified) = self.find_recent_receipt(account, id) {
+            return Ok(certified.to_receipt());
+        }
+        let summary = self.synchronize_shard(account, id.shard).await?;
+        if !summary.is_some_and(|summary| (1..=summary.feed_index).contains(&id.feed_index)) {
+            return Err(ErrorCode::NotFound.with_message(format!("receipt {id} does not exist")));
+        }
+        self.receipts.fetch_receipt(self, account, id).await
+    }
+
     fn find_recent_receipt(
         &self,
         account: AccountId,

@@ -5,10 +5,11 @@ use super::discovery::serve_index_requests;
 use super::entry::{AccountEntry, Activation, OrderEntry, ShardFeed};
 use super::keys::Key;
 use super::pruning::Pruner;
+use super::receipts::Receipts;
 use super::state::State;
 use crate::clients::ClientRegistry;
 use crate::config::GatewayConfig;
-use crate::error::{GatewayError, StoreError};
+use crate::error::{ErrorCode, GatewayError, StoreError};
 use crate::tasks::Tasks;
 use crate::values::iter_shards;
 use futures_util::future::{join_all, select_all};
@@ -22,7 +23,7 @@ use tokio::sync::{broadcast, mpsc, watch};
 
 const UPDATE_QUEUE_CAPACITY: usize = 256;
 const MIN_DISCOVERY_INTERVAL: Duration = Duration::from_millis(100);
-/// How long an account's first requests wait for the other shards once one shard has answered.
+/// How long an account's first subscriptions wait for the other shards once one shard has answered.
 const SHARD_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl OrderEntry {
@@ -30,6 +31,7 @@ impl OrderEntry {
         config: &GatewayConfig,
         sdk: &Client,
         clients: &ClientRegistry,
+        receipts: Receipts,
         tasks: &mut Tasks,
     ) -> Result<Arc<Self>, GatewayError> {
         let path = config.data_directory.clone();
@@ -49,6 +51,7 @@ impl OrderEntry {
             activations,
             index_requests: iter_shards(sdk).map(start_index_reader).collect(),
             database,
+            receipts,
             commits: Default::default(),
             timeout: Duration::from_millis(config.request_timeout_ms.into()),
             _disk: disk,
@@ -72,8 +75,7 @@ impl OrderEntry {
                 continue;
             };
             if self.get_key(id).public_key() != key.public_key() {
-                let mut account = entry.account.lock();
-                *account = account.take().map(|_| self.sdk.open_account(id, key.clone()));
+                *entry.account.lock() = self.sdk.open_account(id, key.clone());
                 entry.key.send_replace(key.clone());
             }
         }
@@ -86,9 +88,10 @@ impl OrderEntry {
             let index = state.store.get(Key::FeedIndex(id, shard))?.unwrap_or(0);
             shards.push_mut(ShardFeed::default()).set_index(index);
         }
+        state.are_imports_final = self.list_unpublished_labels(id)?.is_empty();
         let entry = AccountEntry {
+            account: self.sdk.open_account(id, key.clone()).into(),
             key: watch::Sender::new(key),
-            account: Default::default(),
             is_started: Default::default(),
             forbidden_shards: Default::default(),
             state: state.into(),
@@ -96,9 +99,8 @@ impl OrderEntry {
             shards,
         };
         self.accounts.insert(id, entry);
-        if !self.list_unpublished_labels(id)?.is_empty() {
-            self.activate_account(id);
-        }
+        // This fails only while the gateway stops.
+        let _ = self.activations.send(Activation::Account(id));
         Ok(())
     }
 
@@ -143,8 +145,6 @@ impl OrderEntry {
         }
     }
 
-    /// Holds the account's requests until it has read the feeds of all reachable shards, so that a
-    /// client order ID of one shard is not accepted for another.
     async fn start_account(self: Arc<Self>, account: AccountId) {
         let feeds = &self.accounts[&account].shards;
         let wait_for_answers = || {
@@ -155,8 +155,14 @@ impl OrderEntry {
         for feed in feeds {
             feed.wait_until(|index| Some(&index) >= feed.start_index.get()).await;
         }
-        self.admit_startup_queue(account);
         self.accounts[&account].is_started.send_replace(true);
+        // A later request then does not depend on the shards that the account does not use.
+        select_all(feeds.iter().map(|feed| Box::pin(feed.wait_until(|index| index > 0)))).await;
+        while let Err(error) = self.determine_home_shard(account).await
+            && error.code == ErrorCode::Unavailable
+        {
+            tokio::time::sleep(SHARD_ANSWER_TIMEOUT).await;
+        }
         if let Err(error) = self.publish_imported_ids(account).await {
             tracing::error!(%account, %error, "cannot publish the imported client order IDs");
         }

@@ -1,20 +1,22 @@
-//! One account's requests, orders and pending events.
+//! One account's requests, orders and queues.
 
+use super::claims::ClaimQueue;
 use super::command::*;
 use super::database::Database;
+use super::home_shard::HomeShard;
 use super::keys::Key;
 use super::label::Label;
+use super::queue::Queues;
 use super::report::{Completion, FeedUpdate, OrderState};
 use super::store::Store;
+use super::synchronization::{ReadTarget, SharedRead};
 use crate::error::{ApiError, ApiResult, ErrorCode, StoreError};
 use crate::values::{OrderId, ReceiptId};
 use qcx_protocol::event::{Action, Event, Order};
-use qcx_protocol::{AccountId, OrderNumber, Quantity, ShardId};
+use qcx_protocol::{AccountId, Amount, OrderNumber, Quantity, ShardId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::num::NonZeroU8;
 use std::sync::Arc;
-use std::time::Instant;
 
 /// What a client order ID is bound to.
 #[derive(Serialize, Deserialize)]
@@ -70,68 +72,21 @@ pub fn find_terms(action: &Action) -> Option<Order> {
     }
 }
 
-pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
-
-/// A request and the clients that wait for it.
-pub struct Call {
-    pub request: Request,
-    pub source: Source,
-    pub bot: Option<NonZeroU8>,
-    pub replies: Vec<Reply>,
-    /// The request's event expires at this time.
-    pub deadline: Instant,
-    /// The answer, unless the request turns out to be a repetition.
-    pub denial: Option<ApiError>,
-    /// Whether the feed of the request's shard has been synchronized for this call.
-    pub is_feed_current: bool,
+/// An event of the batch that is being built. Only later events of that batch may target it.
+pub struct Draft {
+    /// See `find_event_order`.
+    order: Option<(OrderId, Option<Order>)>,
+    /// The order's quantity plus the fills of the orders that it replaces, if those are known.
+    pub chain_quantity: Option<Amount>,
 }
 
-impl Call {
-    pub fn send_result(self, result: ApiResult<Completion>) {
-        let results = std::iter::repeat_n(result, self.replies.len());
-        self.replies.into_iter().zip(results).for_each(|(reply, result)| reply(result));
-    }
-
-    /// Moves the replies to a copy of the call.
-    pub fn take_replies(&mut self) -> Self {
-        let (request, source) = (self.request.clone(), self.source.clone());
-        Self { request, source, replies: std::mem::take(&mut self.replies), denial: None, ..*self }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum EventPhase {
-    InFlight,
-    /// The update with this feed index holds an event with the same number.
-    NumberUsed(u64),
-    /// The SDK has stopped sending the event, and the feed has not shown its outcome yet.
-    Abandoned,
-}
-
-/// An event that may execute, or may have executed.
-pub struct PendingEvent {
-    pub call: Call,
-    pub event: Event,
-    pub phase: EventPhase,
-    pub attempt_index: u32,
-}
-
-impl PendingEvent {
-    pub fn new(call: Call, event: Event) -> Self {
-        Self { call, event, phase: EventPhase::InFlight, attempt_index: 0 }
-    }
-
-    /// Returns whether the caller must send the event again.
-    pub fn add_repetition(&mut self, call: Call) -> bool {
-        for reply in call.replies {
-            self.call.replies.push(Box::new(|result| reply(mark_duplicate(result))));
-        }
-        let is_abandoned = self.phase == EventPhase::Abandoned;
-        if is_abandoned {
-            (self.phase, self.call.deadline) = (EventPhase::InFlight, call.deadline);
-            self.attempt_index += 1;
-        }
-        is_abandoned
+impl Draft {
+    pub fn new(shard: ShardId, event: &Event, command: &Command) -> Self {
+        let chain_quantity = match command {
+            Command::Place(terms) | Command::Amend { terms, .. } => Some(terms.quantity),
+            _ => None,
+        };
+        Self { order: find_event_order(shard, event), chain_quantity }
     }
 }
 
@@ -139,15 +94,19 @@ pub struct State {
     pub account: AccountId,
     pub store: Store,
     pub open_orders: BTreeMap<OrderId, Box<OrderState>>,
-    pub pending: foldhash::HashMap<OrderId, PendingEvent>,
-    /// The keys of `pending`, by client order ID.
-    pub pending_ids: foldhash::HashMap<Arc<str>, OrderId>,
+    pub home: Option<HomeShard>,
+    pub queues: Queues,
+    pub claims: ClaimQueue,
+    pub shared_reads: foldhash::HashMap<ReadTarget, SharedRead>,
+    pub drafts: foldhash::HashMap<OrderId, Draft>,
+    /// The keys of `drafts`, by client order ID.
+    pub draft_ids: foldhash::HashMap<Arc<str>, OrderId>,
+    /// The bot of each feed's next event, which can be in a later update than its `Record::Bot`.
+    pub next_event_bots: BTreeMap<ShardId, u8>,
     /// The number of mass cancels in progress, by client order ID.
     pub mass_cancel_counts: foldhash::HashMap<Arc<str>, usize>,
-    /// Holds requests in arrival order until the account's feeds have been read once.
-    pub startup_queue: Option<Vec<Call>>,
-    /// The number of refused requests that wait for a synchronization.
-    pub deferred_count: usize,
+    /// Whether each imported request is either bound or can no longer execute.
+    pub are_imports_final: bool,
     /// An update was applied partly, so nothing may be committed any more.
     pub is_poisoned: bool,
 }
@@ -155,6 +114,7 @@ pub struct State {
 impl State {
     pub fn load(database: &Arc<Database>, account: AccountId) -> Result<Self, StoreError> {
         let mut state = Self::open_committed(database, account);
+        state.home = state.store.get(Key::HomeShard(account))?;
         for id in state.store.list_open_orders()? {
             let order = state.find_order(id)?.ok_or(StoreError::MissingRecord)?;
             state.open_orders.insert(id, Box::new(order));
@@ -168,33 +128,28 @@ impl State {
             account,
             store: Store::new(database, account),
             open_orders: BTreeMap::new(),
-            pending: Default::default(),
-            pending_ids: Default::default(),
+            home: None,
+            queues: Default::default(),
+            claims: Default::default(),
+            shared_reads: Default::default(),
+            drafts: Default::default(),
+            draft_ids: Default::default(),
+            next_event_bots: BTreeMap::new(),
             mass_cancel_counts: Default::default(),
-            startup_queue: Some(Vec::new()),
-            deferred_count: 0,
+            are_imports_final: false,
             is_poisoned: false,
         }
     }
 
-    pub fn insert_pending(&mut self, id: OrderId, pending: PendingEvent) {
-        self.pending_ids.extend(pending.call.request.client_order_id.clone().zip(Some(id)));
-        self.pending.insert(id, pending);
-    }
-
-    pub fn remove_pending(&mut self, id: OrderId) -> Option<Call> {
-        let call = self.pending.remove(&id)?.call;
-        if let Some(client_order_id) = &call.request.client_order_id {
-            self.pending_ids.remove(client_order_id);
-        }
-        Some(call)
-    }
-
-    /// Whether a request has used `client_order_id`.
+    /// Whether a request with `client_order_id` has executed.
     pub fn is_bound(&mut self, client_order_id: &str) -> Result<bool, StoreError> {
-        let key = Key::Request(self.account, client_order_id);
-        Ok(self.pending_ids.contains_key(client_order_id)
-            || self.store.read_bytes(key, |_| ())?.is_some())
+        Ok(self.store.read_bytes(Key::Request(self.account, client_order_id), |_| ())?.is_some())
+    }
+
+    /// Whether release 0.1.0 has sent an event for the unbound `id`, whose outcome is not known yet.
+    pub fn is_import_pending(&mut self, id: &str) -> Result<bool, StoreError> {
+        let key = Key::UnpublishedId(self.account, id);
+        Ok(!self.are_imports_final && self.store.read_bytes(key, |_| ())?.is_some())
     }
 
     pub fn save_order(&mut self, order: &OrderState) {
@@ -280,17 +235,14 @@ impl State {
         }
     }
 
-    /// The client order ID of a cancellation names its target. Also returns the submitted order
-    /// if it has no outcome yet.
+    /// The client order ID of a cancellation names its target. Also returns the order's terms
+    /// if it is a draft.
     pub fn resolve_reference(
         &mut self,
         reference: &OrderReference,
     ) -> ApiResult<(OrderId, Option<Order>)> {
-        let find_pending = |id: &OrderId| find_event_order(id.shard, &self.pending.get(id)?.event);
         let id = match reference {
-            OrderReference::OrderId(id) => {
-                return Ok((*id, find_pending(id).and_then(|(_, submitted)| submitted)));
-            }
+            OrderReference::OrderId(id) => return Ok((*id, None)),
             OrderReference::ClientOrderId(id) => id,
         };
         check_client_order_id(id)?;
@@ -298,13 +250,21 @@ impl State {
             Some(
                 Binding::Active(StoredRequest { order_id, .. }) | Binding::Expired { order_id, .. },
             ) => order_id.map(|id| (id, None)),
-            None => self.pending_ids.get(id).and_then(find_pending),
+            None => self.draft_ids.get(id).and_then(|id| self.drafts[id].order),
         };
         order.ok_or_else(|| describe_unknown_order(format_args!("client:{id}")))
     }
 
     pub fn find_order_shard(&mut self, reference: &OrderReference) -> Option<ShardId> {
-        Some(self.resolve_reference(reference).ok()?.0.shard)
+        match (self.resolve_reference(reference), reference) {
+            (Ok((id, _)), _) => Some(id.shard),
+            (Err(error), OrderReference::ClientOrderId(id))
+                if error.code == ErrorCode::UnknownOrder =>
+            {
+                self.find_claim(id).ok()?
+            }
+            _ => None,
+        }
     }
 }
 
@@ -319,6 +279,15 @@ pub fn describe_unknown_outcome(cause: impl std::fmt::Display) -> ApiError {
     ErrorCode::Unknown.with_message(format!(
         "the outcome is unknown ({cause}); repeat the request with the same client_order_id"
     ))
+}
+
+pub fn describe_timeout() -> ApiError {
+    ErrorCode::NotExecuted.with_message("the request expired and will never execute")
+}
+
+pub fn describe_conflict(id: &str) -> ApiError {
+    let message = format!("client_order_id {id:?} was used for a different request");
+    ErrorCode::ClientOrderIdConflict.with_message(message)
 }
 
 pub fn describe_expired_request(id: &str, receipt_id: Option<ReceiptId>) -> ApiError {

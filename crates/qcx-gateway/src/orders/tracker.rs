@@ -2,10 +2,14 @@
 //!
 //! The result depends only on the feed, so every gateway derives the same reports.
 
+use super::home_shard::HomeShard;
 use super::keys::Key;
-use super::label::{CARRIER_ACTION, ImportedEvent, Label, is_part_id};
+use super::label::{
+    CARRIER_ACTION, CLAIMED_SUFFIX, HOME_SHARD_SUFFIX, ImportedEvent, Label, is_part_id,
+};
+use super::queue::Reply;
 use super::report::*;
-use super::state::{Binding, Call, EventLabel, State, StoredRequest, find_event_order, find_terms};
+use super::state::{Binding, EventLabel, State, StoredRequest, find_event_order, find_terms};
 use crate::error::StoreError;
 use crate::values::{OrderId, ReceiptId, Time, scale_step};
 use qcx_client::MarketDirectory;
@@ -23,8 +27,8 @@ pub struct Tracker<'a> {
     label: Option<(OrderNumber, EventLabel)>,
     known_tag_count: Option<u64>,
     pub update: FeedUpdate,
-    /// The pending events that the update settles, in record order.
-    pub completed: VecDeque<(OrderId, Call)>,
+    /// The calls that the update settles, in record order.
+    pub completed: VecDeque<(OrderId, Reply)>,
 }
 
 impl<'a> Tracker<'a> {
@@ -90,6 +94,7 @@ impl<'a> Tracker<'a> {
             &Record::Tagged { number, ref event_tag, tag_count } => {
                 match Label::from_tag(event_tag) {
                     Some(label) => {
+                        self.apply_tag_suffix(&label, &event_tag.metadata);
                         let label = EventLabel { label, event: None, tag_count: Some(tag_count) };
                         self.label = Some((number, label));
                     }
@@ -97,6 +102,7 @@ impl<'a> Tracker<'a> {
                 }
             }
             Record::Executed { event, outcome, .. } => {
+                let bot = self.state.next_event_bots.remove(&self.update.receipt_id.shard);
                 if event.action.can_be_tagged() {
                     let mut label = self.take_label(event)?;
                     if let Some(label) = label.take_if(|label| label.import.is_some()) {
@@ -106,7 +112,7 @@ impl<'a> Tracker<'a> {
                         }
                     }
                     let is_carrier = label.is_some() && event.action == CARRIER_ACTION;
-                    self.request = Some(self.record_execution(event, label)?);
+                    self.request = Some(self.record_execution(event, label, bot)?);
                     if is_carrier {
                         self.add_report(ReportKind::Other, None);
                         return Ok(());
@@ -131,9 +137,25 @@ impl<'a> Tracker<'a> {
                 })?;
                 self.add_report(kind, Some(order));
             }
-            Record::Skipped { .. } | Record::Bot { .. } => {}
+            &Record::Bot { bot, .. } => {
+                self.state.next_event_bots.insert(self.update.receipt_id.shard, bot);
+            }
+            Record::Skipped { .. } => {}
         }
         Ok(())
+    }
+
+    fn apply_tag_suffix(&mut self, label: &Label, metadata: &str) {
+        // Another program's metadata can end with any character.
+        if label.source.is_none() && label.import.is_none() {
+            return;
+        }
+        if metadata.ends_with(HOME_SHARD_SUFFIX) {
+            let shard = self.update.receipt_id.shard;
+            self.state.set_home_shard(HomeShard { shard, has_all_ids: true });
+        } else if metadata.ends_with(CLAIMED_SUFFIX) && self.state.home.is_none() {
+            self.state.store.insert(Key::HasClaimedId(self.state.account), &());
+        }
     }
 
     fn take_label(&mut self, event: &Event) -> Result<Option<Label>, StoreError> {
@@ -154,6 +176,7 @@ impl<'a> Tracker<'a> {
         &mut self,
         event: &Event,
         label: Option<Label>,
+        bot: Option<u8>,
     ) -> Result<RequestInfo, StoreError> {
         let (event_id, receipt_id) = (self.to_id(event.number), self.update.receipt_id);
         if let Some(Label { client_order_id, fingerprint: Some(fingerprint), .. }) = &label {
@@ -163,13 +186,9 @@ impl<'a> Tracker<'a> {
             self.bind_request(client_order_id, request)?;
         }
         let info = describe_request(event_id, label);
-        // Another program may have used the number.
-        if let Some(pending) = self.state.pending.get(&event_id)
-            && pending.event.executes_as(event)
-            && pending.call.request.client_order_id == info.client_order_id
-        {
-            self.completed.extend(Some(event_id).zip(self.state.remove_pending(event_id)));
-        }
+        let id = info.client_order_id.as_ref();
+        let call = self.state.queues.take_executed_call(event_id.shard, event, id, bot);
+        self.completed.extend(Some(event_id).zip(call));
         // A mass cancel has one answer, so its parts are reported like events without a client.
         let is_part = info.client_order_id.as_deref().is_some_and(is_part_id);
         Ok(if is_part { describe_request(event_id, None) } else { info })
@@ -177,7 +196,10 @@ impl<'a> Tracker<'a> {
 
     fn bind_request(&mut self, id: &str, request: StoredRequest) -> Result<(), StoreError> {
         let State { account, store, .. } = &mut *self.state;
-        // Two gateways can accept different requests with one ID for different shards at once.
+        if store.read_bytes(Key::Claim(*account, id), |_| ())?.is_some() {
+            store.remove(Key::Claim(*account, id));
+        }
+        // Release 0.2.0 could execute different requests with one ID in different shards.
         if let Some(Binding::Active(other)) = store.get(Key::Request(*account, id))?
             && other.receipt_id.shard != request.receipt_id.shard
         {
@@ -191,10 +213,18 @@ impl<'a> Tracker<'a> {
     fn import_label(&mut self, label: Label) -> Result<(), StoreError> {
         let Some(ImportedEvent { number, order, feed_index }) = label.import else { return Ok(()) };
         let account = self.state.account;
-        let key = Key::Request(account, &label.client_order_id);
-        if self.state.store.read_bytes(key, |_| ())?.is_some() {
+        if let Some(shard) = label.get_claimed_shard() {
+            let home_shard = Some(self.update.receipt_id.shard);
+            self.state.store.insert(Key::KnownShard(account, shard), &home_shard);
+        }
+        if self.state.is_bound(&label.client_order_id)? {
             return Ok(());
         }
+        if let Some(shard) = label.get_claimed_shard() {
+            self.state.store.insert(Key::Claim(account, &label.client_order_id), &shard);
+            return Ok(());
+        }
+        let key = Key::Request(account, &label.client_order_id);
         let receipt_id = ReceiptId { feed_index, ..self.update.receipt_id };
         let order_id = order.map(|number| self.to_id(number));
         let binding = match label.fingerprint.zip(number) {

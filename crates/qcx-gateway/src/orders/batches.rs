@@ -1,0 +1,236 @@
+//! Sends the calls of a shard's queue, one batch at a time.
+//!
+//! The shard skips an event whose number or client order ID is used, or whose tag count is stale.
+//! Each later event of the batch depends on its predecessor, so the shard skips those too. They
+//! return to the front of the queue, and are built again from the current feed. An event therefore
+//! never passes an earlier one, and never targets a number that its order did not get.
+
+use super::command::Source;
+use super::dispatch::Dispatcher;
+use super::entry::OrderEntry;
+use super::queue::{Batch, Call, SentCall, ShardQueue};
+use super::state::{Draft, describe_timeout, describe_unknown_outcome};
+use super::synchronization::ReadTarget;
+use crate::error::{ApiError, ApiResult, ErrorCode};
+use crate::values::OrderId;
+use qcx_client::{ClientError, PendingEvent, SubmissionFailure};
+use qcx_protocol::event::{Action, Event};
+use qcx_protocol::outcome::SkipCause;
+use qcx_protocol::{AccountId, ShardId, codec};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
+
+const MAX_BATCH_EVENT_COUNT: usize = 256;
+/// A batch that has reached this size still fits in one request with another event.
+const MAX_BATCH_BYTES: usize = 28_000;
+/// A call with less time left is not sent. A batch expires with its oldest call, so after an outage
+/// every batch would otherwise expire on its way.
+const MIN_EVENT_LIFETIME: Duration = Duration::from_secs(1);
+
+impl Dispatcher<'_> {
+    pub fn advance_shard_queue(&mut self, shard: ShardId, queue: &mut ShardQueue) {
+        if self.settle_batch(shard, queue).is_ready() {
+            queue.batch = self.send_batch(shard, queue);
+        }
+    }
+
+    /// Is ready once no event of the queue's batch can execute any more.
+    fn settle_batch(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Poll<()> {
+        let Some(batch) = queue.batch.as_mut().filter(|batch| !batch.calls.is_empty()) else {
+            return Poll::Ready(());
+        };
+        let Some((ended_at, results)) = &batch.results else { return Poll::Pending };
+        let (account, executed_count) = (self.state.account, results.len() - batch.calls.len());
+        match &results[executed_count] {
+            Ok(index) if self.entry.get_feed(account, shard).get_index() < *index => {
+                return Poll::Pending;
+            }
+            // Another program has used the number.
+            Ok(_) => {}
+            Err(error) => {
+                if let Err(error) = ready!(self.poll_read(ReadTarget::Feed(shard), *ended_at)) {
+                    for sent in batch.calls.drain(..) {
+                        self.finish_call(sent.call, Err(describe_unknown_outcome(&error.message)));
+                    }
+                } else if let Some(denial) = describe_denial(account, shard, error)
+                    && let Some(sent) = batch.calls.pop_front()
+                {
+                    self.refuse_call(sent.call, denial);
+                }
+            }
+        }
+        batch.calls.drain(..).rev().for_each(|sent| queue.waiting.push_front(sent.call));
+        Poll::Ready(())
+    }
+
+    fn send_batch(&mut self, shard: ShardId, queue: &mut ShardQueue) -> Option<Batch> {
+        let (calls, events) = self.build_batch(shard, queue);
+        let id = OrderId { shard, number: events.first()?.number };
+        self.state.drafts.clear();
+        self.state.draft_ids.clear();
+        let deadline = calls.iter().map(|sent| sent.call.deadline).min()?;
+        let (account, source) = (self.state.account, calls[0].call.source.clone());
+        let results = self.entry.create_sender(account, deadline).submit_events(shard, events);
+        tokio::spawn(self.entry.clone().record_results(account, source, id, results));
+        Some(Batch { id, calls, results: None })
+    }
+
+    fn build_batch(
+        &mut self,
+        shard: ShardId,
+        queue: &mut ShardQueue,
+    ) -> (VecDeque<SentCall>, Vec<Event>) {
+        let (mut calls, mut events, mut bytes) = (VecDeque::new(), Vec::<Event>::new(), Vec::new());
+        while events.len() < MAX_BATCH_EVENT_COUNT
+            && bytes.len() < MAX_BATCH_BYTES
+            && let Some(mut call) = queue.waiting.pop_front()
+        {
+            if let Some(result) = self.state.find_original_result(&call.request) {
+                self.finish_call(call, result);
+                continue;
+            }
+            let authorizer = events.last().map(|event| event.action.authorizer());
+            let mut action = match self.poll_action(shard, &mut call) {
+                Poll::Ready(Ok(action))
+                    if authorizer.is_none_or(|authorizer| authorizer == action.authorizer()) =>
+                {
+                    action
+                }
+                // After a draft, the error may be that of a target which never executes.
+                Poll::Ready(Err(error))
+                    if events.is_empty() || call.request.command.get_target().is_none() =>
+                {
+                    self.refuse_call(call, error);
+                    continue;
+                }
+                _ => {
+                    queue.waiting.push_front(call);
+                    break;
+                }
+            };
+            let number = self.entry.sdk.allocate_number();
+            let event = Event { number, action: action.get_untagged().clone() };
+            let (id, bot) = (OrderId { shard, number }, find_bot(&action));
+            self.state.drafts.insert(id, Draft::new(shard, &event, &call.request.command));
+            self.state.draft_ids.extend(call.request.client_order_id.clone().zip(Some(id)));
+            if let Some(previous) = events.last() {
+                action = Action::Dependent { predecessor: previous.number, action: action.into() };
+            }
+            codec::encode_into(events.push_mut(Event { number, action }), &mut bytes);
+            calls.push_back(SentCall { call, event, bot });
+        }
+        (calls, events)
+    }
+
+    fn poll_action(&mut self, shard: ShardId, call: &mut Call) -> Poll<ApiResult<Action>> {
+        use ErrorCode::{Expired, NotExecuted, Unavailable, UnknownOrder};
+        let (account, entry) = (self.state.account, self.entry);
+        let feed = entry.get_feed(account, shard);
+        if call.deadline <= Instant::now() + MIN_EVENT_LIFETIME.min(entry.timeout / 4) {
+            return Poll::Ready(Err(describe_timeout()));
+        }
+        call.principal.check_not_revoked()?;
+        if feed.get_index() == 0 {
+            ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
+            return Poll::Ready(Err(describe_unauthorized_key(account, shard)));
+        }
+        if let Some(id) = &call.request.client_order_id
+            && (!feed.has_caught_up()
+                || self.state.draft_ids.contains_key(id)
+                || self.state.is_import_pending(id)?)
+        {
+            return Poll::Pending;
+        }
+        // The target is an earlier call of another queue.
+        if let Some(id) = call.request.command.get_target_client_order_id()
+            && !self.state.draft_ids.contains_key(&id)
+            && self.state.queues.find_active_id(&id, call.serial).is_some()
+            && !self.state.is_bound(&id)?
+        {
+            return Poll::Pending;
+        }
+        let action = self.state.create_wrapped_action(&entry.sdk, shard, call);
+        if let Err(ApiError { code: UnknownOrder | Expired | Unavailable, .. }) = action {
+            ready!(self.poll_read(ReadTarget::Feed(shard), call.received_at))?;
+        }
+        let action = action.map_err(|error| match error.code {
+            Unavailable => ApiError { code: NotExecuted, ..error },
+            _ => error,
+        })?;
+        ready!(self.poll_claim(shard, call))?;
+        Poll::Ready(Ok(action))
+    }
+}
+
+impl OrderEntry {
+    /// Returns a handle whose events expire at `deadline`.
+    pub(super) fn create_sender(&self, id: AccountId, deadline: Instant) -> qcx_client::Account {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        self.get_account(id).with_timeout(timeout).without_chaining()
+    }
+
+    /// Outcomes reach clients through the feed. The SDK's results matter only if none does.
+    async fn record_results(
+        self: Arc<Self>,
+        account: AccountId,
+        source: Source,
+        id: OrderId,
+        events: Vec<PendingEvent>,
+    ) {
+        let results = collect_feed_indexes(events).await;
+        self.activate_feed(account, id.shard);
+        self.dispatch_calls(account, |dispatcher| {
+            let client = dispatcher.state.queues.clients.get_mut(&source);
+            let batch = client.and_then(|client| client.shards.get_mut(&id.shard)?.batch.as_mut());
+            if let Some(batch) = batch.filter(|batch| batch.id == id) {
+                batch.results = Some((Instant::now(), results));
+            }
+        });
+    }
+}
+
+/// Returns the index of the update that has each event's number.
+pub async fn collect_feed_indexes(events: Vec<PendingEvent>) -> Vec<Result<u64, ClientError>> {
+    let mut results = Vec::with_capacity(events.len());
+    for event in events {
+        let result = event.await;
+        results.push(result.map(|execution| execution.update().update.feed_index.unwrap_or(0)));
+    }
+    results
+}
+
+fn find_bot(action: &Action) -> Option<u8> {
+    match action {
+        Action::Tagged(tagged) => find_bot(&tagged.action),
+        Action::Bot { bot, .. } => Some(*bot),
+        _ => None,
+    }
+}
+
+fn describe_unauthorized_key(account: AccountId, shard: ShardId) -> ApiError {
+    ErrorCode::Forbidden.with_message(format!(
+        "account {account} is not registered in shard {shard}, or its key lacks the scope there"
+    ))
+}
+
+/// Describes an event that is not in the current feed. `None` means that it should be sent again.
+pub fn describe_denial(
+    account: AccountId,
+    shard: ShardId,
+    error: &ClientError,
+) -> Option<ApiError> {
+    use SkipCause::{DuplicateTag, PredecessorSkipped, StaleTagCount};
+    use SubmissionFailure::*;
+    let ClientError::Submission { failure, .. } = error else {
+        return Some(describe_unknown_outcome(error));
+    };
+    match failure {
+        Unknown { .. } | Expired { .. } | NotSent => None,
+        TagRefused(DuplicateTag | StaleTagCount | PredecessorSkipped) => None,
+        Unauthorized => Some(describe_unauthorized_key(account, shard)),
+        OutcomeInaccessible => Some(describe_unknown_outcome(failure)),
+        failure => Some(ErrorCode::NotExecuted.with_message(failure)),
+    }
+}

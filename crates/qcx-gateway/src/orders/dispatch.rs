@@ -1,0 +1,117 @@
+//! Moves each client's calls to the queues of their shards. A call that must wait keeps its
+//! position, so no later call passes it.
+
+use super::command::{Command, OrderReference};
+use super::entry::OrderEntry;
+use super::queue::{Call, ClientQueue, Reply};
+use super::report::Completion;
+use super::state::{State, describe_unknown_order, describe_unknown_outcome};
+use super::synchronization::ReadTarget;
+use crate::error::ApiResult;
+use qcx_protocol::{AccountId, ShardId};
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+/// Holds an account's lock. Its `poll_` methods return `Pending` until a read, a batch or a feed
+/// update has ended, each of which calls `dispatch_calls`.
+pub struct Dispatcher<'a> {
+    pub entry: &'a Arc<OrderEntry>,
+    pub state: &'a mut State,
+    /// Sent once the lock is released.
+    pub answers: Vec<(Reply, ApiResult<Completion>)>,
+}
+
+impl OrderEntry {
+    /// Applies `update`, and then advances every queue of the account.
+    pub(super) fn dispatch_calls(
+        self: &Arc<Self>,
+        account: AccountId,
+        update: impl FnOnce(&mut Dispatcher),
+    ) {
+        let mut state = self.lock_state(account);
+        let mut dispatcher = Dispatcher { entry: self, state: &mut state, answers: Vec::new() };
+        update(&mut dispatcher);
+        dispatcher.advance_queues();
+        let answers = dispatcher.answers;
+        drop(state);
+        answers.into_iter().for_each(|(reply, result)| reply(result));
+    }
+}
+
+impl Dispatcher<'_> {
+    pub fn finish_call(&mut self, call: Call, result: ApiResult<Completion>) {
+        self.state.queues.unregister_call(&call);
+        self.answer_call(call, result);
+    }
+
+    pub fn answer_call(&mut self, call: Call, result: ApiResult<Completion>) {
+        self.answers.extend(self.state.queues.take_reply(call).zip(Some(result)));
+    }
+
+    fn advance_queues(&mut self) {
+        let mut clients = std::mem::take(&mut self.state.queues.clients);
+        clients.retain(|_, client| {
+            self.route_calls(client);
+            client.shards.retain(|&shard, queue| {
+                self.advance_shard_queue(shard, queue);
+                queue.batch.is_some() || !queue.waiting.is_empty()
+            });
+            !client.unrouted.is_empty() || !client.shards.is_empty()
+        });
+        self.state.queues.clients = clients;
+        self.send_claims();
+    }
+
+    fn route_calls(&mut self, client: &mut ClientQueue) {
+        while let Some(mut call) = client.unrouted.pop_front() {
+            match self.poll_shard(&call) {
+                Poll::Pending => return client.unrouted.push_front(call),
+                Poll::Ready(Err(error)) => self.refuse_call(call, error),
+                Poll::Ready(Ok(shard)) => {
+                    self.state.queues.set_call_shard(&call, Some(shard));
+                    self.prefetch_claim(shard, &mut call);
+                    client.shards.entry(shard).or_default().waiting.push_back(call);
+                }
+            }
+        }
+    }
+
+    pub fn poll_home_shard(&mut self, call: &Call) -> Poll<ApiResult<ShardId>> {
+        if self.state.home.is_none() {
+            ready!(self.poll_read(ReadTarget::HomeShard, call.received_at))?;
+        }
+        Poll::Ready(Ok(self.state.home.expect("the read has set the home shard").shard))
+    }
+
+    fn poll_shard(&mut self, call: &Call) -> Poll<ApiResult<ShardId>> {
+        let (sdk, command) = (&self.entry.sdk, &call.request.command);
+        if call.request.client_order_id.is_some() {
+            let home_shard = ready!(self.poll_home_shard(call))
+                .map_err(|error| describe_unknown_outcome(error.message))?;
+            // The parts of a mass cancel are sent only if its own ID is unused.
+            if let Command::MassCancelPart { parent_id, .. } = command
+                && (!self.entry.get_feed(self.state.account, home_shard).has_caught_up()
+                    || self.state.queues.find_active_id(parent_id, call.serial).is_some())
+            {
+                return Poll::Pending;
+            }
+        }
+        if let Some(shard) = self.state.find_command_shard(sdk, command) {
+            return Poll::Ready(super::admission::check_shard(sdk, shard));
+        }
+        if let Some(OrderReference::ClientOrderId(id)) = command.get_target() {
+            if let Some(shard) = self.state.queues.find_active_id(id, call.serial) {
+                return shard.map_or(Poll::Pending, |shard| Poll::Ready(Ok(shard)));
+            }
+            // The home shard's feed has either the target or its claim.
+            let home_shard = ready!(self.poll_home_shard(call))?;
+            ready!(self.poll_read(ReadTarget::Feed(home_shard), call.received_at))?;
+            self.state.resolve_reference(&OrderReference::ClientOrderId(id.clone()))?;
+            return Poll::Ready(Err(describe_unknown_order(format_args!("client:{id}"))));
+        }
+        ready!(self.poll_read(ReadTarget::Listings, call.received_at))
+            .map_err(|error| describe_unknown_outcome(error.message))?;
+        let name = command.get_pair().unwrap_or_default();
+        Poll::Ready(Ok(sdk.get_directory().find_pair(name)?.shard))
+    }
+}

@@ -1,0 +1,95 @@
+//! Finds the shard that records all client order IDs of an account. It is the shard in which the
+//! account was registered first, so it is the same for every gateway and never changes.
+
+use super::entry::OrderEntry;
+use super::keys::Key;
+use super::state::State;
+use crate::error::{ApiResult, ErrorCode, StoreError};
+use crate::values::{ReceiptId, Time, iter_shards};
+use futures_util::future::try_join_all;
+use qcx_protocol::{AccountId, ShardId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HomeShard {
+    pub shard: ShardId,
+    /// False if an earlier release has used IDs in other shards, for which it made no claims.
+    pub has_all_ids: bool,
+}
+
+impl State {
+    pub fn set_home_shard(&mut self, home: HomeShard) {
+        if self.home.replace(home) != Some(home) {
+            self.store.insert(Key::HomeShard(self.account), &home);
+        }
+    }
+}
+
+impl OrderEntry {
+    /// Reads the account's feed in every shard, unless a tag has named the home shard.
+    pub(super) async fn determine_home_shard(&self, account: AccountId) -> ApiResult<()> {
+        if self.lock_state(account).home.is_some() {
+            return Ok(());
+        }
+        let has_feed = !self.read_all_feeds(account).await?.is_empty();
+        let has_claims = self.read_record::<()>(account, Key::HasClaimedId(account))?.is_some();
+        // These reads follow all updates of the first ones, so they miss no earlier update.
+        let shards = self.read_all_feeds(account).await?;
+        let mut home_shard = None;
+        for &shard in &shards {
+            let key = Key::KnownShard(account, shard);
+            home_shard =
+                home_shard.or(self.read_record::<Option<ShardId>>(account, key)?.flatten());
+        }
+        if home_shard.is_none() && has_feed && !has_claims {
+            home_shard = self.find_first_registration(account, &shards).await?;
+        }
+        let shard = home_shard.ok_or_else(|| {
+            ErrorCode::Forbidden.with_message(format!(
+                "account {account} is not registered, or its key may not read its home shard"
+            ))
+        })?;
+        let has_imports = !self.list_unpublished_labels(account)?.is_empty();
+        let (mut state, mut has_all_ids) = (self.lock_state(account), true);
+        for other in shards.into_iter().filter(|&other| other != shard) {
+            let tag_count = state.store.get::<u64>(Key::TagCount(account, other))?;
+            has_all_ids &= !has_imports && tag_count.is_none();
+        }
+        if state.home.is_none() {
+            state.set_home_shard(HomeShard { shard, has_all_ids });
+        }
+        Ok(())
+    }
+
+    /// Returns the shards in which the account has a feed.
+    pub(super) async fn read_all_feeds(&self, account: AccountId) -> ApiResult<Vec<ShardId>> {
+        let read_feed = |shard| async move {
+            ApiResult::Ok(self.synchronize_feed(account, shard).await?.map(|_| shard))
+        };
+        let shards = try_join_all(iter_shards(&self.sdk).map(read_feed)).await?;
+        Ok(shards.into_iter().flatten().collect())
+    }
+
+    async fn find_first_registration(
+        &self,
+        account: AccountId,
+        shards: &[ShardId],
+    ) -> ApiResult<Option<ShardId>> {
+        if let &[shard] = shards {
+            return Ok(Some(shard));
+        }
+        let mut registrations = Vec::new();
+        for &shard in shards {
+            let id = ReceiptId { shard, feed_index: 1 };
+            let update = self.lock_state(account).load_update(id);
+            let time = match update {
+                Err(StoreError::Pruned(_)) => Time(
+                    self.receipts.fetch_receipt(self, account, id).await?.certificate.header.time,
+                ),
+                update => update?.time,
+            };
+            registrations.push((time, shard));
+        }
+        Ok(registrations.into_iter().min().map(|(_, shard)| shard))
+    }
+}

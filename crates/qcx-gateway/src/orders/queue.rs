@@ -1,0 +1,152 @@
+//! The requests of an account that have no final answer, in the order in which they arrived.
+
+use super::command::{Request, Source};
+use super::report::Completion;
+use crate::clients::Principal;
+use crate::error::{ApiError, ApiResult};
+use crate::values::OrderId;
+use qcx_client::ClientError;
+use qcx_protocol::ShardId;
+use qcx_protocol::event::Event;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
+
+/// One attempt of a request. A repetition is another call, with its own position and deadline.
+pub struct Call {
+    pub request: Request,
+    pub principal: Arc<Principal>,
+    pub source: Source,
+    /// Orders the calls of the account.
+    pub serial: u64,
+    pub target_order_id: Option<OrderId>,
+    /// `None` once the client has been told that the outcome is unknown.
+    pub reply: Option<Reply>,
+    pub late_reply: Option<Reply>,
+    pub received_at: Instant,
+    /// No event of the call executes after this time.
+    pub deadline: Instant,
+    /// Set once a claim has been requested. It receives the claim's failure.
+    pub claim_failure: Option<Arc<OnceLock<ApiError>>>,
+}
+
+/// Equal for a client's repetitions of a request.
+type RequestKey = (Source, Option<Arc<str>>, u64);
+
+impl Call {
+    pub fn compute_key(&self) -> RequestKey {
+        let Request { client_order_id, command } = &self.request;
+        (self.source.clone(), client_order_id.clone(), command.compute_fingerprint())
+    }
+}
+
+/// A call that sends nothing, and waits for the proof that no other attempt has executed.
+pub struct RefusedCall {
+    pub call: Call,
+    pub error: ApiError,
+}
+
+pub struct SentCall {
+    pub call: Call,
+    /// Without its wrappers, as in the feed.
+    pub event: Event,
+    pub bot: Option<u8>,
+}
+
+/// The events of one signed request. Each executes only directly after the previous one.
+pub struct Batch {
+    pub id: OrderId,
+    /// The calls whose events the feed has not shown.
+    pub calls: VecDeque<SentCall>,
+    /// When the SDK stopped sending, and its result for each event: the index of the update that
+    /// has the event's number.
+    pub results: Option<(Instant, Vec<Result<u64, ClientError>>)>,
+}
+
+#[derive(Default)]
+pub struct ShardQueue {
+    pub batch: Option<Batch>,
+    pub waiting: VecDeque<Call>,
+}
+
+/// The calls of one client and protocol.
+#[derive(Default)]
+pub struct ClientQueue {
+    /// The first call whose shard is not known yet, and all later ones.
+    pub unrouted: VecDeque<Call>,
+    pub shards: BTreeMap<ShardId, ShardQueue>,
+}
+
+#[derive(Default)]
+pub struct Queues {
+    /// Holds no empty queue.
+    pub clients: foldhash::HashMap<Source, ClientQueue>,
+    pub refused: Vec<RefusedCall>,
+    pub last_serial: u64,
+    /// The serial and `late_reply` of each call that has timed out. A repetition removes the entry,
+    /// because the client would take that call's result for the repetition's.
+    pub late_replies: foldhash::HashMap<RequestKey, (u64, Reply)>,
+    /// The shard of each call in `clients`, by client order ID and serial.
+    active_ids: BTreeMap<(Arc<str>, u64), Option<ShardId>>,
+    active_count: usize,
+}
+
+impl Queues {
+    pub fn count_calls(&self) -> usize {
+        self.active_count + self.refused.len()
+    }
+
+    pub fn register_call(&mut self, call: &Call) {
+        self.active_count += 1;
+        self.set_call_shard(call, None);
+    }
+
+    pub fn set_call_shard(&mut self, call: &Call, shard: Option<ShardId>) {
+        if let Some(id) = &call.request.client_order_id {
+            self.active_ids.insert((id.clone(), call.serial), shard);
+        }
+    }
+
+    pub fn unregister_call(&mut self, call: &Call) {
+        self.active_count -= 1;
+        if let Some(id) = &call.request.client_order_id {
+            self.active_ids.remove(&(id.clone(), call.serial));
+        }
+    }
+
+    pub fn take_reply(&mut self, mut call: Call) -> Option<Reply> {
+        call.reply.take().or_else(|| match self.late_replies.entry(call.compute_key()) {
+            Entry::Occupied(entry) if entry.get().0 == call.serial => Some(entry.remove().1),
+            _ => None,
+        })
+    }
+
+    /// Finds the first call with `id` that precedes `end_serial`, and returns its shard.
+    pub fn find_active_id(&self, id: &Arc<str>, end_serial: u64) -> Option<Option<ShardId>> {
+        let mut calls = self.active_ids.range((id.clone(), 0)..(id.clone(), end_serial));
+        calls.next().map(|(_, &shard)| shard)
+    }
+
+    /// Removes the call that sent `event`, and returns its reply.
+    /// Another program may have used the number of a call.
+    pub fn take_executed_call(
+        &mut self,
+        shard: ShardId,
+        event: &Event,
+        client_order_id: Option<&Arc<str>>,
+        bot: Option<u8>,
+    ) -> Option<Reply> {
+        let is_sender = |sent: &mut SentCall| {
+            (&sent.event, sent.call.request.client_order_id.as_ref(), sent.bot)
+                == (event, client_order_id, bot)
+        };
+        let sent = self.clients.values_mut().find_map(|queue| {
+            queue.shards.get_mut(&shard)?.batch.as_mut()?.calls.pop_front_if(is_sender)
+        })?;
+        self.unregister_call(&sent.call);
+        self.take_reply(sent.call)
+    }
+}

@@ -1,0 +1,76 @@
+//! The reads of the venue for which queued requests wait. All waiting requests share one read.
+
+use super::dispatch::Dispatcher;
+use super::entry::OrderEntry;
+use crate::error::{ApiResult, ErrorCode};
+use crate::values::iter_shards;
+use futures_util::future::join_all;
+use qcx_protocol::{AccountId, ShardId};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A request with an unknown pair delays its client's later requests for at most this long.
+const LISTINGS_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum ReadTarget {
+    Feed(ShardId),
+    Listings,
+    HomeShard,
+}
+
+#[derive(Default)]
+pub struct SharedRead {
+    is_running: bool,
+    /// The start time and result of the last read.
+    latest: Option<(Instant, ApiResult<()>)>,
+}
+
+impl Dispatcher<'_> {
+    /// Returns the result of a read that started at `min_time` or later, or starts such a read.
+    pub fn poll_read(&mut self, target: ReadTarget, min_time: Instant) -> Poll<ApiResult<()>> {
+        let read = self.state.shared_reads.entry(target).or_default();
+        if let Some((started_at, result)) = &read.latest
+            && *started_at >= min_time
+        {
+            return Poll::Ready(result.clone());
+        }
+        if min_time <= Instant::now() && !std::mem::replace(&mut read.is_running, true) {
+            tokio::spawn(self.entry.clone().run_shared_read(self.state.account, target));
+        }
+        Poll::Pending
+    }
+}
+
+impl OrderEntry {
+    /// Updates the SDK's directory. It fails unless every shard has answered.
+    async fn refresh_listings(&self) -> ApiResult<()> {
+        let sdk = self.sdk.with_timeout(LISTINGS_TIMEOUT);
+        let results = join_all(iter_shards(&sdk).map(|shard| sdk.get_markets(shard))).await;
+        results.into_iter().try_for_each(|result| Ok(result.map(drop)?))
+    }
+
+    async fn run_shared_read(self: Arc<Self>, account: AccountId, target: ReadTarget) {
+        let started_at = Instant::now();
+        let result = match target {
+            ReadTarget::Feed(shard) => self.synchronize_shard(account, shard).await.map(drop),
+            ReadTarget::Listings => self.refresh_listings().await,
+            ReadTarget::HomeShard => self.determine_home_shard(account).await,
+        };
+        let needs_retry = target != ReadTarget::Listings
+            && result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
+        if needs_retry {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        self.dispatch_calls(account, |dispatcher| {
+            let read = dispatcher.state.shared_reads.entry(target).or_default();
+            read.is_running = false;
+            if !needs_retry {
+                read.latest = Some((started_at, result));
+            }
+            dispatcher.confirm_refusals();
+        });
+    }
+}

@@ -1,0 +1,105 @@
+/** A client order ID executes once across shards. */
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { test } from "node:test";
+import { FREE_PORTS, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
+
+/** By shard. */
+const PAIRS = ["BTC-USD", "SOL-USD"];
+
+function placeAsk(venue, id, shard) {
+  return venue.placeOrder(id, "sell", "100", "1", { pair: PAIRS[shard] });
+}
+
+/** Nodes 0 to 3 run shard 0, and nodes 4 to 7 run shard 1, which is the home shard of `SELLER`. */
+async function startVenue(context) {
+  const venue = new Venue();
+  context.after(async () => {
+    await venue.gateway?.sendSignal("SIGKILL");
+    venue.runCommand("cluster down");
+    fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
+  });
+  venue.runCommand("cluster up --cells 2");
+  for (const asset of ["SOL", "BTC"]) venue.runCommand(`deposit 1000 ${asset} -a ${SELLER}`);
+  venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
+  await venue.startGateway();
+  return venue;
+}
+
+async function stallShard(venue, shard, run) {
+  const nodes = [4 * shard, 4 * shard + 1, 4 * shard + 2];
+  nodes.forEach((index) => venue.signalNode(index, "SIGSTOP"));
+  try {
+    await run();
+  } finally {
+    nodes.forEach((index) => venue.signalNode(index, "SIGCONT"));
+  }
+}
+
+test("of two concurrent orders with one ID for two shards, one executes", async (context) => {
+  const venue = await startVenue(context);
+  const venues = [venue, await venue.addGateway(context)];
+  for (let index = 0; index < 20; index++) {
+    const sendOrders = (targets) =>
+      Promise.all(targets.map((target, shard) => placeAsk(target, `${index}`, shard)));
+    const answers = await sendOrders(venues);
+    assert.deepEqual(answers.map(({ httpStatus }) => httpStatus).sort(), [200, 409]);
+    assertIncludes(
+      await sendOrders(venues.toReversed()),
+      answers.map(({ httpStatus, receipt_id }) => ({ httpStatus, receipt_id })),
+    );
+  }
+  assert.equal((await venue.sendRequest(SELLER, "GET", "orders")).orders.length, 20);
+});
+
+test("a new gateway refuses a stalled shard's IDs, and serves the home shard", async (context) => {
+  const venue = await startVenue(context);
+  const addGateway = () =>
+    venue.addGateway(context, (config) => config.replace("= 10000", "= 3000"));
+  const placeNewOrder = (target, id) =>
+    waitUntil(async () => (await placeAsk(target, id, 1)).order);
+  await placeNewOrder(venue, "home");
+  await stallShard(venue, 0, async () => placeNewOrder(await addGateway(), "without-claims"));
+  await waitUntil(async () => (await placeAsk(venue, "claimed", 0)).order);
+  await stallShard(venue, 0, async () => {
+    const standby = await addGateway();
+    await placeNewOrder(standby, "new");
+    assertIncludes(await placeAsk(standby, "claimed", 1), { httpStatus: 409 });
+  });
+  await stallShard(venue, 1, async () =>
+    assertIncludes(await placeAsk(await addGateway(), "home", 0), { httpStatus: 503 }),
+  );
+});
+
+test("a key without the trade scope withdraws outside the home shard", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  const { public_key } = venue.runCommand("keygen qcx-local/gateway/api.key");
+  venue.runCommand(`api-key add ${public_key} --scopes read,withdraw -a ${SELLER}`);
+  const other = await venue.addGateway(context, (config) =>
+    config
+      .replace(/key_file.*/, 'key_file = "api.key"')
+      .replace("can_withdraw = false", "can_withdraw = true"),
+  );
+  const body = { client_order_id: "w", shard: 1, asset: "SOL", amount: "1", address: "a" };
+  assertIncludes(await other.sendRequest(SELLER, "POST", "withdrawals", body), { httpStatus: 200 });
+  assertIncludes(await placeAsk(other, "ask", 1), { httpStatus: 403 });
+  assertIncludes(await venue.sendRequest(SELLER, "GET", "withdrawals"), {
+    withdrawals: [{ amount: "1" }],
+  });
+});
+
+test("a standby gateway reads the feeds before its first request", async (context) => {
+  const venue = await Venue.start(context);
+  const headers = { Authorization: `Bearer ${venue.getToken(SELLER)}` };
+  const response = await fetch(`http://${venue.addresses.http_address}/metrics`, { headers });
+  assert.match(await response.text(), /^qcx_gateway_followed_accounts 2$/m);
+  await (await venue.addGateway(context)).placeOrder("cached-id", "sell", "100", "1");
+  const journal = fs.openSync(venue.getPath("gateway/data/cache/0.jnl"));
+  context.after(() => fs.closeSync(journal));
+  const bytes = Buffer.alloc(1 << 16);
+  await waitUntil(
+    () => fs.readSync(journal, bytes, { position: 0 }) && bytes.includes("cached-id"),
+  );
+});

@@ -1,0 +1,72 @@
+/** A gateway whose connections to the nodes a test can stall or close. */
+
+import { once } from "node:events";
+import fs from "node:fs";
+import net from "node:net";
+import { waitUntil } from "./harness.js";
+
+class NodeProxy {
+  #state = "open";
+  /** Whether each socket leads to a node. */
+  #sockets = new Map();
+
+  /** Returns the port that forwards to `targetPort`. */
+  async forwardPort(context, targetPort) {
+    const server = net.createServer({ noDelay: true }, (client) => {
+      const node = net.connect({ port: targetPort, host: "127.0.0.1", noDelay: true });
+      this.#copyBytes(client, node, false);
+      this.#copyBytes(node, client, true);
+      this.setState(this.#state);
+    });
+    context.after(() => server.close());
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    return server.address().port;
+  }
+
+  #copyBytes(source, destination, isFromNode) {
+    this.#sockets.set(source, isFromNode);
+    source.on("data", (data) => destination.write(data));
+    source.on("error", () => source.destroy());
+    source.on("close", () => {
+      this.#sockets.delete(source);
+      destination.destroy();
+    });
+  }
+
+  /** `state` is "open", "stalled", "replies-stalled" or "closed". */
+  setState(state) {
+    this.#state = state;
+    for (const [socket, isFromNode] of this.#sockets) {
+      if (state === "closed") socket.destroy();
+      else if (state === "stalled" || (state === "replies-stalled" && isFromNode)) socket.pause();
+      else socket.resume();
+    }
+  }
+}
+
+/** Like `Venue.addGateway`. The result also has a `proxy`. */
+export async function addProxiedGateway(context, venue, editConfig) {
+  const other = await venue.addGateway(context, editConfig);
+  await other.gateway.sendSignal("SIGKILL");
+  other.proxy = new NodeProxy();
+  let topology = fs.readFileSync(other.getPath("topology.toml"), "utf8");
+  for (const [line, port] of topology.matchAll(/client_address = "127.0.0.1:(\d+)"/g)) {
+    const proxyPort = await other.proxy.forwardPort(context, port);
+    topology = topology.replace(line, line.replace(port, proxyPort));
+  }
+  fs.writeFileSync(other.getPath("topology.toml"), topology);
+  await other.startGateway();
+  return other;
+}
+
+export function waitForAnswers(stream, ids) {
+  return waitUntil(() => {
+    const answers = new Map(stream.messages.map((message) => [message.id, message]));
+    return ids.every((id) => answers.has(id)) && ids.map((id) => answers.get(id));
+  });
+}
+
+/** Returns once the gateway has queued the stream's earlier calls. */
+export function waitUntilQueued(stream) {
+  return stream.callMethod("subscribe", { channel: "status" });
+}

@@ -1,0 +1,196 @@
+/** A definite answer holds for every attempt, and missing knowledge is not reported as absence. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import fs from "node:fs";
+import http from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { FixClient } from "./fix_client.js";
+import { BUYER, SELLER, Venue, assertIncludes, createOrder, waitUntil } from "./harness.js";
+import { addProxiedGateway, waitForAnswers, waitUntilQueued } from "./proxy.js";
+
+/** Returns a function that applies `settings` to the text of `gateway.toml`. */
+function applySettings(settings) {
+  return (config) =>
+    config.replace(/^(\w+) = .*/gm, (line, name) =>
+      name in settings ? `${name} = ${JSON.stringify(settings[name])}` : line,
+    );
+}
+
+test("a rate-limited repetition gets the outcome of another gateway's attempt", async (context) => {
+  const venue = await Venue.start(context, applySettings({ max_requests_per_second: 1 }));
+  const [other, stream] = [await venue.addGateway(context), await venue.openStream(SELLER)];
+  const sendAsk = (id) => stream.sendCall("place_order", createOrder(id, "sell", "100", "1"));
+  const ids = ["first", "ask"].map(sendAsk);
+  // This needs a read of the feed, which starts after the refusal.
+  await stream.callMethod("cancel_order", {}, "0-1");
+  const { order } = await other.placeOrder("ask", "sell", "100", "1");
+  assertIncludes(await waitForAnswers(stream, ids.slice(1)), [{ result: { order } }]);
+});
+
+test("a repetition has its own deadline", async (context) => {
+  const settings = applySettings({ request_timeout_ms: 8000 });
+  const venue = await addProxiedGateway(context, await Venue.start(context), settings);
+  await venue.placeOrder("first", "sell", "100", "1");
+  venue.proxy.setState("closed");
+  const firstAttempt = venue.placeOrder("ask", "sell", "100", "1");
+  await sleep(7500);
+  const repetition = venue.placeOrder("ask", "sell", "100", "1");
+  await sleep(1000);
+  venue.proxy.setState("open");
+  assertIncludes(await repetition, { httpStatus: 200 });
+  await firstAttempt;
+});
+
+test("a revoked key does not make the account's orders absent", async (context) => {
+  const venue = await Venue.start(context);
+  venue.runCommand(`deposit 10 SOL -a ${SELLER}`);
+  const pairs = ["BTC-USD", "SOL-USD"];
+  for (const pair of pairs) await venue.placeOrder(pair, "sell", "100", "1", { pair });
+  const { public_key } = venue.runCommand("keygen qcx-local/gateway/api.key");
+  for (const [option, pair] of [
+    ["", pairs[0]],
+    [" --shard 0", pairs[0]],
+    [" --shard 1", pairs[1]],
+  ]) {
+    venue.runCommand(`api-key add ${public_key} --scopes read,trade -a ${SELLER}`);
+    venue.runCommand(`api-key revoke ${public_key} -a ${SELLER}${option}`);
+    const other = await venue.addGateway(context, applySettings({ key_file: "api.key" }));
+    for (const target of ["orders", "balances", `orders?pair=${pair}`, `orders/client:${pair}`]) {
+      assertIncludes(await other.sendRequest(SELLER, "GET", target), { httpStatus: 403 });
+    }
+    assertIncludes(await other.placeOrder(pair, "sell", "100", "1", { pair }), { httpStatus: 504 });
+  }
+});
+
+test("a token that is replaced after the request's header withdraws nothing", async (context) => {
+  const venue = await Venue.start(context, applySettings({ can_withdraw: true }));
+  const request = http.request(`http://${venue.addresses.http_address}/v1/withdrawals`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${venue.getToken(BUYER)}`, Expect: "100-continue" },
+  });
+  const response = once(request, "response");
+  await once(request, "continue");
+  const isRevoked = once((await venue.openStream(BUYER)).socket, "close");
+  fs.writeFileSync(venue.getPath(`gateway/account-${BUYER}.token`), "t".repeat(32));
+  fs.appendFileSync(venue.getPath("gateway/gateway.toml"), "\n");
+  await isRevoked;
+  const body = { client_order_id: "w", shard: 0, asset: "USD", amount: "1", address: "a" };
+  request.end(JSON.stringify(body));
+  assert.equal((await response)[0].resume().statusCode, 401);
+});
+
+test("an open order below a pruned one can be cancelled on a lagging gateway", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(
+    context,
+    venue,
+    applySettings({ history_retention_s: 1 }),
+  );
+  await lagging.placeOrder("closed", "sell", "100", "1", { time_in_force: "ioc" });
+  await waitUntil(
+    async () => (await lagging.sendRequest(SELLER, "GET", "orders/0-5")).httpStatus === 410,
+  );
+  const stream = await lagging.openStream(SELLER);
+  lagging.proxy.setState("stalled");
+  venue.runCommand(`order sell 1 BTC-USD --price 100 --id 5 -a ${SELLER}`);
+  const id = stream.sendCall("cancel_order", {}, "0-5");
+  await waitUntilQueued(stream);
+  lagging.proxy.setState("open");
+  assertIncludes(await waitForAnswers(stream, [id]), [
+    { result: { order: { status: "cancelled" } } },
+  ]);
+});
+
+test("the checks of a transfer share its timeout", async (context) => {
+  const settings = applySettings({ request_timeout_ms: 10_000, can_withdraw: true });
+  const venue = await addProxiedGateway(context, await Venue.start(context), settings);
+  await venue.placeOrder("first", "buy", "1", "1");
+  venue.proxy.setState("stalled");
+  const body = {
+    client_order_id: "t",
+    source_shard: 0,
+    destination_shard: 1,
+    asset: "USD",
+    amount: "1",
+  };
+  const startTime = performance.now();
+  assertIncludes(await venue.sendRequest(BUYER, "POST", "transfers", body), { httpStatus: 504 });
+  assert(performance.now() - startTime < 19_000);
+});
+
+test("a queued order is not reported as absent", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const client = new FixClient(lagging);
+  await client.assertLogon("141=Y", "35=A");
+  await lagging.sendRequest(SELLER, "GET", "orders");
+  lagging.proxy.setState("stalled");
+  let received = "";
+  client.socket.on("data", (data) => (received += `${data}`.replaceAll("\x01", "|")));
+  // The order waits behind a cancellation whose target is unknown.
+  client.sendMessage("F", "11=cancel|41=absent|55=BTC-USD|54=2");
+  client.sendMessage("D", "11=ask|55=BTC-USD|54=2|40=2|44=100|38=1");
+  client.sendMessage("H", "11=ask|55=BTC-USD|54=2");
+  await client.assertExchange("1", "112=queued", "35=0");
+  lagging.proxy.setState("open");
+  const [, status] = await waitUntil(() => received.match(/\|150=I\|.*?\b39=(\w)/));
+  assert(["A", "0"].includes(status), received);
+});
+
+test("a mass cancel counts once against the rate limit", async (context) => {
+  const venue = await Venue.start(context);
+  for (const asset of ["BTC", "ETH", "SOL"]) {
+    venue.runCommand(`deposit 1 ${asset} -a ${SELLER}`);
+    await venue.placeOrder(asset, "sell", "100", "1", { pair: `${asset}-USD` });
+  }
+  const limited = await venue.addGateway(context, applySettings({ max_requests_per_second: 1 }));
+  const client = new FixClient(limited);
+  await client.assertLogon("141=Y", "35=A");
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=3");
+});
+
+test("a mass cancel that lacks a new listing does not report success", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const client = new FixClient(lagging);
+  await client.assertLogon("141=Y", "35=A");
+  lagging.proxy.setState("stalled");
+  venue.runCommand("admin list-pair BTC ETH --shard 0 --tick-size 0.01 --lot-size 0.01");
+  venue.runCommand(`order sell 1 BTC-ETH --price 100 -a ${SELLER}`);
+  client.sendMessage("q", "11=all|530=7");
+  await client.assertExchange("1", "112=queued", "35=0");
+  lagging.proxy.setState("open");
+  await client.assertAnswers("35=j|380=4");
+  await client.assertExchange("q", "11=all|530=7", "35=r|531=7|533=1");
+});
+
+test("a target that the gateway has not read is checked like a known one", async (context) => {
+  const venue = await Venue.start(context);
+  const lagging = await addProxiedGateway(context, venue);
+  const client = new FixClient(lagging);
+  await client.assertLogon("141=Y", "35=A");
+  lagging.proxy.setState("stalled");
+  await venue.placeOrder("ask", "sell", "100", "1");
+  client.sendMessage("F", "11=cancel|41=ask|37=0-1|55=BTC-USD|54=2");
+  await client.assertExchange("1", "112=queued", "35=0");
+  lagging.proxy.setState("open");
+  await client.assertAnswers("35=9|39=0");
+
+  await venue.placeOrder("bid", "buy", "100", "1");
+  await lagging.sendRequest(SELLER, "GET", "orders");
+  await client.assertExchange("G", "11=late|41=ask|55=BTC-USD|54=2|40=2|44=101|38=5", "35=9|102=0");
+});
+
+test("a mass cancel that is resent ignores the shards without the account", async (context) => {
+  const venue = await addProxiedGateway(context, await Venue.start(context));
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  await venue.placeOrder("ask", "sell", "100", "1");
+  venue.proxy.setState("stalled");
+  client.sendMessage("q", "11=all|530=7");
+  await client.assertExchange("1", "112=queued", "35=0");
+  for (const state of ["closed", "open"]) venue.proxy.setState(state);
+  await client.assertAnswers("35=r|531=7|533=1");
+});

@@ -1,0 +1,9 @@
+# A pending FIX request got no final report
+
+Found by a model-run test of FIX. After an outage, an order stayed Pending New although it had expired.
+
+**Cause.** The timeout consumed the request's only reply.
+
+**Fix.** A call keeps a second reply for its final result. A repetition takes that over, because the client could not tell the two results apart.
+
+**Test.** `fix_delivery.test.js`.

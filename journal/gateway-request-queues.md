@@ -1,0 +1,36 @@
+# Call order and targets with several gateways
+
+## Problem
+
+The gateway handed each request to the SDK at once, under a provisional number from its clock. The shard skips an event whose
+number or tag is used, or whose tag count is stale, and executes the later ones. The gateway then appended the skipped request
+under a new number. So later requests passed it, and its pipelined cancellation still named the old number, which could belong
+to another gateway's order. Requests that waited for a read left the sequence in the same way.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Disjoint numbers for each gateway | Not built. SDK programs still collide, and duplicate or stale tags still reorder. |
+| Hold a cancellation until its order has a receipt, and refuse a request that was passed | Not built. Each order and cancellation pair costs a round trip, and each collision fails an order. |
+| Resolve client order IDs in the shard | Not built. It adds replicated state for each open order, and does not fix the order. |
+| A sequence counter for each sender in the shard | Not built. It keeps full pipelining, but needs replicated state, and a skip would not be final. |
+| One batch in flight, whose events each depend on the previous one | Chosen. The shard needs no state. |
+
+A batch executes as a prefix. The remainder returns to the front of its queue and is built again from the feed. Only an
+event of the same batch may target a provisional number. A repetition is a call of its own, with its own position and
+deadline; the shard's tag check replaces the gateway's merging of calls, so a conflict always names an executed request.
+
+## Refusals
+
+`not_executed` and `overloaded` have causes that do not apply to another gateway. For a request with an ID they are now sent only
+after a read of the feed that started after the call's deadline. Answering `unknown` at once would also be true, but
+would remove 429 for orders. An attempt that a paused gateway reads later is indistinguishable from a later repetition, and may execute.
+`unknown_order` and `invalid_request` are confirmed by one read, without waiting for the deadline.
+
+## Cost
+
+- A request waits for the batch before it: half a round trip on average under load.
+- One client sends at most 256 events or 28 kB to a shard per round trip.
+- A cancellation no longer passes the same client's throttled orders.
+- A 429 for a request with an ID arrives after `request_timeout_ms`.
