@@ -56,6 +56,8 @@ pub struct Search {
     /// The height after the last read, if that read found a leaf.
     scan_height: Option<Height>,
     has_skipped_gap: bool,
+    /// Whether a step has completed since the queue reset it.
+    pub has_advanced: bool,
     batches: Vec<ProvenLeaves>,
     reply_bytes: usize,
 }
@@ -136,7 +138,10 @@ impl Search {
             (None, None, None) => return self.finish_search(),
         };
         match result {
-            Ok(()) => Progress::Running,
+            Ok(()) => {
+                self.has_advanced = true;
+                Progress::Running
+            }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Progress::Blocked,
             Err(error) => {
                 tracing::warn!(%error, "history lookup failed");

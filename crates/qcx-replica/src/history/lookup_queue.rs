@@ -28,6 +28,7 @@ const MAX_SUSPENDED_BYTES: usize = 64 << 20;
 const MAX_STEPS_PER_TURN: usize = 512;
 /// Bounds the work that is wasted if the outcome is in an uncertified batch.
 const MAX_EARLY_STEP_COUNT: usize = 32;
+/// A search for an outcome has no partial reply, so each of its completed steps restarts this time.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -234,6 +235,9 @@ impl LookupQueue {
                 self.uncertified.push(QueuedLookup { search, ..lookup });
                 continue;
             }
+            if std::mem::take(&mut lookup.search.has_advanced) && !lookup.search.has_feed() {
+                lookup.expires_at = now + LOOKUP_TIMEOUT;
+            }
             if matches!(progress, Progress::Blocked) {
                 queue.retry_at = Some(now + BLOCKED_RETRY_INTERVAL);
             }
@@ -262,5 +266,42 @@ impl LookupQueue {
         if queue.calls.is_empty() {
             self.queues.remove(&connection);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::event::Authorizer;
+    use qcx_protocol::{AccountId, OrderNumber, PublicKey, ShardId};
+
+    #[test]
+    fn search_for_an_outcome_times_out_only_without_progress() {
+        let lookup = Lookup::Outcome {
+            shard: ShardId(0),
+            account: AccountId(1),
+            key: PublicKey([0; 32]),
+            authorizer: Authorizer::Account,
+            number: OrderNumber(1),
+        };
+        let (mut queue, outbox, mut now) =
+            (LookupQueue::default(), &mut Vec::new(), Timestamp::ZERO);
+        queue.push_lookup(
+            (ConnectionId { frontend_index: 0, serial: 0 }, 0),
+            &lookup,
+            [9; 2],
+            now,
+            outbox,
+        );
+        for has_advanced in [true, true, false] {
+            let mut running =
+                queue.take_job_lookups(now, outbox).pop().expect("the search continues");
+            queue.job_count += 1;
+            running.search.has_advanced = has_advanced;
+            now = now + LOOKUP_TIMEOUT;
+            queue.finish_job(SearchedLookups(vec![(running, Progress::Running)]), now, outbox);
+        }
+        assert!(queue.take_job_lookups(now, outbox).is_empty());
+        assert!(matches!(outbox[..], [Effect::SendToClient(_, NodeMessage::CallRefused { .. })]));
     }
 }
