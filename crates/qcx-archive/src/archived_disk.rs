@@ -10,6 +10,7 @@ use qcx_storage::names::FileName;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use tokio_util::sync::CancellationToken;
@@ -176,6 +177,14 @@ impl Disk for ArchivedDisk {
 
     fn open_listing(&self, listing: &Listing) -> io::Result<Vec<FileName>> {
         self.catalog.open_listing(listing)
+    }
+
+    fn list_local_files(&self) -> io::Result<Vec<String>> {
+        self.local.list_files()
+    }
+
+    fn take_lost_segments(&self) -> Option<Vec<Range<u64>>> {
+        self.catalog.take_lost_segments()
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

@@ -29,6 +29,8 @@ pub struct Catalog {
     /// Omits the files of the listings that are not opened yet.
     sizes: Mutex<FileSizes>,
     listings: Mutex<Vec<Listing>>,
+    /// `None` until `verify_files` has succeeded.
+    lost_segments: Mutex<Option<Vec<Range<u64>>>>,
 }
 
 pub fn is_marker(name: &str) -> bool {
@@ -100,7 +102,12 @@ impl Catalog {
     pub fn read_markers(local: Arc<dyn Disk>) -> io::Result<Self> {
         let names = local.list_files()?;
         let listings = Mutex::new(names.iter().filter_map(|name| Listing::parse(name)).collect());
-        Ok(Self { local, sizes: Mutex::new(parse_markers(&names)), listings })
+        Ok(Self {
+            local,
+            sizes: Mutex::new(parse_markers(&names)),
+            listings,
+            lost_segments: Mutex::default(),
+        })
     }
 
     pub fn get_listings(&self) -> Vec<Listing> {
@@ -176,6 +183,43 @@ impl Catalog {
             }
         }
         self.local.open_writer(IMPORTED_MARKER).map(drop)
+    }
+
+    /// Removes the files that `archive` lacks, as after a move to another machine. The next start lists
+    /// the archive again, in case they were only temporarily missing.
+    pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<()> {
+        let actual = list_archived_files(archive)?;
+        let is_lost = |(name, size): &(String, u64)| actual.get(name) != Some(size);
+        let local_names = self.local.list_files()?;
+        let markers = parse_markers(&local_names);
+        let mut lost_files = FileSizes::from_iter(markers.into_iter().filter(is_lost));
+        let mut wrong_listings = Vec::new();
+        for listing in self.get_listings() {
+            let entries = match listing.read_entries(&*self.local) {
+                Err(error) if is_data_loss(&error) => continue,
+                result => result?,
+            };
+            wrong_listings.extend(entries.iter().any(is_lost).then_some(listing));
+            lost_files.extend(entries.into_iter().filter(is_lost));
+        }
+        if !lost_files.is_empty() {
+            tracing::error!(
+                file_count = lost_files.len(),
+                "the archive lacks files; fetching them from peers"
+            );
+            self.local.remove_file(IMPORTED_MARKER)?;
+        }
+        let segments = parse_names(&lost_files)
+            .into_iter()
+            .filter(|file| local_names.binary_search(&file.to_string()).is_err());
+        let segments = segments.filter_map(|file| ListingKind::Segments.get_heights(file));
+        self.lost_segments.lock().get_or_insert_default().extend(segments);
+        lost_files.keys().try_for_each(|name| self.remove_file(name))?;
+        wrong_listings.iter().try_for_each(|listing| self.local.remove_file(&listing.to_string()))
+    }
+
+    pub fn take_lost_segments(&self) -> Option<Vec<Range<u64>>> {
+        self.lost_segments.lock().as_mut().map(std::mem::take)
     }
 
     /// Reads the archive's listing without writing markers.

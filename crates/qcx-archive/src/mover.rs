@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub struct Mover {
     pub local: Arc<dyn Disk>,
@@ -24,8 +25,9 @@ pub struct Mover {
 
 impl Mover {
     pub fn run_until_stopped(mut self) {
+        let mut verify_at = Instant::now();
         loop {
-            match self.move_files() {
+            match self.verify_archive(&mut verify_at).and_then(|()| self.move_files()) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                     tracing::warn!(%error, "cannot archive history; it stays on the local disk");
                     (self.report_failure)();
@@ -36,6 +38,14 @@ impl Mover {
                 return;
             }
         }
+    }
+
+    fn verify_archive(&self, due_at: &mut Instant) -> io::Result<()> {
+        if Instant::now() >= *due_at {
+            self.catalog.verify_files(&self.archive)?;
+            *due_at = Instant::now() + VERIFICATION_INTERVAL;
+        }
+        Ok(())
     }
 
     fn move_files(&mut self) -> io::Result<()> {

@@ -25,6 +25,8 @@ pub(crate) const RESTORE_MARKER: &str = "restore.incomplete";
 /// A backup of a stopped node holds the data directory's lock while it reads the logs.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The scrub of a node with up to eight groups reads 16 MiB/s.
+const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(32);
 const LAYOUT_VERSION: u32 = 1;
 /// In a group's directory.
 pub(crate) const RECOVERY_FILE: &str = "recovery.toml";
@@ -255,6 +257,8 @@ fn open_replica(
     replica_config.ordering.lost_peer = lost_peer;
     replica_config.history.lookup_cache_bytes /= identity.groups.len();
     replica_config.history.sync_delay_ms *= identity.groups.len().min(8) as u64;
+    replica_config.history.scrub_step_interval =
+        Some(SCRUB_STEP_INTERVAL * identity.groups.len().min(8) as u32);
     let context = identity.create_replica_context(group);
     Replica::open_with_shared_log(context, replica_config, disk, rand::random(), shared_log)
         .map_err(|cause| NodeError::Replica { directory, cause: cause.into() })

@@ -3,7 +3,7 @@
 use qcx_protocol::committee::{CertificateError, CertifiedCommitteeChange};
 use qcx_protocol::{CommitteeChain, Epoch, OperatorId, codec};
 use qcx_storage::Disk;
-use qcx_storage::committee::read_committee_file;
+use qcx_storage::committee::{read_committee_file, write_committee_file};
 use std::io;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
@@ -76,7 +76,27 @@ impl SharedCommittees {
     }
 }
 
-/// Returns the unverified changes that the WAL writer stored on `disk`.
+/// Stores the changes of `committees` if they exceed `stored_epoch`, and updates that value.
+pub(crate) fn store_new_changes(
+    disk: &dyn Disk,
+    temporary_name: &str,
+    committees: &SharedCommittees,
+    stored_epoch: &mut Epoch,
+) -> io::Result<()> {
+    if committees.get_epoch() > *stored_epoch {
+        let chain = committees.get_chain();
+        write_committee_file(
+            disk,
+            temporary_name,
+            chain.epoch().into(),
+            &codec::encode(&chain.changes()),
+        )?;
+        *stored_epoch = chain.epoch();
+    }
+    Ok(())
+}
+
+/// Returns the unverified changes that are stored on `disk`.
 pub(crate) fn read_stored_changes(disk: &dyn Disk) -> io::Result<Vec<CertifiedCommitteeChange>> {
     let Some(bytes) = read_committee_file(disk)? else { return Ok(Vec::new()) };
     codec::decode(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))

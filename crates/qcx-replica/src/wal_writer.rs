@@ -1,11 +1,11 @@
 //! Makes the ordering stage's records durable, with one fsync for all that are queued.
 
+use crate::committees::store_new_changes;
 use crate::ordering::OrderingInput;
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, SharedCommittees, Stage};
 use qcx_consensus::{Block, Certificates, Evidence, QuorumCertificate, SafetyState, View};
 use qcx_protocol::{Epoch, GroupId, SignedRequest, Timestamp, codec};
 use qcx_storage::Disk;
-use qcx_storage::committee::write_committee_file;
 use qcx_storage::wal::RecordLog;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -102,16 +102,7 @@ impl WalWriter {
 
     /// An epoch is durable before any statement that names it, so a restart never lowers it.
     fn store_committee_changes(&mut self) -> std::io::Result<()> {
-        if self.committees.get_epoch() > self.stored_epoch {
-            let chain = self.committees.get_chain();
-            write_committee_file(
-                &*self.disk,
-                chain.epoch().into(),
-                &codec::encode(&chain.changes()),
-            )?;
-            self.stored_epoch = chain.epoch();
-        }
-        Ok(())
+        store_new_changes(&*self.disk, "committee.tmp", &self.committees, &mut self.stored_epoch)
     }
 
     fn halt_node(&mut self, error: impl std::error::Error, outbox: &mut Outbox) {

@@ -5,12 +5,15 @@ use crate::frame::{is_data_loss, parse_frame, write_frame_file};
 use crate::names::FileName;
 use std::io;
 
-const TEMPORARY_NAME: &str = "committee.tmp";
-
-/// The file is durable on return.
-pub fn write_committee_file(disk: &dyn Disk, epoch: u64, payload: &[u8]) -> io::Result<()> {
-    write_frame_file(disk, TEMPORARY_NAME, epoch, payload)?;
-    disk.rename_file(TEMPORARY_NAME, &FileName::CommitteeChain { epoch }.to_string())
+/// The file is durable on return. Concurrent callers need different values of `temporary_name`.
+pub fn write_committee_file(
+    disk: &dyn Disk,
+    temporary_name: &str,
+    epoch: u64,
+    payload: &[u8],
+) -> io::Result<()> {
+    write_frame_file(disk, temporary_name, epoch, payload)?;
+    disk.rename_file(temporary_name, &FileName::CommitteeChain { epoch }.to_string())
 }
 
 /// Returns the payload of the intact file with the highest epoch.

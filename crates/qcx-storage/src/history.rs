@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// One for new batches, one for backfill and one for a repair.
@@ -169,11 +170,20 @@ impl HistoryStore {
     /// Returns `None` for a gap, which includes a record that this call finds damaged. After an
     /// error, the record is still considered stored.
     pub fn read_record(&self, height: u64) -> io::Result<Option<Bytes>> {
-        let Some(location) = self.catalog.lock().locate_record(height)? else { return Ok(None) };
-        let result = location.open_record().and_then(|record| record.read_whole());
-        result
-            .map(Some)
-            .or_else(|error| self.catalog.lock().handle_read_error(height, error).map(|()| None))
+        loop {
+            let Some(location) = self.catalog.lock().locate_record(height)? else {
+                return Ok(None);
+            };
+            match location.open_record().and_then(|record| record.read_whole()) {
+                Ok(record) => return Ok(Some(record)),
+                Err(error) => self.catalog.lock().handle_read_error(height, error)?,
+            }
+        }
+    }
+
+    /// Returns the heights of each segment that is being appended.
+    pub fn list_open_heights(&self) -> Vec<Range<u64>> {
+        self.writers.iter().map(|writer| writer.file.numbers()).collect()
     }
 
     /// Closes the files that reads have opened, so that an archived one frees its space.

@@ -16,6 +16,8 @@ pub struct RecordCatalog {
     stored_heights: RangeSet<u64>,
     /// Maps a height to the full range of the sealed segment that holds it.
     sealed_segments: RangeMap<u64, Range<u64>>,
+    /// The segments that overlapped another at the start, so they may have a second copy of a record.
+    overlapping_segments: Vec<Range<u64>>,
     unread_listings: UnreadListings,
     /// The records of the segments that are being appended.
     open_records: BTreeMap<u64, RecordParts>,
@@ -39,6 +41,11 @@ impl RecordLocation {
     }
 }
 
+/// A repair is usually shorter than the segment that it overlaps, so the shorter one is read first.
+fn get_read_order(heights: &Range<u64>) -> (u64, u64) {
+    (heights.end - heights.start, heights.start)
+}
+
 impl RecordCatalog {
     pub(crate) fn new(disk: Arc<dyn Disk>, scanned_readers: Vec<RecordReader>) -> io::Result<Self> {
         let mut ranges = Vec::new();
@@ -47,8 +54,13 @@ impl RecordCatalog {
                 ranges.push(heights);
             }
         }
-        // A repair is shorter than the segment that it overlaps, and must replace its mapping.
-        ranges.sort_by_key(|heights| std::cmp::Reverse(heights.end - heights.start));
+        ranges.sort_by_key(|heights| std::cmp::Reverse(get_read_order(heights)));
+        let (mut sealed_segments, mut overlapping_segments) = (RangeMap::new(), Vec::new());
+        for heights in &ranges {
+            let overlapped = sealed_segments.overlapping(heights).map(|(_, other)| other);
+            overlapping_segments.extend(overlapped.cloned());
+            sealed_segments.insert(heights.clone(), heights.clone());
+        }
         let scanned_ranges =
             scanned_readers.iter().map(RecordReader::numbers).filter(|heights| !heights.is_empty());
         let unread_listings = UnreadListings::new(&*disk, ListingKind::Segments);
@@ -61,7 +73,8 @@ impl RecordCatalog {
                 .chain(unread_listings.iter_heights())
                 .collect(),
             unread_listings,
-            sealed_segments: ranges.into_iter().map(|heights| (heights.clone(), heights)).collect(),
+            sealed_segments,
+            overlapping_segments,
             open_records: BTreeMap::new(),
             sealed_readers: OpenFiles::new(),
             scanned_readers,
@@ -97,10 +110,15 @@ impl RecordCatalog {
         result.map(Some).or_else(|error| self.handle_read_error(height, error).map(|()| None))
     }
 
-    /// Makes `height` a gap if `error` shows that its record is lost, and returns any other error.
+    /// Selects another copy of the record, or makes `height` a gap, if `error` shows that the record
+    /// is lost. Returns any other error.
     pub fn handle_read_error(&mut self, height: u64, error: io::Error) -> io::Result<()> {
         if !is_data_loss(&error) {
             return Err(error);
+        }
+        if let Some(heights) = self.find_next_copy(height) {
+            self.sealed_segments.insert(height..height + 1, heights);
+            return Ok(());
         }
         tracing::warn!(height, %error, "history record is lost");
         let is_file_missing = error.kind() == io::ErrorKind::NotFound;
@@ -108,6 +126,25 @@ impl RecordCatalog {
             Some((heights, _)) if is_file_missing => heights.clone(),
             _ => height..height + 1,
         });
+        Ok(())
+    }
+
+    fn find_next_copy(&self, height: u64) -> Option<Range<u64>> {
+        let failed_order = get_read_order(self.sealed_segments.get(&height)?);
+        let copies = (self.overlapping_segments.iter())
+            .filter(|heights| heights.contains(&height) && get_read_order(heights) > failed_order);
+        copies.min_by_key(|heights| get_read_order(heights)).cloned()
+    }
+
+    /// Makes a gap of the records that are read from the sealed segment of `heights`.
+    pub fn remove_segment(&mut self, heights: &Range<u64>) -> io::Result<()> {
+        self.load_listing(heights.start)?;
+        let parts = self.sealed_segments.overlapping(heights);
+        for (part, _) in parts.filter(|(_, segment)| *segment == heights) {
+            self.stored_heights.remove(part.clone());
+        }
+        let repaired = self.open_records.range(heights.clone());
+        self.stored_heights.extend(repaired.map(|(&height, _)| height..height + 1));
         Ok(())
     }
 

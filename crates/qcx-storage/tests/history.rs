@@ -49,3 +49,17 @@ fn unfinished_write_of_a_record_or_the_table_is_no_damage() {
         assert!(read_all_records(copy).is_some(), "size {size}");
     }
 }
+
+#[test]
+fn repair_that_is_longer_than_the_damaged_segments_is_read_after_a_restart() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = HistoryStore::open(disk.clone(), 1).unwrap();
+    (1..=2).for_each(|height| store.append_record(height, &RECORD).unwrap());
+    disk.list_files().unwrap().iter().for_each(|name| disk.corrupt_byte(name, 100));
+    let mut store = HistoryStore::open(disk.clone(), 1 << 20).unwrap();
+    (1..=2).for_each(|height| assert_eq!(store.read_record(height).unwrap(), None));
+    (1..=2).for_each(|height| store.append_record(height, &RECORD).unwrap());
+    store.sync_data().unwrap();
+    HistoryStore::open(disk.clone(), 1 << 20).unwrap();
+    assert_eq!(read_all_records(disk.copy_contents()), Some(2));
+}

@@ -23,20 +23,19 @@ fn create_record(sequence: u64, size: usize) -> (u64, Vec<u8>) {
 }
 
 #[test]
-fn damage_before_the_last_group_is_never_taken_for_the_end() {
+fn damage_is_never_taken_for_the_end() {
     let disk = MemoryDisk::new();
     let (mut log, _) = open_log(&disk).unwrap();
     let expected = vec![create_record(1, 5000), create_record(2, 0), create_record(7, 100)];
     expected.chunks(1).for_each(|group| write_records(&mut log, group).unwrap());
-    let last_group = 3 * PAGE_SIZE as u64..4 * PAGE_SIZE as u64;
     let mut corrupt_count = 0;
     for offset in 0..log.get_file_size() {
         let copy = disk.copy_contents();
         copy.corrupt_byte(WAL_FILE_NAME, offset);
         match open_log(&copy) {
             Ok((_, records)) if records == expected => {}
-            Ok((_, records)) => assert!(last_group.contains(&offset) && records == expected[..2]),
-            Err(LogError::Corrupt(_)) if offset < last_group.start => corrupt_count += 1,
+            Ok(_) => panic!("offset {offset}: a synced record is lost"),
+            Err(LogError::Corrupt(_)) => corrupt_count += 1,
             Err(error) => panic!("offset {offset}: {error}"),
         }
     }

@@ -7,7 +7,7 @@ use qcx_client::{Client, ClientConfig, Wait};
 use qcx_node::NodeConfig;
 use qcx_node::maintenance::{GroupDisks, open_directory_read_only, open_groups_read_only};
 use qcx_protocol::{Genesis, GroupId, Height, Timestamp};
-use qcx_replica::audit::CertifiedHistory;
+use qcx_replica::audit::{Audit, CertifiedHistory};
 use std::cell::OnceCell;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -57,6 +57,20 @@ fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
         .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")))
         .map_err(|_| "expected a UTC date or time, such as 2030-01-31 or 2030-01-31T16:00:00Z")?;
     Ok(Timestamp::ZERO + time.duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+fn have_all_shards_moved(history: &mut CertifiedHistory) -> Result<bool> {
+    if history.group().get_dedicated_shard().is_some() {
+        return Ok(false);
+    }
+    let last_height = history.last_height();
+    let mut audit = Audit::start(history, last_height)?;
+    audit.replay_until(history, last_height, |_| {})?;
+    let state = audit.state();
+    // A lagging shard has outcomes that only a later batch holds.
+    Ok(state.iter_engines().all(|engine| {
+        engine.is_frozen() && state.find_published_height(engine.shard()) == Some(last_height)
+    }))
 }
 
 pub struct StoredHistory {
@@ -132,7 +146,7 @@ impl StoredHistory {
         Ok(first_height.min(last_height + 1)..=last_height)
     }
 
-    /// Only a batch at or after `time` proves that no earlier one is absent.
+    /// Only a batch at or after `time`, or the move of every shard, proves that no earlier event is absent.
     fn find_end_height(&self, history: &mut CertifiedHistory, time: Timestamp) -> Result<Height> {
         let mut deadline = None;
         loop {
@@ -148,6 +162,9 @@ impl StoredHistory {
                 time <= Timestamp::ZERO + UNIX_EPOCH.elapsed()?,
                 "{message}, which is in the future"
             );
+            if deadline.is_none() && have_all_shards_moved(history)? {
+                return Ok(height);
+            }
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.timeout);
             match &self.config {
                 Some(config) if Instant::now() < deadline => {

@@ -130,6 +130,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     let history = handle.reports.history.load();
     // A report below `catch_up_height` may precede a checkpoint's installation and omit its gap.
     let is_history_complete = history.missing_batch_count == 0
+        && !history.is_archive_unverified
         && history.stored_height >= handle.reports.catch_up_height.load();
     GroupStatus {
         group: handle.group,

@@ -98,7 +98,9 @@ impl<'a> Link<'a> {
             tls_key: shared.identity.get_tls_key(peer),
             limits: ConnectionLimits {
                 max_frame_bytes: lane.max_frame_bytes(),
-                max_unsent_bytes: network.max_peer_unsent_bytes.saturating_mul(groups.len()),
+                max_unsent_bytes: (network.max_peer_unsent_bytes.saturating_mul(groups.len()))
+                    // A batch is one frame, and heartbeats must fit behind it.
+                    .saturating_add(if lane == Lane::Bulk { lane.max_frame_bytes() } else { 0 }),
             },
             timeout: Duration::from_millis(network.peer_timeout_ms),
             groups,

@@ -12,11 +12,15 @@ use crate::transfer::RateLimiter;
 use bytes::Bytes;
 use qcx_protocol::codec::DecodeError;
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_OVERDUE_REQUEST_COUNT: usize = 64;
+/// A peer also sends an empty response while it fetches the batch from its archive.
+const MAX_EMPTY_RESPONSE_COUNT: usize = 20;
 /// Bounds the signature verification that one response causes.
 const MAX_BATCHES_PER_REQUEST: u64 = 128;
 /// A batch that is larger, decompressed or decoded, needs two peers that send one of its size.
@@ -40,6 +44,11 @@ pub struct Backfill {
     /// The height and decompressed size of the latest large batch of each peer.
     declared_sizes: [(Height, usize); OPERATOR_COUNT],
     pending: Option<PendingRequest>,
+    /// The requests that have timed out, newest first. A batch is one message of any size, so their
+    /// responses are still accepted.
+    overdue: VecDeque<PendingRequest>,
+    /// By peer, since the last success.
+    empty_response_counts: [usize; OPERATOR_COUNT],
     consecutive_failure_count: usize,
     backoff_until: Timestamp,
     limiter: RateLimiter,
@@ -54,6 +63,8 @@ impl Backfill {
             charges: Default::default(),
             declared_sizes: Default::default(),
             pending: None,
+            overdue: Default::default(),
+            empty_response_counts: Default::default(),
             consecutive_failure_count: 0,
             backoff_until: Timestamp::ZERO,
             limiter: RateLimiter::new(bytes_per_second),
@@ -80,7 +91,10 @@ impl Backfill {
         }
         if let Some(expired) = self.pending.take() {
             self.record_failure(expired.peer, now);
+            self.overdue.truncate(MAX_OVERDUE_REQUEST_COUNT - 1);
+            self.overdue.push_front(expired);
         }
+        self.overdue.retain(|request| gaps.iter().any(|gap| gap.contains(&request.heights.start)));
         let peer = self.peers.into_iter().min_by_key(|peer| self.charges[peer.index()])?;
         // A gap that no peer can fill must not block the other gaps.
         let gap = &gaps[self.consecutive_failure_count / self.peers.len() % gaps.len()];
@@ -101,15 +115,20 @@ impl Backfill {
         Some((peer, HistoryMessage::BatchRequest { first_height, end_height }))
     }
 
-    /// Returns the requested heights if the response answers the pending request.
+    /// Returns the requested heights if the response answers the pending or an overdue request.
     pub fn accept_response(
         &mut self,
         peer: OperatorId,
         first_height: Height,
         now: Timestamp,
     ) -> Option<Range<Height>> {
-        let request = (self.pending)
-            .take_if(|request| request.peer == peer && request.heights.start == first_height)?;
+        let is_answered = |request: &mut PendingRequest| {
+            request.peer == peer && request.heights.start == first_height
+        };
+        let Some(request) = self.pending.take_if(is_answered) else {
+            let index = self.overdue.iter_mut().position(is_answered)?;
+            return self.overdue.remove(index).map(|request| request.heights);
+        };
         self.charges[peer.index()] += (now - request.sent_at).min(RESPONSE_TIMEOUT);
         Some(request.heights)
     }
@@ -143,6 +162,7 @@ impl Backfill {
 
     pub fn record_success(&mut self, byte_count: usize, now: Timestamp) {
         self.consecutive_failure_count = 0;
+        self.empty_response_counts = Default::default();
         self.limiter.charge_bytes(byte_count, now);
         self.deferral_deadline = self.limiter.ready_at() + MAX_DEFERRAL;
     }
@@ -152,6 +172,18 @@ impl Backfill {
         if self.limiter.ready_at() < self.deferral_deadline {
             self.limiter.charge_bytes(byte_count, now);
         }
+    }
+
+    pub fn record_empty_response(&mut self, peer: OperatorId, now: Timestamp) {
+        self.empty_response_counts[peer.index()] += 1;
+        self.record_failure(peer, now);
+    }
+
+    /// Whether every peer has repeatedly answered that it lacks the requested batches.
+    pub fn is_exhausted(&self) -> bool {
+        self.peers
+            .iter()
+            .all(|peer| self.empty_response_counts[peer.index()] >= MAX_EMPTY_RESPONSE_COUNT)
     }
 
     pub fn record_failure(&mut self, peer: OperatorId, now: Timestamp) {

@@ -83,6 +83,10 @@ pub struct HistoryConfig {
     /// From an append to its fsync. It is not a setting: a node scales it by its group count.
     #[serde(skip)]
     pub sync_delay_ms: u64,
+    /// Between two steps of the scrub. It is not a setting: a node sets it from its group count.
+    /// The scrub never ends, so a stage in simulated time has none unless it sets this.
+    #[serde(skip)]
+    pub scrub_step_interval: Option<std::time::Duration>,
 }
 
 impl Default for HistoryConfig {
@@ -95,6 +99,7 @@ impl Default for HistoryConfig {
             chain_bytes_per_second: convert_mebibytes(400),
             backfill_bytes_per_second: convert_mebibytes(48),
             sync_delay_ms: 50,
+            scrub_step_interval: None,
         }
     }
 }
@@ -113,4 +118,7 @@ pub struct HistoryStatus {
     pub lookup_count: u64,
     pub queued_lookup_count: u64,
     pub is_disk_full: bool,
+    /// The archive has not been listed since the start, so it may lack batches that count as stored.
+    #[serde(default)]
+    pub is_archive_unverified: bool,
 }

@@ -13,6 +13,7 @@ mod peer_server;
 pub(crate) mod read_ahead;
 mod record;
 mod replay_reader;
+mod scrub;
 mod stage;
 mod store;
 

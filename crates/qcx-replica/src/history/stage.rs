@@ -4,9 +4,11 @@ use super::backfill::Backfill;
 use super::index_maintenance::IndexMaintenance;
 use super::peer_server::PeerServer;
 use super::replay_reader::ReplayReader;
+use super::scrub::Scrub;
 use super::store::{BatchStore, StoredChain, ignore_read_error};
 use super::*;
 use crate::checkpoints::CheckpointInput;
+use crate::committees::{read_stored_changes, store_new_changes};
 use crate::execution::{CertifiedBatch, ExecutionInput};
 use crate::frontend::FrontendNotice;
 use crate::ordering::OrderingInput;
@@ -15,7 +17,7 @@ use crate::status_reporter::StatusReporter;
 use crate::{Effect, Outbox, PeerMessage, ReplicaContext, ReplicaInput, Stage};
 use bytes::Bytes;
 use qcx_protocol::header::Header;
-use qcx_protocol::{Height, OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp};
 use qcx_storage::Disk;
 use std::io;
 use std::ops::Range;
@@ -33,6 +35,10 @@ pub struct HistoryStage {
     /// The highest height that was appended or installed. Missing heights up to it are gaps.
     certified_height: Height,
     checkpoint_height: Height,
+    /// Of the latest `OrderingInput::Backfilled`.
+    backfilled_height: Height,
+    stored_epoch: Epoch,
+    scrub: Option<Scrub>,
     /// The highest header from execution or a checkpoint.
     latest_header: Option<Header>,
     backfill: Backfill,
@@ -60,6 +66,8 @@ impl HistoryStage {
         let store = BatchStore::open(disk.clone(), &config)?;
         let stored_height = store.records.get_last_height();
         Ok(Self {
+            stored_epoch: read_stored_changes(&*disk)?.last().map_or(0, |last| last.change.epoch),
+            scrub: config.scrub_step_interval.map(Scrub::new),
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
             peer_server: PeerServer::new(context.group, &config),
             index_maintenance: IndexMaintenance::new(config.min_free_bytes),
@@ -70,6 +78,7 @@ impl HistoryStage {
             store,
             certified_height: stored_height,
             checkpoint_height: 0,
+            backfilled_height: 0,
             latest_header: None,
             local_chain_requests: Vec::new(),
             replay_reader: ReplayReader::default(),
@@ -103,7 +112,14 @@ impl HistoryStage {
         if self.is_halted {
             return None;
         }
-        let result = operation(self, outbox);
+        // An audit needs the committee of each stored batch, even if the replica has not voted since.
+        let result = store_new_changes(
+            &*self.disk,
+            "history-committee.tmp",
+            &self.context.committees,
+            &mut self.stored_epoch,
+        )
+        .and_then(|()| operation(self, outbox));
         if let Err(error) = &result {
             self.is_halted = true;
             outbox.push(Effect::Halt(format!("history of group {}: {error}", self.context.group)));
@@ -166,6 +182,7 @@ impl HistoryStage {
                     Some(_) if self.backfill.header_chain.follow_parents(&headers) => {
                         self.backfill.record_success(0, now)
                     }
+                    Some(_) if headers.is_empty() => self.backfill.record_empty_response(peer, now),
                     Some(_) => self.backfill.record_failure(peer, now),
                     None => {}
                 }
@@ -215,6 +232,8 @@ impl HistoryStage {
         }
         if is_useful {
             self.backfill.record_success((self.store.appended_bytes - initial_bytes) as usize, now);
+        } else if records.is_empty() {
+            self.backfill.record_empty_response(peer, now);
         } else {
             self.backfill.record_failure(peer, now);
         }
@@ -250,18 +269,43 @@ impl HistoryStage {
     fn start_header_chain(&mut self, target_height: Height) {
         let chain = &mut self.backfill.header_chain;
         chain.target_height = target_height;
-        let next_height = (self.store.records.stored_heights())
-            .overlapping(target_height..Height::MAX)
-            .next()
-            .map(|heights| heights.start);
-        if let Some((certificate, _)) = next_height
-            .and_then(|height| ignore_read_error(self.store.history.read_certificate(height)))
-        {
-            let header = &certificate.header;
-            chain.insert_digest(header.height - 1, header.parent);
-        } else if let Some(header) = self.latest_header.filter(|_| next_height.is_none()) {
+        // A damaged record becomes a part of the gap, so the search continues above it.
+        let stored_heights = self.store.records.stored_heights();
+        for height in stored_heights.overlapping(target_height..Height::MAX).cloned().flatten() {
+            match self.store.history.read_certificate(height) {
+                Ok(None) => continue,
+                result => {
+                    if let Some((certificate, _)) = ignore_read_error(result) {
+                        chain.insert_digest(height - 1, certificate.header.parent);
+                    }
+                    return;
+                }
+            }
+        }
+        if let Some(header) = self.latest_header {
             chain.insert_digest(header.height, header.compute_digest());
         }
+    }
+
+    /// A gap that no peer can fill must not keep a rejoining replica from voting forever.
+    fn report_backfill_end(&mut self, outbox: &mut Outbox) -> io::Result<()> {
+        let height = self.checkpoint_height;
+        let has_gap =
+            || self.store.records.stored_heights().gaps(&(1..height + 1)).next().is_some();
+        if height > self.backfilled_height && (self.backfill.is_exhausted() || !has_gap()) {
+            self.store.records.sync_data()?;
+            self.backfilled_height = height;
+            let input = ReplicaInput::Ordering(OrderingInput::Backfilled { height });
+            outbox.push(Effect::Deliver(self.context.group, input));
+        }
+        Ok(())
+    }
+
+    fn run_scrub(&mut self, now: Timestamp) -> io::Result<Option<Timestamp>> {
+        let Some(scrub) = &mut self.scrub else { return Ok(None) };
+        let deadline = scrub.run_step(&self.store, &*self.disk, now)?;
+        self.status.is_archive_unverified = !scrub.is_archive_verified;
+        Ok(Some(deadline))
     }
 
     fn sync_batches(&mut self, outbox: &mut Outbox) -> io::Result<()> {
@@ -377,12 +421,14 @@ impl HistoryStage {
             self.sync_batches(outbox)?;
         }
         self.serve_local_chain(outbox);
+        self.report_backfill_end(outbox)?;
         // Reads precede backfill and indexing, which repair the damage that the reads find.
         let deadlines = [
             self.sync_at,
             self.replay_reader.can_read_ahead().then_some(now),
             self.peer_server.serve_requests(&mut self.store, now, outbox),
             self.check_space(now, outbox)?,
+            self.run_scrub(now)?,
             self.index_maintenance.run_step(&mut self.store, now)?,
             self.request_backfill(now, outbox),
             self.report_status(now, outbox),

@@ -43,6 +43,10 @@ pub enum OrderingInput {
     Stored {
         height: Height,
     },
+    /// From history: it has every batch that a peer has up to `height`, that of a checkpoint.
+    Backfilled {
+        height: Height,
+    },
     /// From history, in answer to `HistoryInput::ReadChain` by this replica. Empty if absent.
     LocalChain(Vec<Arc<CertifiedBlock>>),
     /// From checkpoints: whether a download is in progress, until a few seconds after the first.

@@ -21,7 +21,7 @@ use crate::frontend::FrontendNotice;
 use crate::verification::RelayedRequest;
 use crate::wal_writer::{WalInput, WalRecord};
 use crate::{Effect, Outbox, ReplicaContext, ReplicaInput, Stage};
-use qcx_protocol::{OperatorId, SignedRequest, Timestamp};
+use qcx_protocol::{Height, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{RequestKey, Segment, SignedSegment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -38,6 +38,9 @@ pub struct Ordering {
     fetcher: RequestFetcher,
     sync: ChainSync,
     recovery: Recovery,
+    /// Of the initial or the last installed checkpoint, while history may lack batches below it.
+    /// A replica that has lost its disk counts as recovered only once it has them again.
+    awaited_backfill_height: Option<Height>,
     heartbeats: Heartbeats,
     reporter: Reporter,
 }
@@ -65,6 +68,7 @@ impl Ordering {
         seed: [u8; 32],
     ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
+        let awaited_backfill_height = (snapshot.height > 0).then_some(snapshot.height);
         let (incarnation, nonce) = (rng.next_u64(), rng.next_u64());
         let env = Environment::new(&context, config);
         let safety = SafetyRules::new(context, nonce, env.config.lost_peer);
@@ -90,6 +94,7 @@ impl Ordering {
             fetcher,
             sync,
             recovery,
+            awaited_backfill_height,
             heartbeats,
             reporter,
         }
@@ -386,6 +391,7 @@ impl Ordering {
 
     fn install_snapshot(&mut self, snapshot: OrderingSnapshot) {
         if snapshot.height > self.chain.height() {
+            self.awaited_backfill_height = Some(snapshot.height);
             self.consensus.install_root(snapshot.block, snapshot.cut);
             self.chain.install_snapshot(snapshot);
             self.sync.record_checkpoint_installation(self.consensus.get_view_lag(), self.env.now);
@@ -425,6 +431,8 @@ impl Ordering {
 
     fn poll_recovery(&mut self) {
         let Self { consensus, sync, recovery, .. } = self;
+        let awaits_backfill =
+            consensus.safety().is_rejoining() && self.awaited_backfill_height.is_some();
         if consensus.is_voting() {
             if recovery.poll_leadership_delay(&mut self.env, &self.health, &self.chain) {
                 self.heartbeats.schedule_round(self.env.now);
@@ -432,7 +440,7 @@ impl Ordering {
         } else if recovery.try_resume_voting(
             borrow_dependencies!(self),
             consensus,
-            sync.has_replayed_history(),
+            sync.has_replayed_history() && !awaits_backfill,
         ) {
             tracing::info!(group = %self.env.group, height = self.chain.height(), "voting");
             self.reporter.record_voting_start(self.chain.height());
@@ -513,6 +521,9 @@ impl Stage for Ordering {
             OrderingInput::Stored { height } => {
                 chain.record_storage(env, height);
                 self.discard_wal_records();
+            }
+            OrderingInput::Backfilled { height } => {
+                self.awaited_backfill_height.take_if(|awaited| *awaited <= height);
             }
             OrderingInput::LocalChain(blocks) => {
                 if let Some(range) = sync.handle_local_chain(env, health, chain, consensus, &blocks)

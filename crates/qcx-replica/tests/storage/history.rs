@@ -32,7 +32,16 @@ fn open_history(disk: &MemoryDisk) -> History {
 }
 
 fn open_history_with_context(disk: &MemoryDisk, context: ReplicaContext) -> History {
+    open_history_with_scrub(disk, context, None)
+}
+
+fn open_history_with_scrub(
+    disk: &MemoryDisk,
+    context: ReplicaContext,
+    scrub_step_interval: Option<Duration>,
+) -> History {
     let config = HistoryConfig {
+        scrub_step_interval,
         segment_bytes: 40_000,
         memtable_entry_count: 100,
         min_free_bytes: 1 << 20,
@@ -337,14 +346,114 @@ fn no_altered_record_verifies_as_a_different_batch() {
     }
 }
 
-#[test]
-fn retired_keys_cannot_forge_a_backfilled_batch() {
+fn create_context_after_two_seat_changes() -> ReplicaContext {
     let mut chain = CommitteeChain::from_genesis(&CONTEXTS[0].genesis);
     [1, 2]
         .into_iter()
         .for_each(|seat| testing::append_test_change(&mut chain, OperatorId::ALL[seat]));
     let committees = SharedCommittees::new(chain, OperatorId::ALL[0]);
-    let context = ReplicaContext { committees, ..CONTEXTS[0].clone() };
+    ReplicaContext { committees, ..CONTEXTS[0].clone() }
+}
+
+#[test]
+fn committee_changes_are_stored_before_the_next_batch() {
+    let disk = MemoryDisk::new();
+    let mut history = open_history_with_context(&disk, create_context_after_two_seat_changes());
+    history.send_input(HistoryInput::Append(Box::new(BATCHES[0].clone())));
+    assert!(disk.list_files().unwrap().contains(&"00000000000002.committee".into()));
+}
+
+fn list_segments(disk: &MemoryDisk) -> Vec<String> {
+    let names = disk.list_files().unwrap().into_iter();
+    names.filter(|name| name.ends_with(".history") || name.ends_with(".open")).collect()
+}
+
+fn assert_intact(disk: &MemoryDisk) {
+    let store = qcx_storage::HistoryStore::open_read_only(Arc::new(disk.clone())).unwrap();
+    assert_eq!((1..=HEIGHT).find(|&height| store.read_record(height).unwrap().is_none()), None);
+}
+
+#[test]
+fn scrub_repairs_damage_that_no_lookup_reads() {
+    let disk = MemoryDisk::new();
+    let mut history = open_history_with_scrub(&disk, CONTEXTS[0].clone(), Some(TICK));
+    append_batches(&mut history, &BATCHES);
+    list_segments(&disk).iter().for_each(|name| disk.corrupt_byte(name, 100));
+    history.advance_time(55 * SECOND);
+    run_backfill(&mut history, Some);
+    assert_intact(&disk);
+}
+
+#[test]
+fn truncated_segment_of_a_retired_committee_is_repaired_in_seconds() {
+    let disk = MemoryDisk::new();
+    append_batches(&mut open_history(&disk), &BATCHES);
+    for name in &list_segments(&disk)[..5] {
+        disk.replace_file(name, Vec::new());
+    }
+    let mut history = open_history_with_context(&disk, create_context_after_two_seat_changes());
+    history.advance_time(SECOND);
+    send_lookup(&mut history, 0, create_outcome_lookup(2));
+    history.send_input(HistoryInput::ReadChain { requester: OperatorId::ALL[1], first_height: 1 });
+    run_backfill(&mut history, Some);
+    assert_intact(&disk);
+}
+
+#[test]
+fn backfill_completes_if_every_response_takes_longer_than_the_timeout() {
+    let disk = MemoryDisk::new();
+    let mut history = open_history(&disk);
+    history.send_input(create_installation(HEIGHT));
+    let mut responses = Vec::new();
+    for second in 0..120 {
+        for effect in history.advance_time(SECOND) {
+            if let Effect::SendToPeer(_, peer, PeerMessage::History(request)) = effect
+                && let HistoryMessage::BatchRequest { first_height, end_height } = request
+            {
+                let batches = &BATCHES[first_height as usize - 1..end_height as usize - 1];
+                let records = batches.iter().map(|batch| encode_batch(batch).into()).collect();
+                responses.push((
+                    second + 15,
+                    peer,
+                    HistoryMessage::Batches { first_height, records },
+                ));
+            }
+        }
+        for (_, peer, response) in responses.extract_if(.., |(due, ..)| *due == second) {
+            history.send_input(HistoryInput::Peer(peer, response));
+        }
+    }
+    assert_intact(&disk);
+}
+
+#[test]
+fn backfill_ends_with_a_gap_only_if_every_peer_lacks_it() {
+    for (answering_peer_count, expected) in [(2, false), (3, true)] {
+        let mut history = open_history(&MemoryDisk::new());
+        history.send_input(create_installation(HEIGHT));
+        let mut has_ended = false;
+        for _ in 0..300 {
+            for effect in history.advance_time(SECOND) {
+                match effect {
+                    Effect::SendToPeer(_, peer, _) if peer.index() <= answering_peer_count => {
+                        let response =
+                            HistoryMessage::Batches { first_height: 1, records: Vec::new() };
+                        history.send_input(HistoryInput::Peer(peer, response));
+                    }
+                    Effect::Deliver(
+                        _,
+                        ReplicaInput::Ordering(OrderingInput::Backfilled { .. }),
+                    ) => has_ended = true,
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(has_ended, expected);
+    }
+}
+#[test]
+fn retired_keys_cannot_forge_a_backfilled_batch() {
+    let context = create_context_after_two_seat_changes();
     for checkpoint_height in [280, HEIGHT] {
         let mut history = open_history_with_context(&MemoryDisk::new(), context.clone());
         history.send_input(create_installation(checkpoint_height));

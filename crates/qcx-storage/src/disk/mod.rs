@@ -52,6 +52,17 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
         Ok(Vec::new())
     }
 
+    /// Like `list_files`, without the archived files.
+    fn list_local_files(&self) -> io::Result<Vec<String>> {
+        self.list_files()
+    }
+
+    /// Returns the heights of each segment that the archive was found to lack since the last call,
+    /// or `None` until the archive has been compared with the files that it should hold.
+    fn take_lost_segments(&self) -> Option<Vec<Range<u64>>> {
+        Some(Vec::new())
+    }
+
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let reader = self.open_reader(name)?;
         reader.read_range(0, reader.get_size()? as usize)

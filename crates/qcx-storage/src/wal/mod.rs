@@ -96,8 +96,7 @@ impl WriteAheadLog {
     /// Returns the log and its records in sequence order, all of them durable. They may start with
     /// discarded records. A missing log is created and has no records.
     ///
-    /// Damage to the last group cannot be distinguished from a torn write and removes that group.
-    /// Damage to any other retained group is `LogError::Corrupt`.
+    /// A torn last group is removed. Damage to a retained group is `LogError::Corrupt`.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Vec<(u64, Bytes)>), LogError> {
         let file = disk.open_writer(WAL_FILE_NAME)?;
         let contents = disk.read_file(WAL_FILE_NAME)?;
@@ -121,6 +120,7 @@ impl WriteAheadLog {
         log.erase_slots(&recovery.torn_slots)?;
         // The previous process may have exited between its last write and the fsync.
         log.file.sync_data()?;
+        log.write_end_marker()?;
         Ok((log, recovery.records))
     }
 
@@ -154,13 +154,28 @@ impl WriteAheadLog {
         self.is_poisoned = true;
         let slots = self.write_records(records)?;
         self.file.sync_data()?;
-        self.is_poisoned = false;
         // The discarded groups were needed for recovery until this group became durable.
         let obsolete_groups = self.groups.drain(..std::mem::take(&mut self.discarded_group_count));
         self.free_slots.extend(obsolete_groups.flat_map(|group| group.slots));
         self.groups.push_back(Group { last_sequence, slots });
         self.next_group_number += 1;
+        self.write_end_marker()?;
+        self.is_poisoned = false;
         Ok(())
+    }
+
+    /// Writes an incomplete next group, which that group overwrites. It proves that the last group was
+    /// synced, so recovery does not take its damage for a torn write. The marker itself is not synced.
+    fn write_end_marker(&mut self) -> io::Result<()> {
+        let header = PageHeader {
+            format_version: FORMAT_VERSION.into(),
+            group_number: self.next_group_number.into(),
+            ..PageHeader::default()
+        };
+        let slot = self.free_slots.front().copied();
+        self.write_slots(slot.as_slice(), |buffer| {
+            page::append_page(buffer, header, &mut &mut [][..])
+        })
     }
 
     /// Allows later groups to overwrite the records below `sequence`, except the latest record.
@@ -216,7 +231,8 @@ impl WriteAheadLog {
 
     /// If the file must grow, also prewrites spare slots for later groups.
     fn allocate_slots(&mut self, page_count: usize) -> io::Result<Vec<Slot>> {
-        if page_count > self.free_slots.len() {
+        // The end marker needs a free slot.
+        if page_count >= self.free_slots.len() {
             let required_end = self.slot_count + (page_count - self.free_slots.len()) as Slot;
             let new_end = required_end + required_end.min(MAX_GROWTH_SLOT_COUNT);
             self.erase_slots(&Vec::from_iter(required_end..new_end))?;

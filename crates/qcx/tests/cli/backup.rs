@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 const ORDER: &str = "order sell 0.01 BTC-USD -p 100 -a 1 --id";
 
-fn start_cluster() -> (Workspace, Cluster) {
+pub fn start_cluster() -> (Workspace, Cluster) {
     let mut workspace = Workspace::start_custom_cluster(|spec| {
         (spec.group_count, spec.checkpoint_interval) = (1, 200);
         let settings = "threads.core_count = 1\nreplica.history.memtable_entry_count = 16";
@@ -23,7 +23,7 @@ fn format_command(cluster: &Cluster, command: &str) -> String {
     format!("{command} --config {}", cluster.nodes[0].config_path().display())
 }
 
-fn place_orders(workspace: &Workspace, numbers: std::ops::Range<u64>, is_resubmission: bool) {
+pub fn place_orders(workspace: &Workspace, numbers: std::ops::Range<u64>, is_resubmission: bool) {
     for number in numbers {
         workspace.assert_result(
             &format!("{ORDER} {number}"),
@@ -32,10 +32,8 @@ fn place_orders(workspace: &Workspace, numbers: std::ops::Range<u64>, is_resubmi
     }
 }
 
-#[test]
-fn abandoned_chain_returns_from_no_archive_backup_or_index() {
-    let (workspace, mut cluster) = start_cluster();
-    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].take();
+/// Places the orders 2 to 19.
+pub fn archive_first_segments(workspace: &Workspace, cluster: &mut Cluster) {
     cluster.stop().unwrap();
     std::fs::create_dir(workspace.get_path("archive")).unwrap();
     let archive = format!(
@@ -44,12 +42,19 @@ fn abandoned_chain_returns_from_no_archive_backup_or_index() {
     );
     cluster.nodes.iter().for_each(|node| node.override_config(&archive.parse().unwrap()).unwrap());
     cluster.start().unwrap();
-    place_orders(&workspace, 2..20, false);
+    place_orders(workspace, 2..20, false);
     let deadline = Instant::now() + TIMEOUT;
     while !cluster.nodes.iter().all(|node| has_archived_file(&node.data_directory(), "history")) {
         assert!(Instant::now() < deadline, "a node archived nothing within {TIMEOUT:?}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+#[test]
+fn abandoned_chain_returns_from_no_archive_backup_or_index() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].take();
+    archive_first_segments(&workspace, &mut cluster);
     cluster.stop().unwrap();
     run_on_nodes(&workspace, &cluster.nodes, "backup backups");
     cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());

@@ -10,6 +10,7 @@ mod disaster_recovery;
 mod evidence;
 mod funds;
 mod harness;
+mod history;
 mod lifecycle;
 mod recovered_ids;
 mod repetitions;

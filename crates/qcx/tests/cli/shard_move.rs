@@ -13,7 +13,7 @@ const DEDICATED_GROUP: GroupId = GroupId(10_000);
 const SELL_ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
 const BUY_ORDER: &str = "order buy 0.01 BTC-USD -p 100 -a 2";
 
-fn start_dedicated_nodes(workspace: &Workspace, cluster: &mut Cluster) {
+pub fn start_dedicated_nodes(workspace: &Workspace, cluster: &mut Cluster) {
     for source_index in 0..4 {
         cluster.add_node(source_index, DEDICATED_GROUP).unwrap();
     }

@@ -1,0 +1,85 @@
+//! A node reports its history as complete only if it is.
+
+use crate::backup::{archive_first_segments, place_orders, start_cluster};
+use crate::harness::*;
+use crate::reports::{export_rows, format_current_time};
+use crate::shard_move::start_dedicated_nodes;
+use serde_json::Value;
+use std::time::Instant;
+
+fn wait_for_status(node: &qcx_cluster::Node, condition: impl Fn(&Value) -> bool) -> Value {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let response =
+            qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/status");
+        let status =
+            response.map_or(Value::Null, |text| text.parse::<Value>().unwrap()["groups"][0].take());
+        if condition(&status) {
+            return status;
+        }
+        assert!(Instant::now() < deadline, "the status after {TIMEOUT:?} is {status}");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn node_is_ready_only_with_the_batches_that_its_archive_has_lost() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 101..120, false);
+    archive_first_segments(&workspace, &mut cluster);
+    let node = &mut cluster.nodes[0];
+    node.stop().unwrap();
+    let root = workspace.get_path("archive").read_dir().unwrap().next().unwrap().unwrap().path();
+    std::fs::remove_dir_all(root.join("operator-0")).unwrap();
+    node.start().unwrap();
+    let status = wait_for_status(node, |status| status["is_ready"] == true);
+    assert_ne!(status["history"]["backfilled_batch_count"], 0);
+}
+
+#[test]
+fn replaced_disk_votes_only_after_its_backfill() {
+    let (workspace, mut cluster) = start_cluster();
+    place_orders(&workspace, 1..20, false);
+    let node = &mut cluster.nodes[0];
+    wait_for_status(node, |status| status["checkpoints"]["height"].as_u64() > Some(0));
+    node.stop().unwrap();
+    // It is the state of a new disk after the installation of a checkpoint.
+    for entry in node.data_directory().join("group-0").read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_none_or(|extension| extension != "checkpoint") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    // A full disk suspends the backfill.
+    let restart_node = |node: &mut qcx_cluster::Node, min_free_bytes: i64| {
+        let setting = format!("replica.history.min_free_bytes = {min_free_bytes}");
+        node.override_config(&setting.parse().unwrap()).unwrap();
+        node.restart().unwrap();
+    };
+    restart_node(node, i64::MAX);
+    for _ in 0..10 {
+        let height = workspace.run_command("deposit 1 BTC -a 1")["height"].as_u64().unwrap();
+        let status = wait_for_status(node, |status| {
+            status["ordering"]["committed_height"].as_u64() >= Some(height)
+        });
+        assert_eq!(status["ordering"]["is_voting"], false);
+    }
+    restart_node(node, 0);
+    node.wait_until_ready(TIMEOUT).unwrap();
+}
+
+#[test]
+fn export_reaches_the_current_time_after_the_last_shard_of_a_group_has_moved() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| spec.group_count = 2);
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 BTC -a 1");
+    workspace.run_command("deposit 5 SOL -a 1");
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    cluster.start().unwrap();
+    for _ in 0..2 {
+        let options = format!("balances --to {}", format_current_time());
+        let rows = export_rows(&workspace, &cluster.nodes[0], &options);
+        assert_includes(&rows.into(), serde_json::json!([{"asset": "SOL"}]));
+    }
+}

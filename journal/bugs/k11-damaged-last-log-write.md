@@ -1,0 +1,14 @@
+# Damage to the log's last write erased a vote
+
+Found by a model-run review of the log. Recovery dropped the damaged group, and the replica went on as if it had not voted.
+
+**Cause.** Nothing showed whether the last group had been synced, so damage looked like a torn write.
+
+**Fix.** After each fsync, and before the vote leaves, the log writes one page of an incomplete next group. Recovery already
+requires the predecessor of an incomplete group to be intact, so the format is unchanged and older releases read it.
+
+**Rejected.** Rejoining after every torn write would halt a group whose nodes lose power together. A second fsync would double the
+delay of a vote, so a power loss that drops the marker, together with damage to that very group before the next start, is still
+taken for a torn write. **Cost.** One more direct write of 4 KiB per fsync. WALCOST
+
+**Test.** `qcx-storage`, `wal`: `damage_is_never_taken_for_the_end`.
