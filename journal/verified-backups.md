@@ -25,4 +25,7 @@ A recovery's epoch identifies the new chain. The list of recoveries must outlive
 | A marker alone says that a directory is current. | No: a node that follows the new chain and gets `recoveries.toml` later would lose its history. The epoch of the last batch decides, and the marker only spares later starts that read. |
 | Abandon the archived batches above a backup. | No: they have receipts. The restore copies them. |
 
+A recovery by 0.2.0 left no record. A restore refuses its backup if two segments disagree, but cannot recognize one that holds only the
+abandoned chain, and its archive is not cleaned.
+
 An operator without `recoveries.toml` is not protected from its own earlier backups, nor from an archive that no `apply` has seen.

@@ -9,7 +9,7 @@ use qcx_replica::history::decode_batch;
 use qcx_storage::names::FileName;
 use qcx_storage::truncation::truncate_history;
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
-use qcx_storage::{Disk, HistoryStore, MemoryDisk};
+use qcx_storage::{Disk, HistoryStore, MemoryDisk, RecordReader};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -102,6 +102,32 @@ fn read_last_epoch(disk: Arc<dyn Disk>) -> io::Result<u64> {
         }
     }
     Ok(0)
+}
+
+/// Releases 0.1.0 and 0.2.0 added a recovered chain to the backup of the abandoned one. Two segments
+/// then have different blocks at one height.
+pub(crate) fn check_segments_agree(disk: &dyn Disk) -> io::Result<()> {
+    let mut overlapping = Vec::<RecordReader>::new();
+    for file in FileName::list_files(disk)? {
+        let Some(segment) = RecordReader::open_segment(disk, &file)? else { continue };
+        overlapping.retain(|other| other.numbers().end > segment.numbers().start);
+        for other in &overlapping {
+            let height = segment.numbers().end.min(other.numbers().end) - 1;
+            let blocks = [&segment, other].map(|segment| {
+                Some(
+                    decode_batch(&segment.read_record(height).ok()?).ok()?.certificate.header.block,
+                )
+            });
+            if matches!(blocks, [Some(first), Some(second)] if first != second) {
+                return Err(io::Error::other(format!(
+                    "the backup has two chains at height {height}, from before and after a disaster \
+                     recovery; use another backup, or --below-height with a height that both share"
+                )));
+            }
+        }
+        overlapping.push(segment);
+    }
+    Ok(())
 }
 
 /// A write-ahead log from before a recovery can hold abandoned blocks.

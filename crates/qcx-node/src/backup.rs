@@ -1,6 +1,8 @@
 //! Backs up and restores all groups of a node.
 
-use crate::abandoned_history::{discard_abandoned_files, load_recoveries, read_chain_epoch};
+use crate::abandoned_history::{
+    check_segments_agree, discard_abandoned_files, load_recoveries, read_chain_epoch,
+};
 use crate::data_directory::{
     OWNER_FILE, RESTORE_MARKER, check_group_directory, lock_data_directory, open_archive,
     open_objects,
@@ -115,7 +117,9 @@ pub fn restore_backup(
             discard_abandoned_files(disk, archive, &recoveries)?;
             archive
                 .map_or(Ok(()), |archive| qcx_archive::replace_markers(disk.clone(), archive))?;
-            backups[&group].restore_files(&**disk, archive, &recoveries, end_height)
+            let summary =
+                backups[&group].restore_files(&**disk, archive, &recoveries, end_height)?;
+            check_segments_agree(&**disk).map(|()| summary)
         };
         summaries.push((group, restore_group().map_err(describe_failure(group))?));
     }

@@ -24,5 +24,5 @@ pub use frame::is_data_loss;
 pub use history::HistoryStore;
 pub use index::HistoryIndex;
 pub use record_catalog::RecordCatalog;
-pub use record_file::RecordParts;
+pub use record_file::{RecordParts, RecordReader};
 pub use wal::{LogError, WriteAheadLog};

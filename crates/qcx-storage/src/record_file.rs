@@ -4,6 +4,7 @@
 
 use crate::disk::{Disk, FileReader, FileWriter, PAGE_SIZE, PageBuffer};
 use crate::frame::{self, FRAME_HEADER_SIZE};
+use crate::names::FileName;
 use bytes::Bytes;
 use std::io;
 use std::ops::Range;
@@ -125,6 +126,18 @@ impl RecordReader {
             numbers,
             scanned_locations: Vec::new(),
             has_damaged_record: false,
+        })
+    }
+
+    /// Returns `None` if `file` is not a history segment.
+    pub fn open_segment(disk: &dyn Disk, file: &FileName) -> io::Result<Option<Self>> {
+        let name = file.to_string();
+        Ok(match file {
+            FileName::OpenSegment { first_height } => {
+                Some(Self::scan_file(disk, &name, *first_height)?)
+            }
+            FileName::SealedSegment { heights } => Some(Self::open(disk, &name, heights.clone())?),
+            _ => None,
         })
     }
 

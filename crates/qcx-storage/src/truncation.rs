@@ -14,20 +14,11 @@ pub fn truncate_history(
     end_height: u64,
     remove_file: impl Fn(&str) -> io::Result<()>,
 ) -> io::Result<()> {
-    for file in FileName::list_files(disk)? {
-        let name = file.to_string();
-        let segment = match &file {
-            FileName::OpenSegment { first_height } => {
-                Some(RecordReader::scan_file(disk, &name, *first_height)?)
-            }
-            _ if file.is_below(end_height) => continue,
-            FileName::SealedSegment { heights } => {
-                Some(RecordReader::open(disk, &name, heights.clone())?)
-            }
-            _ => None,
-        };
-        segment.map_or(Ok(()), |segment| copy_prefix(disk, &segment, end_height))?;
-        remove_file(&name)?;
+    for file in FileName::list_files(disk)?.iter().filter(|file| !file.is_below(end_height)) {
+        if let Some(segment) = RecordReader::open_segment(disk, file)? {
+            copy_prefix(disk, &segment, end_height)?;
+        }
+        remove_file(&file.to_string())?;
     }
     Ok(())
 }

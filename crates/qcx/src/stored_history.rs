@@ -148,7 +148,7 @@ impl StoredHistory {
 
     /// Only a batch at or after `time`, or the move of every shard, proves that no earlier event is absent.
     fn find_end_height(&self, history: &mut CertifiedHistory, time: Timestamp) -> Result<Height> {
-        let mut deadline = None;
+        let (mut deadline, mut checked_height) = (None, None);
         loop {
             let height = history.find_height_before(time)?;
             if height < history.last_height() {
@@ -162,7 +162,7 @@ impl StoredHistory {
                 time <= Timestamp::ZERO + UNIX_EPOCH.elapsed()?,
                 "{message}, which is in the future"
             );
-            if deadline.is_none() && have_all_shards_moved(history)? {
+            if checked_height.replace(height) != Some(height) && have_all_shards_moved(history)? {
                 return Ok(height);
             }
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.timeout);

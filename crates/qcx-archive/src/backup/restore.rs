@@ -85,6 +85,12 @@ impl Backup {
         if restore.limit < restore.end_height {
             truncate_history(disk, restore.limit, |name| disk.remove_file(name))?;
         }
+        // A backup without a manifest can have index runs that are newer than its history.
+        for file in FileName::list_files(disk)? {
+            if file.is_derived() && !file.is_below(restore.end_height) {
+                disk.remove_file(&file.to_string())?;
+            }
+        }
         Ok(restore.summary)
     }
 }

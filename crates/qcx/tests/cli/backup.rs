@@ -161,3 +161,34 @@ fn node_refuses_the_group_directory_of_another_operator() {
         workspace.assert_error(&format_command(&cluster, command), 1, "belongs to operator 1");
     }
 }
+
+#[test]
+fn restore_refuses_a_backup_of_an_earlier_release_with_two_chains() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    let root = workspace.get_path("backups").read_dir().unwrap().next().unwrap().unwrap();
+    let mixed = workspace.get_path("mixed").join(root.file_name()).join("operator-0/group-0");
+    std::fs::create_dir_all(&mixed).unwrap();
+    let extend_and_save_chain = |cluster: &mut Cluster, numbers| {
+        cluster.start().unwrap();
+        place_orders(&workspace, numbers, false);
+        cluster.nodes[0].restart().unwrap();
+        cluster.nodes[0].wait_until_ready(TIMEOUT).unwrap();
+        cluster.stop().unwrap();
+        for entry in cluster.nodes[0].data_directory().join("group-0").read_dir().unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "history") {
+                std::fs::copy(&path, mixed.join(path.file_name().unwrap())).unwrap();
+            }
+        }
+        cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    };
+    extend_and_save_chain(&mut cluster, 1..30);
+    run_on_nodes(&workspace, &cluster.nodes, "restore backups");
+    recover_venue(&workspace, &cluster.nodes);
+    extend_and_save_chain(&mut cluster, 1..3);
+    // Those releases did not record a recovery.
+    std::fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
+    workspace.assert_error(&format_command(&cluster, "restore mixed"), 1, "has two chains");
+}
