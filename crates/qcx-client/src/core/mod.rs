@@ -266,6 +266,7 @@ impl ClientCore {
             options,
             send_deadline,
             is_held: false,
+            was_expired_early: false,
             approved,
         };
         self.submissions.enqueue_submission(self.context.now, space, submission);

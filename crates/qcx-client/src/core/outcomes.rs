@@ -329,7 +329,10 @@ impl ClientCore {
         let timeout = self.context.config.expiry_check_timeout;
         let timeout_at = if timeout.is_zero() { now } else { now + remaining_lifetime + timeout };
         // After `DetachCause::Unauthorized`, the caller's deadline can be later.
-        let timeout_at = timeout_at.max(sent.submission.options.deadline.unwrap_or(Timestamp::MAX));
+        let deadline = sent.submission.options.deadline.unwrap_or(Timestamp::MAX);
+        let limit =
+            if sent.submission.was_expired_early { Timestamp::MAX } else { deadline + timeout };
+        let timeout_at = timeout_at.clamp(deadline, limit);
         let detached =
             DetachedSubmission::new(&self.context, id.space.shard, sent, cause, timeout_at);
         self.start_status_read(id, detached, min_time);

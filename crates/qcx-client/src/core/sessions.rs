@@ -235,10 +235,10 @@ impl Sessions {
         }
         let announcers = &mut self.groups[group].announcers;
         announcers.insert(self.nodes[node].operator);
-        if announcers.len() >= QUORUM {
+        if announcers.len() >= WEAK_QUORUM {
             self.shard_groups[usize::from(shard.0)] = group;
         }
-        announcers.len() >= QUORUM
+        announcers.len() >= WEAK_QUORUM
     }
 
     pub fn observe_height(&mut self, group: GroupId, height: Height) {
@@ -619,7 +619,7 @@ impl Sessions {
             (node.has_disconnected || !node.round_trip.is_zero())
                 && !dedicated.announcers.contains(node.operator)
         };
-        dedicated.announcers.len() < QUORUM
+        dedicated.announcers.len() < WEAK_QUORUM
             && nodes.filter(is_waiting_for_move).count() < WEAK_QUORUM
             && self
                 .iter_nodes(shard)

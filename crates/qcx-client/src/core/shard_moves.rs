@@ -1,7 +1,7 @@
 //! Follows a shard to its dedicated group.
 //!
 //! The client connects and logs in there as soon as its topology lists the group. It switches when
-//! a quorum of those nodes has announced the move, and so can give receipts.
+//! two of those nodes have announced the move, because one of them is honest.
 
 use super::{ClientCore, NodeIndex};
 use qcx_protocol::{GroupId, ShardId};

@@ -86,3 +86,15 @@ fn dedicated_group_that_is_not_running_does_not_hold_back_orders() {
         assert!(matches!(messages[..], [.., ClientMessage::Submit(_)]));
     }
 }
+
+#[test]
+fn two_announcements_route_a_shard_to_its_dedicated_group() {
+    let topology = create_two_group_topology(SHARD.to_dedicated_group());
+    let mut core =
+        ClientCore::new(&create_test_genesis(1, 1), &topology, Default::default()).unwrap();
+    connect_nodes(&mut core, OPERATOR_COUNT + 2);
+    for (node, expected) in [(4, GroupId(0)), (4, GroupId(0)), (5, SHARD.to_dedicated_group())] {
+        core.on_message(NOW, node, NodeMessage::ShardMoved { shard: SHARD });
+        assert_eq!(core.list_shard_groups(), [expected]);
+    }
+}

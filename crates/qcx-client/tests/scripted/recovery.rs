@@ -267,3 +267,21 @@ fn event_with_a_shared_deadline_fails_no_earlier_than_its_own() {
         }
     }
 }
+
+#[test]
+fn step_back_of_shard_time_does_not_lengthen_the_expiry_check() {
+    let mut venue = Venue::new();
+    venue.is_stalled = true;
+    let id = venue.submit_with_timeout(create_buy(1), 1000);
+    venue.run_milliseconds(5);
+    venue.update_replicas(|replica| {
+        replica.set_filter(|mut message| {
+            if let NodeMessage::Pong { time, .. } = &mut message {
+                *time = *time - CLOCK_ERROR;
+            }
+            Some(message)
+        })
+    });
+    venue.run_milliseconds(4050);
+    assert_eq!(venue.get_failure(id), SubmissionFailure::Unknown { last_refusal: None });
+}

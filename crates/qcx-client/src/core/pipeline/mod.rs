@@ -42,6 +42,8 @@ pub(super) struct Submission {
     /// When its retries stop and its requests expire. No later than `options.deadline`.
     pub send_deadline: Timestamp,
     pub is_held: bool,
+    /// Set by `expire_submissions`. Its request can then outlive its deadline.
+    pub was_expired_early: bool,
     pub approved: Option<Arc<ApprovedEvents>>,
 }
 
@@ -257,6 +259,7 @@ impl Pipeline {
             .chain(self.chained_queue.iter_mut())
             .chain(self.unchained_queue.iter_mut());
         for submission in submissions.filter(|submission| is_match(submission.id)) {
+            submission.was_expired_early = true;
             (submission.options.deadline, submission.send_deadline) = (Some(now), now);
             self.next_scan_at = Timestamp::ZERO;
         }
