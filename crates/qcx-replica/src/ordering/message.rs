@@ -65,6 +65,8 @@ pub enum OrderingMessage {
     Hedged(u64, HedgedMessage),
     /// What an equivocating leader proposed to the sender.
     ConflictingProposal(OperatorId, Signed<ProposalStatement>),
+    /// Asks for a watermark of at least this time, for which a read at the sender waits.
+    FetchWatermark(Timestamp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -205,6 +205,7 @@ impl Ordering {
             Message::FetchSegments { held_tip, last_segment_count } => {
                 logs.serve_segments(env, health, sender, &held_tip, last_segment_count)
             }
+            Message::FetchWatermark(time) => logs.serve_watermark(time, env.now),
             Message::FetchRequests(keys) => {
                 serve_requests(env, health, chain, store, sender, &keys)
             }
@@ -560,6 +561,7 @@ impl Stage for Ordering {
         self.store.poll(&mut self.env, &self.chain);
         if self.heartbeats.poll_timer(&mut self.env, self.consensus.is_voting()) {
             self.send_heartbeats(&self.env.operator.peers());
+            self.logs.fetch_watermarks(&mut self.env, &self.chain);
             self.sweep_requests();
             if self.store.request_count() > 0 {
                 self.health.sample_round_trips(&self.env);

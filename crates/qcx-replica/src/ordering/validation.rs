@@ -93,6 +93,7 @@ impl OrderingMessage {
             | Self::ConflictingProposal(..)
             | Self::OrderVote { .. }
             | Self::FetchSegments { .. }
+            | Self::FetchWatermark(_)
             | Self::FetchBlock(..)
             | Self::FetchProposal { .. }
             | Self::Probe { .. }

@@ -33,6 +33,8 @@ pub(super) struct ArrivalLogs {
     segments_fetched_at: [Option<Timestamp>; OPERATOR_COUNT],
     committed_cut: Cut,
     requested_watermark: Timestamp,
+    /// The highest watermark for which a peer has asked.
+    peer_requested_watermark: Timestamp,
     clock: LogClock,
     quota: LogQuota,
 }
@@ -51,6 +53,7 @@ impl ArrivalLogs {
             segments_fetched_at: Default::default(),
             committed_cut,
             requested_watermark: Timestamp::ZERO,
+            peer_requested_watermark: Timestamp::ZERO,
             clock: LogClock::default(),
             quota: LogQuota::default(),
         }
@@ -276,6 +279,25 @@ impl ArrivalLogs {
         self.requested_watermark = time;
     }
 
+    /// Execution's deadline, if this log has reached it and the horizon has not.
+    pub fn find_overdue_deadline(&self, chain: &CommittedChain) -> Option<Timestamp> {
+        chain.get_execution_deadline().filter(|&time| time <= self.own_log.watermark())
+    }
+
+    /// The horizon needs three logs, and the peers may not have received the read that waits for it.
+    pub fn fetch_watermarks(&self, env: &mut Environment, chain: &CommittedChain) {
+        if let Some(time) = self.find_overdue_deadline(chain) {
+            env.broadcast_message(OrderingMessage::FetchWatermark(time));
+        }
+    }
+
+    /// The peer repeats a request whose `time` is ahead of the log clock.
+    pub fn serve_watermark(&mut self, time: Timestamp, now: Timestamp) {
+        if time <= now + self.clock.offset() {
+            self.peer_requested_watermark = self.peer_requested_watermark.max(time);
+        }
+    }
+
     /// The local time from which the horizon waits for this log's watermark.
     fn find_watermark_deadline(&self, chain: &CommittedChain) -> Option<Timestamp> {
         if self.own_log.is_stalled && self.own_log.watermark() == Timestamp::ZERO {
@@ -284,7 +306,7 @@ impl ArrivalLogs {
 
         let deadline = chain
             .list_deadlines()
-            .chain([self.requested_watermark])
+            .chain([self.requested_watermark, self.peer_requested_watermark])
             .filter(|&time| time > self.own_log.watermark())
             .min()?;
         Some(deadline - self.clock.offset())

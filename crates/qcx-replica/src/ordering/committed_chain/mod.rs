@@ -94,9 +94,12 @@ impl CommittedChain {
 
     /// The times that the horizon must reach for a pending request, and for execution.
     pub fn list_deadlines(&self) -> impl Iterator<Item = Timestamp> {
-        let execution_deadline =
-            self.execution_deadline.filter(|&time| time > self.sequencer.horizon());
-        [self.sequencer.next_deadline(), execution_deadline].into_iter().flatten()
+        [self.sequencer.next_deadline(), self.get_execution_deadline()].into_iter().flatten()
+    }
+
+    /// The earliest time above the horizon for which a read or a timer waits.
+    pub fn get_execution_deadline(&self) -> Option<Timestamp> {
+        self.execution_deadline.filter(|&time| time > self.sequencer.horizon())
     }
 
     /// Applies the next committed block, and returns how many requests it sequences. `take_requests`
