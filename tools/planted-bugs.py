@@ -37,8 +37,8 @@ BUGS = {
     ),
     "read-of-uncommitted-state": (
         "qcx-replica/src/ordering/consensus/mod.rs",
-        "Some(qc_target)",
-        "Some(self.pacemaker.high_qc().block())",
+        "find_path(qc_target)",
+        "find_path(self.pacemaker.high_qc().block())",
     ),
     "empty-disk-votes-at-once": (
         SAFETY_RULES,

@@ -326,6 +326,20 @@ fn reordering_wins_most_simultaneous_pairs() -> TestResult {
     Ok(())
 }
 
+/// The operator sees an order 50 µs after it was sent, and its own client answers at once.
+#[test]
+#[should_panic(expected = "the operator overtook the trader")]
+fn known_issue_operator_overtakes_a_nearby_trader() {
+    let gap = Duration::from_micros(50);
+    let mut experiment = start_attack(Strategy::Reorder, create_config()).unwrap();
+    for (client, delay_us) in [(TRADER_CLIENT, 50), (RACING_CLIENT, 0)] {
+        let delays = [500, 1000, 1500, delay_us].map(Duration::from_micros);
+        experiment.simulation.set_client_delays(client, Some(delays));
+    }
+    let measurement = experiment.send_pairs(PairLoad { gap, ..create_load(200) }).unwrap();
+    assert_eq!(measurement.overtake_count, 0, "the operator overtook the trader");
+}
+
 #[test]
 fn detectable_attacks_exclude_the_operator() -> TestResult {
     for strategy in [Strategy::Equivocate, Strategy::ForkTail, Strategy::Forge, Strategy::Flood] {

@@ -76,6 +76,16 @@ impl BlockTree {
         (id == self.root).then_some(path)
     }
 
+    /// The QCs of the blocks that connect to the root, in view order.
+    pub fn list_connected_certificates(&self) -> impl Iterator<Item = &QuorumCertificate> {
+        let mut connected_ids = vec![self.root];
+        self.blocks.range(self.root..).filter_map(move |(&id, stored)| {
+            connected_ids.binary_search(&stored.block.parent).ok()?;
+            connected_ids.push(id);
+            self.certificates.get(&id)
+        })
+    }
+
     /// The cut after block `id`, or `None` if it does not connect to the root.
     pub fn compute_cut(&mut self, id: BlockId) -> Option<Cut> {
         let mut cut = self.root_cut;

@@ -1,6 +1,6 @@
 //! `qcx-lab simulate`.
 
-use crate::{Scenario, Statistics, Violation, run_seed, run_twins_seed};
+use crate::{LIVENESS_LIMIT, Scenario, Statistics, Violation, run_seed, run_twins_seed};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -48,7 +48,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     run_with(arguments, simulate)
 }
 
-/// Calls `simulate` for each seed, and prints the failures and the summed statistics.
+/// Calls `simulate` for each seed, and prints the failures, the slow recoveries and the summed statistics.
 pub fn run_with(
     arguments: Arguments,
     simulate: impl Fn(u64) -> Result<Statistics, Violation> + Sync,
@@ -68,10 +68,12 @@ pub fn run_with(
         totals.add_count("seeds", 1);
         totals.add_count("seeds failed", result.is_err().into());
         match result {
-            Ok(statistics) => statistics
-                .counters
-                .into_iter()
-                .for_each(|(name, count)| totals.add_count(name, count)),
+            Ok(Statistics { counters, recovery_time, .. }) => {
+                counters.into_iter().for_each(|(name, count)| totals.add_count(name, count));
+                if recovery_time > LIVENESS_LIMIT / 2 {
+                    println!("slow recovery: {} ms in seed {seed}", recovery_time.as_millis());
+                }
+            }
             Err(violation) => println!("seed {seed}: {violation}"),
         }
         totals.get_count("seeds failed") < arguments.max_failures

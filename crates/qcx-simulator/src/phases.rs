@@ -75,15 +75,13 @@ impl Simulation {
         let probe =
             self.submit_order(0, nodes.iter().take(2).map(|&node| OperatorId::ALL[node]).collect());
         self.wait_for_receipt(probe, LIVENESS_LIMIT)?;
-        let latency_ms = (self.now() + LIVENESS_LIMIT - deadline).as_millis();
-        self.statistics.add_count("liveness probes over 1 s", (latency_ms > 1000).into());
-        self.statistics.add_count("liveness probes over 1.5 s", (latency_ms > 1500).into());
         let is_drained = self.run_until(deadline - self.now(), |simulation| {
             let pending = simulation.checker.list_pending_requests();
             backlog.retain(|key| pending.contains(key));
             backlog.is_empty()
         })?;
         require!(is_drained, Liveness, "{backlog:?} is not sequenced{}", self.describe_nodes());
+        self.statistics.recovery_time = self.now() + LIVENESS_LIMIT - deadline;
         Ok(())
     }
 
@@ -118,7 +116,15 @@ impl Simulation {
             })
         };
         if !self.run_until(COMPLETION_TIMEOUT, is_idle)? {
-            self.run_until(self.compute_denial_timeout(), is_idle)?;
+            let timeout = self.compute_denial_timeout();
+            if self.adversary.is_some() && timeout > 2 * COMPLETION_TIMEOUT {
+                // An hour of an adversary's requests would take many hours to simulate.
+                for node in 0..self.nodes.len() {
+                    let pause = Fault::Pause { node, is_clock_frozen: false };
+                    self.inject_fault(pause, timeout - COMPLETION_TIMEOUT);
+                }
+            }
+            self.run_until(timeout, is_idle)?;
         }
         for (index, client) in self.clients.iter().enumerate() {
             let submission = client.submissions.iter().find(|record| record.result.is_none());

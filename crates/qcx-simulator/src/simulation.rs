@@ -28,6 +28,8 @@ pub struct Statistics {
     pub counters: BTreeMap<&'static str, u64>,
     /// Covers every frame and its send time. Equal seeds give equal values.
     pub traffic_hash: u64,
+    /// The time that `check_liveness` needed, which `LIVENESS_LIMIT` bounds.
+    pub recovery_time: Duration,
 }
 
 impl Statistics {

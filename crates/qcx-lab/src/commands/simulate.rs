@@ -19,7 +19,9 @@ pub fn run(Arguments { simulator, adversary }: Arguments) -> Result<()> {
     command::run_with(simulator, |seed| {
         let mut totals = Statistics::default();
         for &strategy in &strategies {
-            for (name, count) in qcx_adversary::run_seed(strategy, seed)?.counters {
+            let statistics = qcx_adversary::run_seed(strategy, seed)?;
+            totals.recovery_time = totals.recovery_time.max(statistics.recovery_time);
+            for (name, count) in statistics.counters {
                 totals.add_count(name, count);
             }
         }

@@ -8,6 +8,7 @@ mod order;
 mod reads;
 mod replay;
 mod report;
+mod switches;
 
 pub use report::{CheckReport, ExecutedEvent, Trade, Violation, ViolationKind};
 
@@ -71,8 +72,8 @@ fn check_shard(
     if let Some(height) = history.move_height {
         times.apply_move(height);
     }
-    let max_lag = options.max_shard_lag;
-    Replay { reference, history: &history, times: &times, max_lag, report: &mut report }
+    let (max_lag, switches) = (options.max_shard_lag, Default::default());
+    Replay { reference, history: &history, times: &times, max_lag, switches, report: &mut report }
         .check_history();
     if options.collect_trades {
         report.trades = history.join_trades();

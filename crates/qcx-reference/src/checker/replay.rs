@@ -6,6 +6,7 @@
 use super::history::{History, Notification};
 use super::reads::check_read;
 use super::report::{CheckReport, ExecutedEvent, report_violation};
+use super::switches::ArmedSwitches;
 use crate::ReferenceShard;
 use crate::log::{CompletedRead, DEDICATED_HEIGHT_OFFSET};
 use qcx_protocol::event::Authorizer;
@@ -39,6 +40,7 @@ pub struct Replay<'a> {
     pub history: &'a History,
     pub times: &'a HeaderTimes,
     pub max_lag: Duration,
+    pub switches: ArmedSwitches,
     pub report: &'a mut CheckReport,
 }
 
@@ -123,6 +125,8 @@ impl Replay<'_> {
                 expected.outcome
             );
         }
+        let time = min_time..=self.times.find_time(executed.height);
+        self.switches.record_event(executed, time, &self.reference, self.history);
         self.report.event_count += 1;
         match &executed.outcome {
             Outcome::Placed { fills, .. } => self.report.fill_count += fills.len() as u64,
@@ -157,7 +161,8 @@ impl Replay<'_> {
     }
 
     fn check_expiries(&mut self, time: Timestamp) {
-        if let Some(order) = self.reference.find_expired_order(time) {
+        let surviving = self.switches.take_surviving_orders(time, &self.reference);
+        for order in surviving.into_iter().chain(self.reference.find_expired_order(time)) {
             report_violation!(
                 self.report,
                 WrongNotification,

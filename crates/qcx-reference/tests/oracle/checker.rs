@@ -56,14 +56,19 @@ fn read_summary(reference: &ReferenceShard, account: AccountId, feed_index: u64)
 
 impl Scenario {
     fn new() -> Self {
-        let setup =
-            [A, B].map(|account| list_setup_actions(account).map(|action| (account, action)));
         let orders = [(A, Side::Sell), (B, Side::Buy)]
             .map(|(account, side)| (account, Action::Place(create_order(side, 5, 100))));
+        Self::from_actions(orders)
+    }
+
+    /// `actions` have the sequence numbers from 7 on. No timer fires.
+    fn from_actions(actions: impl IntoIterator<Item = (AccountId, Action)>) -> Self {
+        let setup =
+            [A, B].map(|account| list_setup_actions(account).map(|action| (account, action)));
         let mut reference = ReferenceShard::new(&create_test_genesis(1, 1), SHARD);
         let (mut scenario, mut parent) = (Self::default(), Digest::ZERO);
         let mut feed_indexes = BTreeMap::<AccountId, u64>::new();
-        for (sequence, (account, action)) in (1..).zip(setup.into_iter().flatten().chain(orders)) {
+        for (sequence, (account, action)) in (1..).zip(setup.into_iter().flatten().chain(actions)) {
             let event = Event { number: OrderNumber(sequence), action };
             let header = create_header(sequence, parent);
             parent = header.compute_digest();
@@ -276,5 +281,21 @@ fn accepts_fill_after_expiry_only_within_the_shard_lag() {
             Scenario { max_shard_lag, reads: Vec::new(), ..create_expiring_scenario(65) };
         let report = scenario.check_record();
         assert_eq!(report.violations.is_empty(), is_accepted, "lag_ms {lag_ms}");
+    }
+}
+
+/// A's switch and its order execute by 70 and 80 ms, in either order. The last read is at 100 ms.
+#[test]
+fn detects_dead_man_switch_that_never_fires() {
+    for (switch_index, timeout_ms, is_due) in
+        [(0, 30, true), (0, 31, false), (1, 20, true), (1, 21, false)]
+    {
+        let mut actions = vec![(A, Action::Place(create_order(Side::Sell, 5, 100)))];
+        actions
+            .insert(switch_index, (A, Action::SetDeadManSwitch { timeout_ms: Some(timeout_ms) }));
+        actions.resize(4, (B, Action::CancelAll { pair: PAIR }));
+        let report = Scenario::from_actions(actions).check_record();
+        let expected = Vec::from_iter(is_due.then_some(ViolationKind::WrongNotification));
+        assert_eq!(Vec::from_iter(report.violation_counts.into_keys()), expected, "{timeout_ms}");
     }
 }

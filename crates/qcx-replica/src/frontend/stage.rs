@@ -29,6 +29,10 @@ use qcx_protocol::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The log clocks of a node's groups may differ by this much, which delays a read as long.
+const MAX_GROUP_CLOCK_SKEW: Duration = Duration::from_millis(10);
 
 pub struct Frontend {
     context: FrontendContext,
@@ -40,6 +44,8 @@ pub struct Frontend {
     challenge_rng: ChaCha20Rng,
     /// The epoch that every open connection has been sent.
     announced_epoch: Epoch,
+    /// The log clock offset that every group has been sent.
+    shared_clock_offset: Duration,
     queued_logins: Vec<(ConnectionId, PublicKey, Signature)>,
     queued_messages: Vec<(ConnectionId, ClientMessage, Timestamp)>,
     /// Their sessions stay open until their queued messages are processed.
@@ -67,6 +73,7 @@ impl Frontend {
         Self {
             sessions: Sessions::default(),
             announced_epoch: context.committees.get_epoch(),
+            shared_clock_offset: Duration::ZERO,
             admission: Admission::new(&context, config.clone()),
             challenge_rng: ChaCha20Rng::from_rng(&mut rng),
             verifier: Verifier {
@@ -135,6 +142,17 @@ impl Frontend {
         }
     }
 
+    /// A client samples one clock for each node, so all groups follow the most advanced one.
+    fn share_clock_offset(&mut self, source: GroupId, offset: Duration, outbox: &mut Outbox) {
+        if offset > self.shared_clock_offset + MAX_GROUP_CLOCK_SKEW {
+            self.shared_clock_offset = offset;
+            for &group in self.context.groups.iter().filter(|&&group| group != source) {
+                let input = ReplicaInput::Ordering(OrderingInput::NodeClockOffset(offset));
+                outbox.push(Effect::Deliver(group, input));
+            }
+        }
+    }
+
     fn handle_notice(
         &mut self,
         group: GroupId,
@@ -143,7 +161,10 @@ impl Frontend {
         outbox: &mut Outbox,
     ) {
         match notice {
-            FrontendNotice::Load(load) => self.admission.set_load(group, load),
+            FrontendNotice::Load(load) => {
+                self.admission.set_load(group, load);
+                self.share_clock_offset(group, load.clock_offset, outbox);
+            }
             FrontendNotice::CommitteeChanged => self.announce_committee(outbox),
             FrontendNotice::DiskFull(is_full) => self.admission.set_disk_full(group, is_full),
             FrontendNotice::Keys { changes, is_complete } => {

@@ -9,7 +9,7 @@ use super::{Heartbeat, OrderingMessage};
 use qcx_protocol::{Epoch, OPERATOR_COUNT, OperatorId, Timestamp};
 use std::time::Duration;
 
-const INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const INTERVAL: Duration = Duration::from_millis(200);
 const RECOVERY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]

@@ -20,6 +20,8 @@ pub enum OrderingInput {
     ActiveGroupCount(usize),
     /// From execution: the consensus time at which the shard left its source group.
     MoveTime(Timestamp),
+    /// From a frontend: the log clock of another group of this node, minus the local clock.
+    NodeClockOffset(std::time::Duration),
     /// From verification: fetched requests, each with whether its signature is valid.
     Verified(Vec<(RelayedRequest, bool)>),
     Peer(OperatorId, OrderingMessage),

@@ -50,6 +50,7 @@ pub(super) fn is_accepting(
     consensus.is_voting()
         && consensus.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
         && !store.is_full()
+        && !store.is_restoring()
         && count_backlog_events(chain, store) < MAX_BACKLOG_EVENTS
 }
 

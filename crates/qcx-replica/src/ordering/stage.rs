@@ -162,7 +162,8 @@ impl Ordering {
     }
 
     fn apply_verdicts(&mut self, requests: Vec<(RelayedRequest, bool)>) {
-        for (index, relayed) in (0..).zip(requests) {
+        // The log may have published the intake watermark, so each timestamp must exceed it.
+        for (index, relayed) in (1..).zip(requests) {
             let received_at = self.env.intake_watermark + Duration::from_nanos(index);
             match self.store.apply_verdict(relayed, self.env.now) {
                 Ok(request) => self.log_request(request, received_at, true),
@@ -461,6 +462,9 @@ impl Ordering {
             self.reopen_arrival_log();
         }
         self.logs.poll(&mut self.env, &self.health, &self.chain);
+        let deadline = self.logs.find_overdue_deadline(&self.chain);
+        let horizon = self.chain.sequencer().horizon();
+        self.fetcher.record_overdue_deadline(deadline, horizon, self.env.now);
         self.fetcher.poll(borrow_dependencies!(self), &mut self.consensus);
         self.route_events();
         self.consensus.poll_repair(&mut self.env, &self.health);
@@ -475,6 +479,11 @@ impl Ordering {
     fn sweep_requests(&mut self) {
         let (now, horizon) = (self.env.now, self.chain.sequencer().horizon());
         self.store.remove_expired_requests(horizon);
+        self.store.rewrite_old_requests();
+        // No vote writes the requests of a stall, and a restart must not lose their order.
+        if self.store.has_unwritten_requests() {
+            self.consensus.write_state(borrow_dependencies!(self));
+        }
         if self.is_accepting() {
             for request in self.store.take_invalid_requests(self.chain.sequencer(), now) {
                 self.log_request(request, now, false);
@@ -504,6 +513,7 @@ impl Stage for Ordering {
             OrderingInput::Admit(requests) => self.admit_requests(requests),
             OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
             OrderingInput::MoveTime(time) => self.logs.advance_clock(time, env.now),
+            OrderingInput::NodeClockOffset(offset) => self.logs.advance_clock(now + offset, now),
             OrderingInput::ActiveGroupCount(group_count) => {
                 env.pacing.set_active_group_count(group_count)
             }
@@ -514,6 +524,7 @@ impl Stage for Ordering {
                 health[peer].record_disconnect()
             }
             OrderingInput::Durable { sequence } => {
+                self.store.record_sync(sequence.get());
                 consensus.send_durable_statements(borrow_dependencies!(self), sequence)
             }
             OrderingInput::Executed { height, certified_height, deadline } => {

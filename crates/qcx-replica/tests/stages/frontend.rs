@@ -126,11 +126,16 @@ fn calls_are_rate_limited_per_connection() {
 }
 
 #[test]
-fn pong_carries_the_log_clock() {
+fn pong_carries_the_log_clock_that_every_group_follows() {
     let mut harness = FrontendHarness::new(FrontendConfig::default());
     let clock_offset = Duration::from_secs(60);
     harness
         .send_notice(0, FrontendNotice::Load(OrderingLoad { clock_offset, ..Default::default() }));
+    assert!(matches!(
+        harness.poll_effects()[..],
+        [Effect::Deliver(GroupId(1), ReplicaInput::Ordering(OrderingInput::NodeClockOffset(offset)))]
+            if offset == clock_offset
+    ));
     let (connection, _) = harness.open_connection();
     harness.send_message(connection, ClientMessage::Ping { call: 9 });
     let expected = NodeMessage::Pong { call: 9, time: START_TIME + clock_offset };

@@ -2,7 +2,7 @@
 //!
 //! The invariant must hold whichever operator is the faulty one. So A must precede B if three honest
 //! logs hold A with timestamps below all of theirs for B. A log that restarts while A is in flight
-//! is not one of the three.
+//! is not one of the three, unless its entry had committed or it logs A again.
 
 use super::{Violation, require};
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, Timestamp};
@@ -16,7 +16,18 @@ struct RequestRecord {
     earliest: [Option<Timestamp>; OPERATOR_COUNT],
     /// The timestamps in logs that were not abandoned before sequencing.
     retained: [Option<Timestamp>; OPERATOR_COUNT],
+    /// Each log's first committed timestamp, which no restart withdraws.
+    committed: [Option<Timestamp>; OPERATOR_COUNT],
     sequence_index: Option<usize>,
+}
+
+impl RequestRecord {
+    /// The largest timestamp that the log at `index` has published and not abandoned.
+    fn get_upper_bound(&self, index: usize) -> Timestamp {
+        self.retained[index]
+            .unwrap_or(Timestamp::MAX)
+            .max(self.committed[index].unwrap_or_default())
+    }
 }
 
 #[derive(Default)]
@@ -39,7 +50,8 @@ pub(crate) struct FairOrder {
 impl FairOrder {
     pub fn abandon_log(&mut self, operator: OperatorId) {
         for record in self.requests.values_mut().filter(|record| record.sequence_index.is_none()) {
-            record.retained[operator.index()] = None;
+            let committed = record.committed[operator.index()];
+            record.retained[operator.index()].take_if(|retained| Some(*retained) != committed);
         }
     }
 
@@ -76,19 +88,24 @@ impl FairOrder {
 
     pub fn record_commit(&mut self, certified: &CertifiedBlock, horizon: Timestamp) {
         self.committed_horizon = horizon;
-        for (log, segments) in self.logs.iter_mut().zip(&certified.block.extensions) {
-            if let Some(segment) = segments.last() {
-                log.is_restarting = log.incarnation != Some(segment.incarnation());
-            }
+        for (operator, segments) in OperatorId::ALL.into_iter().zip(&certified.block.extensions) {
+            segments.iter().for_each(|segment| self.record_committed_segment(operator, segment));
         }
-        for key in certified.requests.iter().map(RequestKey::from) {
-            self.requests
-                .entry(key)
-                .or_default()
-                .sequence_index
-                .get_or_insert(self.sequenced.len());
-            self.sequenced.push(key);
+        certified.requests.iter().for_each(|request| self.record_sequenced_key(request.into()));
+    }
+
+    fn record_committed_segment(&mut self, operator: OperatorId, segment: &Segment) {
+        let log = &mut self.logs[operator.index()];
+        log.is_restarting = log.incarnation != Some(segment.incarnation());
+        for entry in segment.entries() {
+            let record = self.requests.entry(entry.key).or_default();
+            record.committed[operator.index()].get_or_insert(entry.timestamp);
         }
+    }
+
+    fn record_sequenced_key(&mut self, key: RequestKey) {
+        self.requests.entry(key).or_default().sequence_index.get_or_insert(self.sequenced.len());
+        self.sequenced.push(key);
     }
 
     /// The unsequenced requests that two honest logs hold and that do not expire before `horizon`.
@@ -114,7 +131,7 @@ impl FairOrder {
         }
         let mut checked_count = 0;
         for (key, record) in &self.requests {
-            let timestamps = honest.map(|index| record.retained[index].unwrap_or(Timestamp::MAX));
+            let timestamps = honest.map(|index| record.get_upper_bound(index));
             let upper_bound = timestamps.into_iter().fold(Timestamp::ZERO, Timestamp::max);
             if upper_bound <= key.expires_at
                 && let Some((lower_bound, other)) =
@@ -130,5 +147,69 @@ impl FairOrder {
             }
         }
         Ok(checked_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use qcx_protocol::Digest;
+    use qcx_sequencer::Entry;
+
+    /// When an entry commits, relative to its log's restart.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Commit {
+        Before,
+        After,
+        Never,
+    }
+
+    fn create_segment(incarnation: u64, entries: &[(RequestKey, u64)]) -> Segment {
+        let entries = entries.iter().map(|&(key, time)| Entry { key, timestamp: Timestamp(time) });
+        Segment::new(incarnation, entries.collect(), Timestamp::ZERO, None)
+    }
+
+    /// Log 0 holds A with `first_time`, and restarts. Then three logs hold B at 20, and A at 10
+    /// unless log 0 omits it. Returns whether B may be sequenced before A.
+    fn is_overtake_accepted(first_time: u64, commit: Commit, is_logged_again: bool) -> bool {
+        let [key_a, key_b] = [100, 101]
+            .map(|expiry| RequestKey { digest: Digest::ZERO, expires_at: Timestamp(expiry) });
+        let (mut checker, [restarted, .., faulty]) = (FairOrder::default(), OperatorId::ALL);
+        let first_segment = create_segment(0, &[(key_a, first_time)]);
+        checker.record_segment(restarted, &first_segment).unwrap();
+        if commit == Commit::After {
+            checker.abandon_log(restarted);
+        }
+        if commit != Commit::Never {
+            checker.record_committed_segment(restarted, &first_segment);
+        }
+        for operator in faulty.peers() {
+            let skipped_count = usize::from(operator == restarted && !is_logged_again);
+            for entries in [&[], &[(key_a, 10), (key_b, 20)][skipped_count..]] {
+                let segment = create_segment(1, entries);
+                checker.record_segment(operator, &segment).unwrap();
+                checker.record_committed_segment(operator, &segment);
+            }
+        }
+        [key_b, key_a].into_iter().for_each(|key| checker.record_sequenced_key(key));
+        checker.check_order(faulty).is_ok()
+    }
+
+    #[test]
+    fn restart_withdraws_only_uncommitted_timestamps() {
+        for case @ (first_time, commit, is_logged_again, expected) in [
+            (30, Commit::Before, true, true),
+            (30, Commit::After, true, true),
+            (30, Commit::Never, true, false),
+            (15, Commit::After, true, false),
+            (15, Commit::Before, false, false),
+            (15, Commit::Never, false, true),
+        ] {
+            assert_eq!(
+                is_overtake_accepted(first_time, commit, is_logged_again),
+                expected,
+                "{case:?}"
+            );
+        }
     }
 }

@@ -184,13 +184,13 @@ impl Checker {
         self.signers[operator.index()] = Signer::after_rollback();
     }
 
-    /// After two lost disks, `operator` learns only the survivors' QCs. A lock above theirs has
+    /// After two lost disks, `operator` must adopt the survivors' highest lock. A lock above it has
     /// committed nothing: no survivor has cast that order vote, or voted for a child of that block.
     pub fn record_recovery(&mut self, operator: OperatorId, lost_peer: OperatorId) {
         let survivors = operator.peers().into_iter().filter(|&peer| peer != lost_peer);
         let view =
             survivors.map(|peer| self.signers[peer.index()].get_locked_view()).fold(0, Ord::max);
-        self.signers[operator.index()].forget_locks_above(view);
+        self.signers[operator.index()].adopt_lock(view);
     }
 
     /// Forgets all votes and arrival logs, and the blocks above `surviving_height`.

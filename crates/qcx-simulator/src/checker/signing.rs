@@ -21,7 +21,8 @@ pub(super) struct Signer {
     votes: BTreeMap<View, VoteStatement>,
     proposals: BTreeMap<View, BlockId>,
     timeout_view: View,
-    order_vote_view: View,
+    /// The highest QC that an order vote or a recovery obliges the operator to report.
+    min_reported_view: View,
     /// The votes in these views no longer oblige the operator to report their parents' QCs.
     unlocked_views: BTreeSet<View>,
     unsynced: BTreeMap<u64, Option<VotingState>>,
@@ -47,13 +48,14 @@ impl Signer {
 
     /// The highest QC that the operator has promised to report.
     pub fn get_locked_view(&self) -> View {
-        self.votes.values().map(|vote| vote.parent.view).fold(self.order_vote_view, View::max)
+        self.votes.values().map(|vote| vote.parent.view).fold(self.min_reported_view, View::max)
     }
 
-    pub fn forget_locks_above(&mut self, view: View) {
+    /// Replaces all locks above `view` with one on `view`.
+    pub fn adopt_lock(&mut self, view: View) {
         let votes = self.votes.values().filter(|vote| vote.parent.view > view);
         self.unlocked_views.extend(votes.map(|vote| vote.block.view));
-        self.order_vote_view = self.order_vote_view.min(view);
+        self.min_reported_view = view;
     }
 
     pub fn check_effect(&mut self, disk: &MemoryDisk, effect: &Effect) -> Result<(), Violation> {
@@ -101,7 +103,7 @@ impl Signer {
                     .filter(|(view, _)| !self.unlocked_views.contains(view))
                     .map(|(_, vote)| vote.parent.view)
                     .max()
-                    .max(Some(self.order_vote_view));
+                    .max(Some(self.min_reported_view));
                 require!(
                     Some(timeout.high_qc_view) >= locked_view,
                     Equivocation,
@@ -117,7 +119,7 @@ impl Signer {
                     "an order vote for {block:?} follows a timeout of view {}",
                     self.timeout_view
                 );
-                self.order_vote_view = self.order_vote_view.max(block.view);
+                self.min_reported_view = self.min_reported_view.max(block.view);
                 self.check_durable(disk, "order vote", block.view, |state| {
                     state.safety.one_chain_view()
                 })

@@ -1,6 +1,8 @@
-//! Steps of the network delay.
+//! Steps of the network delay, and view timeouts that differ between replicas.
 
 use crate::*;
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage;
 
 #[test]
 fn view_timeout_follows_a_step_of_the_round_trip_in_both_directions() -> TestResult {
@@ -32,6 +34,48 @@ fn view_timeout_follows_a_step_of_the_round_trip_in_both_directions() -> TestRes
             assert_eq!((timeout_count, base_timeout_us), (1, 5000), "{round_trip:?}");
             simulation.finish()?;
         }
+    }
+    Ok(())
+}
+
+/// After `drop_duration` without consensus messages, one operator withholds its statements but not its
+/// heartbeats, and `restarted_node` has forgotten its view timeout.
+fn measure_recovery(
+    seed: u64,
+    drop_duration: Duration,
+    restarted_node: NodeIndex,
+) -> Result<Duration, Violation> {
+    let network = NetworkConditions::with_delay(Duration::from_millis(15));
+    let mut config = SimulationConfig { network, ..SimulationConfig::new(seed) };
+    config.replica.ordering.order_votes = false;
+    let mut simulation = Simulation::start(config, None)?;
+    commit_orders(&mut simulation, 3 + seed as usize)?;
+    simulation.set_message_filter(|_, _, message| !is_statement(message));
+    simulation.submit_order(1, OperatorSet::ALL);
+    simulation.run_for(drop_duration)?;
+    simulation.inject_fault(Fault::Kill(restarted_node), Duration::ZERO);
+    simulation.set_message_filter(|sender, _, message| sender != 0 || !is_statement(message));
+    simulation.check_liveness()?;
+    simulation.heal_faults();
+    Ok(simulation.finish()?.recovery_time)
+}
+
+fn is_statement(message: &PeerMessage) -> bool {
+    use OrderingMessage::*;
+    matches!(
+        message,
+        PeerMessage::Ordering(
+            Proposal(_) | CompactProposal(_) | Vote(_) | Timeout(..) | Hedged(..)
+        )
+    )
+}
+
+#[test]
+fn recovery_beside_a_silent_voter_leaves_a_quarter_of_the_liveness_limit() -> TestResult {
+    for seed in 0..24 {
+        let drop_duration = Duration::from_millis([450, 5000][seed as usize / 12]);
+        let recovery_time = measure_recovery(seed, drop_duration, 1 + seed as usize % 3)?;
+        assert!(recovery_time < LIVENESS_LIMIT * 3 / 4, "seed {seed} took {recovery_time:?}");
     }
     Ok(())
 }

@@ -5,6 +5,8 @@ mod bandwidth;
 mod clocks;
 mod delays;
 mod disaster_recovery;
+mod fair_order;
+mod horizon;
 mod messages;
 mod operations;
 mod pacing;

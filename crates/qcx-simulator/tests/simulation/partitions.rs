@@ -5,6 +5,8 @@ use qcx_client::{SubmissionFailure, SubmitOptions};
 use qcx_protocol::event::{Action, Event};
 use qcx_protocol::message::ClientMessage;
 use qcx_protocol::{PairId, ShardId};
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage;
 
 #[test]
 fn long_even_partition_commits_nothing_and_heals_within_two_seconds() -> TestResult {
@@ -149,15 +151,54 @@ fn only_request_of_a_stall_expires() -> TestResult {
     Ok(())
 }
 
+fn commit_order(simulation: &mut Simulation) -> Result<qcx_protocol::Sequence, Violation> {
+    let submission = simulation.submit_order(0, OperatorSet::ALL);
+    simulation.wait_for_receipt(submission, LIVENESS_LIMIT).map(|receipt| receipt.sequence())
+}
+
+/// The stall starts while the proposal is in transit.
+#[test]
+fn block_that_was_proposed_before_a_stall_executes_no_expired_request() -> TestResult {
+    for seed in 0..24 {
+        let mut simulation = start_simulation(seed)?;
+        commit_orders(&mut simulation, 5 + seed as usize % 4)?;
+        let first_sequence = commit_order(&mut simulation)?;
+        simulation.run_for(SECOND / 10)?;
+        let leader = std::sync::Arc::new(std::sync::OnceLock::new());
+        let observed_leader = leader.clone();
+        simulation.set_message_filter(move |sender, _, message| {
+            if let PeerMessage::Ordering(
+                OrderingMessage::Proposal(_) | OrderingMessage::CompactProposal(_),
+            ) = message
+            {
+                observed_leader.get_or_init(|| sender);
+            }
+            true
+        });
+        let deadline = Some(simulation.estimate_shard_time(1, ShardId(0)) + SECOND / 3);
+        let options = SubmitOptions { deadline, ..SubmitOptions::default() };
+        let expiring =
+            simulation.submit_action(1, ShardId(0), Action::CancelAll { pair: PairId(0) }, options);
+        while leader.get().is_none() {
+            simulation.run_for(Duration::from_micros(5))?;
+        }
+        for node in (0..4).filter(|node| seed % 2 == 0 || leader.get() != Some(node)) {
+            simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, 2 * SECOND);
+        }
+        simulation.run_for(2 * SECOND)?;
+        assert_eq!(commit_order(&mut simulation)?, first_sequence + 1, "seed {seed}");
+        simulation.wait_for_clients()?;
+        assert!(matches!(simulation.get_record(expiring).result, Some(Err(_))), "seed {seed}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn backlog_of_several_blocks_expires() -> TestResult {
     let mut config = SimulationConfig { checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
     config.replica.history = Default::default();
     let mut simulation = Simulation::start(config, None)?;
-    let commit_order = |simulation: &mut Simulation| {
-        let submission = simulation.submit_order(0, OperatorSet::ALL);
-        simulation.wait_for_receipt(submission, LIVENESS_LIMIT).map(|receipt| receipt.sequence())
-    };
     let first_sequence = commit_order(&mut simulation)?;
     let links = list_links_between(&[0, 1], &[2, 3]);
     simulation.inject_fault(Fault::Partition(links, LinkFailure::Buffer), 12 * SECOND);
@@ -174,4 +215,32 @@ fn backlog_of_several_blocks_expires() -> TestResult {
     simulation.run_for(11 * SECOND)?;
     assert_eq!(commit_order(&mut simulation)?, first_sequence + 1);
     Ok(())
+}
+
+/// The stall starts while votes are in transit. Another replica may have committed their block, so
+/// no replica can abandon it; see journal/bugs/k2-executes-after-timeout.md.
+#[test]
+#[should_panic(expected = "the request executed after its deadline")]
+fn known_issue_block_with_votes_in_transit_commits_after_the_deadline() {
+    let mut simulation = start_simulation(0).unwrap();
+    let first_sequence = commit_order(&mut simulation).unwrap();
+    simulation.run_for(SECOND / 10).unwrap();
+    let vote_count = std::sync::Arc::new(std::sync::Mutex::new(0));
+    let observed_count = vote_count.clone();
+    simulation.set_message_filter(move |_, _, message| {
+        let is_vote = matches!(message, PeerMessage::Ordering(OrderingMessage::Vote(_)));
+        *observed_count.lock().unwrap() += usize::from(is_vote);
+        true
+    });
+    let deadline = Some(simulation.estimate_shard_time(1, ShardId(0)) + SECOND / 3);
+    let options = SubmitOptions { deadline, ..SubmitOptions::default() };
+    simulation.submit_action(1, ShardId(0), Action::CancelAll { pair: PairId(0) }, options);
+    // Three replicas have each sent their vote to three peers.
+    assert!(simulation.run_until(SECOND, |_| *vote_count.lock().unwrap() >= 9).unwrap());
+    for node in 0..4 {
+        simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, 2 * SECOND);
+    }
+    simulation.run_for(2 * SECOND).unwrap();
+    let sequence = commit_order(&mut simulation).unwrap();
+    assert_eq!(sequence, first_sequence + 1, "the request executed after its deadline");
 }

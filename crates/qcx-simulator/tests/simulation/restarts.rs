@@ -248,3 +248,39 @@ fn order_vote_stops_counting_when_its_sender_may_have_forgotten_it() -> TestResu
     simulation.heal_faults();
     simulation.finish().map(drop)
 }
+
+/// A block that a replica commits during catch-up is not in its write-ahead log. Here history is
+/// behind everywhere, and each of the three survivors has a different gap in its log.
+#[test]
+fn replicas_rebuild_the_chain_from_logs_with_different_gaps() -> TestResult {
+    let config = SimulationConfig { checkpoint_interval: 1 << 30, ..SimulationConfig::new(1) };
+    let mut simulation = Simulation::start(config, None)?;
+    let delay_history = |simulation: &mut Simulation, extra_delay| {
+        for node in 0..4 {
+            let fault = Fault::SlowStage { node, stage: StageKind::History, extra_delay };
+            simulation.inject_fault(fault, extra_delay);
+        }
+    };
+    for node in [2, 3, 0] {
+        // History covers only the first gap.
+        if node == 3 {
+            simulation.wait_for_convergence()?;
+            delay_history(&mut simulation, 1000 * SECOND);
+        }
+        let links = list_links_between(&[node], &[1, 2, 3].map(|offset| (node + offset) % 4));
+        let healed_at = simulation.now() + SECOND / 4;
+        simulation.inject_fault(Fault::Partition(links, LinkFailure::Disconnect), SECOND / 4);
+        commit_orders(&mut simulation, 10)?;
+        simulation.run_for(healed_at - simulation.now())?;
+        commit_orders(&mut simulation, 10)?;
+    }
+    simulation.inject_fault(Fault::Kill(2), 1000 * SECOND);
+    commit_orders(&mut simulation, 10)?;
+    simulation.inject_fault(Fault::LosePower(vec![0, 1, 3]), 1000 * SECOND);
+    simulation.heal_faults();
+    simulation.inject_fault(Fault::Kill(1), 1000 * SECOND);
+    // Each replica learns the highest QC before it has read its history.
+    delay_history(&mut simulation, SECOND / 20);
+    simulation.check_liveness()?;
+    simulation.finish().map(drop)
+}

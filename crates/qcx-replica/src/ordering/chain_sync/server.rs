@@ -13,18 +13,20 @@ fn estimate_size(certified: &CertifiedBlock) -> usize {
     MIN_BLOCK_BYTES + entry_bytes.chain(request_bytes).sum::<usize>()
 }
 
-/// The certified blocks above the delivered height, without request bodies.
-fn list_uncommitted_blocks(
+/// The certified blocks above the delivered height, up to the first gap. After a restart of all
+/// replicas, each may hold only a part of the chain and its requests.
+fn list_undelivered_blocks(
     chain: &CommittedChain,
     consensus: &Consensus,
 ) -> impl Iterator<Item = Arc<CertifiedBlock>> {
     let tree = consensus.tree();
-    let path = tree.find_path(consensus.pacemaker().high_qc().block());
-    path.filter(|_| !chain.has_incomplete_block()).into_iter().flatten().map_while(|id| {
+    let path = tree.list_connected_certificates().last().and_then(|qc| tree.find_path(qc.block()));
+    let blocks = path.into_iter().flatten().map_while(|id| {
         let block = tree.get_block(id)?.block.clone();
         let certificate = tree.get_certificate(id)?.clone();
-        Some(Arc::new(CertifiedBlock { block, certificate, requests: Vec::new() }))
-    })
+        Some(CertifiedBlock { block, certificate, requests: Vec::new() })
+    });
+    chain.copy_incomplete_block().into_iter().chain(blocks).map(Arc::new)
 }
 
 pub(in crate::ordering) fn serve_chain(
@@ -41,8 +43,8 @@ pub(in crate::ordering) fn serve_chain(
     let (known_height, mut byte_count) = (first_height.saturating_sub(1), 0);
     if let Some(committed) = chain.list_blocks_above(known_height) {
         let skipped_count = known_height.saturating_sub(chain.height()) as usize;
-        let uncommitted = list_uncommitted_blocks(chain, consensus).skip(skipped_count);
-        let within_limit = committed.cloned().chain(uncommitted).take_while(|certified| {
+        let undelivered = list_undelivered_blocks(chain, consensus).skip(skipped_count);
+        let within_limit = committed.cloned().chain(undelivered).take_while(|certified| {
             let has_room = byte_count < MAX_REPLY_BYTES;
             byte_count += estimate_size(certified);
             has_room

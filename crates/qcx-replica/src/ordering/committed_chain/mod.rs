@@ -87,6 +87,13 @@ impl CommittedChain {
         self.incomplete.is_some()
     }
 
+    /// That block, with the requests that are held.
+    pub fn copy_incomplete_block(&self) -> Option<CertifiedBlock> {
+        let IncompleteBlock { block, certificate, requests, .. } = self.incomplete.as_ref()?;
+        let requests = requests.iter().flatten().cloned().collect();
+        Some(CertifiedBlock { block: block.clone(), certificate: certificate.clone(), requests })
+    }
+
     /// The height of the block tree's root.
     pub fn get_root_height(&self) -> Height {
         self.height + Height::from(self.has_incomplete_block())

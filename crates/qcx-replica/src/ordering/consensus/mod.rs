@@ -81,6 +81,8 @@ struct ViewState {
     qc_formed_at: Option<Timestamp>,
     /// The fallback to round-robin chose the leader whose view has just failed.
     has_leader_failed: bool,
+    /// This replica has refused the proposal. See `stall`.
+    has_late_block: bool,
     /// The view was abandoned for a cause that an earlier view has already charged to a leader.
     is_failure_charged: bool,
     timer_started_at: Option<Timestamp>,
@@ -256,9 +258,14 @@ impl Consensus {
     pub fn find_commit_path(&self, fetched_target: Option<BlockId>) -> Vec<BlockId> {
         let fetched_target = fetched_target.filter(|target| target.view > self.tree.root().view);
         let qc_target = fetched_target.unwrap_or(self.pacemaker.commit_target());
-        let targets = [Some(qc_target), self.safety.ordered_block()];
-        let paths = targets.into_iter().filter_map(|target| self.tree.find_path(target?));
-        paths.max_by_key(Vec::len).unwrap_or_default()
+        // With a gap below the target, the blocks before the gap commit. No peer may hold them.
+        let qc_path = self.tree.find_path(qc_target).or_else(|| {
+            let certificates = self.tree.list_connected_certificates();
+            let target = certificates.filter_map(|qc| qc.statement.get_committed_block()).max()?;
+            self.tree.find_path(target)
+        });
+        let ordered_path = self.safety.ordered_block().and_then(|id| self.tree.find_path(id));
+        qc_path.into_iter().chain(ordered_path).max_by_key(Vec::len).unwrap_or_default()
     }
 
     /// Makes the next block of `find_commit_path` the root, if its QC is known.

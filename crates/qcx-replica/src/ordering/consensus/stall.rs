@@ -3,8 +3,10 @@
 //! A block's time is its third largest watermark, and a log's watermark stops at its last request.
 //! So after a stall, each replica raises its watermark, and the leaders wait for those watermarks.
 //! A backlog of several blocks is logged without watermarks, so that only its last block sequences it.
+//! A block that was proposed before the stall, or by a leader that does not wait, gets no vote.
 
-use super::{Consensus, Dependencies};
+use super::timeouts::MIN_FETCH_TIMEOUT;
+use super::{Candidate, Consensus, Dependencies, RequestStore};
 use qcx_consensus::{BlockId, View};
 use qcx_protocol::{OperatorId, QUORUM, Timestamp};
 use qcx_sequencer::Cut;
@@ -12,6 +14,11 @@ use std::time::Duration;
 
 /// Bounds the wait for a backlog that exceeds one block, or for clocks that have stepped back.
 const WATERMARK_TIMEOUT: Duration = Duration::from_millis(250);
+/// A block is *late* if it executes a request that expired this long ago.
+const MAX_EXPIRY_AGE: Duration = Duration::from_secs(1);
+/// Late blocks are refused only in this many views after a QC. All replicas count the same views, so
+/// refusals delay a block by at most that many, even if no leader can avoid a late one.
+const MAX_REFUSED_VIEWS: View = 2;
 
 #[derive(Default)]
 pub(super) struct StallState {
@@ -26,14 +33,15 @@ impl Consensus {
     pub fn poll_stall(&mut self, dependencies: &mut Dependencies) {
         let (now, view) = (dependencies.env.now, self.pacemaker.view());
         if std::mem::replace(&mut self.stall.view, view) != view {
-            let peer_clock = dependencies.store.get_peer_clock(now);
-            match self.stall.view_start.replace((now, peer_clock)) {
-                Some((time, _)) if now - time < self.get_fetch_timeout(dependencies.health) => {}
-                // The latest clock samples may have been queued during the stall.
-                Some((time, clock)) => {
-                    self.stall.stall_end = (now, peer_clock.max(clock + (now - time)))
-                }
-                None => self.stall.stall_end = (now, peer_clock),
+            let timeout = self.get_fetch_timeout(dependencies.health);
+            if self.stall.view_start.is_none_or(|(time, _)| now - time >= timeout) {
+                self.stall.stall_end = (now, self.estimate_peer_clock(dependencies.store, now));
+            }
+            self.stall.view_start = Some((now, dependencies.store.get_peer_clock(now)));
+            // The leader's requests and timeout differ, so it may wait although this replica would not.
+            if self.pacemaker.high_tc().is_some() {
+                let log_clock = now + dependencies.logs.clock_offset();
+                dependencies.logs.request_watermark(log_clock - MIN_FETCH_TIMEOUT / 2);
             }
         }
         let timeout = self.get_fetch_timeout(dependencies.health);
@@ -43,6 +51,36 @@ impl Consensus {
         if self.has_late_request(dependencies, dependencies.logs.own_log().watermark()) {
             dependencies.logs.request_watermark(self.stall.stall_end.1);
         }
+    }
+
+    /// Returns whether to withhold the vote for `candidate` because it is late.
+    pub(super) fn refuse_late_block(
+        &mut self,
+        Dependencies { env, store, logs, sequencer, .. }: &Dependencies,
+        candidate: &Candidate,
+    ) -> bool {
+        let block = &candidate.proposal.block;
+        // If only this replica's clock is ahead, no leader can reach it.
+        let clock = self.estimate_peer_clock(store, env.now).min(env.now + logs.clock_offset());
+        let min_expiry = clock - MAX_EXPIRY_AGE;
+        if sequencer.horizon() >= min_expiry
+            || block.view.saturating_sub(block.parent.view) > MAX_REFUSED_VIEWS
+            || !store.has_expiry_in(sequencer.horizon()..min_expiry)
+        {
+            return false;
+        }
+        let mut sequencer = self.replay_sequencer(sequencer, block.parent).into_owned();
+        let keys = block.apply_to_sequencer(&mut sequencer);
+        let is_late =
+            keys.iter().any(|key| (sequencer.horizon()..min_expiry).contains(&key.expires_at));
+        self.view_state.has_late_block |= is_late;
+        is_late
+    }
+
+    /// The latest clock samples may have been queued during a stall, unlike those before the view.
+    fn estimate_peer_clock(&self, store: &RequestStore, now: Timestamp) -> Timestamp {
+        let extrapolated = self.stall.view_start.map(|(time, clock)| clock + (now - time));
+        store.get_peer_clock(now).max(extrapolated.unwrap_or_default())
     }
 
     /// Whether a block at `time` could execute a request that expired during a recent stall.
@@ -84,5 +122,46 @@ impl Consensus {
         time == Timestamp::ZERO
             || !self.has_late_request(dependencies, time)
             || dependencies.env.poll_deadline(deadline)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ordering::fixture::*;
+    use qcx_sequencer::RequestKey;
+    use std::sync::Arc;
+
+    /// The block has the time `START_TIME`, and its request expires 1 s later.
+    fn receive_proposal(delay: Duration) -> (Components, Consensus) {
+        let (mut components, mut consensus) = Components::start();
+        consensus.poll_stall(&mut components.borrow_dependencies());
+        let request = create_request(1, SECOND);
+        let proposal = create_proposal(&PEERS, &[RequestKey::from(&request)]);
+        let Components { store, chain, .. } = &mut components;
+        store.insert_fetched(chain, PEERS[0], request, false, START_TIME);
+        components.set_time(START_TIME + delay);
+        consensus.handle_proposal(&components.env, &mut components.health, proposal).unwrap();
+        (components, consensus)
+    }
+
+    #[test]
+    fn block_that_would_execute_an_expired_request_gets_no_vote() {
+        for (delay, has_voted) in [(SECOND, true), (3 * SECOND, false)] {
+            let (mut components, mut consensus) = receive_proposal(delay);
+            assert_eq!(consensus.try_vote(&mut components.borrow_dependencies()), has_voted);
+            assert_eq!(components.health.pop_faulty_peer(), None);
+        }
+    }
+
+    #[test]
+    fn late_blocks_are_refused_in_two_views_after_a_qc() {
+        let (mut components, mut consensus) = receive_proposal(3 * SECOND);
+        let mut candidate = consensus.view_state.candidates.pop().unwrap();
+        for (view, expected) in [(1, true), (2, true), (3, false)] {
+            Arc::make_mut(&mut candidate.proposal.block).view = view;
+            let dependencies = components.borrow_dependencies();
+            assert_eq!(consensus.refuse_late_block(&dependencies, &candidate), expected);
+        }
     }
 }

@@ -126,3 +126,49 @@ fn idle_leader_proposes_until_a_known_qc_commits_its_root() {
         assert_eq!(take_effects(&mut components.env).is_empty(), is_root_proven);
     }
 }
+
+fn receive_timeout(components: &mut Components, consensus: &mut Consensus, sender: OperatorId) {
+    let statement = TimeoutStatement { epoch: 0, group: GROUP, view: 1, high_qc_view: 0 };
+    let timeout = Signed { statement, signature: create_context(sender).sign(&statement) };
+    let Components { env, health, .. } = components;
+    consensus.handle_timeout(env, health, sender, timeout, &Certificates::genesis(GROUP)).unwrap();
+}
+
+#[test]
+fn view_ends_at_once_if_one_peer_has_timed_out_and_another_is_down() {
+    for is_down in [false, true] {
+        let (mut components, mut consensus) = Components::start();
+        PEERS.into_iter().for_each(|peer| components.health[peer].record_message(START_TIME));
+        let proposal = create_proposal(&PEERS, &[]);
+        consensus.handle_proposal(&components.env, &mut components.health, proposal).unwrap();
+        receive_timeout(&mut components, &mut consensus, PEERS[1]);
+        if is_down {
+            components.health[PEERS[2]].record_disconnect();
+        }
+        consensus.poll_view_timer(&mut components.borrow_dependencies());
+        assert_eq!(consensus.view_state.timed_out_at.is_some(), is_down);
+    }
+}
+
+#[test]
+fn replica_that_timed_out_long_before_its_peers_adopts_the_longest_timeout() {
+    for wait in [450, 600, 200].map(Duration::from_millis) {
+        let (mut components, mut consensus) = Components::start();
+        consensus.view_state.first_timed_out_at = Some(START_TIME);
+        components.set_time(START_TIME + wait);
+        PEERS.into_iter().for_each(|peer| receive_timeout(&mut components, &mut consensus, peer));
+        let timeout = consensus.get_view_timeout(&components.env, &components.health);
+        assert_eq!(timeout, SECOND / 2, "{wait:?}");
+    }
+}
+
+#[test]
+fn replica_without_requests_raises_its_watermark_after_a_failed_view() {
+    let (mut components, mut consensus) = Components::start();
+    components.set_time(START_TIME + SECOND);
+    PEERS.into_iter().for_each(|peer| receive_timeout(&mut components, &mut consensus, peer));
+    consensus.poll_stall(&mut components.borrow_dependencies());
+    let Components { env, health, chain, logs, .. } = &mut components;
+    logs.poll(env, health, chain);
+    assert_eq!(logs.own_log().watermark(), START_TIME + SECOND);
+}

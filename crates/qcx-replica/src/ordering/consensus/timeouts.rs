@@ -6,11 +6,11 @@ use qcx_protocol::{OPERATOR_COUNT, Timestamp};
 use std::time::Duration;
 
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(200);
-/// Backoff stops here, so that a healed partition recovers quickly however long it lasted.
-const MAX_BACKOFF_TIMEOUT: Duration = Duration::from_millis(400);
-const MAX_BASE_TIMEOUT: Duration = Duration::from_millis(700);
+/// Three views of this duration leave a quarter of the 2 s liveness bound; see
+/// `docs/consensus-timing.md`.
+const MAX_TIMEOUT: Duration = Duration::from_millis(500);
 /// A fetch can carry megabytes, and a premature retry doubles them.
-const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(40);
+pub(super) const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(40);
 /// In typical leader delays. A request takes about as many, so a stall at most doubles its latency.
 const VIEW_TIMEOUT_FACTOR: u32 = 3;
 const FETCH_TIMEOUT_FACTOR: u32 = 4;
@@ -19,18 +19,19 @@ impl Consensus {
     /// The view timeout before backoff.
     pub fn get_base_timeout(&self, env: &Environment, health: &PeerHealth) -> Duration {
         let min_timeout = Duration::from_millis(env.config.min_view_timeout_ms);
-        let network_timeout = (VIEW_TIMEOUT_FACTOR * self.network_delay).min(MAX_BASE_TIMEOUT);
+        let network_timeout = (VIEW_TIMEOUT_FACTOR * self.network_delay).min(MAX_TIMEOUT);
         self.scale_typical_delay(health, VIEW_TIMEOUT_FACTOR).max(network_timeout).max(min_timeout)
     }
 
     /// The time from the own timeout to the TC depends on no leader, so it shows a slower network
-    /// after one view, where the leaders' averages need many. Any faster view lowers the estimate.
+    /// after one view, where the leaders' averages need many. It also gives a replica that timed out
+    /// before its peers a timeout as long as theirs. Any faster view lowers the estimate.
     pub(super) fn update_network_delay(&mut self, finished: &ViewState, now: Timestamp) {
         if let (Some(_), Some(timed_out_at)) =
             (self.pacemaker.high_tc(), finished.first_timed_out_at)
         {
-            // A longer wait was an outage.
-            if now - timed_out_at < MAX_BACKOFF_TIMEOUT {
+            // No peer's timeout explains a longer wait, so that was an outage.
+            if now - timed_out_at < 2 * MAX_TIMEOUT {
                 self.network_delay = self.network_delay.max(now - timed_out_at);
             }
         } else if let Some(started_at) = finished.timer_started_at {
@@ -40,7 +41,7 @@ impl Consensus {
 
     pub(super) fn get_view_timeout(&self, env: &Environment, health: &PeerHealth) -> Duration {
         let base = self.get_base_timeout(env, health);
-        (base * (1 << self.count_failed_views().min(8))).min(MAX_BACKOFF_TIMEOUT).max(base)
+        (base * (1 << self.count_failed_views().min(8))).min(MAX_TIMEOUT).max(base)
     }
 
     pub fn get_fetch_timeout(&self, health: &PeerHealth) -> Duration {
@@ -56,7 +57,7 @@ impl Consensus {
         let has_rotation_failed = self.count_failed_views() >= OPERATOR_COUNT as View;
         let latest_delay = reputation.latest_certified_delay().filter(|_| !has_rotation_failed);
         let limit = latest_delay
-            .map_or(MAX_BASE_TIMEOUT, |delay| (4 * delay).clamp(INITIAL_TIMEOUT, MAX_BASE_TIMEOUT));
+            .map_or(MAX_TIMEOUT, |delay| (4 * delay).clamp(INITIAL_TIMEOUT, MAX_TIMEOUT));
         adaptive.min(limit)
     }
 

@@ -50,7 +50,9 @@ impl Consensus {
     fn is_view_abandoned(&self, env: &Environment, health: &PeerHealth) -> bool {
         let (view, leader) = (self.pacemaker.view(), self.pacemaker.leader());
         if self.pacemaker.list_timed_out().count() >= WEAK_QUORUM
+            || self.is_quorum_lost(env, health)
             || self.view_state.has_leader_failed
+            || self.view_state.has_late_block
             || self.is_proposal_orphaned()
             || health[leader].is_ignored(env.now)
         {
@@ -65,6 +67,15 @@ impl Consensus {
         }
         !health[leader].is_responsive(env.now)
             || self.pacemaker.list_timed_out().any(|operator| operator == leader)
+    }
+
+    /// Whether one peer has timed out without a vote, and another is down.
+    fn is_quorum_lost(&self, env: &Environment, health: &PeerHealth) -> bool {
+        let lacks_vote = |peer: &_| self.pacemaker.get_vote(*peer, self.pacemaker.view()).is_none();
+        self.pacemaker.list_timed_out().filter(lacks_vote).any(|timed_out| {
+            let mut peers = env.operator.peers().into_iter().filter(lacks_vote);
+            peers.any(|peer| peer != timed_out && !health[peer].is_reachable(env.now))
+        })
     }
 
     fn time_out_view(&mut self, dependencies: &mut Dependencies) {

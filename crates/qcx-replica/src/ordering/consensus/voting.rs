@@ -4,7 +4,7 @@ use super::{BodyCheck, Candidate, Consensus, ConsensusEvent, Dependencies};
 use crate::ordering::Proposal;
 use crate::ordering::message::PeerError;
 use qcx_consensus::{BlockId, VoteStatement, select_excluded};
-use qcx_protocol::{CommitteeChain, OperatorId, Timestamp};
+use qcx_protocol::{CommitteeChain, OperatorId};
 use qcx_sequencer::{AvailabilityCheck, Cut, RequestKey, Segment, Sequencer, TipStatement};
 use std::borrow::Cow;
 use std::time::Duration;
@@ -52,6 +52,7 @@ impl Consensus {
             let (author, parent_epoch) =
                 (candidate.proposal.block.author, candidate.proposal.parent_qc.statement.epoch);
             match self.resume_candidate_checks(dependencies, &mut candidate) {
+                Ok(Some(_)) if self.refuse_late_block(dependencies, &candidate) => {}
                 Ok(Some(cut)) if self.vote_for_candidate(dependencies, &candidate, &cut) => {
                     return true;
                 }
@@ -82,7 +83,7 @@ impl Consensus {
         }
         let Dependencies { env, store, logs, sequencer, .. } = dependencies;
         let Candidate { proposal, checks, parent_horizon, .. } = &mut *candidate;
-        let compute_horizon = || self.compute_horizon_after(sequencer, proposal.block.parent);
+        let compute_horizon = || self.replay_sequencer(sequencer, proposal.block.parent).horizon();
         // Peers that have committed the parent have discarded the requests that it expires.
         let is_available = |key: &RequestKey| {
             store.is_available(sequencer, key)
@@ -94,13 +95,18 @@ impl Consensus {
         Ok(candidate.cut.filter(|_| candidate.checks.is_empty()))
     }
 
-    fn compute_horizon_after(&self, committed: &Sequencer, block: BlockId) -> Timestamp {
+    /// Returns the sequencer after `block`.
+    pub(super) fn replay_sequencer<'a>(
+        &self,
+        committed: &'a Sequencer,
+        block: BlockId,
+    ) -> Cow<'a, Sequencer> {
         let mut sequencer = Cow::Borrowed(committed);
         let path = self.tree.find_path(block).unwrap_or_default();
         for stored in path.into_iter().filter_map(|id| self.tree.get_block(id)) {
             stored.block.apply_to_sequencer(sequencer.to_mut());
         }
-        sequencer.horizon()
+        sequencer
     }
 
     fn compute_cut_age(

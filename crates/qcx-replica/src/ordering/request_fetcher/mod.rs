@@ -14,7 +14,7 @@ use super::message::PeerError;
 use super::peer_health::PeerHealth;
 use super::request_store::RequestStore;
 use super::validation::MAX_FETCH_KEYS;
-use super::{Defence, OrderingMessage};
+use super::{Defence, OrderingMessage, heartbeats};
 use foldhash::HashMap;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest, Timestamp};
 use qcx_sequencer::{MAX_SEGMENT_ENTRIES, RequestKey, RequestSize, Segment};
@@ -75,6 +75,8 @@ pub(super) struct RequestFetcher {
     quota: RelayQuota,
     /// While a peer has a deficit: a request that waits for the horizon, and since when.
     awaited_request: Option<(RequestKey, Timestamp)>,
+    /// The same for the deadline of a read or a timer.
+    awaited_deadline: Option<(Timestamp, Timestamp)>,
     is_quota_suspended: bool,
     relayed_count: u64,
 }
@@ -87,6 +89,21 @@ impl RequestFetcher {
 
     pub fn is_over_quota(&self, peer: OperatorId) -> bool {
         self.quota.has_deficit(peer) && !self.is_quota_suspended
+    }
+
+    fn is_log_paused(&self, peer: OperatorId) -> bool {
+        self.quota.is_log_paused(peer) && !self.is_quota_suspended
+    }
+
+    /// `deadline` is a time that this replica's log has reached, and `horizon` has not.
+    pub fn record_overdue_deadline(
+        &mut self,
+        deadline: Option<Timestamp>,
+        horizon: Timestamp,
+        now: Timestamp,
+    ) {
+        let earlier = self.awaited_deadline.filter(|&(time, _)| time > horizon);
+        self.awaited_deadline = deadline.map(|time| earlier.unwrap_or((time, now)));
     }
 
     pub fn reset_seat(&mut self, seat: OperatorId) {
@@ -182,7 +199,9 @@ impl RequestFetcher {
         let own_log = logs.own_log();
         let is_committing = (own_log.get_successor_time(own_log.base_tip()))
             .is_none_or(|sealed_at| env.now - sealed_at < timeout / 2);
-        let is_stalled = self.awaited_request.is_some_and(|(_, time)| env.now - time > timeout);
+        let is_stalled = self.awaited_request.is_some_and(|(_, time)| env.now - time > timeout)
+            // The peers may learn of a deadline only with the next heartbeat.
+|| (has_deficit && self.awaited_deadline.is_some_and(|(_, time)| env.now - time > timeout + heartbeats::INTERVAL));
         self.is_quota_suspended = !env.config.has_defence(Defence::RelayQuota)
             || (is_stalled && (is_committing || self.is_quota_suspended));
         if self.is_quota_suspended {
@@ -200,7 +219,7 @@ impl RequestFetcher {
     ) -> Vec<RequestKey> {
         let (now, hedge_at) = (env.now, env.now + get_hedge_delay(health, store));
         let is_available = |key: &RequestKey| store.is_available(sequencer, key);
-        let has_quota = !self.is_over_quota(peer) && !store.is_full();
+        let has_quota = !self.is_log_paused(peer) && !store.is_full();
         if consensus.has_candidate(peer) {
             self.quota.allow_proposal_bodies(peer, consensus.pacemaker().view());
         }
@@ -215,7 +234,7 @@ impl RequestFetcher {
                 self.schedule_scan(now);
                 break;
             }
-            if is_log && self.is_over_quota(peer) {
+            if is_log && self.is_log_paused(peer) {
                 break;
             }
             if check.fetch_at <= env.intake_watermark {
@@ -227,7 +246,7 @@ impl RequestFetcher {
                     if keys.len() == MAX_FETCH_KEYS {
                         break;
                     }
-                    if is_log && self.is_over_quota(peer) {
+                    if is_log && self.is_log_paused(peer) {
                         retry_at = now;
                         break;
                     }

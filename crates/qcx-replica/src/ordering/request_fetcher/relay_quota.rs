@@ -9,7 +9,8 @@
 //! quota of them at once, and the rest once their author's log has committed, which makes them free.
 //!
 //! Invalid signatures beyond an allowance put a peer in deficit for 100 s, or less under load. Cheating
-//! accounts can do that to an honest peer, so the deficit is cancelled once it stalls the horizon.
+//! accounts can do that to an honest peer. So its log is paused only for 2 s and then fetched in small
+//! bursts, and the deficit is cancelled once it stalls the horizon.
 
 use qcx_consensus::View;
 use qcx_protocol::{OPERATOR_COUNT, OperatorId, SignedRequest};
@@ -22,6 +23,9 @@ const UNITS_PER_ADMITTED_EVENT: f64 = 0.25;
 const FORGERY_DEFICIT: f64 = 2_000_000.0;
 /// Bounds both the balance and the deficit from valid requests.
 const MAX_BALANCE: f64 = 100_000.0;
+/// Replaces `MAX_BALANCE` during a forgery deficit. It bounds the forgeries that precede a pause.
+const MAX_FORGER_BALANCE: f64 = 256.0;
+const FORGERY_PAUSE: Duration = Duration::from_secs(2);
 const BURST_ALLOWANCE: f64 = 32_768.0;
 const FORWARDED_SHARE: f64 = 0.5;
 
@@ -39,18 +43,23 @@ struct PeerQuota {
     proposal_allowance: f64,
     proposal_view: View,
     invalid_allowance: f64,
+    /// The units that must be credited before the peer is trusted again.
+    forgery_deficit: f64,
+    /// The remaining time for which the peer's log is not fetched.
+    forgery_pause: Duration,
 }
 
 impl PeerQuota {
     fn credit_units(&mut self, unit_count: f64) {
+        self.forgery_deficit = (self.forgery_deficit - unit_count).max(0.0);
         self.add_units(unit_count);
         self.forwarding_balance = (self.forwarding_balance + unit_count * FORWARDED_SHARE)
             .min(MAX_BALANCE * FORWARDED_SHARE);
     }
 
     fn add_units(&mut self, unit_count: f64) {
-        self.balance =
-            (self.balance + unit_count).clamp(self.balance.min(-MAX_BALANCE), MAX_BALANCE);
+        let max_balance = if self.forgery_deficit > 0.0 { MAX_FORGER_BALANCE } else { MAX_BALANCE };
+        self.balance = (self.balance + unit_count).clamp(-MAX_BALANCE, max_balance);
     }
 }
 
@@ -61,7 +70,12 @@ pub(super) struct RelayQuota {
 
 impl RelayQuota {
     pub fn has_deficit(&self, peer: OperatorId) -> bool {
-        self.peers[peer.index()].balance < 0.0
+        self.is_log_paused(peer) || self.peers[peer.index()].forgery_deficit > 0.0
+    }
+
+    pub fn is_log_paused(&self, peer: OperatorId) -> bool {
+        let quota = &self.peers[peer.index()];
+        quota.balance < 0.0 || !quota.forgery_pause.is_zero()
     }
 
     pub fn reset_seat(&mut self, seat: OperatorId) {
@@ -72,6 +86,7 @@ impl RelayQuota {
         let seconds = elapsed.as_secs_f64();
         for quota in &mut self.peers {
             quota.credit_units(seconds * UNITS_PER_SECOND);
+            quota.forgery_pause = quota.forgery_pause.saturating_sub(elapsed);
             let refilled = quota.invalid_allowance + seconds * INVALID_SIGNATURES_PER_SECOND;
             quota.invalid_allowance = refilled.min(INVALID_ALLOWANCE).max(quota.invalid_allowance);
         }
@@ -93,12 +108,13 @@ impl RelayQuota {
         if quota.invalid_allowance >= 1.0 {
             quota.invalid_allowance -= 1.0;
         } else {
-            quota.balance = -FORGERY_DEFICIT;
+            (quota.forgery_deficit, quota.forgery_pause) = (FORGERY_DEFICIT, FORGERY_PAUSE);
         }
     }
 
     pub fn cancel_forgery_deficits(&mut self) {
-        for quota in self.peers.iter_mut().filter(|quota| quota.balance < -MAX_BALANCE) {
+        for quota in self.peers.iter_mut().filter(|quota| quota.forgery_deficit > 0.0) {
+            (quota.forgery_deficit, quota.forgery_pause) = (0.0, Duration::ZERO);
             (quota.balance, quota.invalid_allowance) = (0.0, RAISED_INVALID_ALLOWANCE);
         }
     }
@@ -164,6 +180,21 @@ mod tests {
             quota.credit_time(Duration::from_secs(60));
             assert!(quota.has_deficit(author));
             quota.cancel_forgery_deficits();
+        }
+    }
+
+    #[test]
+    fn log_with_forgeries_is_fetched_in_small_bursts_after_a_pause() {
+        let (mut quota, author) = (RelayQuota::default(), OperatorId::ALL[1]);
+        quota.charge_invalid_signature(author);
+        for expected_count in [0, 257, 257] {
+            quota.credit_time(FORGERY_PAUSE / 2);
+            let mut fetch_count = 0;
+            while !quota.is_log_paused(author) {
+                quota.charge_fetch(author, RequestSize::MIN);
+                fetch_count += 1;
+            }
+            assert_eq!(fetch_count, expected_count);
         }
     }
 

@@ -26,6 +26,8 @@ use verification_queue::VerificationQueue;
 
 /// Requests are normally written with the next vote. This bounds the queue while none is cast.
 const MAX_UNWRITTEN_REQUESTS: usize = 8192;
+/// The number of WAL records that a pooled request may retain.
+const MAX_RETAINED_RECORDS: u64 = 4096;
 
 #[derive(Default)]
 pub(super) struct RequestStore {
@@ -36,6 +38,8 @@ pub(super) struct RequestStore {
     /// Pooled requests that the write-ahead log (WAL) record `next_wal_sequence` will hold.
     unwritten_requests: Vec<SignedRequest>,
     next_wal_sequence: u64,
+    /// From the oldest record of the rewritten requests to their new one, until that is durable.
+    rewrite: Option<std::ops::Range<u64>>,
     /// No pooled request expires earlier. It spares a backlog the scan of `has_expiry_in`.
     min_expiry: Timestamp,
 }
@@ -275,10 +279,20 @@ impl RequestStore {
         for request in self.pool.quarantine_logged_requests(max_expiry) {
             self.quarantine.push_arrival(env.operator, request, env.now);
         }
+        self.quarantine.mark_restored();
+    }
+
+    /// Whether a new request would be logged before one that arrived before the restart.
+    pub fn is_restoring(&self) -> bool {
+        self.quarantine.is_restoring()
     }
 
     pub fn needs_wal_record(&self) -> bool {
         self.unwritten_requests.len() >= MAX_UNWRITTEN_REQUESTS
+    }
+
+    pub fn has_unwritten_requests(&self) -> bool {
+        !self.unwritten_requests.is_empty()
     }
 
     /// Must be called for every WAL record.
@@ -288,9 +302,25 @@ impl RequestStore {
         std::mem::take(&mut self.unwritten_requests)
     }
 
-    /// The oldest WAL record that holds a pooled request.
+    /// The oldest WAL record that a pooled request needs.
     pub fn find_min_wal_sequence(&self) -> u64 {
-        self.pool.min_wal_sequence().unwrap_or(self.next_wal_sequence)
+        let replaced_sequence = self.rewrite.as_ref().map(|sequences| sequences.start);
+        replaced_sequence.or_else(|| self.pool.min_wal_sequence()).unwrap_or(self.next_wal_sequence)
+    }
+
+    /// Moves old requests to the next WAL record. Each would otherwise retain all later records
+    /// until its expiry, which can be hours away after the clocks have stepped back.
+    pub fn rewrite_old_requests(&mut self) {
+        let sequences = self.find_min_wal_sequence()..self.next_wal_sequence;
+        if self.rewrite.is_none() && sequences.start + MAX_RETAINED_RECORDS < sequences.end {
+            let min_sequence = sequences.end - MAX_RETAINED_RECORDS / 2;
+            self.unwritten_requests.extend(self.pool.move_requests(min_sequence, sequences.end));
+            self.rewrite = Some(sequences);
+        }
+    }
+
+    pub fn record_sync(&mut self, synced_sequence: u64) {
+        self.rewrite.take_if(|sequences| sequences.end <= synced_sequence);
     }
 
     /// Passes the requests that are due to the verification stage.

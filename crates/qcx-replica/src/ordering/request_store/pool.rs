@@ -150,6 +150,19 @@ impl RequestPool {
         removed
     }
 
+    /// Assigns `new_sequence` to the requests in WAL records before `min_sequence`, and returns them.
+    pub fn move_requests(&mut self, min_sequence: u64, new_sequence: u64) -> Vec<SignedRequest> {
+        let mut moved = Vec::new();
+        self.requests.retain(|_, pooled| {
+            if pooled.wal_sequence < min_sequence {
+                pooled.wal_sequence = new_sequence;
+                moved.push(pooled.request.clone());
+            }
+            true
+        });
+        moved
+    }
+
     pub fn remove_matching(
         &mut self,
         is_match: impl Fn(&RequestKey) -> bool,

@@ -26,6 +26,8 @@ pub(super) struct Quarantine {
     /// Requests that wait for the intake watermark to reach their arrival times.
     arrivals: VecDeque<(RelayedRequest, Timestamp)>,
     unverified_counts: [usize; OPERATOR_COUNT],
+    /// How many verdicts must follow before the requests of the write-ahead log have theirs.
+    restored_count: usize,
     /// With the times of their verdicts.
     invalid_keys: Vec<(RequestKey, Timestamp)>,
 }
@@ -44,7 +46,16 @@ impl Quarantine {
         self.arrivals.push_back((RelayedRequest { author, request }, now));
     }
 
+    pub fn mark_restored(&mut self) {
+        self.restored_count = self.unverified_counts.iter().sum();
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        self.restored_count > 0
+    }
+
     pub fn finish_verification(&mut self, author: OperatorId) {
+        self.restored_count = self.restored_count.saturating_sub(1);
         let count = &mut self.unverified_counts[author.index()];
         *count = count.checked_sub(1).expect("each verdict follows a `push_arrival`");
     }

@@ -50,3 +50,20 @@ fn fetched_request_is_available_at_once_and_loggable_only_if_valid() {
         assert_eq!(store.request_count(), usize::from(is_valid));
     }
 }
+
+#[test]
+fn old_request_releases_its_wal_record_once_its_copy_is_durable() {
+    let (mut store, requests) = (RequestStore::default(), [create_request(1, 3600 * SECOND)]);
+    store.restore_requests(0, &requests);
+    for sequence in 1..=MAX_RETAINED_RECORDS {
+        store.rewrite_old_requests();
+        assert!(store.take_unwritten_requests(sequence).is_empty());
+    }
+    let new_sequence = MAX_RETAINED_RECORDS + 1;
+    store.rewrite_old_requests();
+    assert_eq!(store.take_unwritten_requests(new_sequence), requests);
+    for (synced_sequence, expected) in [(new_sequence - 1, 0), (new_sequence, new_sequence)] {
+        store.record_sync(synced_sequence);
+        assert_eq!(store.find_min_wal_sequence(), expected);
+    }
+}

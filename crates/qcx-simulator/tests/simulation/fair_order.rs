@@ -1,0 +1,59 @@
+//! The order of requests that are in flight during restarts, by their send times.
+
+use crate::*;
+
+const CLIENT_COUNT: usize = 8;
+
+/// Each client sends one order while nothing can commit, 20 ms after the previous client. After
+/// `delay`, `restarted_nodes` lose power and the stall ends.
+fn check_order(
+    seed: u64,
+    stopped_node: Option<NodeIndex>,
+    restarted_nodes: &[NodeIndex],
+    delay: Duration,
+) -> TestResult {
+    let config = SimulationConfig { client_count: CLIENT_COUNT, ..SimulationConfig::new(seed) };
+    let mut simulation = Simulation::start(config, None)?;
+    if let Some(node) = stopped_node {
+        simulation.inject_fault(Fault::Kill(node), 100 * SECOND);
+    }
+    commit_orders(&mut simulation, 3)?;
+    simulation.set_message_filter(|_, _, _| false);
+    let mut submissions = Vec::new();
+    for client in (0..CLIENT_COUNT).rev() {
+        simulation.run_for(SECOND / 50)?;
+        submissions.push(simulation.submit_order(client, OperatorSet::ALL));
+    }
+    simulation.run_for(delay)?;
+    simulation.inject_fault(Fault::LosePower(restarted_nodes.to_vec()), SECOND / 10);
+    simulation.set_message_filter(|_, _, _| true);
+    // The clients' retries arrive while the restored requests are being verified.
+    simulation.run_for(SECOND / 10 + Duration::from_micros(1))?;
+    for &node in restarted_nodes {
+        let (stage, extra_delay) = (StageKind::Verification, SECOND / 4 * (seed % 2) as u32);
+        simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, SECOND / 2);
+    }
+    let mut sequences = Vec::new();
+    for submission in submissions {
+        sequences.push(simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?.sequence());
+    }
+    assert!(sequences.is_sorted(), "an order was overtaken in seed {seed}: {sequences:?}");
+    Ok(())
+}
+
+#[test]
+fn restart_beside_a_stopped_node_keeps_the_order() -> TestResult {
+    (0..10).try_for_each(|seed| check_order(seed, Some(3), &[0], SECOND / 50))
+}
+
+#[test]
+fn power_loss_of_all_nodes_keeps_the_order_of_a_stall() -> TestResult {
+    (0..20).try_for_each(|seed| check_order(seed, None, &[0, 1, 2, 3], SECOND / 4))
+}
+
+/// No disk holds the requests; see journal/bugs/k17-fair-order-across-restarts.md.
+#[test]
+#[should_panic(expected = "an order was overtaken")]
+fn known_issue_power_loss_of_all_nodes_reorders_the_latest_requests() {
+    (0..10).for_each(|seed| check_order(seed, None, &[0, 1, 2, 3], SECOND / 500).unwrap());
+}

@@ -1,0 +1,15 @@
+# Other accounts' forgeries stopped a node's relaying for 100 s
+
+**Found** by a model-run test of hostile participants. After three accounts had sent one node 300 invalid signatures, valid requests that only this node admitted expired.
+
+**Cause.** The peers cannot tell that node from a forger. One balance decided both whether they complained about it and whether they fetched its log.
+
+**Fix.** The two are separate. The complaint still lasts 100 s, because a leader can introduce 32,768 requests in one proposal. The log is paused for 2 s, and then fetched at the usual rate in bursts of at most 256 units.
+A shorter pause was not tried: the adversary tests require that a forger's log stays paused that long.
+
+**Cost.** A forger can make each replica verify a few hundred more signatures every 2 s.
+
+**Left.** A request that only that node admits waits up to 2 s, and expires if its lifetime is shorter. Each further account can renew the pause once for each frontend thread, until the node restarts.
+A request that reaches a second honest node is not affected.
+
+**Tests.** `node_in_a_forgery_deficit_relays_valid_requests` and `log_with_forgeries_is_fetched_in_small_bursts_after_a_pause`.

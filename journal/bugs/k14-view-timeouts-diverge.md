@@ -1,0 +1,17 @@
+# View timeouts diverged after message loss
+
+**Found** by the simulator: in seed 13097320, an order missed the 2 s bound.
+
+**Cause and fix.** [Slow recoveries](../slow-recoveries.md#view-timeouts) describes three causes, whose changes are reapplied as they were. Every replica raises its watermark after a failed view.
+A view ends once its QC cannot form. One limit of 500 ms replaces those of 400 and 700 ms, so a replica that timed out early adopts its peers' timeout.
+
+**Safety.** They change only when a replica publishes a true watermark or times out, and both are allowed at any time.
+
+**Cost.** A group whose proposals always need over 500 ms to reach a vote cannot commit. The limit was 700 ms.
+
+**Tests.** `view_ends_at_once_if_one_peer_has_timed_out_and_another_is_down`, `replica_that_timed_out_long_before_its_peers_adopts_the_longest_timeout`,
+`replica_without_requests_raises_its_watermark_after_a_failed_view` and `recovery_beside_a_silent_voter_leaves_a_quarter_of_the_liveness_limit`.
+
+## Runs
+
+Both model checks pass, and so do 3,000 plain seeds from 30000000, none with a recovery of over 1 s.

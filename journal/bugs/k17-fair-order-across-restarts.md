@@ -1,0 +1,25 @@
+# Restarts lost the order of the requests in flight
+
+**Found** in the project's own limits. **It is only partly fixed.** In a scripted simulation, eight clients each send an order during a stall, 20 ms apart, and then nodes lose power.
+
+| case | result |
+| --- | --- |
+| One node restarts while another is down | The order holds, from the two surviving logs. The [overtakes at peak load](../restart-time.md#open) were not reproduced. |
+| All four restart | The orders executed in random order, for three causes. |
+
+| cause | fix |
+| --- | --- |
+| Requests reached the write-ahead log with the next vote, and a stall has none. | Each heartbeat writes them. |
+| A restarted replica admitted the clients' retries while it verified the restored requests. | It admits nothing until those are logged. |
+| The first verified request could get the published watermark as its timestamp. The log raised that by 1 ns, to the second request's, so their digests decided. | The timestamps start 1 ns later. |
+
+**Cost.** Up to five more writes per second for each active group, and a restarted replica admits requests only after it has verified its backlog.
+
+## Left
+
+- **Requests of the last 200 ms before all four lose power.** No disk holds them, so no algorithm can know their order. Writing each at once would shrink the window to one fsync, and not close it.
+- **A restart beside a lying operator** is two faults.
+- **A shard's move.** The source skips the requests behind the move, and their clients sign them again for the new group. To keep their order, the final state would have to carry them. That was not attempted.
+- **An operator that races a nearby trader** stays within the promise, because the honest timestamps overlap. Only sealed orders would prevent it, and they are a new feature.
+
+**Tests.** `fair_order::` in the simulator, which includes `known_issue_power_loss_of_all_nodes_reorders_the_latest_requests`, and `known_issue_operator_overtakes_a_nearby_trader`.
