@@ -14,12 +14,16 @@ pub enum Condition {
     OwnerKey(PublicKey),
     /// Gives a `Register` or a `SetRules` the `proposed_at` that `crate::controls` explains.
     ProposedAt(Timestamp),
+    /// For an `ApprovedTransferIn`: `compute_recovery_epoch` of the shard has this value. Without
+    /// the condition it must be 0, because a recovery can lose the debit that the custodians saw.
+    RecoveryEpoch(u64),
 }
 
 impl Condition {
     pub fn applies_to(self, action: &Action) -> bool {
         match self {
             Self::OwnerKey(_) => matches!(action, Action::Deposit { .. }),
+            Self::RecoveryEpoch(_) => matches!(action, Action::ApprovedTransferIn(_)),
             Self::ProposedAt(_) => {
                 matches!(action, Action::Register { .. } | Action::SetRules { .. })
             }

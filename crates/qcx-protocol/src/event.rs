@@ -272,7 +272,10 @@ impl Action {
     }
 
     pub fn has_transfer_proof(&self) -> bool {
-        matches!(self, Self::TransferIn(_) | Self::ApprovedTransferIn(_) | Self::ReturnTransfer(_))
+        matches!(
+            self.get_untagged(),
+            Self::TransferIn(_) | Self::ApprovedTransferIn(_) | Self::ReturnTransfer(_)
+        )
     }
 
     /// Whether the action only lowers exposure. Admission control refuses these last.

@@ -111,3 +111,8 @@ pub const RECOVERY_SEQUENCE_STEP: Sequence = 10_000_000_000_000;
 pub fn compute_recovered_sequence(sequence: Sequence, epoch: Epoch) -> Sequence {
     (sequence + RECOVERY_SEQUENCE_STEP).max(u64::from(epoch) * RECOVERY_SEQUENCE_STEP)
 }
+
+/// Identifies the latest disaster recovery before `sequence`, or is 0 if there is none.
+pub fn compute_recovery_epoch(sequence: Sequence) -> u64 {
+    sequence / RECOVERY_SEQUENCE_STEP
+}

@@ -173,6 +173,8 @@ fn describe_action(formatter: &ShardFormatter, action: &Action) -> Report {
         Action::Conditional { ref condition, ref action } => match **condition {
             Condition::OwnerKey(owner_key) => describe_action(formatter, action)
                 .merge(" ", describe!("for owner key {owner_key}", owner_key)),
+            Condition::RecoveryEpoch(recovery_epoch) => describe_action(formatter, action)
+                .merge(", ", describe!("after disaster recovery {recovery_epoch}", recovery_epoch)),
             Condition::ProposedAt(time) => {
                 add_proposal_time(describe_action(formatter, action), time)
             }

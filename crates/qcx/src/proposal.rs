@@ -53,7 +53,7 @@ pub fn get_proposal_time_mut(action: &mut Action) -> Option<&mut Timestamp> {
         | Action::SetOwnerKey { proposed_at, .. } => Some(proposed_at),
         Action::Conditional { condition, .. } => match &mut **condition {
             Condition::ProposedAt(proposed_at) => Some(proposed_at),
-            Condition::OwnerKey(_) => None,
+            Condition::OwnerKey(_) | Condition::RecoveryEpoch(_) => None,
         },
         _ => None,
     }

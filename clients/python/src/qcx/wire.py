@@ -654,7 +654,13 @@ class ConditionProposedAt:
     value: Timestamp
 
 
-Condition: TypeAlias = ConditionOwnerKey | ConditionProposedAt
+@dataclass(frozen=True, slots=True)
+class ConditionRecoveryEpoch:
+    tag: ClassVar[str] = "recovery_epoch"
+    value: U64
+
+
+Condition: TypeAlias = ConditionOwnerKey | ConditionProposedAt | ConditionRecoveryEpoch
 
 
 class RulesVersion(StrEnum):

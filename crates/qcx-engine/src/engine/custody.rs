@@ -8,7 +8,7 @@ use crate::snapshot::TransferChannel;
 use qcx_protocol::outcome::{Outcome, RejectReason};
 use qcx_protocol::request::Request;
 use qcx_protocol::transfer::{REFUND_INDEX_OFFSET, TransferProof};
-use qcx_protocol::{AccountId, Amount, AssetId, Committee, ShardId};
+use qcx_protocol::{AccountId, Amount, AssetId, Committee, ShardId, compute_recovery_epoch};
 use triomphe::Arc;
 
 impl ShardEngine {
@@ -139,6 +139,19 @@ impl ShardEngine {
         self.ledger.deposit(account, asset, proof.amount.0);
         self.get_channel_mut(proof.source).credited_indexes.insert(proof.transfer_index);
         Ok(Outcome::Applied)
+    }
+
+    pub(super) fn credit_approved_transfer(
+        &mut self,
+        index: AccountIndex,
+        proof: &TransferProof,
+        recovery_epoch: u64,
+    ) -> ActionResult {
+        reject_if(
+            recovery_epoch != compute_recovery_epoch(self.sequence),
+            RejectReason::Superseded,
+        )?;
+        self.credit_transfer(index, proof, true)
     }
 
     fn find_signers(&self, proof: &TransferProof) -> Result<&Committee, RejectReason> {

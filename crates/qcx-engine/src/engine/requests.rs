@@ -344,6 +344,9 @@ impl ShardEngine {
             (Condition::ProposedAt(time), Action::SetRules { pair, rules, expected_rules }) => {
                 self.set_pair_rules(*pair, rules, expected_rules.as_deref(), Some(time))
             }
+            (Condition::RecoveryEpoch(epoch), Action::ApprovedTransferIn(proof)) => {
+                self.credit_approved_transfer(account, proof, epoch)
+            }
             _ => unreachable!("is_authorized checks Condition::applies_to"),
         }
     }
@@ -394,7 +397,9 @@ impl ShardEngine {
                 self.send_transfer(account, destination, asset, amount)
             }
             Action::TransferIn(ref proof) => self.credit_transfer(account, proof, false),
-            Action::ApprovedTransferIn(ref proof) => self.credit_transfer(account, proof, true),
+            Action::ApprovedTransferIn(ref proof) => {
+                self.credit_approved_transfer(account, proof, 0)
+            }
             Action::ActivateRules { version } => self.activate_rules(version),
             Action::MoveShard => self.move_shard(),
             Action::ReturnTransfer(ref proof) => self.return_transfer(proof),

@@ -392,11 +392,25 @@ fn return_of_a_lost_debit_neither_creates_funds_nor_blocks_its_index() {
     source.engine.skip_lost_sequences();
     let later_debit = send_transfer(&mut source, 7, 0);
     assert_eq!(later_debit.transfer_index, debits[1].transfer_index);
-    let [backed, unbacked] = refunds.map(|refund| Action::ApprovedTransferIn(refund.into()));
+    let [backed, unbacked] = refunds.map(|refund| {
+        Action::ApprovedTransferIn(refund.into()).with_condition(Condition::RecoveryEpoch(1))
+    });
     source.assert_rejected(A, unbacked, InvalidTransferProof);
     source.assert_applied(A, backed);
     destination.assert_applied(A, create_claim(&later_debit));
     assert_eq!([source, destination].map(|shard| shard.get_balance(A, QUOTE).0), [993, 1_007]);
+}
+
+#[test]
+fn recovery_voids_the_earlier_approvals_of_credits() {
+    let (mut source, mut destination) = (create_shard(0), create_shard(1));
+    let credit = Action::ApprovedTransferIn(send_transfer(&mut source, 10, 0).into());
+    let add_epoch = |epoch| credit.clone().with_condition(Condition::RecoveryEpoch(epoch));
+    for earlier_credit in [credit.clone(), add_epoch(1)] {
+        destination.engine.skip_lost_sequences();
+        destination.assert_rejected(A, earlier_credit, Superseded);
+    }
+    destination.assert_applied(A, add_epoch(2));
 }
 
 #[test]

@@ -71,8 +71,7 @@ impl<'a> Tracker<'a> {
 
     pub fn apply_records(&mut self, records: &[Record]) -> Result<(), StoreError> {
         let sequence = records.iter().rev().find_map(Record::get_sequence).unwrap_or_default();
-        self.update.recovery_epoch =
-            (sequence / qcx_protocol::RECOVERY_SEQUENCE_STEP).try_into().ok();
+        self.update.recovery_epoch = qcx_protocol::compute_recovery_epoch(sequence).try_into().ok();
         self.update.reports.reserve(records.len());
         records.iter().try_for_each(|record| self.apply_record(record))?;
         let account = self.state.account;

@@ -183,7 +183,10 @@ impl ReferenceShard {
                 self.withdraw_funds(account, asset, amount, address)?;
             }
             Action::TransferIn(ref proof) => self.receive_transfer(account, proof, WEAK_QUORUM)?,
-            Action::ApprovedTransferIn(ref proof) => self.receive_transfer(account, proof, 0)?,
+            Action::ApprovedTransferIn(ref proof) => {
+                require_that(compute_recovery_epoch(self.sequence) == 0, RejectReason::Superseded)?;
+                self.receive_transfer(account, proof, 0)?
+            }
             Action::SetKey(api_key) => self.set_key(account, api_key)?,
             Action::RevokeKey { key } => self.revoke_key(account, key)?,
             Action::SetDeadManSwitch { timeout_ms } => {

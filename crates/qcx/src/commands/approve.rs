@@ -1,3 +1,4 @@
+use super::credit_transfer::create_credit;
 use crate::context::Context;
 use crate::proposal::{Proposal, get_proposal_time_mut, is_restriction};
 use crate::proposal_arguments::get_current_time;
@@ -54,15 +55,15 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let key = KeyFile::load(&key_path)?.to_secret_key();
     wait_for_proposal_time(&proposal)?;
     proposal.sign(&genesis, &key)?;
-    for Proposal { account, event, .. } in &proposal.proposals {
-        let Action::ApprovedTransferIn(proof) = &event.action else { continue };
+    for Proposal { shard, account, event, .. } in &proposal.proposals {
+        let Action::ApprovedTransferIn(proof) = event.action.get_untagged() else { continue };
+        let session = Session::open(context)?;
+        ensure!(
+            create_credit(&session, *shard, proof.clone())? == event.action,
+            "the proposal is not for the latest disaster recovery of shard {shard}; propose it again"
+        );
         // The destination checks that the proof's fields lead to this header.
-        let debit = Session::open(context)?.fetch_debit(
-            proof.source,
-            *account,
-            proof.number,
-            key.clone(),
-        )?;
+        let debit = session.fetch_debit(proof.source, *account, proof.number, key.clone())?;
         ensure!(
             debit.is_some_and(|debit| debit.certificate.header == proof.certificate.header),
             "the history of shard {} does not have this debit; its receipt is forged",

@@ -4,9 +4,11 @@ use crate::proposal_arguments::ProposalArguments;
 use crate::report::Report;
 use crate::session::Session;
 use anyhow::{Context as _, Result};
+use qcx_protocol::condition::Condition;
 use qcx_protocol::event::Action;
 use qcx_protocol::receipt::Receipt;
 use qcx_protocol::transfer::TransferProof;
+use qcx_protocol::{ShardId, compute_recovery_epoch};
 use std::path::PathBuf;
 
 /// Credit a transfer whose signers have been retired, with the custodians' approval
@@ -22,12 +24,26 @@ pub struct Arguments {
     proposal: ProposalArguments,
 }
 
+/// Returns the credit of `proof` that `shard` accepts until its next disaster recovery.
+pub fn create_credit(
+    session: &Session,
+    shard: ShardId,
+    proof: Box<TransferProof>,
+) -> Result<Action> {
+    let sequence = session.read_shard(shard, || session.client.get_controls(shard))?.sequence;
+    let action = Action::ApprovedTransferIn(proof);
+    Ok(match compute_recovery_epoch(sequence) {
+        0 => action,
+        epoch => action.with_condition(Condition::RecoveryEpoch(epoch)),
+    })
+}
+
 pub fn run(context: &Context, Arguments { debit_path, proposal }: Arguments) -> Result<Report> {
     let describe_error =
         || format!("{} is not the receipt of a transfer's debit", debit_path.display());
     let receipt: Receipt = read_json(&debit_path)?.with_context(describe_error)?;
     let (shard, proof) = TransferProof::from_receipt(&receipt).with_context(describe_error)?;
     let session = &Session::open(context)?;
-    let action = Action::ApprovedTransferIn(Box::new(proof));
-    proposal.propose_action(session, session.check_shard(shard)?, receipt.update.account, action)
+    let action = create_credit(session, shard, Box::new(proof))?;
+    proposal.propose_action(session, shard, receipt.update.account, action)
 }

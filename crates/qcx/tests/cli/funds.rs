@@ -62,6 +62,24 @@ fn a_transfer_to_a_shard_without_the_account_is_refunded_exactly_once() {
 }
 
 #[test]
+fn credit_that_was_approved_before_a_recovery_needs_new_approvals() {
+    use crate::controls::{CUSTODIANS, approve_proposal};
+    let mut workspace = Workspace::start_funded_cluster();
+    workspace.run_command("transfer 900 USD --from 0 --to 1 -a 2 --receipt debit.json");
+    let command = "credit-transfer debit.json";
+    let old_submission = approve_proposal(&workspace, command, "old.json", &CUSTODIANS);
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    crate::disaster_recovery::recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    let approval = format!("approve old.json -y --key {}", CUSTODIANS[0]);
+    workspace.assert_error(&approval, 1, "latest disaster recovery");
+    workspace.assert_rejection(&old_submission, "superseded");
+    let new_submission = approve_proposal(&workspace, command, "new.json", &CUSTODIANS);
+    workspace.assert_rejection(&new_submission, "transfer_already_credited");
+}
+
+#[test]
 fn a_transfer_interrupted_after_its_debit_completes_exactly_once() {
     let workspace = Workspace::start_funded_cluster();
     workspace.run_command("transfer 100 USD --from BTC-USD --to SOL-USD -a 2");
