@@ -29,7 +29,7 @@ pub struct Catalog {
     /// Omits the files of the listings that are not opened yet.
     sizes: Mutex<FileSizes>,
     listings: Mutex<Vec<Listing>>,
-    /// `None` until `verify_files` has succeeded.
+    /// `None` until `verify_files` has checked the markers that existed at the start.
     lost_segments: Mutex<Option<Vec<Range<u64>>>>,
 }
 
@@ -101,13 +101,10 @@ pub fn move_abandoned_files(
 impl Catalog {
     pub fn read_markers(local: Arc<dyn Disk>) -> io::Result<Self> {
         let names = local.list_files()?;
-        let listings = Mutex::new(names.iter().filter_map(|name| Listing::parse(name)).collect());
-        Ok(Self {
-            local,
-            sizes: Mutex::new(parse_markers(&names)),
-            listings,
-            lost_segments: Mutex::default(),
-        })
+        let listings = Vec::from_iter(names.iter().filter_map(|name| Listing::parse(name)));
+        let sizes = parse_markers(&names);
+        let lost_segments = (sizes.is_empty() && listings.is_empty()).then(Vec::new).into();
+        Ok(Self { local, sizes: sizes.into(), listings: listings.into(), lost_segments })
     }
 
     pub fn get_listings(&self) -> Vec<Listing> {
@@ -242,6 +239,10 @@ impl Catalog {
 
     pub fn list_names(&self) -> Vec<String> {
         self.sizes.lock().keys().cloned().collect()
+    }
+
+    pub fn get_last_name(&self) -> Option<String> {
+        self.sizes.lock().keys().next_back().cloned()
     }
 
     pub fn get_size(&self, name: &str) -> Option<u64> {

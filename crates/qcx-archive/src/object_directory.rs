@@ -92,8 +92,14 @@ impl From<StorageLocation> for String {
 }
 
 #[derive(Clone, Debug)]
+enum Store {
+    Bucket(Arc<dyn ObjectStore>),
+    Directory(PathBuf),
+}
+
+#[derive(Clone, Debug)]
 pub struct ObjectDirectory {
-    store: Arc<dyn ObjectStore>,
+    store: Store,
     prefix: Path,
     /// The directory that holds the objects, if they are on the local file system.
     local_directory: Option<PathBuf>,
@@ -116,14 +122,14 @@ fn open_bucket(bucket: &str) -> io::Result<impl ObjectStore> {
 }
 
 impl ObjectDirectory {
-    /// Sends no request. A directory location must exist. S3 is configured by the `AWS_*`
+    /// Sends no request. Requests fail while a directory location does not exist. S3 is configured by the `AWS_*`
     /// environment variables.
     pub fn open(location: &StorageLocation, subdirectory: &str) -> io::Result<Self> {
-        let (store, prefix): (Arc<dyn ObjectStore>, &str) = match location {
-            StorageLocation::Directory(path) => {
-                (Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)), "")
+        let (store, prefix) = match location {
+            StorageLocation::Directory(path) => (Store::Directory(path.clone()), ""),
+            StorageLocation::S3 { bucket, prefix } => {
+                (Store::Bucket(Arc::new(open_bucket(bucket)?)), prefix.as_str())
             }
-            StorageLocation::S3 { bucket, prefix } => (Arc::new(open_bucket(bucket)?), prefix),
         };
         let local_directory = match location {
             StorageLocation::Directory(path) => Some(path.join(subdirectory)),
@@ -153,13 +159,29 @@ impl ObjectDirectory {
         })
     }
 
+    /// An absent directory may be an unmounted volume. It is neither created nor taken for an empty one.
+    fn open_store(&self) -> io::Result<Arc<dyn ObjectStore>> {
+        match &self.store {
+            Store::Bucket(store) => Ok(store.clone()),
+            Store::Directory(path) => {
+                let store = LocalFileSystem::new_with_prefix(path).map_err(io::Error::other)?;
+                Ok(Arc::new(store.with_fsync(true)))
+            }
+        }
+    }
+
+    pub(crate) fn check_file_exists(&self, name: &str) -> io::Result<()> {
+        self.run_request(self.open_store()?.head(&self.get_path(name))).map(drop)
+    }
+
     fn get_path(&self, name: &str) -> Path {
         self.prefix.clone().join(name)
     }
 
     /// Returns each file's size by name.
     pub fn list_files(&self) -> io::Result<BTreeMap<String, u64>> {
-        let objects = self.run_request(self.store.list_with_delimiter(Some(&self.prefix)))?.objects;
+        let objects =
+            self.run_request(self.open_store()?.list_with_delimiter(Some(&self.prefix)))?.objects;
         let files = objects
             .iter()
             .filter_map(|object| Some((object.location.filename()?.to_owned(), object.size)));
@@ -167,7 +189,8 @@ impl ObjectDirectory {
     }
 
     pub(crate) fn read_file(&self, name: &str) -> io::Result<Bytes> {
-        self.run_request(async { self.store.get(&self.get_path(name)).await?.bytes().await })
+        let store = self.open_store()?;
+        self.run_request(async { store.get(&self.get_path(name)).await?.bytes().await })
     }
 
     /// Its reads wait for the object.
@@ -188,7 +211,7 @@ impl ObjectDirectory {
     }
 
     async fn fetch_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let bytes = self.store.get_range(&self.get_path(name), range.clone()).await?;
+        let bytes = self.open_store()?.get_range(&self.get_path(name), range.clone()).await?;
         if bytes.len() as u64 != range.end - range.start {
             let message = format!("object {name} ends before offset {}", range.end);
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
@@ -204,7 +227,8 @@ impl ObjectDirectory {
         file: &dyn FileReader,
         mut before_part: impl FnMut(u64) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut upload = self.run_request(self.store.put_multipart(&self.get_path(name)))?;
+        let mut upload =
+            self.run_request(self.open_store()?.put_multipart(&self.get_path(name)))?;
         // The upload has created the directory, and has written nothing yet.
         self.local_directory.as_deref().map_or(Ok(()), make_private_directory)?;
         let result = read_parts(file)?.try_for_each(|part| {
@@ -227,12 +251,12 @@ impl ObjectDirectory {
     }
 
     pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.run_request(self.store.delete(&self.get_path(name)))
+        self.run_request(self.open_store()?.delete(&self.get_path(name)))
     }
 
     pub(crate) fn move_file(&self, name: &str, subdirectory: &str) -> io::Result<()> {
         let destination = self.prefix.clone().join(subdirectory).join(name);
-        self.run_request(self.store.rename(&self.get_path(name), &destination))
+        self.run_request(self.open_store()?.rename(&self.get_path(name), &destination))
     }
 }
 
@@ -247,7 +271,7 @@ mod tests {
         let config =
             ThrottleConfig { wait_put_per_call: Duration::from_secs(60), ..Default::default() };
         let directory = ObjectDirectory {
-            store: Arc::new(ThrottledStore::new(InMemory::new(), config)),
+            store: Store::Bucket(Arc::new(ThrottledStore::new(InMemory::new(), config))),
             prefix: Path::default(),
             local_directory: None,
             cancellation: CancellationToken::new(),

@@ -8,9 +8,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 const MAX_CACHED_BYTES: u64 = 64 << 20;
 const MAX_EXTENT_COUNT: usize = 1024;
+/// A reader that has received `WouldBlock` has this long to come back for the fetched bytes.
+const MIN_RETENTION: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 struct Extent {
@@ -18,6 +21,7 @@ struct Extent {
     range: Range<u64>,
     /// Unset while the fetch is in progress.
     result: OnceLock<io::Result<Bytes>>,
+    evictable_at: OnceLock<Instant>,
 }
 
 #[derive(Debug)]
@@ -91,9 +95,12 @@ impl ReadCache {
             name: name.to_owned(),
             range: range.clone(),
             result: OnceLock::new(),
+            evictable_at: OnceLock::new(),
         });
         let target = extent.clone();
+        let retention = if self.is_blocking { Duration::ZERO } else { MIN_RETENTION };
         self.archive.start_read(name.to_owned(), range, move |result| {
+            target.evictable_at.get_or_init(|| Instant::now() + retention);
             target.result.get_or_init(|| result);
         });
         extent
@@ -103,10 +110,13 @@ impl ReadCache {
 /// Frees capacity for one extent. Fetches in progress are never evicted, which bounds their number.
 fn evict_extents(extents: &mut VecDeque<Arc<Extent>>) -> io::Result<()> {
     let get_size = |extent: &Arc<Extent>| extent.range.end - extent.range.start;
+    let now = Instant::now();
     while extents.len() >= MAX_EXTENT_COUNT
         || extents.iter().map(get_size).sum::<u64>() > MAX_CACHED_BYTES
     {
-        let index = extents.iter().position(|extent| extent.result.get().is_some());
+        let index = extents
+            .iter()
+            .position(|extent| extent.evictable_at.get().is_some_and(|&time| time <= now));
         extents.remove(index.ok_or(io::ErrorKind::WouldBlock)?);
     }
     Ok(())
@@ -128,6 +138,25 @@ impl FileReader for ArchivedFile {
             end if end > self.size => Err(io::ErrorKind::UnexpectedEof.into()),
             end if end == offset => Ok(Vec::new()),
             end => self.cache.read_range(&self.name, self.size, offset..end),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fetched_extent_is_not_evicted_before_its_reader_can_return() {
+        for (retention, expected_count) in [(Duration::from_secs(3600), 1), (Duration::ZERO, 0)] {
+            let mut extents = VecDeque::from([Arc::new(Extent {
+                name: String::new(),
+                range: 0..MAX_CACHED_BYTES + 1,
+                result: Ok(Bytes::new()).into(),
+                evictable_at: (Instant::now() + retention).into(),
+            })]);
+            assert_eq!(evict_extents(&mut extents).is_ok(), expected_count == 0);
+            assert_eq!(extents.len(), expected_count);
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::data_directory::{
 };
 use crate::identity::NodeIdentity;
 use crate::maintenance::check_groups_are_hosted;
-use crate::shared_log::split_shared_log;
+use crate::shared_log::read_shared_log;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{Backup, CopySummary, StorageLocation};
 use qcx_protocol::{GroupId, Height, codec};
@@ -41,9 +41,9 @@ pub fn create_backup(
     let mut logs = BTreeMap::new();
     // The lock is free only if the node is stopped. A starting node waits for it.
     if let Ok(_lock) = DirectoryDisk::open(&config.data_directory) {
-        split_shared_log(&config.data_directory)?;
         for (&group, disk) in &disks {
-            logs.insert(group, read_voting_log(disk).map_err(describe_failure(group))?);
+            let shared = read_shared_log(&config.data_directory, group, disk)?;
+            logs.insert(group, read_voting_log(&shared, disk).map_err(describe_failure(group))?);
         }
     }
     let copy_group = |(group, disk)| {
@@ -64,8 +64,10 @@ fn describe_failure(group: GroupId) -> impl FnOnce(io::Error) -> NodeError {
 }
 
 /// Returns the verified write-ahead log, or the restored one if the replica has not voted since.
-fn read_voting_log(disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
-    for name in [WAL_FILE_NAME, SAVED_WAL_FILE_NAME] {
+fn read_voting_log(shared: &dyn Disk, disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
+    for (disk, name) in
+        [(shared, WAL_FILE_NAME), (disk, WAL_FILE_NAME), (disk, SAVED_WAL_FILE_NAME)]
+    {
         let contents = match disk.read_file(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             result => result?,

@@ -3,7 +3,7 @@
 use crate::NodeError;
 use qcx_protocol::GroupId;
 use qcx_storage::wal::SharedLog;
-use qcx_storage::{DirectoryDisk, Disk, LogError};
+use qcx_storage::{DirectoryDisk, Disk, LogError, MemoryDisk};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,6 +19,26 @@ pub(crate) fn create_shared_log(data_directory: &Path) -> Result<SharedLog, Node
 
 fn list_shared_log_names(disk: &dyn Disk) -> std::io::Result<Vec<String>> {
     Ok(disk.list_files()?.into_iter().filter(|name| name.starts_with(NAME_PREFIX)).collect())
+}
+
+/// Returns a disk with the log that `split_shared_log` would give `group`, if that changes its log.
+/// It writes no file, so the volume may be read-only.
+pub(crate) fn read_shared_log(
+    data_directory: &Path,
+    group: GroupId,
+    disk: &dyn Disk,
+) -> Result<MemoryDisk, LogError> {
+    let copy = MemoryDisk::new();
+    for name in list_shared_log_names(disk)? {
+        let directory = data_directory.join(&name);
+        if directory.try_exists()? {
+            let mut partitions =
+                SharedLog::read_partitions(&DirectoryDisk::open_unlocked(directory)?)?;
+            let records = partitions.remove(&group.0).unwrap_or_default();
+            SharedLog::export_log(Arc::new(copy.clone()), &name, &records)?;
+        }
+    }
+    Ok(copy)
 }
 
 /// Gives each group's directory its own log again, and deletes the shared log. The caller holds the

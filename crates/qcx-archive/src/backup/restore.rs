@@ -64,15 +64,18 @@ impl Backup {
             end_height: self.manifest.as_ref().map_or(1, |manifest| manifest.end_height),
             summary: CopySummary::default(),
         };
+        // A backup can hold more of the archived files than the local disk has space for.
+        let archived_sizes = archive.map(list_archived_files).transpose()?.unwrap_or_default();
         for (name, hash) in self.list_files() {
             let object_name = hash.map_or(name.clone(), |hash| format_object_name(name, hash));
-            if restore.is_selected(name) {
-                let size = self.objects.get(&object_name).copied().unwrap_or(0);
+            let size = self.objects.get(&object_name).copied().unwrap_or(0);
+            if restore.is_selected(name) && archived_sizes.get(name) != Some(&size) {
                 restore.copy_file(name, &self.location.open_reader(&object_name, size), hash)?;
             }
         }
-        let archived_heights =
-            archive.map(|archive| restore.add_archived_files(archive)).transpose()?;
+        let archived_heights = archive
+            .map(|archive| restore.add_archived_files(archive, &archived_sizes))
+            .transpose()?;
         if let Some(height) =
             restore.find_missing_height(archived_heights, self.manifest.is_some())?
         {
@@ -167,9 +170,12 @@ impl Restore<'_> {
 
     /// Adds the archived batches that follow the backup, and what a replay needs up to the last
     /// height. Returns the archived heights that precede the replay.
-    fn add_archived_files(&mut self, archive: &ObjectDirectory) -> io::Result<RangeSet<u64>> {
-        let sizes = list_archived_files(archive)?;
-        let files = parse_names(&sizes);
+    fn add_archived_files(
+        &mut self,
+        archive: &ObjectDirectory,
+        sizes: &BTreeMap<String, u64>,
+    ) -> io::Result<RangeSet<u64>> {
+        let files = parse_names(sizes);
         let open_file = |name: String| archive.open_reader(&name, sizes[&name]);
         let mut heights = FileName::collect_segment_heights(&files);
         self.end_height = heights.get(&self.end_height).map_or(self.end_height, |next| next.end);

@@ -216,3 +216,23 @@ fn stopped_replica_has_no_archived_file_above_its_local_history() {
     let history = HistoryStore::open_read_only(disk).unwrap();
     assert_eq!(history.stored_heights().last(), Some(&(1..16)));
 }
+
+#[test]
+fn restore_leaves_old_segments_in_the_archive() {
+    let (source, _directory, location) = create_saved_replica(1..46);
+    let (archive_directory, disk) = (store_by_name(&source), MemoryDisk::new());
+    let (backup, archive) =
+        (Backup::open(location).unwrap().unwrap(), open_objects(&archive_directory));
+    backup.restore_files(&disk, Some(&archive), &Recoveries::new(), None).unwrap();
+    assert_history(&disk, 21..46);
+}
+
+#[test]
+fn damaged_segment_does_not_replace_the_archived_one() {
+    let source = create_replica(1..46);
+    let (directory, expected) = (store_by_name(&source), source.read_file(FIRST_SEGMENT).unwrap());
+    source.corrupt_byte(FIRST_SEGMENT, 100);
+    let _disk = start_disk(&source, &directory, 0);
+    wait_until(|| count_local_segments(&source) < 4);
+    assert!(std::fs::read(find_object(&directory, FIRST_SEGMENT)).unwrap() == expected);
+}

@@ -250,3 +250,25 @@ fn objects_that_were_temporarily_missing_are_found_by_the_next_start() {
     std::fs::rename(unmounted_path, mounted_path).unwrap();
     assert_readable(&mut start_archive(&local, &directory, 0), 1..21);
 }
+
+#[test]
+fn absent_archive_directory_is_an_outage_and_is_not_created() {
+    let (local, directory) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    write_replica(&local, 1..41);
+    let opened_before = open_objects(&directory);
+    std::fs::remove_dir(directory.path()).unwrap();
+    for objects in [opened_before, open_objects(&directory)] {
+        let location = StorageLocation::Directory(directory.path().into());
+        let config = ArchiveConfig {
+            location,
+            retained_local_bytes: 0,
+            upload_bytes_per_second: NonZeroU64::MAX,
+        };
+        let (sender, failures) = std::sync::mpsc::channel();
+        let _disk =
+            ArchivedDisk::start(local.clone(), objects, config, move || _ = sender.send(()))
+                .unwrap();
+        wait_until(|| failures.try_recv().is_ok());
+        assert!(!directory.path().exists() && count_local_segments(&local) == 4);
+    }
+}

@@ -131,6 +131,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     // A report below `catch_up_height` may precede a checkpoint's installation and omit its gap.
     let is_history_complete = history.missing_batch_count == 0
         && !history.is_archive_unverified
+        && !history.is_reindexing
         && history.stored_height >= handle.reports.catch_up_height.load();
     GroupStatus {
         group: handle.group,

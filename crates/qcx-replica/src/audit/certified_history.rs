@@ -82,6 +82,7 @@ impl<'a> CertifiedHistory<'a> {
 
     pub(super) fn read_batch(&mut self, height: Height) -> Result<CertifiedBatch, AuditError> {
         let record = self.store.read_record(height)?.ok_or(AuditError::MissingBatch(height))?;
+        self.store.close_files();
         verify_record(&self.committees, self.group, height, &record)
     }
 
@@ -114,7 +115,9 @@ impl<'a> CertifiedHistory<'a> {
     ) -> Result<(), E> {
         let (store, committees, group) = (&mut self.store, &self.committees, self.group);
         let convert_record = |(height, record): (Height, Result<Bytes, AuditError>)| {
-            convert_batch(verify_record(committees, group, height, &record?)?)
+            let batch = verify_record(committees, group, height, &record?)?;
+            let header = batch.certificate.header;
+            Ok::<_, E>((height, header.parent, header.compute_digest(), convert_batch(batch)?))
         };
         std::thread::scope(|scope| {
             let (record_sender, record_windows) = mpsc::sync_channel(1);
@@ -130,7 +133,15 @@ impl<'a> CertifiedHistory<'a> {
                     result_sender.send(window.into_par_iter().map(convert_record).collect())
                 });
             });
-            result_windows.into_iter().flatten().try_for_each(|result| consume_result(result?))
+            let mut previous_digest = None;
+            result_windows.into_iter().flatten().try_for_each(|result| {
+                let (height, parent, digest, value) = result?;
+                // A batch of an abandoned chain has valid certificates too.
+                if previous_digest.replace(digest).is_some_and(|previous| previous != parent) {
+                    return Err(Violation::BrokenChain.into_error(height).into());
+                }
+                consume_result(value)
+            })
         })
     }
 }
@@ -149,6 +160,8 @@ fn read_window(
         byte_count += record.as_ref().map_or(WINDOW_BYTES, Bytes::len);
         records.push((height, record));
     }
+    // `qcx audit --follow` keeps the stores of all groups.
+    store.close_files();
     records
 }
 

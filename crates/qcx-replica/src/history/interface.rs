@@ -121,4 +121,7 @@ pub struct HistoryStatus {
     /// The archive has not been listed since the start, so it may lack batches that count as stored.
     #[serde(default)]
     pub is_archive_unverified: bool,
+    /// The index lacks stored batches, so lookups cannot find them yet.
+    #[serde(default)]
+    pub is_reindexing: bool,
 }

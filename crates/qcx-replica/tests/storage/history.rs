@@ -548,3 +548,58 @@ fn feeds_of_one_lookup_share_their_batches() {
         Vec::from_iter(expected.filter(|(_, leaves)| !leaves.is_empty()))
     );
 }
+
+#[test]
+fn status_shows_that_the_index_lacks_stored_batches() {
+    let disk = MemoryDisk::new();
+    append_batches(&mut open_history(&disk), &BATCHES);
+    let runs = disk.list_files().unwrap().into_iter().filter(|name| name.ends_with(".index"));
+    // A step fills only one gap.
+    runs.step_by(2).for_each(|name| disk.remove_file(&name).unwrap());
+    let mut history = open_history(&disk);
+    let reports = history.advance_time(10 * SECOND).into_iter().filter_map(|effect| match effect {
+        Effect::Report(_, qcx_replica::stage::StageReport::History(status)) => {
+            Some(status.is_reindexing)
+        }
+        _ => None,
+    });
+    let mut actual = Vec::from_iter(reports);
+    actual.dedup();
+    assert_eq!(actual, [true, false]);
+}
+
+fn read_certified_batches(
+    batches: &[CertifiedBatch],
+) -> Result<usize, qcx_replica::audit::AuditError> {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(qcx_storage::DirectoryDisk::open(&directory).unwrap());
+    let mut store = qcx_storage::HistoryStore::open(disk.clone(), 1).unwrap();
+    for (height, batch) in (1..).zip(batches) {
+        store.append_record(height, &encode_batch(batch)).unwrap();
+    }
+    let mut history =
+        qcx_replica::audit::CertifiedHistory::open(&CONTEXTS[0].genesis, GROUP, disk)?;
+    history.process_batches(
+        1..=batches.len() as Height,
+        Ok::<_, qcx_replica::audit::AuditError>,
+        |_| Ok(()),
+    )?;
+    let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let paths = descriptors.flat_map(|entry| entry.path().read_link());
+    Ok(paths.filter(|path| path.parent() == Some(directory.path())).count())
+}
+
+#[test]
+fn certified_history_keeps_no_sealed_segment_open() {
+    let open_file_count = read_certified_batches(&BATCHES[..3]).unwrap();
+    assert_eq!(open_file_count, 0);
+}
+
+#[test]
+fn certified_history_refuses_a_batch_of_another_chain() {
+    let mut batches = BATCHES[..3].to_vec();
+    let certificate = &mut batches[2].certificate;
+    certificate.header.parent = Digest::ZERO;
+    certificate.signatures = sign_by_quorum(&certificate.header);
+    assert!(read_certified_batches(&batches).unwrap_err().to_string().contains("does not extend"));
+}

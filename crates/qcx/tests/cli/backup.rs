@@ -192,3 +192,18 @@ fn restore_refuses_a_backup_of_an_earlier_release_with_two_chains() {
     std::fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
     workspace.assert_error(&format_command(&cluster, "restore mixed"), 1, "has two chains");
 }
+
+#[test]
+fn backup_of_a_killed_node_changes_no_file_of_the_node() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| spec.group_count = 2);
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.nodes[0].kill().unwrap();
+    let list_files = || {
+        let directory = cluster.nodes[0].data_directory();
+        let entries = ["", "group-0"].map(|name| directory.join(name).read_dir().unwrap());
+        Vec::from_iter(entries.into_iter().flatten().map(|entry| entry.unwrap().path()))
+    };
+    let expected = list_files();
+    workspace.run_command(&format_command(&cluster, "backup backups"));
+    assert_eq!(list_files(), expected);
+}
