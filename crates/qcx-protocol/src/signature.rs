@@ -39,6 +39,7 @@ pub enum SignatureDomain {
     Vote = 9,
     Timeout = 10,
     Checkpoint = 11,
+    SigningRound = 12,
 }
 
 impl SignatureDomain {

@@ -4,33 +4,33 @@
 //! certified block that any of them can execute. Epochs never decrease with the view, so a replica
 //! that holds the anchor's QC refuses every certificate of the lost part of the chain.
 
+mod dependencies;
+
+pub use dependencies::{SurvivingChain, UnbackedCredit};
+
 use crate::ReplicaError;
-use crate::checkpoints::read_checkpoint;
-use crate::execution::{CertifiedBatch, MAX_LAG};
+use crate::checkpoints::{Snapshot, read_checkpoint};
+use crate::execution::{CertifiedBatch, GroupState};
 use crate::history::decode_batch;
+use crate::ordering::CertifiedBlock;
 use crate::replica::decode_wal_records;
 use crate::shard_move::FinalState;
 use crate::wal_writer::{VotingState, WalRecord};
 use qcx_consensus::{
-    Block, Certificates, QuorumCertificate, SafetyState, View, VoteStatement, select_leader,
+    Block, BlockId, Certificates, QuorumCertificate, SafetyState, View, VoteStatement,
+    select_leader,
 };
 use qcx_protocol::event::Action;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
-use qcx_protocol::{
-    CommitteeChain, Digest, Epoch, Genesis, GroupId, Height, SignedRequest, Timestamp, codec,
-};
+use qcx_protocol::{Epoch, Genesis, GroupId, Height, ShardId, Timestamp, codec};
 use qcx_sequencer::{RequestKey, Segment, Sequencer};
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
-use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog};
+use qcx_storage::{CheckpointStore, Disk, HistoryStore, WriteAheadLog, is_data_loss};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
-
-/// How far the consensus times of two groups may differ.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// The highest certified block that a disk holds together with its requests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,22 +40,155 @@ pub struct ChainTip {
     pub certificate: QuorumCertificate,
     /// The last header in history. The blocks above it are in the write-ahead log.
     pub last_header: Option<SignedHeader>,
-    /// The digests of those blocks. The lost chain can have other blocks at their heights.
-    pub log_blocks: Vec<Digest>,
+    /// The QCs of those blocks. The lost chain can have other blocks at their heights.
+    pub log_blocks: Vec<QuorumCertificate>,
     /// Whether the disk is that of a stopped node, and the tip is the highest certified block that
     /// the node voted for.
     pub has_log: bool,
     /// Of a dedicated group that has its shard's final state: a height that covers the move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_height: Option<Height>,
+    /// The shards whose move to a dedicated group `last_header` covers.
+    pub moved_shards: BTreeSet<ShardId>,
+    /// The height and epoch of each intact checkpoint.
+    pub checkpoints: BTreeSet<(Height, Epoch)>,
 }
 
-/// A credited transfer whose debit the tip of its source group does not include.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct UnbackedCredit {
-    pub height: Height,
-    pub source: GroupId,
-    pub source_height: Height,
+/// The chain on a stopped replica's disk.
+pub struct StoredChain {
+    pub tip: ChainTip,
+    store: HistoryStore,
+    /// The state after `tip.last_header`.
+    sequencer: Sequencer,
+    /// The blocks from there to the tip.
+    log_blocks: Vec<Arc<CertifiedBlock>>,
+    records: Vec<WalRecord>,
+}
+
+impl StoredChain {
+    pub fn read(
+        genesis: &Genesis,
+        group: GroupId,
+        disk: &Arc<dyn Disk>,
+    ) -> Result<Self, ReplicaError> {
+        let store = HistoryStore::open_read_only(disk.clone())?;
+        let mut tip = ChainTip {
+            height: 0,
+            certificate: QuorumCertificate::genesis(group),
+            last_header: None,
+            log_blocks: Vec::new(),
+            has_log: false,
+            source_height: (FinalState::read_from_disk(&**disk).ok())
+                .map(|state| state.certificate.header.height),
+            moved_shards: BTreeSet::new(),
+            checkpoints: BTreeSet::new(),
+        };
+        let sequencer = tip.load_checkpoints(genesis, disk)?;
+        let (log_blocks, records) = (Vec::new(), read_wal_records(&**disk)?);
+        let mut chain = Self { tip, store, sequencer, log_blocks, records };
+        chain.replay_history()?;
+        chain.extend_from_log();
+        // A power loss can tear the last batch, whose block is then still in the log.
+        if chain.tip.height < chain.store.get_last_height() {
+            return Err(describe_missing_batch(chain.tip.get_stored_height() + 1).into());
+        }
+        Ok(chain)
+    }
+
+    /// Advances the tip from its checkpoint to the last consecutive batch.
+    fn replay_history(&mut self) -> io::Result<()> {
+        let Self { tip, store, sequencer, .. } = self;
+        while let Some(record) = store.read_record(tip.height + 1)? {
+            let batch = decode_batch(&record)?;
+            tip.height += 1;
+            batch.block.block.apply_to_sequencer(sequencer);
+            let moves =
+                list_applied_actions(&batch).filter(|(_, action)| *action == Action::MoveShard);
+            tip.moved_shards.extend(moves.map(|(shard, _)| shard));
+        }
+        if tip.height > 0 {
+            let batch = read_batch(store, tip.height)?;
+            tip.certificate = batch.block.certificate.clone();
+            tip.last_header = Some(batch.certificate);
+        }
+        Ok(())
+    }
+
+    /// A vote covers only the requests that its own block names, so the log can lack one that this
+    /// block or an ancestor sequences. Such a block cannot be the tip.
+    fn extend_from_log(&mut self) {
+        let Self { tip, sequencer, log_blocks, records, .. } = self;
+        tip.has_log = records.last().is_some_and(|record| {
+            record.voting.is_some()
+                && rank_certificate(&record.certificates.high_qc) >= tip.get_rank()
+        });
+        let certificates: BTreeMap<_, _> =
+            records.iter().flat_map(list_certificates).map(|qc| (qc.block(), qc)).collect();
+        let requests = records.iter().flat_map(|record| &record.requests);
+        let held_requests =
+            foldhash::HashMap::from_iter(requests.map(|held| (RequestKey::from(held), held)));
+        let mut states =
+            BTreeMap::from([(tip.certificate.block(), (Vec::new(), sequencer.clone()))]);
+        let mut voted_rank = tip.get_rank();
+        for record in &*records {
+            for block in &record.blocks {
+                let id = block.compute_id();
+                let Some(&certificate) = certificates.get(&id) else { continue };
+                let rank = rank_certificate(certificate);
+                if record.voting.is_some_and(|state| state.safety.last_voted_view() == id.view) {
+                    voted_rank = voted_rank.max(rank);
+                }
+                let Some((mut path, mut sequencer)) = states.get(&block.parent).cloned() else {
+                    continue;
+                };
+                let keys = block.apply_to_sequencer(&mut sequencer);
+                let requests = keys.iter().map(|key| held_requests.get(key).copied().cloned());
+                let Some(requests) = requests.collect() else { continue };
+                let block = block.clone();
+                path.push(Arc::new(CertifiedBlock {
+                    block,
+                    certificate: certificate.clone(),
+                    requests,
+                }));
+                states.insert(id, (path.clone(), sequencer));
+                if rank > tip.get_rank() {
+                    (tip.certificate, *log_blocks) = (certificate.clone(), path);
+                    // No certified block extends an ancestor of a committed one.
+                    if let Some(committed) = certificate.statement.get_committed_block() {
+                        states.retain(|id, _| id.view >= committed.view);
+                    }
+                }
+            }
+        }
+        tip.height += log_blocks.len() as Height;
+        tip.log_blocks = log_blocks.iter().map(|block| block.certificate.clone()).collect();
+        tip.has_log &= voted_rank <= tip.get_rank();
+    }
+
+    /// Returns the newest blocks above `height` whose encodings fit in `max_bytes`, in ascending order.
+    pub fn export_blocks(
+        &self,
+        height: Height,
+        mut max_bytes: usize,
+    ) -> io::Result<Vec<Arc<CertifiedBlock>>> {
+        let mut blocks = Vec::new();
+        for height in (height + 1..=self.tip.height).rev() {
+            let block = match height.checked_sub(self.tip.get_stored_height() + 1) {
+                Some(index) => self.log_blocks[index as usize].clone(),
+                None => match self.store.read_record(height)? {
+                    Some(record) => decode_batch(&record)?.block,
+                    None => break,
+                },
+            };
+            let Some(free_bytes) = max_bytes.checked_sub(codec::encode(&block).len()) else {
+                break;
+            };
+            max_bytes = free_bytes;
+            blocks.push(block);
+        }
+        blocks.reverse();
+        Ok(blocks)
+    }
 }
 
 impl ChainTip {
@@ -64,77 +197,63 @@ impl ChainTip {
         group: GroupId,
         disk: &Arc<dyn Disk>,
     ) -> Result<Self, ReplicaError> {
-        let mut store = HistoryStore::open_read_only(disk.clone())?;
-        let (height, sequencer) = replay_sequencer(genesis, disk, &mut store)?;
-        let batch = (height > 0).then(|| read_batch(&mut store, height)).transpose()?;
-        let certificate = (batch.as_ref())
-            .map_or(QuorumCertificate::genesis(group), |batch| batch.block.certificate.clone());
-        let records = read_wal_records(&**disk)?;
-        let has_log = records.last().is_some_and(|record| {
-            record.voting.is_some()
-                && rank_certificate(&record.certificates.high_qc) >= rank_certificate(&certificate)
-        });
-        let last_header = batch.map(|batch| batch.certificate);
-        let source_height =
-            FinalState::read_from_disk(&**disk).ok().map(|state| state.certificate.header.height);
-        let mut tip = Self {
-            height,
-            certificate,
-            last_header,
-            log_blocks: Vec::new(),
-            has_log,
-            source_height,
-        };
-        tip.extend_from_log(sequencer, &records);
-        Ok(tip)
+        Ok(StoredChain::read(genesis, group, disk)?.tip)
     }
 
-    /// A vote covers only the requests that its own block names, so the log can lack one that this
-    /// block or an ancestor sequences. Such a block cannot be the tip.
-    fn extend_from_log(&mut self, sequencer: Sequencer, records: &[WalRecord]) {
-        let certificates: BTreeMap<_, _> =
-            records.iter().flat_map(list_certificates).map(|qc| (qc.block(), qc)).collect();
-        let requests = records.iter().flat_map(|record| &record.requests);
-        let held_keys = foldhash::HashSet::from_iter(requests.map(RequestKey::from));
-        let mut states = BTreeMap::from([(self.certificate.block(), (Vec::new(), sequencer))]);
-        let base_height = self.height;
-        let mut voted_rank = self.get_rank();
-        for record in records {
-            for block in &record.blocks {
-                let id = block.compute_id();
-                let certificate = certificates.get(&id).copied();
-                let rank = certificate.map(rank_certificate).unwrap_or_default();
-                if record.voting.is_some_and(|state| state.safety.last_voted_view() == id.view) {
-                    voted_rank = voted_rank.max(rank);
-                }
-                let Some((mut path, mut sequencer)) = states.get(&block.parent).cloned() else {
-                    continue;
+    /// Advances to the newest intact checkpoint, as a node's start does, and returns its sequencer.
+    fn load_checkpoints(
+        &mut self,
+        genesis: &Genesis,
+        disk: &Arc<dyn Disk>,
+    ) -> io::Result<Sequencer> {
+        let (store, mut sequencer) = (CheckpointStore::open(disk.clone())?, Sequencer::default());
+        let group = self.certificate.statement.group;
+        for height in store.list_heights() {
+            let file = store.open_checkpoint(height);
+            let Snapshot { ordering, execution } =
+                match file.and_then(|file| read_checkpoint(genesis, &file)) {
+                    Err(error) if is_data_loss(&error) => continue,
+                    result => result?,
                 };
-                if block
-                    .apply_to_sequencer(&mut sequencer)
-                    .iter()
-                    .all(|key| held_keys.contains(key))
-                {
-                    path.push(id.digest);
-                    states.insert(id, (path.clone(), sequencer));
-                    if let Some(certificate) = certificate.filter(|_| rank > self.get_rank()) {
-                        self.height = base_height + path.len() as Height;
-                        (self.certificate, self.log_blocks) = (certificate.clone(), path);
-                        // No certified block extends an ancestor of a committed one.
-                        if let Some(committed) = certificate.statement.get_committed_block() {
-                            states.retain(|id, _| id.view >= committed.view);
-                        }
-                    }
+            self.checkpoints.insert((height, ordering.epoch));
+            if height > self.height {
+                (self.height, sequencer) = (height, ordering.sequencer);
+                if group.get_dedicated_shard().is_none() {
+                    let state =
+                        GroupState::restore(genesis, execution).map_err(io::Error::other)?;
+                    let shards = genesis.list_shards(group).into_iter();
+                    self.moved_shards =
+                        shards.filter(|&shard| state.is_shard_frozen(shard)).collect();
                 }
             }
         }
-        self.has_log &= voted_rank <= self.get_rank();
+        Ok(sequencer)
+    }
+
+    /// The height of `last_header`.
+    pub fn get_stored_height(&self) -> Height {
+        self.last_header.as_ref().map_or(0, |signed| signed.header.height)
+    }
+
+    /// Whether `log_blocks` lead from `last_header` to `certificate` at `height`, which no QC
+    /// covers. The caller verifies the signatures.
+    pub fn is_height_proven(&self) -> bool {
+        let header = self.last_header.as_ref().map(|signed| signed.header);
+        let first = header.map_or(BlockId::GENESIS.digest, |header| header.block);
+        let last = self.log_blocks.iter().try_fold(first, |parent, qc| {
+            let VoteStatement { block, parent: actual, .. } = qc.statement;
+            (actual.digest == parent && block != BlockId::GENESIS).then_some(block.digest)
+        });
+        last == Some(self.certificate.block().digest)
+            && header.is_none_or(|header| header.group == self.certificate.statement.group)
+            && self.height.checked_sub(self.log_blocks.len() as Height)
+                == Some(self.get_stored_height())
     }
 
     fn includes_header(&self, header: &Header) -> bool {
-        let stored_height = self.last_header.as_ref().map_or(0, |signed| signed.header.height);
-        header.height <= stored_height
-            || (header.height <= self.height && self.log_blocks.contains(&header.block))
+        header.height <= self.get_stored_height()
+            || (header.height <= self.height
+                && self.log_blocks.iter().any(|qc| qc.block().digest == header.block))
     }
 
     /// The tip with the highest rank extends every committed block of the other tips.
@@ -200,73 +319,20 @@ impl ChainTip {
     }
 }
 
-/// Returns the first credit on `disk` whose debit `tips` do not include.
-pub fn find_unbacked_credit(
-    disk: Arc<dyn Disk>,
-    tips: &BTreeMap<GroupId, &ChainTip>,
-    committees: &CommitteeChain,
-) -> Result<Option<UnbackedCredit>, ReplicaError> {
-    let find_credit = |action: &Action, height| {
-        let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = action else {
-            return None;
-        };
-        let (debit, signers) = (&proof.certificate, committees.get_committee(proof.signer_epoch));
-        let (source, source_height) = (debit.header.group, debit.header.height);
-        (!tips.get(&source)?.includes_header(&debit.header)
-            && debit.verify_quorum(signers.ok()?).is_ok())
-        .then_some(UnbackedCredit { height, source, source_height })
-    };
-    let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
-    let records = read_wal_records(&*disk)?;
-    let mut store = HistoryStore::open_read_only(disk)?;
-    let find_requested_credit = |requests: &[SignedRequest], height| {
-        (requests.iter().flat_map(SignedRequest::decode_parts)).find_map(|part| {
-            part.events.iter().find_map(|event| find_credit(&event.action, height))
-        })
-    };
-    let mut first_credit = records
-        .iter()
-        .find_map(|record| find_requested_credit(&record.requests, store.get_last_height() + 1));
-    let mut last_time = None;
-    for height in (1..=store.get_last_height()).rev().take_while(|_| tips.len() > 1) {
-        let batch = read_batch(&mut store, height)?;
-        let time = batch.certificate.header.time;
-        if time + MAX_CLOCK_SKEW < min_time {
-            break;
-        }
-        // The outcome in a lagging shard may be in no stored batch.
-        if time + MAX_LAG > *last_time.get_or_insert(time) {
-            first_credit = find_requested_credit(&batch.block.requests, height).or(first_credit);
-        }
-        for leaf in &batch.leaves {
-            let Ok(Leaf::Account(update)) = codec::decode(leaf) else { continue };
-            for record in update.records {
-                if let Record::Executed { event, outcome: Outcome::Applied, .. } = record {
-                    first_credit = find_credit(&event.action, height).or(first_credit);
-                }
+/// Returns the actions whose outcome in `batch` is `Outcome::Applied`, with their shards.
+fn list_applied_actions(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Action)> {
+    let updates = batch.leaves.iter().filter_map(|leaf| match codec::decode(leaf) {
+        Ok(Leaf::Account(update)) => Some(update),
+        _ => None,
+    });
+    updates.flat_map(|update| {
+        update.records.into_iter().filter_map(move |record| match record {
+            Record::Executed { event, outcome: Outcome::Applied, .. } => {
+                Some((update.shard, event.action))
             }
-        }
-    }
-    Ok(first_credit)
-}
-
-/// Returns the last height on `disk` outside the write-ahead log, and the sequencer after it.
-fn replay_sequencer(
-    genesis: &Genesis,
-    disk: &Arc<dyn Disk>,
-    store: &mut HistoryStore,
-) -> io::Result<(Height, Sequencer)> {
-    let checkpoints = CheckpointStore::open(disk.clone())?;
-    let (mut height, mut sequencer) = Default::default();
-    if let Some(&newest) = checkpoints.list_heights().first() {
-        let snapshot = read_checkpoint(genesis, &checkpoints.open_checkpoint(newest)?)?;
-        (height, sequencer) = (newest, snapshot.ordering.sequencer);
-    }
-    while height < store.get_last_height() {
-        height += 1;
-        read_batch(store, height)?.block.block.apply_to_sequencer(&mut sequencer);
-    }
-    Ok((height, sequencer))
+            _ => None,
+        })
+    })
 }
 
 fn rank_certificate(certificate: &QuorumCertificate) -> (Epoch, View) {
@@ -278,9 +344,15 @@ fn list_certificates(record: &WalRecord) -> impl Iterator<Item = &QuorumCertific
     record.parent_certificates.iter().chain([high_qc, commit_qc])
 }
 
-fn read_batch(store: &mut HistoryStore, height: Height) -> io::Result<CertifiedBatch> {
-    let describe_gap = || io::Error::other(format!("history lacks the batch at height {height}"));
-    decode_batch(&store.read_record(height)?.ok_or_else(describe_gap)?).map_err(io::Error::other)
+fn describe_missing_batch(height: Height) -> io::Error {
+    io::Error::other(format!(
+        "history lacks the batch at height {height}; restore the group from a backup, which may \
+         be another operator's"
+    ))
+}
+
+fn read_batch(store: &HistoryStore, height: Height) -> io::Result<CertifiedBatch> {
+    Ok(decode_batch(&store.read_record(height)?.ok_or_else(|| describe_missing_batch(height))?)?)
 }
 
 /// Reads the write-ahead log, or the copy from a backup if the replica has not voted since.

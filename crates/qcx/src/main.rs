@@ -15,6 +15,7 @@ mod proposal_arguments;
 mod proposal_file;
 mod report;
 mod session;
+mod signing_record;
 mod stored_history;
 mod submission;
 

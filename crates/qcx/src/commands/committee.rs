@@ -3,13 +3,13 @@ use crate::context::Context;
 use crate::failure::{Failure, FailureKind};
 use crate::json_file::{PendingFile, read_json};
 use crate::report::Report;
+use crate::signing_record::{Signer, SigningRound};
 use anyhow::{Context as _, Result, ensure};
-use qcx_config::KeyFile;
 use qcx_node::NodeStatus;
 use qcx_protocol::committee::{
     CertificateError, CertifiedCommitteeChange, CommitteeChange, OperatorSignature,
 };
-use qcx_protocol::{Committee, CommitteeChain, Digest, OperatorId, QUORUM, Signature};
+use qcx_protocol::{Committee, CommitteeChain, Digest, OperatorId, QUORUM};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -50,15 +50,18 @@ enum Command {
     /// Add an operator's signature to a proposal, offline
     ///
     /// Two certified changes for one epoch would split the venue. So the change is recorded beside
-    /// the key file, and the key signs no other change for that epoch.
+    /// the key file, and the key signs another change for that epoch only after `supersede`.
     Sign {
-        /// The proposal file to update
-        #[arg(value_name = "FILE")]
-        path: PathBuf,
-        /// The operator's current signing key
-        #[arg(long = "key", value_name = "FILE")]
-        key_path: PathBuf,
+        #[command(flatten)]
+        files: SignerFiles,
+        /// After `supersede`: the seat whose report is missing or false. It counts as the one faulty operator
+        #[arg(long, value_name = "SEAT")]
+        faulty_operator: Option<u8>,
     },
+    /// Report what this key has signed, so that a proposal can replace ones that cannot be certified
+    ///
+    /// All operators run it on one file in turn, and then run `sign`.
+    Supersede(SignerFiles),
     /// Add a signed change to committee.toml. Nodes that use the directory apply it irrevocably
     Submit {
         /// The proposal, or its separately signed copies
@@ -70,6 +73,16 @@ enum Command {
     },
 }
 
+#[derive(clap::Args)]
+struct SignerFiles {
+    /// The proposal file to update
+    #[arg(value_name = "FILE")]
+    path: PathBuf,
+    /// The operator's current signing key
+    #[arg(long = "key", value_name = "FILE")]
+    key_path: PathBuf,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Proposal {
@@ -77,6 +90,8 @@ struct Proposal {
     cluster_id: Digest,
     change: CommitteeChange,
     signatures: Vec<OperatorSignature>,
+    #[serde(default, skip_serializing_if = "SigningRound::is_empty")]
+    round: SigningRound,
 }
 
 impl Proposal {
@@ -95,7 +110,7 @@ impl Proposal {
     }
 
     fn validate(&self, chain: &CommitteeChain) -> Result<()> {
-        let Self { format_version, cluster_id, change, signatures } = self;
+        let Self { format_version, cluster_id, change, signatures, .. } = self;
         ensure!(
             *format_version == FORMAT_VERSION,
             "format_version is {format_version}; expected {FORMAT_VERSION}"
@@ -136,7 +151,8 @@ impl Proposal {
              Signatures: {signature_count} of {QUORUM} required",
             previous.name, operator.name, operator.signing_key, operator.tls_key
         );
-        Ok(Report::new(text, json!({"change": self.change, "signature_count": signature_count})))
+        let fields = json!({"change": self.change, "signature_count": signature_count});
+        Ok(self.round.extend_report(Report::new(text, fields)))
     }
 }
 
@@ -156,12 +172,24 @@ pub fn run(context: &Context, Arguments { command }: Arguments) -> Result<Report
                     operator,
                 },
                 signatures: Vec::new(),
+                round: SigningRound::default(),
             };
             proposal.validate(&chain)?;
             PendingFile::create(&path)?.write_json(&proposal)?;
             proposal.describe(&chain)
         }
-        Command::Sign { path, key_path } => sign_proposal(&chain, &path, &key_path),
+        Command::Sign { files, faulty_operator } => {
+            let faulty_operator = faulty_operator.map(OperatorId::try_from).transpose()?;
+            update_proposal(&chain, &files, |proposal, signer| {
+                let changes = std::slice::from_ref(&proposal.change);
+                let signature = signer.sign_changes(changes, &proposal.round, faulty_operator)?[0];
+                proposal.add_signatures([OperatorSignature { operator: signer.seat, signature }]);
+                Ok(())
+            })
+        }
+        Command::Supersede(files) => update_proposal(&chain, &files, |proposal, signer| {
+            signer.join_round(std::slice::from_ref(&proposal.change), &mut proposal.round)
+        }),
         Command::Submit { paths, status_addresses } => {
             submit_change(context, chain, &paths, &status_addresses)
         }
@@ -176,42 +204,17 @@ fn describe_committee(Committee { epoch, operators, .. }: &Committee) -> Report 
     Report::new(format!("Epoch {epoch}"), json!({"epoch": epoch})).merge("\n", table)
 }
 
-fn sign_proposal(chain: &CommitteeChain, path: &Path, key_path: &Path) -> Result<Report> {
+fn update_proposal(
+    chain: &CommitteeChain,
+    SignerFiles { path, key_path }: &SignerFiles,
+    update: impl FnOnce(&mut Proposal, &mut Signer) -> Result<()>,
+) -> Result<Report> {
     let mut proposal = Proposal::load(path, chain)?;
-    let committee = proposal.get_signing_committee(chain)?;
-    let key = KeyFile::load(key_path)?.to_secret_key();
-    let operator = (OperatorId::ALL.into_iter())
-        .find(|seat| committee.operators[seat.index()].signing_key == key.public_key())
-        .with_context(|| {
-            format!(
-                "{} is no operator's signing key in epoch {}",
-                key_path.display(),
-                committee.epoch
-            )
-        })?;
+    let mut signer = Signer::open(key_path, proposal.get_signing_committee(chain)?)?;
     let file = PendingFile::create(path)?;
-    let signature = sign_change(key_path, &committee.cluster_id, &proposal.change)?;
-    proposal.add_signatures([OperatorSignature { operator, signature }]);
+    update(&mut proposal, &mut signer)?;
     file.write_json(&proposal)?;
     proposal.describe(chain)
-}
-
-/// Records `change` beside the key file first, so that the key signs no other one for its epoch.
-pub fn sign_change(
-    key_path: &Path,
-    cluster_id: &Digest,
-    change: &CommitteeChange,
-) -> Result<Signature> {
-    let record_path = key_path.with_extension(format!("epoch-{}.toml", change.epoch));
-    ensure!(
-        !record_path.try_exists()?
-            || qcx_config::load_toml::<CommitteeChange>(&record_path)? == *change,
-        "this key has signed a different change for epoch {}; see {}",
-        change.epoch,
-        record_path.display()
-    );
-    qcx_config::save_toml(&record_path, change)?;
-    Ok(KeyFile::load(key_path)?.to_secret_key().sign(cluster_id, change))
 }
 
 fn submit_change(

@@ -71,6 +71,74 @@ fn change_needs_three_current_keys_and_each_signs_once_per_epoch() {
     workspace.assert_error("committee submit second.json", 1, "different change for epoch 1");
 }
 
+fn format_signer_command(step: &str, name: &str, seat: usize) -> String {
+    format!("committee {step} {name}.json --key {}", format_genesis_key(seat))
+}
+
+/// Operator 3 gives operators 0 and 1 different rotations of its keys.
+fn sign_conflicting_changes() -> Workspace {
+    let workspace = Workspace::start_cluster();
+    ["first", "second", "successor"].iter().for_each(|name| propose_change(&workspace, name, 3));
+    workspace.run_command(&format_signer_command("sign", "first", 0));
+    workspace.run_command(&format_signer_command("sign", "second", 1));
+    workspace
+}
+
+#[test]
+fn conflicting_rotations_do_not_block_the_replacement_of_their_author() {
+    let workspace = sign_conflicting_changes();
+    let sign = "sign --faulty-operator 3";
+    workspace.assert_error(&format_signer_command(sign, "successor", 0), 1, "a different change");
+    for seat in 0..3 {
+        workspace.run_command(&format_signer_command("supersede", "first", seat));
+    }
+    for seat in 0..3 {
+        workspace.run_command(&format_signer_command("supersede", "successor", seat));
+    }
+    // With that signature, operator 3 could certify both changes.
+    workspace.assert_error(&format_signer_command(sign, "first", 2), 1, "on another file");
+    workspace.assert_error(&format_signer_command("sign", "successor", 0), 1, "operator 3 has not");
+    for seat in 0..3 {
+        workspace.run_command(&format_signer_command(sign, "successor", seat));
+    }
+    workspace.run_command("committee submit successor.json");
+    assert_eq!(workspace.run_command("committee show")["operators"][3]["name"], "successor");
+}
+
+#[test]
+fn change_with_two_signatures_cannot_be_superseded() {
+    let workspace = sign_conflicting_changes();
+    let sign = "sign --faulty-operator 3";
+    workspace.run_command(&format_signer_command("sign", "first", 2));
+    for seat in 0..3 {
+        workspace.run_command(&format_signer_command("supersede", "successor", seat));
+    }
+    for seat in 0..3 {
+        workspace.assert_error(&format_signer_command(sign, "successor", seat), 1, "be certified");
+    }
+    let mut proposal: serde_json::Value = workspace.read_file("successor.json").parse().unwrap();
+    proposal["round"]["reports"]["2"]["signed_changes"] = json!([]);
+    workspace.write_file("successor.json", proposal.to_string());
+    workspace.assert_error(&format_signer_command(sign, "successor", 1), 1, "2 is invalid");
+
+    for step in ["supersede", sign] {
+        for seat in 0..3 {
+            workspace.run_command(&format_signer_command(step, "first", seat));
+        }
+    }
+    workspace.run_command("committee submit first.json");
+}
+
+#[test]
+fn signing_record_of_an_earlier_release_still_counts() {
+    let workspace = Workspace::start_cluster();
+    ["first", "second"].iter().for_each(|name| propose_change(&workspace, name, 3));
+    let proposal: serde_json::Value = workspace.read_file("first.json").parse().unwrap();
+    let record = toml::to_string(&proposal["change"]).unwrap();
+    workspace.write_file("qcx-local/keys/operator-0-signing.epoch-1.toml", record);
+    workspace.assert_error(&format_signer_command("sign", "second", 0), 1, "a different change");
+}
+
 #[test]
 fn receipts_and_order_ids_survive_key_rotations() {
     let mut workspace = Workspace::start_funded_cluster();

@@ -13,6 +13,7 @@ mod harness;
 mod history;
 mod lifecycle;
 mod recovered_ids;
+mod recovery_plans;
 mod repetitions;
 mod reports;
 mod setup;

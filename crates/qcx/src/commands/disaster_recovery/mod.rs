@@ -1,19 +1,25 @@
+mod checks;
 mod plan;
 
-use super::committee::sign_change;
 use crate::context::Context;
-use crate::json_file::PendingFile;
+use crate::json_file::{PendingFile, read_json};
 use crate::report::Report;
-use anyhow::{Context as _, Result, bail, ensure};
-use plan::{Participant, Plan, create_key_claim};
+use crate::signing_record::Signer;
+use anyhow::{Context as _, Result, ensure};
+use plan::{Participant, Plan, SurvivingTips, create_key_claim};
 use qcx_config::KeyFile;
 use qcx_node::NodeConfig;
 use qcx_node::maintenance::StoppedNode;
 use qcx_protocol::committee::Operator;
-use qcx_protocol::{CommitteeChain, Genesis};
-use qcx_replica::disaster_recovery::{ChainTip, UnbackedCredit, find_unbacked_credit};
+use qcx_protocol::topology::Topology;
+use qcx_protocol::{Committee, CommitteeChain, Genesis, GroupId, OperatorId, QUORUM};
+use qcx_replica::disaster_recovery::StoredChain;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+
+/// Only an operator's node of this group signs key rotations, so that one record lists them all.
+const SIGNING_GROUP: GroupId = GroupId(0);
 
 /// Restart a venue after three or four operators have lost their disks
 ///
@@ -29,6 +35,9 @@ pub struct Arguments {
     /// The node's configuration file
     #[arg(long = "config", value_name = "FILE", default_value = "node.toml")]
     config_path: PathBuf,
+    /// After `supersede`: the seat whose report is missing or false. It counts as the one faulty operator
+    #[arg(long, value_name = "SEAT")]
+    faulty_operator: Option<u8>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -39,44 +48,55 @@ enum Step {
     Approve,
     /// Install the approved plan and the new keys
     Apply,
+    /// Complete only the key rotation of a plan that has an approval, so that a new plan can follow it
+    Abandon,
+    /// Report what this operator has signed, so that this plan can replace ones that cannot be certified
+    Supersede,
 }
 
 struct Recovery {
     config: NodeConfig,
     genesis: Genesis,
+    topology: Topology,
     chain: CommitteeChain,
     plan: Plan,
+    faulty_operator: Option<OperatorId>,
 }
 
-pub fn run(_: &Context, Arguments { step, plan_path, config_path }: Arguments) -> Result<Report> {
+type StoredChains = BTreeMap<GroupId, StoredChain>;
+
+pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
+    let Arguments { step, plan_path, config_path, faulty_operator } = arguments;
+    let faulty_operator = faulty_operator.map(OperatorId::try_from).transpose()?;
     let config = NodeConfig::load(&config_path)?;
     let genesis = qcx_config::load_genesis(&config.genesis_file)?;
+    let topology = qcx_config::load_topology(&config.topology_file)?;
     let committee_path = qcx_config::get_committee_path(&config.genesis_file);
     let chain = qcx_config::load_committees(&committee_path, &genesis)?;
     let is_new = step == Step::Join && !plan_path.try_exists()?;
     let plan = if is_new { Plan::new(&chain) } else { Plan::load(&plan_path, &chain)? };
-    let mut recovery = Recovery { config, genesis, chain, plan };
+    let mut recovery = Recovery { config, genesis, topology, chain, plan, faulty_operator };
     // A second use of a plan on a restored disk would make the node forget its later votes.
     let applied_path = config_path.with_extension(format!("recovery-{}.json", recovery.plan.id));
     ensure!(!applied_path.try_exists()?, "this node has already applied {}", plan_path.display());
     let file = PendingFile::create(if step == Step::Apply { &applied_path } else { &plan_path })?;
+    let node = StoppedNode::open(&recovery.select_keys(recovery.chain.latest())?)?;
     match step {
-        Step::Join => recovery.join_plan()?,
-        Step::Approve => recovery.approve_plan()?,
-        Step::Apply => recovery.apply_plan(&committee_path)?,
+        Step::Join => recovery.join_plan(&node)?,
+        Step::Approve => recovery.approve_plan(&node)?,
+        Step::Apply => recovery.apply_plan(&node)?,
+        Step::Abandon => {
+            let report = recovery.abandon_plan(&node)?;
+            return file.write_json(&recovery.plan).map(|()| report);
+        }
+        Step::Supersede => {
+            if let Some(mut signer) = recovery.open_signer(&node)? {
+                signer.join_round(&recovery.plan.list_changes(), &mut recovery.plan.round)?;
+            }
+        }
     }
     file.write_json(&recovery.plan)?;
     Ok(recovery.plan.describe(&recovery.genesis))
-}
-
-fn read_tips(
-    genesis: &Genesis,
-    node: &StoppedNode,
-) -> Result<BTreeMap<qcx_protocol::GroupId, ChainTip>> {
-    let tips = node.disks.iter().map(|(&group, disk)| {
-        Ok((group, ChainTip::read(genesis, group, disk).with_context(|| format!("group {group}"))?))
-    });
-    tips.collect()
 }
 
 impl Recovery {
@@ -84,8 +104,61 @@ impl Recovery {
         key_path.with_extension(format!("recovery-{}.key", self.plan.id))
     }
 
-    fn join_plan(&mut self) -> Result<()> {
-        let node = StoppedNode::open(&self.config)?;
+    /// Returns the configuration with the key files that belong to `committee`. Those are the new
+    /// ones after an interrupted `apply` or `abandon`.
+    fn select_keys(&self, committee: &Committee) -> Result<NodeConfig> {
+        let mut config = self.config.clone();
+        let keys =
+            committee.operators.each_ref().map(|member| [member.signing_key, member.tls_key]);
+        let is_member = |path: &Path| -> Result<bool> {
+            Ok(keys.as_flattened().contains(&KeyFile::load(path)?.public_key()))
+        };
+        for path in [&mut config.signing_key_file, &mut config.tls_key_file] {
+            let new_path = self.get_new_key_path(path);
+            if new_path.try_exists()? && is_member(&new_path)? {
+                *path = new_path;
+            } else {
+                ensure!(
+                    is_member(path)?,
+                    "neither {} nor {} holds an operator's key of epoch {}",
+                    path.display(),
+                    new_path.display(),
+                    committee.epoch
+                );
+            }
+        }
+        Ok(config)
+    }
+
+    fn read_chains(&self, node: &StoppedNode) -> Result<StoredChains> {
+        let chains = node.disks.iter().map(|(&group, disk)| {
+            let chain = StoredChain::read(&self.genesis, group, disk);
+            Ok((group, chain.with_context(|| format!("group {group}"))?))
+        });
+        chains.collect()
+    }
+
+    fn select_surviving_tips(&self) -> Result<SurvivingTips<'_>> {
+        self.plan.select_surviving_tips(&self.genesis, &self.topology, &self.chain)
+    }
+
+    fn join_plan(&mut self, node: &StoppedNode) -> Result<()> {
+        let chains = self.read_chains(node)?;
+        if self.plan.has_approval() {
+            let own = self.plan.participants.get(&node.operator);
+            ensure!(
+                own.is_some_and(|own| chains.keys().all(|group| own.tips.contains_key(group))),
+                "the plan has an approval, so it cannot change; start this node on an empty data \
+                 directory after the others have applied the plan"
+            );
+            self.check_own_tips(&chains)?;
+        } else {
+            self.add_participant(node, &chains)?;
+        }
+        self.export_blocks(&chains)
+    }
+
+    fn add_participant(&mut self, node: &StoppedNode, chains: &StoredChains) -> Result<()> {
         let previous = self.plan.participants.get(&node.operator);
         let prepare_key = |key_path| -> Result<_> {
             let path = self.get_new_key_path(key_path);
@@ -101,106 +174,147 @@ impl Recovery {
             tls_key: prepare_key(&self.config.tls_key_file)?,
         };
         let mut tips = previous.map(|previous| previous.tips.clone()).unwrap_or_default();
-        tips.extend(read_tips(&self.genesis, &node)?);
-        if previous.is_some_and(|previous| previous.operator == operator && previous.tips == tips) {
-            return Ok(());
-        }
-        ensure!(
-            self.plan.participants.values().all(|other| other.change_signatures.is_empty()),
-            "the plan has an approval, so it cannot change; start this node on an empty data \
-             directory after the others have applied the plan"
-        );
-        let (change_signatures, anchor_votes) = Default::default();
+        tips.extend(chains.iter().map(|(&group, chain)| (group, chain.tip.clone())));
         let former_key = KeyFile::load(&self.config.signing_key_file)?.to_secret_key();
         let key_signature =
             former_key.sign(&self.plan.cluster_id, &create_key_claim(node.operator, &operator));
         let participant =
-            Participant { operator, key_signature, tips, change_signatures, anchor_votes };
+            Participant { operator, key_signature, tips, anchor_votes: BTreeMap::new() };
         self.plan.participants.insert(node.operator, participant);
         Ok(())
     }
 
-    fn approve_plan(&mut self) -> Result<()> {
-        let node = StoppedNode::open(&self.config)?;
-        let tips = self.plan.select_surviving_tips(&self.genesis)?;
-        self.check_own_tips(&node)?;
-        for (group, disk) in node.disks.clone() {
-            if let Some(UnbackedCredit { height, source, source_height }) =
-                find_unbacked_credit(disk, &tips, &self.chain)?
-            {
-                bail!(
-                    "group {group} credited a transfer at height {height}, but its debit at height \
-                     {source_height} of group {source} is lost. Restore a newer backup of group \
-                     {source}, or restore group {group} on all nodes with --below-height {height}, \
-                     and start a new plan"
-                );
+    fn approve_plan(&mut self, node: &StoppedNode) -> Result<()> {
+        let chains = self.read_chains(node)?;
+        self.check_own_tips(&chains)?;
+        self.check_dependencies(&chains)?;
+        self.export_blocks(&chains)?;
+        let new_key = self.load_new_key(node)?.context("this operator has not joined the plan")?;
+        let tips = self.select_surviving_tips()?.into_iter();
+        let anchors =
+            BTreeMap::from_iter(tips.map(|(group, tip)| {
+                (group, tip.create_anchor_statement(self.plan.get_new_epoch()))
+            }));
+        let record_path =
+            self.get_new_key_path(&self.config.signing_key_file).with_extension("json");
+        let record = json!({"changes": self.plan.list_changes(), "anchors": anchors});
+        ensure!(
+            !record_path.try_exists()? || read_json::<Value>(&record_path)?? == record,
+            "this node has approved another version of the plan; apply or abandon that version"
+        );
+        self.sign_rotation(node)?;
+        PendingFile::create(&record_path)?.write_json(&record)?;
+        let votes = chains
+            .keys()
+            .map(|group| (*group, new_key.sign(&self.plan.cluster_id, &anchors[group])));
+        self.plan
+            .participants
+            .entry(node.operator)
+            .and_modify(|own| own.anchor_votes.extend(votes));
+        Ok(())
+    }
+
+    /// Returns the operator's new signing key, or `None` if the operator has not joined.
+    fn load_new_key(&self, node: &StoppedNode) -> Result<Option<qcx_protocol::SecretKey>> {
+        let Some(own) = self.plan.participants.get(&node.operator) else { return Ok(None) };
+        let signing_key = KeyFile::load(&self.get_new_key_path(&self.config.signing_key_file))?;
+        let tls_key = KeyFile::load(&self.get_new_key_path(&self.config.tls_key_file))?;
+        ensure!(
+            (own.operator.signing_key, own.operator.tls_key)
+                == (signing_key.public_key(), tls_key.public_key()),
+            "the plan does not list this operator's new keys"
+        );
+        Ok(Some(signing_key.to_secret_key()))
+    }
+
+    fn open_signer(&self, node: &StoppedNode) -> Result<Option<Signer>> {
+        let committee = self.chain.get_committee(self.plan.previous_epoch)?;
+        let is_signer = node.disks.contains_key(&SIGNING_GROUP);
+        is_signer.then(|| Signer::open(&self.config.signing_key_file, committee)).transpose()
+    }
+
+    fn sign_rotation(&mut self, node: &StoppedNode) -> Result<()> {
+        let Some(mut signer) = self.open_signer(node)? else { return Ok(()) };
+        let (changes, new_key) = (self.plan.list_changes(), self.load_new_key(node)?);
+        let mut signatures =
+            signer.sign_changes(&changes, &self.plan.round, self.faulty_operator)?;
+        for (change, signature) in changes.iter().zip(&mut signatures) {
+            if let Some(new_key) = new_key.as_ref().filter(|_| change.seat > node.operator) {
+                *signature = new_key.sign(&self.plan.cluster_id, change);
             }
         }
-        let old_key_path = &self.config.signing_key_file;
-        let new_key_path = self.get_new_key_path(old_key_path);
-        let new_key = KeyFile::load(&new_key_path)?.to_secret_key();
-        let tls_key = KeyFile::load(&self.get_new_key_path(&self.config.tls_key_file))?;
-        let (cluster_id, changes) = (self.plan.cluster_id, self.plan.list_changes());
-        let votes = Vec::from_iter(node.disks.keys().map(|group| {
-            let statement = tips[group].create_anchor_statement(self.plan.get_new_epoch());
-            (*group, new_key.sign(&cluster_id, &statement))
-        }));
-        let own = self.plan.participants.get_mut(&node.operator).filter(|own| {
-            let Operator { signing_key, tls_key: listed_tls_key, .. } = own.operator;
-            (signing_key, listed_tls_key) == (new_key.public_key(), tls_key.public_key())
-        });
-        let own = own.context("the plan does not list this operator's new keys")?;
-        let signatures = changes.iter().map(|change| {
-            let key_path = if change.seat > node.operator { &new_key_path } else { old_key_path };
-            sign_change(key_path, &cluster_id, change)
-        });
-        own.change_signatures = signatures.collect::<Result<_>>()?;
-        own.anchor_votes.extend(votes);
+        self.plan.change_signatures.insert(node.operator, signatures);
         Ok(())
     }
 
-    /// Whoever passes the plan on could have removed this node's higher block from it, or changed
-    /// a height, which no QC covers. Each view adds at most one block.
-    fn check_own_tips(&self, node: &StoppedNode) -> Result<()> {
-        let tips = self.plan.select_surviving_tips(&self.genesis)?;
-        for (group, own) in read_tips(&self.genesis, node)? {
-            let ((own_epoch, own_view), (epoch, view)) = (own.get_rank(), tips[&group].get_rank());
-            let is_extension = own_epoch == epoch
-                && own_view <= view
-                && tips[&group].height <= own.height + (view - own_view);
-            ensure!(
-                is_extension || own_epoch < epoch || own_epoch >= self.plan.get_new_epoch(),
-                "this node holds height {} of group {group}, but the plan continues from height {}",
-                own.height,
-                tips[&group].height
-            );
+    /// A signature cannot be withdrawn, and an operator may have certified the rotation privately.
+    /// So the next plan follows the rotation instead of competing with it.
+    fn abandon_plan(&mut self, node: &StoppedNode) -> Result<Report> {
+        if self.plan.change_signatures.len() < QUORUM {
+            self.sign_rotation(node)?;
         }
-        Ok(())
+        let signature_count = self.plan.change_signatures.len();
+        let is_abandoned = signature_count >= QUORUM;
+        let text = if is_abandoned {
+            self.chain.apply_changes(&self.plan.list_signed_changes())?;
+            self.install_keys(|| Ok(()))?;
+            "This node has abandoned the plan. When all have, start a new plan. Start no node before it is applied".to_owned()
+        } else {
+            format!(
+                "Signatures: {signature_count} of {QUORUM} required. Then repeat this step on this node"
+            )
+        };
+        Ok(Report::new(
+            text,
+            json!({"signature_count": signature_count, "is_abandoned": is_abandoned}),
+        ))
     }
 
-    fn apply_plan(&mut self, committee_path: &Path) -> Result<()> {
+    fn apply_plan(&mut self, node: &StoppedNode) -> Result<()> {
         self.chain.apply_changes(&self.plan.list_signed_changes()).context("too few approvals")?;
-        let tips = self.plan.select_surviving_tips(&self.genesis)?;
+        let tips = self.select_surviving_tips()?;
         for (&group, tip) in &tips {
             (self.plan.create_anchor_qc(group, tip).verify(&self.chain, group))
                 .with_context(|| format!("group {group} has too few approvals"))?;
         }
-        qcx_config::save_committees(committee_path, &self.chain)?;
-        for key_path in [&self.config.signing_key_file, &self.config.tls_key_file] {
-            let new_path = self.get_new_key_path(key_path);
-            if new_path.try_exists()? {
-                std::fs::rename(&new_path, key_path)
-                    .with_context(|| format!("cannot replace {}", key_path.display()))?;
+        let mut chains = self.read_chains(node)?;
+        chains.retain(|_, chain| chain.tip.get_rank().0 < self.plan.get_new_epoch());
+        self.check_own_tips(&chains)?;
+        // The approvals of two groups can come from different versions of the plan.
+        let own = self.plan.participants.get(&node.operator);
+        chains.retain(|group, _| own.is_some_and(|own| own.anchor_votes.contains_key(group)));
+        self.check_dependencies(&chains)?;
+        self.install_keys(|| {
+            let heights = tips.iter().map(|(&group, tip)| (group, tip.height)).collect();
+            node.discard_abandoned_history(&self.config, self.plan.get_new_epoch(), &heights)?;
+            for (group, disk) in &node.disks {
+                let anchor_qc = self.plan.create_anchor_qc(*group, tips[group]);
+                tips[group].install_anchor(disk.clone(), anchor_qc)?;
             }
-        }
-        let node = StoppedNode::open(&self.config)?;
-        self.check_own_tips(&node)?;
-        let heights = tips.iter().map(|(&group, tip)| (group, tip.height)).collect();
-        node.discard_abandoned_history(&self.config, self.plan.get_new_epoch(), &heights)?;
-        for (group, disk) in &node.disks {
-            let anchor_qc = self.plan.create_anchor_qc(*group, tips[group]);
-            tips[group].install_anchor(disk.clone(), anchor_qc)?;
+            Ok(())
+        })
+    }
+
+    /// Saves `committee.toml` before `update_disks` and replaces the keys after it, so that a
+    /// participant's node cannot start in between.
+    fn install_keys(&self, update_disks: impl FnOnce() -> Result<()>) -> Result<()> {
+        let new_config = self.select_keys(self.chain.latest())?;
+        let committee_path = qcx_config::get_committee_path(&self.config.genesis_file);
+        qcx_config::save_committees(&committee_path, &self.chain)?;
+        update_disks()?;
+        for (new_path, path) in [
+            (&new_config.signing_key_file, &self.config.signing_key_file),
+            (&new_config.tls_key_file, &self.config.tls_key_file),
+        ] {
+            replace_file(new_path, path)
+                .with_context(|| format!("cannot replace {}", path.display()))?;
         }
         Ok(())
     }
+}
+
+/// The rename is durable on return. It does nothing if both paths are equal.
+fn replace_file(source_path: &Path, path: &Path) -> std::io::Result<()> {
+    std::fs::rename(source_path, path)?;
+    std::fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }

@@ -3,22 +3,25 @@
 use crate::describe::format_time;
 use crate::json_file::read_json;
 use crate::report::{Report, join_values};
+use crate::signing_record::SigningRound;
 use anyhow::{Context as _, Result, ensure};
 use qcx_consensus::QuorumCertificate;
 use qcx_protocol::committee::{
     CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature,
 };
+use qcx_protocol::topology::Topology;
 use qcx_protocol::{
-    CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, QUORUM, Signature,
+    CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, QUORUM, ShardId, Signature,
+    WEAK_QUORUM,
 };
 use qcx_replica::disaster_recovery::ChainTip;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,9 +31,20 @@ pub struct Plan {
     /// Distinguishes the local files of this plan from those of another one.
     pub id: u64,
     /// The epoch before the participants' key rotations.
-    previous_epoch: Epoch,
+    pub previous_epoch: Epoch,
     pub participants: BTreeMap<OperatorId, Participant>,
+    /// One for each of `list_changes`. A signer need not be a participant.
+    pub change_signatures: BTreeMap<OperatorId, Vec<Signature>>,
+    pub round: SigningRound,
+    /// The newest surviving blocks, for the approvers that lack them.
+    pub blocks: BTreeMap<GroupId, EncodedBlocks>,
 }
+
+/// An encoded `Vec<CertifiedBlock>`.
+#[derive(Serialize, Deserialize)]
+pub struct EncodedBlocks(#[serde(with = "hex")] pub Vec<u8>);
+
+pub type SurvivingTips<'a> = BTreeMap<GroupId, &'a ChainTip>;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,14 +54,21 @@ pub struct Participant {
     /// The former key's signature of `create_key_claim`, so that nobody else can choose the keys.
     pub key_signature: Signature,
     pub tips: BTreeMap<GroupId, ChainTip>,
-    /// One for each of `Plan::list_changes`, or none before the operator approves.
-    pub change_signatures: Vec<Signature>,
     pub anchor_votes: BTreeMap<GroupId, Signature>,
 }
 
 /// No committee change has epoch 0, so a signature of this one never counts toward a rotation.
 pub fn create_key_claim(seat: OperatorId, operator: &Operator) -> CommitteeChange {
     CommitteeChange { epoch: 0, seat, operator: operator.clone() }
+}
+
+pub fn describe_lost_move(source: GroupId, shard: ShardId) -> String {
+    let group = shard.to_dedicated_group();
+    format!(
+        "group {source} may have lost the move of shard {shard} to group {group}. Restore a newer \
+         backup of group {source}, or empty the directories of group {group} on all nodes, and \
+         start a new plan"
+    )
 }
 
 impl Plan {
@@ -58,6 +79,9 @@ impl Plan {
             id: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             previous_epoch: chain.epoch(),
             participants: BTreeMap::new(),
+            change_signatures: BTreeMap::new(),
+            round: SigningRound::default(),
+            blocks: BTreeMap::new(),
         }
     }
 
@@ -88,7 +112,15 @@ impl Plan {
             self.previous_epoch
         );
         for (&group, tip) in self.participants.values().flat_map(|participant| &participant.tips) {
-            tip.certificate.verify(chain, group)?;
+            for certificate in tip.log_blocks.iter().chain([&tip.certificate]) {
+                certificate.verify(chain, group)?;
+            }
+            ensure!(
+                tip.is_height_proven(),
+                "the plan continues from height {} of group {group}, but its certificates do not \
+                 prove that height",
+                tip.height
+            );
             if let Some(signed) = &tip.last_header {
                 chain.find_signers(signed.header.epoch, |signers| signed.verify_quorum(signers))?;
             }
@@ -109,28 +141,91 @@ impl Plan {
         changes.map(create_change).collect()
     }
 
-    fn list_tips(&self, group: GroupId) -> impl Iterator<Item = &ChainTip> {
+    pub fn list_tips(&self, group: GroupId) -> impl Iterator<Item = &ChainTip> {
         self.participants.values().filter_map(move |participant| participant.tips.get(&group))
     }
 
-    fn find_surviving_tip(&self, group: GroupId) -> Option<&ChainTip> {
-        self.list_tips(group).max_by_key(|tip| (tip.get_rank(), tip.get_time()))
+    pub fn find_surviving_tip(&self, group: GroupId) -> Option<&ChainTip> {
+        self.list_tips(group).max_by_key(|tip| (tip.get_rank(), tip.get_stored_height()))
     }
 
-    pub fn select_surviving_tips(&self, genesis: &Genesis) -> Result<BTreeMap<GroupId, &ChainTip>> {
+    pub fn has_approval(&self) -> bool {
+        !self.change_signatures.is_empty()
+            || self.participants.values().any(|participant| !participant.anchor_votes.is_empty())
+    }
+
+    /// Every group that exists or may exist. One that the plan omitted could keep a shard that its
+    /// source group hosts again, or repeat a debit.
+    pub fn list_groups(&self, genesis: &Genesis, topology: &Topology) -> Vec<GroupId> {
+        let mut groups = BTreeSet::from_iter(genesis.list_groups());
+        groups.extend(topology.nodes.iter().flat_map(|node| &node.groups));
+        for (&group, tip) in self.participants.values().flat_map(|participant| &participant.tips) {
+            groups.insert(group);
+            groups.extend(tip.moved_shards.iter().map(|shard| shard.to_dedicated_group()));
+        }
+        genesis.list_possible_groups().into_iter().filter(|group| groups.contains(group)).collect()
+    }
+
+    /// Makes the checks that need no disk.
+    pub fn select_surviving_tips(
+        &self,
+        genesis: &Genesis,
+        topology: &Topology,
+        chain: &CommitteeChain,
+    ) -> Result<SurvivingTips<'_>> {
         let select_tip = |group| {
             let count = self.list_tips(group).count();
             let tip = self.find_surviving_tip(group).filter(|_| count >= QUORUM);
             tip.map(|tip| (group, tip)).with_context(|| {
-                format!("{count} operators have joined for group {group}; {QUORUM} are required")
+                format!(
+                    "{count} operators have joined for group {group}; {QUORUM} are required. A node \
+                     without a backup joins with an empty data directory"
+                )
             })
         };
-        let has_joined = |&group: &GroupId| {
-            group.get_dedicated_shard().is_none() || self.find_surviving_tip(group).is_some()
-        };
-        let groups = genesis.list_possible_groups().into_iter().filter(has_joined);
-        let tips = groups.map(select_tip).collect::<Result<_>>()?;
+        let groups = self.list_groups(genesis, topology);
+        let tips: SurvivingTips = groups.into_iter().map(select_tip).collect::<Result<_>>()?;
+        tips.iter().try_for_each(|(&group, tip)| self.check_catch_up(chain, group, tip))?;
         self.check_moves(genesis, &tips).map(|()| tips)
+    }
+
+    /// A replica refuses the blocks of a committee that is two seats old. It passes them only with
+    /// a checkpoint that two peers hold.
+    fn check_catch_up(&self, chain: &CommitteeChain, group: GroupId, tip: &ChainTip) -> Result<()> {
+        let min_epoch = chain.find_oldest_trusted_epoch(tip.get_rank().0);
+        let current =
+            Vec::from_iter(self.list_tips(group).filter(|tip| tip.get_rank().0 >= min_epoch));
+        let mut checkpoints = current.iter().flat_map(|tip| &tip.checkpoints);
+        let has_common_checkpoint = checkpoints.any(|checkpoint @ &(_, epoch)| {
+            let holders = current.iter().filter(|tip| tip.checkpoints.contains(checkpoint));
+            epoch >= min_epoch && holders.count() >= WEAK_QUORUM
+        });
+        ensure!(
+            current.len() >= QUORUM || has_common_checkpoint,
+            "only {} of the operators can catch up to height {} of group {group}, because the other \
+             disks end before epoch {min_epoch}. On those nodes, {}",
+            current.len(),
+            tip.height,
+            self.describe_copy_procedure(group, tip)
+        );
+        Ok(())
+    }
+
+    pub fn describe_holders(&self, group: GroupId, tip: &ChainTip) -> String {
+        let holders = self.participants.iter().filter(|(_, participant)| {
+            participant.tips.get(&group).is_some_and(|own| own.get_rank() == tip.get_rank())
+        });
+        Vec::from_iter(holders.map(|(seat, _)| format!("operator {seat}"))).join(" or ")
+    }
+
+    pub fn describe_copy_procedure(&self, group: GroupId, tip: &ChainTip) -> String {
+        let holders = self.describe_holders(group, tip);
+        format!("restore group {group} from a backup of {holders}, and join again")
+    }
+
+    /// Whether a disk of the dedicated `group` holds its shard.
+    pub fn has_shard_state(&self, group: GroupId) -> bool {
+        self.list_tips(group).any(|tip| tip.source_height.is_some() || tip.last_header.is_some())
     }
 
     /// A shard whose move is lost would trade in two groups.
@@ -142,38 +237,31 @@ impl Plan {
             ensure!(
                 move_height
                     .map_or(tip.last_header.is_none(), |height| height <= tips[&source].height),
-                "group {source} may have lost the move of shard {shard} to group {group}. Restore a \
-                 newer backup of group {source}, or empty the directories of group {group} on all \
-                 nodes, and start a new plan"
+                describe_lost_move(source, shard)
             );
         }
         Ok(())
     }
 
-    fn collect_signatures(
-        &self,
-        find_signature: impl Fn(&Participant) -> Option<&Signature>,
-    ) -> Vec<OperatorSignature> {
-        let shares = self.participants.iter().filter_map(|(&operator, participant)| {
-            Some(OperatorSignature { operator, signature: *find_signature(participant)? })
-        });
-        shares.collect()
-    }
-
     /// The signatures are not verified.
     pub fn list_signed_changes(&self) -> Vec<CertifiedCommitteeChange> {
         let changes = self.list_changes().into_iter().enumerate().map(|(index, change)| {
-            let signatures = self.collect_signatures(|signer| signer.change_signatures.get(index));
-            CertifiedCommitteeChange { change, signatures }
+            let shares = self.change_signatures.iter().filter_map(|(&operator, signatures)| {
+                Some(OperatorSignature { operator, signature: *signatures.get(index)? })
+            });
+            CertifiedCommitteeChange { change, signatures: shares.collect() }
         });
         changes.collect()
     }
 
     /// The signatures are not verified.
     pub fn create_anchor_qc(&self, group: GroupId, tip: &ChainTip) -> QuorumCertificate {
+        let shares = self.participants.iter().filter_map(|(&operator, participant)| {
+            Some(OperatorSignature { operator, signature: *participant.anchor_votes.get(&group)? })
+        });
         QuorumCertificate {
             statement: tip.create_anchor_statement(self.get_new_epoch()),
-            signatures: self.collect_signatures(|signer| signer.anchor_votes.get(&group)),
+            signatures: shares.collect(),
         }
     }
 
@@ -197,7 +285,7 @@ impl Plan {
              are those of stopped nodes that did not run again.",
             join_values(&seats)
         );
-        Report::from_rows("groups", &columns, rows.collect())
-            .merge("\n", Report::new(text, json!({"seats": seats})))
+        let table = Report::from_rows("groups", &columns, rows.collect());
+        self.round.extend_report(table.merge("\n", Report::new(text, json!({"seats": seats}))))
     }
 }

@@ -1,0 +1,131 @@
+//! Finds what ties a group's surviving chain to other groups: credited transfers and shard moves.
+
+use super::{ChainTip, StoredChain, list_applied_actions, read_batch};
+use crate::execution::MAX_LAG;
+use crate::ordering::CertifiedBlock;
+use qcx_consensus::BlockId;
+use qcx_protocol::event::Action;
+use qcx_protocol::{CommitteeChain, GroupId, Height, ShardId, SignedRequest};
+use qcx_sequencer::RequestKey;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How far the consensus times of two groups may differ.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
+/// A credited transfer whose debit the tip of its source group does not include.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnbackedCredit {
+    pub height: Height,
+    pub source: GroupId,
+    pub source_height: Height,
+}
+
+/// A stored chain together with the verified blocks that lead to the surviving tip.
+pub struct SurvivingChain<'a> {
+    stored: &'a StoredChain,
+    /// The requested credits and moves whose outcomes may be in no stored batch.
+    requested_actions: Vec<(Height, ShardId, Action)>,
+}
+
+impl StoredChain {
+    /// Returns `None` unless the write-ahead log or the untrusted `blocks` hold every block from the
+    /// last stored header to `tip`, and every request that those sequence. `tip` must be verified.
+    pub fn extend_to_tip(
+        &self,
+        tip: &ChainTip,
+        blocks: &[Arc<CertifiedBlock>],
+    ) -> io::Result<Option<SurvivingChain<'_>>> {
+        let blocks = blocks.iter().chain(&self.log_blocks);
+        let blocks =
+            BTreeMap::from_iter(blocks.map(|block| (block.block.compute_id().digest, block)));
+        let last_header = self.tip.last_header.as_ref();
+        let stored_digest =
+            last_header.map_or(BlockId::GENESIS.digest, |signed| signed.header.block);
+        let (mut path, mut digest) = (Vec::new(), tip.certificate.block().digest);
+        while digest != stored_digest {
+            let Some(&certified) = blocks.get(&digest) else { return Ok(None) };
+            path.push(certified);
+            digest = certified.block.parent.digest;
+        }
+        let mut chain = SurvivingChain { stored: self, requested_actions: Vec::new() };
+        let (stored_height, mut sequencer) = (self.tip.get_stored_height(), self.sequencer.clone());
+        for (certified, height) in path.into_iter().rev().zip(stored_height + 1..) {
+            let keys = certified.block.apply_to_sequencer(&mut sequencer);
+            if !certified.requests.iter().map(RequestKey::from).eq(keys) {
+                return Ok(None);
+            }
+            chain.add_requests(height, &certified.requests);
+        }
+        // The replica can propose these again after the anchor.
+        for record in &self.records {
+            chain.add_requests(stored_height + 1, &record.requests);
+        }
+        // The outcome in a lagging shard may be in no stored batch.
+        for height in (1..=stored_height).rev() {
+            let batch = read_batch(&self.store, height)?;
+            if batch.certificate.header.time + MAX_LAG <= self.tip.get_time() {
+                break;
+            }
+            chain.add_requests(height, &batch.block.requests);
+        }
+        Ok(Some(chain))
+    }
+}
+
+impl SurvivingChain<'_> {
+    fn add_requests(&mut self, height: Height, requests: &[SignedRequest]) {
+        for part in requests.iter().flat_map(SignedRequest::decode_parts) {
+            for action in part.events.iter().map(|event| event.action.get_untagged()) {
+                if action.has_transfer_proof() || *action == Action::MoveShard {
+                    self.requested_actions.push((height, part.shard, action.clone()));
+                }
+            }
+        }
+    }
+
+    /// Whether the chain holds the move of `shard`, or a request for it whose outcome is unknown.
+    pub fn may_include_move(&self, shard: ShardId) -> bool {
+        let mut requested = self.requested_actions.iter();
+        self.stored.tip.moved_shards.contains(&shard)
+            || requested.any(|(_, other, action)| *other == shard && *action == Action::MoveShard)
+    }
+
+    /// Returns the first credit whose debit `tips` do not include. An absent group includes none.
+    pub fn find_unbacked_credit(
+        &self,
+        tips: &BTreeMap<GroupId, &ChainTip>,
+        committees: &CommitteeChain,
+    ) -> io::Result<Option<UnbackedCredit>> {
+        let StoredChain { tip, store, .. } = self.stored;
+        let find_credit = |action: &Action, height| {
+            let (Action::TransferIn(proof) | Action::ApprovedTransferIn(proof)) = action else {
+                return None;
+            };
+            let (debit, signers) =
+                (&proof.certificate, committees.get_committee(proof.signer_epoch));
+            let (source, source_height) = (debit.header.group, debit.header.height);
+            (!tips.get(&source).is_some_and(|tip| tip.includes_header(&debit.header))
+                && debit.verify_quorum(signers.ok()?).is_ok())
+            .then_some(UnbackedCredit { height, source, source_height })
+        };
+        let requested = self.requested_actions.iter();
+        let mut credits = Vec::from_iter(
+            requested.filter_map(|(height, _, action)| find_credit(action, *height)),
+        );
+        // A lost debit follows its group's tip. That of an absent dedicated group follows the lost
+        // move, and so the tip of the source group.
+        let min_time = tips.values().map(|tip| tip.get_time()).min().unwrap_or_default();
+        for height in (1..=tip.get_stored_height()).rev() {
+            let batch = read_batch(store, height)?;
+            if batch.certificate.header.time + MAX_CLOCK_SKEW < min_time {
+                break;
+            }
+            let actions = list_applied_actions(&batch);
+            credits.extend(actions.filter_map(|(_, action)| find_credit(&action, height)).take(1));
+        }
+        Ok(credits.into_iter().min_by_key(|credit| credit.height))
+    }
+}

@@ -1,0 +1,99 @@
+//! Compares a plan with the chains on this node's disks, and supplies the blocks that other nodes
+//! need for the same comparison.
+
+use super::plan::{EncodedBlocks, describe_lost_move};
+use super::{Recovery, StoredChains};
+use anyhow::{Context as _, Result, bail, ensure};
+use qcx_protocol::codec;
+use qcx_replica::disaster_recovery::{ChainTip, UnbackedCredit};
+
+/// For all groups together. The hexadecimal form must fit in a JSON file.
+const MAX_BLOCK_BYTES: usize = 96 << 20;
+
+impl Recovery {
+    /// The only group of a venue depends on no other.
+    fn has_several_groups(&self) -> bool {
+        self.plan.list_groups(&self.genesis, &self.topology).len() > 1
+    }
+
+    /// For each surviving tip that this node holds, adds the blocks that a participant lacks.
+    pub(super) fn export_blocks(&mut self, chains: &StoredChains) -> Result<()> {
+        if !self.has_several_groups() {
+            return Ok(());
+        }
+        for (&group, chain) in chains {
+            if self.plan.find_surviving_tip(group).map(ChainTip::get_rank)
+                != Some(chain.tip.get_rank())
+            {
+                continue;
+            }
+            self.plan.blocks.remove(&group);
+            let used_bytes: usize = self.plan.blocks.values().map(|blocks| blocks.0.len()).sum();
+            let height = self.plan.list_tips(group).map(ChainTip::get_stored_height).min();
+            let blocks = chain
+                .export_blocks(height.unwrap_or(0), MAX_BLOCK_BYTES.saturating_sub(used_bytes))?;
+            self.plan.blocks.insert(group, EncodedBlocks(codec::encode(&blocks)));
+        }
+        Ok(())
+    }
+
+    /// Whoever passes the plan on could have removed this node's higher block from it.
+    pub(super) fn check_own_tips(&self, chains: &StoredChains) -> Result<()> {
+        let tips = self.select_surviving_tips()?;
+        for (group, chain) in chains {
+            let tip = tips
+                .get(group)
+                .with_context(|| format!("no node of group {group} has joined the plan"))?;
+            ensure!(
+                chain.tip.get_rank() <= tip.get_rank(),
+                "this node holds height {} of group {group}, but the plan continues from height {}. \
+                 Start a new plan that this node joins",
+                chain.tip.height,
+                tip.height
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks each hosted group up to its surviving tip, whoever holds that tip.
+    pub(super) fn check_dependencies(&self, chains: &StoredChains) -> Result<()> {
+        if !self.has_several_groups() {
+            return Ok(());
+        }
+        let tips = self.select_surviving_tips()?;
+        for (&group, chain) in chains {
+            let (tip, blocks) = (tips[&group], self.plan.blocks.get(&group));
+            let blocks: Option<Vec<_>> = blocks.and_then(|blocks| codec::decode(&blocks.0).ok());
+            let describe_group = || format!("group {group}");
+            let surviving = chain.extend_to_tip(tip, &blocks.unwrap_or_default());
+            let Some(surviving) = surviving.with_context(describe_group)? else {
+                bail!(
+                    "this node cannot check group {group}, because the plan lacks the blocks from its \
+                     height {} to height {}. Let {} join again. If this error remains, {}",
+                    chain.tip.get_stored_height(),
+                    tip.height,
+                    self.plan.describe_holders(group, tip),
+                    self.plan.describe_copy_procedure(group, tip)
+                );
+            };
+            for &other in tips.keys().filter(|&&other| self.plan.has_shard_state(other)) {
+                if let Some(shard) = other.get_dedicated_shard()
+                    && self.genesis.get_group(shard) == Some(group)
+                {
+                    ensure!(surviving.may_include_move(shard), describe_lost_move(group, shard));
+                }
+            }
+            if let Some(UnbackedCredit { height, source, source_height }) =
+                surviving.find_unbacked_credit(&tips, &self.chain).with_context(describe_group)?
+            {
+                bail!(
+                    "group {group} credited a transfer at height {height}, but its debit at height \
+                     {source_height} of group {source} is lost. Restore a newer backup of group \
+                     {source}, or restore group {group} on all nodes with --below-height {height}, \
+                     and start a new plan"
+                );
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! Plans that a disaster recovery must refuse, and the remedies that its errors name.
+
+use crate::committee::rotate_keys;
+use crate::disaster_recovery::{recover_venue, run_on_nodes};
+use crate::harness::*;
+use crate::shard_move::start_dedicated_nodes;
+use qcx_cluster::{Cluster, Node};
+use qcx_protocol::codec;
+use qcx_replica::ordering::CertifiedBlock;
+use serde_json::{Value, json};
+use std::fs;
+
+const TRANSFER: &str = "transfer 100 USD --from 0 --to 1 -a 1";
+const ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
+
+#[track_caller]
+fn assert_refusal(workspace: &Workspace, node: &Node, arguments: &str, expected_text: &str) {
+    let command =
+        format!("disaster-recovery {arguments} --config {}", node.config_path().display());
+    workspace.assert_error(&command, 1, expected_text);
+}
+
+fn run_step(workspace: &Workspace, nodes: &[Node], arguments: &str) -> Value {
+    run_on_nodes(workspace, nodes, &format!("disaster-recovery {arguments}"))
+}
+
+fn back_up_stopped_nodes(workspace: &Workspace, cluster: &mut Cluster, location: &str) {
+    cluster.stop().unwrap();
+    run_on_nodes(workspace, &cluster.nodes, &format!("backup {location}"));
+}
+
+/// Account 1 has 100 USD in shard 0, also in the backup `older`. Shard N is in group N.
+fn start_two_groups() -> (Workspace, Cluster) {
+    let mut workspace = Workspace::start_custom_cluster(|spec| spec.group_count = 2);
+    let mut cluster = workspace.cluster.take().unwrap();
+    assert_eq!(cluster.genesis.shard_groups, cluster.genesis.list_groups());
+    workspace.run_command("deposit 100 USD --pair BTC-USD -a 1");
+    back_up_stopped_nodes(&workspace, &mut cluster, "older");
+    cluster.start().unwrap();
+    (workspace, cluster)
+}
+
+fn restore_groups(workspace: &Workspace, nodes: &mut [Node], locations: &[&str]) {
+    nodes.iter_mut().try_for_each(Node::wipe).unwrap();
+    for (group, location) in locations.iter().enumerate() {
+        run_on_nodes(workspace, nodes, &format!("restore {location} --group {group}"));
+    }
+}
+
+#[test]
+fn credit_from_a_dedicated_group_that_no_plan_lists_is_refused() {
+    let (workspace, mut cluster) = start_two_groups();
+    let topology = workspace.read_file("qcx-local/topology.toml");
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    workspace.run_command(TRANSFER);
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    workspace.write_file("qcx-local/topology.toml", topology);
+    let nodes = &mut cluster.nodes[..4];
+    for (location, expected) in
+        [("older", "of group 10000 is lost"), ("newer", "joined for group 10000")]
+    {
+        restore_groups(&workspace, nodes, &[location, "newer"]);
+        run_step(&workspace, nodes, &format!("join {location}.json"));
+        assert_refusal(&workspace, &nodes[0], &format!("approve {location}.json"), expected);
+    }
+}
+
+#[test]
+fn approver_finds_an_unbacked_credit_that_only_a_peer_holds() {
+    let (workspace, mut cluster) = start_two_groups();
+    workspace.run_command(TRANSFER);
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    restore_groups(&workspace, &mut cluster.nodes[..3], &["older", "older"]);
+    restore_groups(&workspace, &mut cluster.nodes[3..], &["older", "newer"]);
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "of group 0 is lost");
+
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    let bytes = hex::decode(plan["blocks"]["1"].as_str().unwrap()).unwrap();
+    let mut blocks: Vec<CertifiedBlock> = codec::decode(&bytes).unwrap();
+    blocks.iter_mut().for_each(|block| block.requests.clear());
+    plan["blocks"]["1"] = hex::encode(codec::encode(&blocks)).into();
+    workspace.write_file("plan.json", plan.to_string());
+    assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "Let operator 3 join again");
+
+    restore_groups(&workspace, &mut cluster.nodes[2..3], &["newer", "older"]);
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    workspace.assert_rejection(TRANSFER, "insufficient_escrow");
+    workspace.run_command("transfer 100 USD --from 1 --to 0 -a 1");
+}
+
+#[test]
+fn refused_steps_sign_no_second_version_and_replace_no_key() {
+    let (workspace, mut cluster) = start_two_groups();
+    workspace.run_command("deposit 50 USD --pair BTC-USD -a 1");
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    restore_groups(&workspace, &mut cluster.nodes, &["older", "older"]);
+    run_step(&workspace, &cluster.nodes, "join first.json");
+    workspace.write_file("copy.json", workspace.read_file("first.json"));
+    run_step(&workspace, &cluster.nodes, "approve first.json");
+    restore_groups(&workspace, &mut cluster.nodes[3..], &["newer", "newer"]);
+    run_step(&workspace, &cluster.nodes[3..], "join copy.json");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve copy.json", "another version");
+
+    let key = workspace.read_file("qcx-local/keys/operator-3-signing.key");
+    assert_refusal(&workspace, &cluster.nodes[3], "apply first.json", "this node holds height");
+    assert!(workspace.read_file("qcx-local/keys/operator-3-signing.key") == key);
+    workspace.assert_result("committee show", json!({"epoch": 0}));
+
+    run_step(&workspace, &cluster.nodes, "abandon first.json");
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    workspace.run_command("transfer 150 USD --from 0 --to 1 -a 1");
+}
+
+#[test]
+fn plan_with_a_withheld_approval_cannot_split_the_committee() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command(ORDER);
+    cluster.stop().unwrap();
+    run_step(&workspace, &cluster.nodes[..3], "join first.json");
+    run_step(&workspace, &cluster.nodes[1..3], "approve first.json");
+    workspace.write_file("private.json", workspace.read_file("first.json"));
+    run_step(&workspace, &cluster.nodes[..1], "approve private.json");
+
+    let nodes = &mut cluster.nodes[1..];
+    run_step(&workspace, nodes, "join second.json");
+    assert_refusal(&workspace, &nodes[0], "approve second.json", "a different change");
+    run_step(&workspace, nodes, "supersede second.json");
+    for node in &*nodes {
+        assert_refusal(&workspace, node, "approve second.json --faulty-operator 0", "be certified");
+    }
+    run_step(&workspace, nodes, "supersede first.json");
+    assert_eq!(run_step(&workspace, &nodes[..2], "abandon first.json")["is_abandoned"], false);
+    run_step(&workspace, &nodes[2..], "abandon first.json --faulty-operator 0");
+    assert_eq!(run_step(&workspace, &nodes[..2], "abandon first.json")["is_abandoned"], true);
+    recover_venue(&workspace, nodes);
+    workspace.assert_result("committee show", json!({"epoch": 6}));
+    nodes.iter_mut().try_for_each(Node::start).unwrap();
+    workspace.assert_result(ORDER, json!({"is_resubmission": true}));
+    workspace.run_command("order buy 1 BTC-USD -p 100 -a 2");
+}
+
+#[test]
+fn tip_that_the_other_replicas_cannot_reach_must_be_copied_to_them() {
+    let mut workspace = Workspace::start_funded_cluster();
+    run_on_nodes(&workspace, &workspace.cluster.as_ref().unwrap().nodes, "backup older");
+    rotate_keys(&mut workspace, "first", 0);
+    rotate_keys(&mut workspace, "second", 1);
+    workspace.run_command(ORDER);
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.nodes[3].restart().unwrap();
+    cluster.nodes[3].wait_until_ready(TIMEOUT).unwrap();
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    restore_groups(&workspace, &mut cluster.nodes[..3], &["older"]);
+    run_step(&workspace, &cluster.nodes, "join plan.json");
+    assert_refusal(&workspace, &cluster.nodes[0], "approve plan.json", "a backup of operator 3");
+
+    let directory = workspace.get_path(&format!("newer/{}", cluster.genesis.compute_cluster_id()));
+    for (source, seat) in [(3, 0), (0, 1)] {
+        let [source, destination] =
+            [source, seat].map(|seat| directory.join(format!("operator-{seat}")));
+        fs::remove_dir_all(&destination).unwrap();
+        fs::rename(source, destination).unwrap();
+        restore_groups(&workspace, &mut cluster.nodes[seat..=seat], &["newer"]);
+    }
+    recover_venue(&workspace, &cluster.nodes);
+    cluster.start().unwrap();
+    workspace.assert_result(ORDER, json!({"is_resubmission": true}));
+}
