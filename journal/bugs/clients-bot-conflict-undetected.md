@@ -4,9 +4,12 @@
 
 **Cause.** The executed record has no bot, so no comparison included it.
 
-**Fix.** The bot is in the record before the outcome, and `Account::get_bot` returns it. That record ends the previous update
-if a trade-only key signed the event or the leaf was full; the SDK then fetches that update. This needs no new rules version,
-and works for old events.
+**Fix.** A record before the outcome names the bot, and `Account::get_bot` returns it. That record is in an earlier update if a
+trade-only key signed the event or the leaf was full; the SDK then fetches it. This needs no new rules version, and works for old events.
+
+**Failed attempt.** The first version looked only at the last record before the outcome, but an order's own removals come
+between the two. Python also expected a bot on actions that cannot have one. Both gave a bot conflicts with its own events,
+which a model-run check of clients' records found. `test_calls_of_a_bot_do_not_conflict_with_themselves` covers them.
 
 **Cost.** A repeat can need a second lookup. Two trade-only keys that have the same number and content in flight together
 still both succeed, because neither receives the bot.

@@ -41,3 +41,18 @@ async def test_number_of_another_bot_is_a_conflict(maker):
     for other in (maker, maker.with_bot(2)):
         with pytest.raises(qcx.NumberConflictError):
             await other.set_dead_man_switch(PAIR, delay, number=7)
+
+
+async def test_calls_of_a_bot_do_not_conflict_with_themselves(maker):
+    bot = maker.with_bot(1)
+
+    async def run_calls():
+        return [
+            await bot.place_order(PAIR, "sell", 1, price=100, number=1),
+            await bot.place_order(PAIR, "buy", 1, price=100, number=2),  # Removes order 1.
+            await bot.replace_order(PAIR, 2, "buy", 2, price=99, number=3),
+            await bot.cancel_order(PAIR, 3, number=4),
+            await bot.withdraw_funds(PAIR, "USD", 1, "iban", number=5),
+        ]
+
+    assert await run_calls() == await run_calls()

@@ -91,6 +91,7 @@ async fn has_other_bot(
     execution: &Execution,
     bot: Option<NonZeroU8>,
 ) -> Result<bool, ClientError> {
+    let bot = bot.filter(|_| execution.event().action.can_have_bot());
     let (number, failure) =
         (execution.event().number, SubmissionFailure::Unknown { last_refusal: None });
     Ok(account.get_bot(execution).await.or(Err(ClientError::Submission { number, failure }))?

@@ -2,7 +2,7 @@
 
 use super::worker::{Reply, Worker};
 use super::{Client, Verified, extract_result};
-use crate::core::extract_bot;
+use crate::core::find_bot;
 use crate::{ClientError, Execution, OperatorSet, Origin, Pair, SubmissionFailure, SubmitOptions};
 use futures_channel::oneshot;
 use qcx_protocol::controls::AccountControls;
@@ -382,29 +382,26 @@ impl Account {
     /// Obtains the bot of an event of this account, which `Execution::event` omits. If that needs
     /// the account's previous update, the key must have the read scope.
     pub async fn get_bot(&self, execution: &Execution) -> Result<Option<NonZeroU8>, ClientError> {
-        if let Some(record) = execution.get_preceding_record() {
-            return Ok(extract_bot(record));
-        }
-        // Such a record would end the preceding leaf of the same batch.
-        let certified = execution.update();
-        let (Some(index @ 2..), 1.., true) = (
-            certified.update.feed_index,
-            certified.proof.leaf_index,
-            execution.event().action.can_have_bot(),
-        ) else {
+        if !execution.event().action.can_have_bot() {
             return Ok(None);
-        };
-        let (reply, receiver) = oneshot::channel();
-        self.send_command(certified.update.shard, move |worker, origin, options| {
-            worker.look_up_update(
-                origin,
-                index - 1,
-                options.deadline.unwrap_or(Timestamp::MAX),
-                reply,
-            );
-        });
-        let previous = receiver.await.unwrap_or(Err(ClientError::Stopped))?;
-        Ok(previous.update.records.last().and_then(extract_bot))
+        }
+        let (account, height) = (self.start_timeout(), execution.update().header().height);
+        let (mut certified, mut bot) = (execution.update().clone(), execution.find_bot());
+        // The records of one event are in consecutive leaves of one batch.
+        while bot.is_none()
+            && certified.header().height == height
+            && certified.proof.leaf_index > 0
+            && let Some(index @ 2..) = certified.update.feed_index
+        {
+            let (reply, receiver) = oneshot::channel();
+            account.send_command(certified.update.shard, move |worker, origin, options| {
+                let deadline = options.deadline.unwrap_or(Timestamp::MAX);
+                worker.look_up_update(origin, index - 1, deadline, reply);
+            });
+            certified = receiver.await.unwrap_or(Err(ClientError::Stopped))?;
+            bot = find_bot(&certified.update.records);
+        }
+        Ok(bot.flatten())
     }
 
     /// Reads all open orders in number order. Each page of 10,000 is a separate read; the height,

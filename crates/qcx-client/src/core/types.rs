@@ -201,17 +201,16 @@ impl Execution {
         self.get_fields().2
     }
 
-    /// The record before the outcome, which names the event's bot if it has one. `None` if that
-    /// record is in the account's previous update.
-    pub(crate) fn get_preceding_record(&self) -> Option<&Record> {
-        self.update.update.records[..self.record_index].last()
+    /// See `find_bot`.
+    pub(crate) fn find_bot(&self) -> Option<Option<NonZeroU8>> {
+        find_bot(&self.update.update.records[..self.record_index])
     }
 
     /// Whether this update shows other content or another bot than `submitted` has.
     pub(super) fn differs_from(&self, submitted: &Event) -> bool {
         let bot = extract_action_bot(&submitted.action);
         !submitted.executes_as(self.event())
-            || self.get_preceding_record().is_some_and(|record| extract_bot(record) != bot)
+            || self.find_bot().is_some_and(|executed_bot| executed_bot != bot)
     }
 
     /// The event's trades. Their time is that of the update's header.
@@ -243,8 +242,14 @@ pub fn extract_action_bot(action: &Action) -> Option<NonZeroU8> {
     }
 }
 
-pub(crate) fn extract_bot(record: &Record) -> Option<NonZeroU8> {
-    if let Record::Bot { bot, .. } = *record { NonZeroU8::new(bot) } else { None }
+/// Finds the bot of the event whose outcome follows `records`. Its record precedes the removals that
+/// the event causes. The outer `None` means that the search must continue in the previous update.
+pub(crate) fn find_bot(records: &[Record]) -> Option<Option<NonZeroU8>> {
+    records.iter().rev().find_map(|record| match *record {
+        Record::Bot { bot, .. } => Some(NonZeroU8::new(bot)),
+        Record::Executed { .. } => Some(None),
+        _ => None,
+    })
 }
 
 /// Why a submission has no outcome. Resubmitting the same number is always safe.

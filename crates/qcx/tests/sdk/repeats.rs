@@ -12,7 +12,9 @@ fn bot_of_an_earlier_event_is_found_whichever_key_signed_it() {
     for signer in [owner.clone(), fixture.client.open_account(owner.id(), key)] {
         for bot in [None, NonZeroU8::new(1)] {
             let account = bot.map_or(signer.clone(), |bot| signer.with_bot(bot));
-            let original = account.set_dead_man_switch(shard, None).wait().unwrap();
+            // The removal of this order lies between the next one's bot and its outcome.
+            fixture.place_order(owner, Side::Sell, "5", "1").wait().unwrap();
+            let original = fixture.place_order(&account, Side::Buy, "5", "1").wait().unwrap();
             let repeat = owner.submit_event(shard, original.event().clone()).wait().unwrap();
             assert_eq!(owner.get_bot(&repeat).wait().unwrap(), bot);
         }
