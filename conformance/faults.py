@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from signal import SIGCONT, SIGSTOP
@@ -32,6 +33,7 @@ class Faults:
             self.kill_all_nodes,
             self.fail_back_from_paused_gateway,
             self.erase_gateway_disk_during_stall,
+            self.stall_two_active_gateways,
         ]:
             self._venue.phase = inject_fault.__name__
             await inject_fault()
@@ -77,6 +79,7 @@ class Faults:
     async def erase_gateway_disk(self) -> None:
         await self._venue.kill_gateway("primary")
         shutil.rmtree(self._venue.gateway_directory / "primary")
+        self._venue.fix_sessions.pop("primary", None)
         await self._venue.start_gateway("primary")
 
     async def fail_over_gateway(self) -> None:
@@ -89,11 +92,13 @@ class Faults:
     async def fail_back_from_paused_gateway(self) -> None:
         """The primary starts from an old disk, and the secondary resumes with unread requests."""
         secondary = self._venue.gateways["secondary"]
+        paused_at = time.time()
         secondary.send_signal(SIGSTOP)
         await asyncio.sleep(IN_FLIGHT_DELAY_S)
         await self._venue.start_gateway("primary")
         await self._wait_for_progress()
         secondary.send_signal(SIGCONT)
+        self._venue.gateway_pauses.append((paused_at, time.time()))
         await self._wait_for_progress()
         await self._venue.kill_gateway("secondary")
 
@@ -103,3 +108,12 @@ class Faults:
             await asyncio.sleep(IN_FLIGHT_DELAY_S)
             await self.erase_gateway_disk()
             await asyncio.sleep(IN_FLIGHT_DELAY_S)
+
+    async def stall_two_active_gateways(self) -> None:
+        """Each attempt of the REST and WebSocket accounts goes to either gateway."""
+        self._venue.second_addresses = await self._venue.spawn_gateway("secondary")
+        await self._wait_for_progress()
+        await self.pause_two_nodes()
+        await self._wait_for_progress()
+        self._venue.second_addresses = {}
+        await self._venue.kill_gateway("secondary")

@@ -6,9 +6,11 @@ from decimal import Decimal
 
 from record import Attempt, Status
 from run import InterfaceRecord
+from venue import REQUEST_TIMEOUT_S
 
 # The tolerated difference between consensus time and this machine's clock.
 CLOCK_TOLERANCE_S = 1
+EXPIRY_TOLERANCE_S = 0.05
 
 
 def group_attempts(record: InterfaceRecord) -> dict[int, list[Attempt]]:
@@ -23,7 +25,10 @@ def group_attempts(record: InterfaceRecord) -> dict[int, list[Attempt]]:
 def check_documented_answers(record: InterfaceRecord) -> Iterator[str]:
     yield from record.protocol_errors
     for attempt in record.attempts:
-        if attempt.answer.status == Status.ERROR:
+        request = attempt.request
+        is_cancellation = request.is_pipelined and request.kind == "cancel"
+        has_no_target = is_cancellation and not record.history.executions[request.target]
+        if attempt.answer.status == Status.ERROR and not has_no_target:
             yield f"a valid request got an error: {attempt}"
 
 
@@ -72,14 +77,37 @@ def check_no_false_denial(record: InterfaceRecord) -> Iterator[str]:
             yield f"denied, but the history has {executions[0]}: {attempts}"
 
 
+def compute_deadline(record: InterfaceRecord, attempt: Attempt) -> float:
+    """Returns the latest time at which `attempt` may execute."""
+    if attempt.answer.status != Status.DISCONNECTED:
+        return attempt.answered_at
+    # A request in the socket of a paused gateway has no timeout yet.
+    resume_times = [end for start, end in record.gateway_pauses if start < attempt.answered_at]
+    return max([attempt.answered_at, *resume_times]) + REQUEST_TIMEOUT_S + CLOCK_TOLERANCE_S
+
+
+def check_call_order(record: InterfaceRecord) -> Iterator[str]:
+    """The attempts of one connection that execute do so in the order of sending."""
+    executed = []
+    for number, attempts in group_attempts(record).items():
+        failures = (Status.NOT_EXECUTED, Status.UNAVAILABLE)
+        attempt = next((item for item in attempts if item.answer.status not in failures), None)
+        if attempt and attempt.answer.status == Status.FINAL and attempt.answer.connection_id:
+            executed += [(attempt, item) for item in record.history.executions[number]]
+    last_sequences: Counter[tuple[int | None, int]] = Counter()
+    for attempt, execution in sorted(executed, key=lambda item: item[0].sent_at):
+        key = (attempt.answer.connection_id, attempt.request.shard)
+        if execution.values["sequence"] < last_sequences[key]:
+            yield f"executed before the earlier call with sequence {last_sequences[key]}: {attempt}"
+        last_sequences[key] = execution.values["sequence"]
+
+
 def check_expiry(record: InterfaceRecord) -> Iterator[str]:
     """A request does not execute after the interface has reported its last attempt's timeout."""
     for number, attempts in group_attempts(record).items():
-        # A request in the socket of a paused gateway has no timeout yet.
-        if any(attempt.answer.status == Status.DISCONNECTED for attempt in attempts):
-            continue
+        deadline = max(compute_deadline(record, attempt) for attempt in attempts)
         for execution in record.history.executions[number]:
-            if (delay_s := execution.time - attempts[-1].answered_at) > CLOCK_TOLERANCE_S:
+            if (delay_s := execution.time - deadline) > EXPIRY_TOLERANCE_S:
                 yield f"executed {delay_s:.1f} s after {attempts[-1]}"
 
 
@@ -134,6 +162,7 @@ CHECKS = [
     check_at_most_once,
     check_no_false_denial,
     check_expiry,
+    check_call_order,
     check_reads,
     check_streamed_fills,
     check_balances,

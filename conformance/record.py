@@ -28,6 +28,8 @@ class Request:
     price: str = "1000"
     time_in_force: Literal["gtc", "ioc"] = "gtc"
     target: int = 0
+    # Whether the request must use the adapter's ordered connection.
+    is_pipelined: bool = False
 
     @property
     def pair(self) -> str:
@@ -55,6 +57,8 @@ class Answer:
     status: Status
     values: Json = field(default_factory=dict)
     message: str = ""
+    # Set if the attempts with this value execute in the order of sending.
+    connection_id: int | None = None
 
 
 @dataclass(frozen=True)

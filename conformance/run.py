@@ -29,6 +29,7 @@ class InterfaceRecord:
     protocol_errors: list[str]
     history: AccountHistory
     final_balances: list[Json]
+    gateway_pauses: list[tuple[float, float]]
 
 
 @dataclass
@@ -68,8 +69,12 @@ async def run_workload(venue: Venue, clients: dict[str, Client]) -> None:
         async with asyncio.TaskGroup() as tasks:
             runs = [tasks.create_task(worker.run_scenarios(stop)) for worker in workers]
             runs += [tasks.create_task(worker.send_without_retry(stop)) for worker in workers]
-            await Faults(venue, lambda: wait_for_progress(venue, workers)).inject_all()
-            stop.set()
+            runs += [tasks.create_task(worker.cancel_without_waiting(stop)) for worker in workers]
+            try:
+                await Faults(venue, lambda: wait_for_progress(venue, workers)).inject_all()
+            finally:
+                # Before Python 3.12, `wait_for` can swallow the cancellation of a worker.
+                stop.set()
             await asyncio.wait_for(asyncio.gather(*runs), STEP_TIMEOUT_S)
     finally:
         for name, client in clients.items():
@@ -97,7 +102,9 @@ async def collect_record(name: str, client: Client) -> InterfaceRecord:
         await wait_until(lambda: len(adapter.streamed_fills) >= len(history.fills))
         fills = adapter.streamed_fills
     balances = (await venue.run_command(f"balance --account {adapter.account}"))["balances"]
-    return InterfaceRecord(client.attempts, fills, adapter.protocol_errors, history, balances)
+    return InterfaceRecord(
+        client.attempts, fills, adapter.protocol_errors, history, balances, venue.gateway_pauses
+    )
 
 
 async def read_candles(venue: Venue, account: int, pair: str) -> list[Json]:

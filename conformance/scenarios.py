@@ -15,6 +15,7 @@ from venue import DEPOSIT_AMOUNT
 RETRY_DELAY_S = 0.1
 MAX_SCENARIO_DELAY_S = 0.1
 MAX_ORDER_INTERVAL_S = 2
+PIPELINED_ORDER_INTERVAL_S = 1
 
 
 class Client:
@@ -78,6 +79,16 @@ class Worker:
             await self._read_order(order)
             await self._execute_request(self._create_change("cancel", order))
             await self._read_order(order)
+
+    async def cancel_without_waiting(self, stop: asyncio.Event) -> None:
+        """Sends orders that rest, each directly followed by its cancellation."""
+        async with asyncio.TaskGroup() as tasks:
+            while self.client.adapter.keeps_call_order and not stop.is_set():
+                order = self.client.create_request("place", self.shard, is_pipelined=True)
+                cancellation = replace(self._create_change("cancel", order), is_pipelined=True)
+                for request in (order, cancellation):
+                    tasks.create_task(self.client.send_request(request))
+                await asyncio.sleep(PIPELINED_ORDER_INTERVAL_S)
 
     async def exceed_escrow(self) -> None:
         order = self.client.create_request("place", self.shard)

@@ -8,6 +8,7 @@ import os
 import re
 import signal
 from asyncio.subprocess import PIPE, Process
+from dataclasses import dataclass
 from pathlib import Path
 
 from record import PAIRS, Json
@@ -20,6 +21,14 @@ STEP_TIMEOUT_S = 60
 DEPOSIT_AMOUNT = 10**9
 
 
+@dataclass
+class FixSession:
+    """The initiator's sequence numbers."""
+
+    next_outbound: int = 1
+    next_inbound: int = 1
+
+
 class Venue:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -28,6 +37,13 @@ class Venue:
         self.gateways: dict[str, Process] = {}
         # The addresses of the gateway that started last.
         self.addresses: Json = {}
+        # The addresses of a further active gateway.
+        self.second_addresses: Json = {}
+        # By the name of the gateway's data directory.
+        self.fix_sessions: dict[str, FixSession] = {}
+        self.gateway_name = ""
+        # The times at which a gateway was paused and resumed.
+        self.gateway_pauses: list[tuple[float, float]] = []
         self.phase = "start"
 
     async def spawn_command(self, command: str, timeout_s: int = STEP_TIMEOUT_S) -> Process:
@@ -66,6 +82,10 @@ class Venue:
 
     async def start_gateway(self, name: str) -> None:
         """Starts a gateway with the data directory `name`, and directs new connections to it."""
+        self.addresses, self.gateway_name = await self.spawn_gateway(name), name
+
+    async def spawn_gateway(self, name: str) -> Json:
+        """Returns the gateway's addresses."""
         config = (self.gateway_directory / "gateway.toml").read_text()
         timeout_ms = REQUEST_TIMEOUT_S * 1000
         settings = {"data_directory": name, "request_timeout_ms": timeout_ms, "can_withdraw": True}
@@ -77,7 +97,7 @@ class Venue:
         assert process.stdout
         report = await asyncio.wait_for(process.stdout.readline(), STEP_TIMEOUT_S)
         assert b"http_address" in report, f"gateway {name} did not start: {report.decode()}"
-        self.addresses = json.loads(report)
+        return dict(json.loads(report))
 
     async def kill_gateway(self, name: str) -> None:
         await kill_process(self.gateways.pop(name))

@@ -4,6 +4,7 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import AsyncExitStack
+from dataclasses import replace
 from typing import ClassVar
 
 import aiohttp
@@ -21,6 +22,7 @@ class Adapter(ABC):
     unsupported_kinds: ClassVar[tuple[Kind, ...]] = ()
     uses_gateway: ClassVar[bool] = False
     streams_fills: ClassVar[bool] = False
+    keeps_call_order: ClassVar[bool] = False
 
     def __init__(self, venue: Venue, account: int) -> None:
         self.venue = venue
@@ -39,6 +41,7 @@ class Adapter(ABC):
 class PendingCalls:
     def __init__(self) -> None:
         self._futures: dict[Hashable, asyncio.Future[Answer]] = {}
+        self._connection_count = 0
 
     async def wait_for_answer(self, key: Hashable, send: Awaitable[None], timeout_s: int) -> Answer:
         self._futures[key] = asyncio.get_running_loop().create_future()
@@ -52,17 +55,21 @@ class PendingCalls:
 
     def set_answer(self, key: Hashable, answer: Answer) -> None:
         if (future := self._futures.get(key)) and not future.done():
-            future.set_result(answer)
+            future.set_result(replace(answer, connection_id=self._connection_count or None))
+
+    def fail_calls(self, message: str) -> None:
+        for key in self._futures:
+            self.set_answer(key, Answer(Status.DISCONNECTED, message=message))
 
     async def maintain_connection(self, run_connection: Callable[[], Awaitable[None]]) -> None:
         while True:
+            self._connection_count += 1
             message = "the gateway closed the connection"
             try:
                 await run_connection()
             except CONNECTION_ERRORS as error:
                 message = repr(error)
-            for key in self._futures:
-                self.set_answer(key, Answer(Status.DISCONNECTED, message=message))
+            self.fail_calls(message)
             await asyncio.sleep(RECONNECT_DELAY_S)
 
 

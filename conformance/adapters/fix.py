@@ -1,7 +1,7 @@
-"""A FIX 4.4 initiator that resets its sequence numbers at each Logon."""
+"""A FIX 4.4 initiator that resets its sequence numbers only for a new data directory."""
 
 import asyncio
-import itertools
+import time
 from contextlib import AsyncExitStack
 from enum import IntEnum
 from typing import TypeAlias
@@ -9,6 +9,7 @@ from typing import TypeAlias
 import simplefix
 
 from record import Answer, Json, Request, Status, StreamedFill, format_decimal
+from venue import REQUEST_TIMEOUT_S, FixSession
 
 from .base import GATEWAY_TIMEOUT_S, Adapter, PendingCalls, stop_task
 
@@ -16,19 +17,23 @@ Fields: TypeAlias = dict[int, str]
 
 
 class Tag(IntEnum):
+    BEGIN_SEQ_NO = 7
     BEGIN_STRING = 8
     BODY_LENGTH = 9
     CHECK_SUM = 10
     CL_ORD_ID = 11
+    END_SEQ_NO = 16
     EXEC_ID = 17
     LAST_PX = 31
     LAST_QTY = 32
     MSG_SEQ_NUM = 34
     MSG_TYPE = 35
+    NEW_SEQ_NO = 36
     ORDER_QTY = 38
     ORD_STATUS = 39
     ORD_TYPE = 40
     ORIG_CL_ORD_ID = 41
+    POSS_DUP_FLAG = 43
     PRICE = 44
     SENDER_COMP_ID = 49
     SENDING_TIME = 52
@@ -43,6 +48,8 @@ class Tag(IntEnum):
     ORD_REJ_REASON = 103
     HEART_BT_INT = 108
     TEST_REQ_ID = 112
+    ORIG_SENDING_TIME = 122
+    GAP_FILL_FLAG = 123
     RESET_SEQ_NUM_FLAG = 141
     EXEC_TYPE = 150
     LEAVES_QTY = 151
@@ -62,6 +69,8 @@ TRANSMISSION_TAGS = (
     Tag.MSG_SEQ_NUM,
     Tag.SENDING_TIME,
     Tag.POSS_RESEND,
+    Tag.POSS_DUP_FLAG,
+    Tag.ORIG_SENDING_TIME,
 )
 
 
@@ -116,22 +125,27 @@ class FixAdapter(Adapter):
     unsupported_kinds = ("withdraw", "transfer")
     uses_gateway = True
     streams_fills = True
+    keeps_call_order = True
 
     async def open_resources(self, stack: AsyncExitStack) -> None:
         self._calls, self._is_logged_on = PendingCalls(), False
         self._report_bodies: dict[str, Fields] = {}
         self._final_order_ids: set[str] = set()
+        self._pending_order_ids: set[str] = set()
+        self._send_times: dict[str, float] = {}
         task = asyncio.create_task(self._calls.maintain_connection(self._run_connection))
         stack.push_async_callback(stop_task, task)
 
     async def _run_connection(self) -> None:
         host, port = self.venue.addresses["fix_address"].split(":")
+        self._gateway_name = self.venue.gateway_name
         reader, self._writer = await asyncio.open_connection(host, port)
-        self._sequence_numbers = itertools.count(1)
+        session = self.venue.fix_sessions.get(self._gateway_name)
+        self._session, self._is_resend_requested = session or FixSession(), False
         logon: Fields = {
             Tag.ENCRYPT_METHOD: "0",
             Tag.HEART_BT_INT: "3",
-            Tag.RESET_SEQ_NUM_FLAG: "Y",
+            Tag.RESET_SEQ_NUM_FLAG: "N" if session else "Y",
             Tag.PASSWORD: self.venue.get_token(self.account),
         }
         parser = simplefix.FixParser()
@@ -140,7 +154,7 @@ class FixAdapter(Adapter):
             while data := await asyncio.wait_for(reader.read(1 << 16), GATEWAY_TIMEOUT_S):
                 parser.append_buffer(data)
                 while (message := parser.get_message()) is not None:
-                    await self._handle_message(
+                    await self._check_sequence(
                         {int(tag): text.decode() for tag, text in message.pairs}
                     )
         finally:
@@ -155,23 +169,54 @@ class FixAdapter(Adapter):
             Tag.MSG_TYPE: message_type,
             Tag.SENDER_COMP_ID: f"account-{self.account}",
             Tag.TARGET_COMP_ID: "QCX",
-            Tag.MSG_SEQ_NUM: str(next(self._sequence_numbers)),
+            Tag.MSG_SEQ_NUM: str(self._session.next_outbound),
         }
+        self._session.next_outbound += Tag.MSG_SEQ_NUM not in fields
         for tag, value in (header | fields).items():
             message.append_pair(int(tag), value)
         self._writer.write(message.encode())
         await self._writer.drain()
 
+    async def _check_sequence(self, fields: Fields) -> None:
+        """Handles the expected message. A later one is dropped and requested again."""
+        session, sequence = self._session, int(fields[Tag.MSG_SEQ_NUM])
+        if fields[Tag.MSG_TYPE] == "A":
+            self._is_logged_on, self._logon_sequence = True, sequence
+            self.venue.fix_sessions[self._gateway_name] = session
+        elif fields[Tag.MSG_TYPE] == "2":
+            # The scenarios repeat their requests themselves.
+            gap_fill: Fields = {
+                Tag.MSG_SEQ_NUM: fields[Tag.BEGIN_SEQ_NO],
+                Tag.POSS_DUP_FLAG: "Y",
+                Tag.ORIG_SENDING_TIME: fields[Tag.SENDING_TIME],
+                Tag.GAP_FILL_FLAG: "Y",
+                Tag.NEW_SEQ_NO: str(session.next_outbound),
+            }
+            await self._send_message("4", gap_fill)
+            self._calls.fail_calls("the gateway has skipped the request")
+        if sequence == session.next_inbound:
+            session.next_inbound = int(fields.get(Tag.NEW_SEQ_NO, sequence + 1))
+            await self._handle_message(fields)
+        elif sequence > session.next_inbound and not self._is_resend_requested:
+            self._is_resend_requested = True
+            bounds: Fields = {Tag.BEGIN_SEQ_NO: str(session.next_inbound), Tag.END_SEQ_NO: "0"}
+            await self._send_message("2", bounds)
+        elif sequence < session.next_inbound and fields.get(Tag.POSS_DUP_FLAG) != "Y":
+            self.protocol_errors.append(f"expected MsgSeqNum {session.next_inbound}: {fields}")
+
+    def _is_earlier_denial(self, order_id: str) -> bool:
+        """Whether a denial follows a Pending report. The latest attempt's needs a full timeout."""
+        elapsed_s = time.monotonic() - self._send_times[order_id]
+        return order_id in self._pending_order_ids and elapsed_s < REQUEST_TIMEOUT_S
+
     async def _handle_message(self, fields: Fields) -> None:
         if self._check_repetition(fields):
             return
         match fields[Tag.MSG_TYPE]:
-            case "A":
-                self._is_logged_on = True
             case "1":
                 await self._send_message("0", {Tag.TEST_REQ_ID: fields[Tag.TEST_REQ_ID]})
-            case "2" | "3":
-                self.protocol_errors.append(f"unexpected ResendRequest or Reject: {fields}")
+            case "3":
+                self.protocol_errors.append(f"unexpected Reject: {fields}")
             case "8" if fields[Tag.EXEC_TYPE] == "F":
                 self._record_fill(fields)
             case "8" | "9" | "j":
@@ -183,7 +228,12 @@ class FixAdapter(Adapter):
                 answer = Answer(*classify_message(fields), message=str(fields))
                 if answer.status == Status.FINAL and not is_read:
                     self._final_order_ids.add(order_id)
-                self._calls.set_answer((order_id, is_read), answer)
+                if answer.status == Status.UNKNOWN:
+                    self._pending_order_ids.add(order_id)
+                if answer.status == Status.NOT_EXECUTED and self._is_earlier_denial(order_id):
+                    return
+                if int(fields[Tag.MSG_SEQ_NUM]) > self._logon_sequence:
+                    self._calls.set_answer((order_id, is_read), answer)
 
     def _check_repetition(self, fields: Fields) -> bool:
         """Returns whether `fields` repeats a certified report, which must have an equal body."""
@@ -208,5 +258,6 @@ class FixAdapter(Adapter):
             return Answer(Status.UNAVAILABLE, message="the session is not logged on")
         message_type, fields = create_message(request)
         key = (fields[Tag.CL_ORD_ID], request.kind == "read")
+        self._send_times[str(request.number)] = time.monotonic()
         send = self._send_message(message_type, fields)
         return await self._calls.wait_for_answer(key, send, GATEWAY_TIMEOUT_S)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 from contextlib import AsyncExitStack
 
 import aiohttp
@@ -55,11 +56,20 @@ class RestAdapter(Adapter):
             timeout=aiohttp.ClientTimeout(total=GATEWAY_TIMEOUT_S),
         )
         self._session = await stack.enter_async_context(session)
+        self._random = random.Random(self.account)
 
-    def _get_url(self, path: str) -> str:
-        return f"http://{self.venue.addresses['http_address']}/v1/{path}"
+    def _choose_second_gateway(self, request: Request) -> Json:
+        """Returns no addresses if the attempt goes to the first gateway."""
+        is_second = not request.is_pipelined and self._random.random() < 0.5
+        return self.venue.second_addresses if is_second else {}
+
+    def _get_url(self, path: str, addresses: Json | None = None) -> str:
+        return f"http://{(addresses or self.venue.addresses)['http_address']}/v1/{path}"
 
     async def send_request(self, request: Request) -> Answer:
+        return await self._send_over_http(request, self._choose_second_gateway(request))
+
+    async def _send_over_http(self, request: Request, addresses: Json) -> Answer:
         target = f"orders/client:{request.target}"
         method, path = {
             "place": ("POST", "orders"),
@@ -70,8 +80,9 @@ class RestAdapter(Adapter):
             "read": ("GET", target),
         }[request.kind]
         body = create_parameters(request) if method == "POST" else None
+        url = self._get_url(path, addresses)
         try:
-            async with self._session.request(method, self._get_url(path), json=body) as response:
+            async with self._session.request(method, url, json=body) as response:
                 return parse_answer(await response.json())
         except CONNECTION_ERRORS as error:
             return Answer(Status.DISCONNECTED, message=repr(error))
@@ -82,6 +93,7 @@ class WebSocketAdapter(RestAdapter):
 
     unsupported_kinds = ("withdraw", "transfer")
     streams_fills = True
+    keeps_call_order = True
 
     async def open_resources(self, stack: AsyncExitStack) -> None:
         await super().open_resources(stack)
@@ -120,8 +132,8 @@ class WebSocketAdapter(RestAdapter):
         ]
 
     async def send_request(self, request: Request) -> Answer:
-        if request.kind == "read":
-            return await super().send_request(request)
+        if (addresses := self._choose_second_gateway(request)) or request.kind == "read":
+            return await self._send_over_http(request, addresses)
         if self._socket is None or self._socket.closed:
             return Answer(Status.UNAVAILABLE, message="the WebSocket is not connected")
         call: Json = {
