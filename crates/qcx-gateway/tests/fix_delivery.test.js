@@ -195,3 +195,17 @@ test("a request that expired gets its final answer, also after a reload", async 
   venue.runCommand("cluster up");
   await new FixClient(venue).assertLogon(`34=${first.nextSequence}`, "35=A", "150=C|11=a");
 });
+
+test("a repetition that may have crossed an Expired report does not execute", async (context) => {
+  const venue = await addProxiedGateway(context, await Venue.start(context), (config) =>
+    config.replace(`${TIMEOUT_MS}`, "2000"),
+  );
+  await waitUntil(async () => (await venue.sendRequest(SELLER, "GET", "orders")).orders);
+  const client = new FixClient(venue);
+  await client.assertLogon("141=Y", "35=A");
+  venue.proxy.setState("closed");
+  await client.assertExchange("D", ASK, "150=A");
+  venue.proxy.setState("open");
+  await client.assertAnswers("150=C");
+  await client.assertExchange("D", ASK, "150=C");
+});

@@ -8,10 +8,13 @@ use crate::values::OrderId;
 use qcx_client::ClientError;
 use qcx_protocol::ShardId;
 use qcx_protocol::event::Event;
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+/// A repetition that arrives this soon after a late refusal is refused too. The two may have crossed
+/// on the network, and the client then takes the refusal for the repetition's answer.
+pub const LATE_DENIAL_PERIOD: Duration = Duration::from_secs(2);
 
 pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
 
@@ -89,6 +92,8 @@ pub struct Queues {
     /// The serial and `late_reply` of each call that has timed out. A repetition removes the entry,
     /// because the client would take that call's result for the repetition's.
     pub late_replies: foldhash::HashMap<RequestKey, (u64, Reply)>,
+    /// When each `late_reply` of the last `LATE_DENIAL_PERIOD` received a refusal.
+    pub late_denial_times: foldhash::HashMap<RequestKey, Instant>,
     /// The shard of each call in `clients`, by client order ID and serial.
     active_ids: BTreeMap<(Arc<str>, u64), Option<ShardId>>,
     active_count: usize,
@@ -117,11 +122,15 @@ impl Queues {
         }
     }
 
-    pub fn take_reply(&mut self, mut call: Call) -> Option<Reply> {
-        call.reply.take().or_else(|| match self.late_replies.entry(call.compute_key()) {
-            Entry::Occupied(entry) if entry.get().0 == call.serial => Some(entry.remove().1),
-            _ => None,
-        })
+    pub fn has_late_reply(&self, call: &Call) -> bool {
+        self.late_replies.get(&call.compute_key()).is_some_and(|entry| entry.0 == call.serial)
+    }
+
+    pub fn take_reply(&mut self, call: Call) -> Option<Reply> {
+        if call.reply.is_none() && self.has_late_reply(&call) {
+            return self.late_replies.remove(&call.compute_key()).map(|(_, reply)| reply);
+        }
+        call.reply
     }
 
     /// Finds the first call with `id` that precedes `end_serial`, and returns its shard.

@@ -9,6 +9,7 @@ use super::submission::MAX_PENDING_COUNT;
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use std::task::{Poll, ready};
+use std::time::Instant;
 
 /// Far below a connection's limit on unanswered calls, so that its cancellations are still read.
 const MAX_OVERLOADED_COUNT: usize = 1024;
@@ -35,7 +36,13 @@ impl Dispatcher<'_> {
 
     fn confirm_refusal(&mut self, refused: RefusedCall) {
         match self.poll_refusal(&refused) {
-            Poll::Ready(result) => self.answer_call(refused.call, result),
+            Poll::Ready(result) => {
+                let (call, queues) = (refused.call, &mut self.state.queues);
+                if call.reply.is_none() && queues.has_late_reply(&call) {
+                    queues.late_denial_times.insert(call.compute_key(), Instant::now());
+                }
+                self.answer_call(call, result);
+            }
             Poll::Pending => self.state.queues.refused.push(refused),
         }
     }

@@ -3,7 +3,7 @@
 use super::command::{Command, Request, Source, check_client_order_id};
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
-use super::queue::{Call, RefusedCall, Reply};
+use super::queue::{Call, LATE_DENIAL_PERIOD, RefusedCall, Reply};
 use super::report::Completion;
 use super::state::{describe_conflict, describe_timeout, describe_unknown_outcome};
 use crate::clients::{Principal, Protocol};
@@ -147,6 +147,10 @@ impl Dispatcher<'_> {
                 "too many requests are waiting for the venue or the disk; nothing was sent";
             return Err(ErrorCode::Overloaded.with_message(message));
         }
+        let denials = &state.queues.late_denial_times;
+        if !denials.is_empty() && denials.contains_key(&call.compute_key()) {
+            return Err(describe_timeout());
+        }
         if let Some(id) = client_order_id {
             if admission.is_none() && state.queues.find_active_id(id, call.serial).is_some() {
                 return Ok(());
@@ -188,12 +192,10 @@ impl Dispatcher<'_> {
                 }
             }
         }
-        queues.refused.retain(|RefusedCall { call, .. }| {
-            call.reply.is_some()
-                || queues
-                    .late_replies
-                    .get(&call.compute_key())
-                    .is_some_and(|late| late.0 == call.serial)
-        });
+        let mut refused = std::mem::take(&mut queues.refused);
+        refused
+            .retain(|RefusedCall { call, .. }| call.reply.is_some() || queues.has_late_reply(call));
+        queues.refused = refused;
+        queues.late_denial_times.retain(|_, time| now < *time + LATE_DENIAL_PERIOD);
     }
 }
