@@ -17,9 +17,10 @@ use crate::replica::decode_wal_records;
 use crate::shard_move::FinalState;
 use crate::wal_writer::{VotingState, WalRecord};
 use qcx_consensus::{
-    Block, BlockId, Certificates, QuorumCertificate, SafetyState, View, VoteStatement,
-    select_leader,
+    Block, BlockId, Certificates, QuorumCertificate, SafetyState, TimeoutCertificate, TimeoutShare,
+    TimeoutStatement, View, VoteStatement, select_leader,
 };
+use qcx_protocol::committee::OperatorSignature;
 use qcx_protocol::event::Action;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::outcome::{Leaf, Outcome, Record};
@@ -31,6 +32,32 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+
+/// More views than a chain has between two recoveries: 34 years at 1,000 views per second.
+const RECOVERY_VIEW_STEP: View = 1 << 40;
+
+/// The timeout that each operator signs together with its vote for `anchor`. It ends every view of
+/// the lost chain, so an operator that keeps its key never signs twice for one view.
+pub fn create_anchor_timeout(anchor: &VoteStatement) -> TimeoutStatement {
+    let VoteStatement { epoch, group, block, .. } = *anchor;
+    let view = View::from(epoch).saturating_mul(RECOVERY_VIEW_STEP);
+    TimeoutStatement { epoch, group, view, high_qc_view: block.view }
+}
+
+/// `signatures` are those of `create_anchor_timeout`. They are not verified.
+pub fn create_anchor_tc(
+    anchor: &VoteStatement,
+    signatures: &[OperatorSignature],
+) -> TimeoutCertificate {
+    let TimeoutStatement { epoch, view, high_qc_view, .. } = create_anchor_timeout(anchor);
+    let shares = signatures.iter().map(|&OperatorSignature { operator, signature }| TimeoutShare {
+        operator,
+        epoch,
+        high_qc_view,
+        signature,
+    });
+    TimeoutCertificate { view, shares: shares.collect() }
+}
 
 /// The highest certified block that a disk holds together with its requests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -286,6 +313,7 @@ impl ChainTip {
         &self,
         disk: Arc<dyn Disk>,
         anchor_qc: QuorumCertificate,
+        anchor_tc: TimeoutCertificate,
     ) -> Result<(), ReplicaError> {
         let (records, epoch) = (read_wal_records(&*disk)?, anchor_qc.statement.epoch);
         if records.iter().flat_map(list_certificates).any(|qc| qc.statement.epoch >= epoch) {
@@ -298,7 +326,7 @@ impl ChainTip {
             Some(_) => self.certificate.clone(),
             None => QuorumCertificate::genesis(anchor_qc.statement.group),
         };
-        let certificates = Certificates { high_qc: anchor_qc, commit_qc, high_tc: None };
+        let certificates = Certificates { high_qc: anchor_qc, commit_qc, high_tc: Some(anchor_tc) };
         let tip_view = self.certificate.view();
         let mut merged = WalRecord::new(Some(voting), certificates);
         let surviving =
@@ -346,8 +374,8 @@ fn list_certificates(record: &WalRecord) -> impl Iterator<Item = &QuorumCertific
 
 fn describe_missing_batch(height: Height) -> io::Error {
     io::Error::other(format!(
-        "history lacks the batch at height {height}; restore the group from a backup, which may \
-         be another operator's"
+        "history lacks the batch at height {height}; restore the group from a backup and its \
+         archive, which may be another operator's"
     ))
 }
 

@@ -128,6 +128,7 @@ impl Replica {
         history.prepare_replay(header);
         let height = header.map_or(0, |header| header.height);
         tracing::info!(%group, height, "loaded the newest checkpoint");
+        let checkpoints = checkpoints.with_lost_peer(config.ordering.lost_peer);
         let verification = Verification::new(&context);
         Ok(Self {
             ordering: Box::new(Ordering::new(

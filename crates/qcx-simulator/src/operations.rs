@@ -4,7 +4,7 @@ use crate::{GROUP, NodeIndex, Simulation};
 use qcx_consensus::QuorumCertificate;
 use qcx_protocol::testing::{append_test_change, derive_test_key, sign_as_test_committee};
 use qcx_protocol::{CommitteeChain, OperatorId, QUORUM};
-use qcx_replica::disaster_recovery::ChainTip;
+use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc, create_anchor_timeout};
 use qcx_storage::{Disk, MemoryDisk};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +57,10 @@ impl Simulation {
         let statement = tip.create_anchor_statement(chain.epoch());
         let signatures = sign_as_test_committee(&chain, seats, &statement);
         let certificate = QuorumCertificate { statement, signatures };
+        let timeouts = sign_as_test_committee(&chain, seats, &create_anchor_timeout(&statement));
+        let tc = create_anchor_tc(&statement, &timeouts);
         for node in &self.nodes[..QUORUM] {
-            tip.install_anchor(Arc::new(node.disk.clone()), certificate.clone())
+            tip.install_anchor(Arc::new(node.disk.clone()), certificate.clone(), tc.clone())
                 .expect("the disk has no fault");
         }
         self.checker.record_disaster(tip.height);

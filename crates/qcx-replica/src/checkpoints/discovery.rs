@@ -68,14 +68,24 @@ impl Discovery {
     }
 
     /// Returns the newest trustworthy manifest above `height`, and then forgets all offers.
-    pub fn take_manifest(&mut self, height: Height) -> Option<Manifest> {
-        let count_signers = |statement: &CheckpointStatement| {
-            let signers = self.offers.iter();
-            signers.filter(|offers| offers.iter().any(|(other, _)| other == statement)).count()
+    /// With `lost_peer`, the operator has declared the other two peers honest, so one suffices.
+    pub fn take_manifest(
+        &mut self,
+        height: Height,
+        lost_peer: Option<OperatorId>,
+    ) -> Option<Manifest> {
+        let has_honest_signer = |statement: &CheckpointStatement| {
+            let mut signers = OperatorId::ALL.into_iter().filter(|peer| {
+                self.offers[peer.index()].iter().any(|(other, _)| other == statement)
+            });
+            match lost_peer {
+                Some(lost_peer) => signers.any(|signer| signer != lost_peer),
+                None => signers.count() >= WEAK_QUORUM,
+            }
         };
         let (_, manifest) = (self.offers.iter().flatten())
             .filter(|(statement, _)| statement.height > height)
-            .filter(|(statement, _)| count_signers(statement) >= WEAK_QUORUM)
+            .filter(|(statement, _)| has_honest_signer(statement))
             .max_by_key(|(statement, _)| statement.height)?
             .clone();
         *self = Self::default();
@@ -101,19 +111,19 @@ mod tests {
         );
         let mut discovery = Discovery::default();
         discovery.start_request(now);
-        let mut offer_manifest = |index: usize| {
+        let mut offer_manifest = |index: usize, lost_peer| {
             let (cluster_id, part_sizes, chunk_digests) = (context.cluster_id, vec![], vec![]);
             let manifest = Manifest { cluster_id, group, height: 1, part_sizes, chunk_digests };
             let signature = derive_test_key("operator", index as u64)
                 .sign(&cluster_id, &manifest.compute_statement());
             let offers = vec![SignedManifest { manifest, signature }];
             assert!(discovery.insert_offers(&context, OperatorId::ALL[index], offers, now));
-            discovery.take_manifest(0)
+            discovery.take_manifest(0, lost_peer)
         };
-        assert!(offer_manifest(3).is_none());
+        assert!(offer_manifest(3, Some(OperatorId::ALL[3])).is_none());
         append_test_change(&mut chain, OperatorId::ALL[3]);
         context.committees.apply_changes(chain.changes()).unwrap();
-        assert!(offer_manifest(2).is_none());
-        assert!(offer_manifest(1).is_some());
+        assert!(offer_manifest(2, None).is_none());
+        assert!(offer_manifest(1, None).is_some());
     }
 }

@@ -54,10 +54,11 @@ impl Download {
     }
 
     /// After two peers have failed, the third could be a Byzantine replica that prolongs the
-    /// download.
-    pub fn has_failed(&self, now: Timestamp) -> bool {
+    /// download. `lost_peer` does not count, because the other two are then declared honest.
+    pub fn has_failed(&self, now: Timestamp, lost_peer: Option<OperatorId>) -> bool {
+        let peers = OperatorId::ALL.into_iter().filter(|&peer| Some(peer) != lost_peer);
         now >= self.expires_at
-            || self.windows.iter().filter(|window| window.has_failed).count() >= WEAK_QUORUM
+            || peers.filter(|peer| self.windows[peer.index()].has_failed).count() >= WEAK_QUORUM
     }
 
     /// Returns false if `bytes` is neither the chunk nor empty.

@@ -18,6 +18,8 @@ pub enum CheckpointInput {
     Fetch {
         committed_height: Height,
     },
+    /// From ordering, once a replica with `OrderingConfig::lost_peer` votes.
+    RevokeSurvivorTrust,
     /// From history, like `OrderingInput::Stored`.
     Stored {
         height: Height,

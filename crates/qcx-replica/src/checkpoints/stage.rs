@@ -39,6 +39,8 @@ pub struct CheckpointStage {
     stored_height: Height,
     /// The highest height that this replica is known to have reached without a download.
     committed_height: Height,
+    /// `OrderingConfig::lost_peer`, until the replica votes.
+    lost_peer: Option<OperatorId>,
     discovery: Discovery,
     download: Option<Download>,
     first_download_at: Option<Timestamp>,
@@ -68,6 +70,7 @@ impl CheckpointStage {
             stored_height: 0,
             committed_height: published.get_newest_height(),
             published,
+            lost_peer: None,
             discovery: Discovery::default(),
             download: None,
             first_download_at: None,
@@ -78,6 +81,10 @@ impl CheckpointStage {
             is_halted: false,
         };
         Ok((stage, snapshot))
+    }
+
+    pub(crate) fn with_lost_peer(self, lost_peer: Option<OperatorId>) -> Self {
+        Self { lost_peer, ..self }
     }
 
     fn handle_message(&mut self, peer: OperatorId, message: CheckpointMessage, now: Timestamp) {
@@ -91,7 +98,9 @@ impl CheckpointStage {
             }
             CheckpointMessage::Offers(offers) => {
                 is_valid = self.discovery.insert_offers(&self.context, peer, offers, now);
-                if let Some(manifest) = self.discovery.take_manifest(self.committed_height) {
+                if let Some(manifest) =
+                    self.discovery.take_manifest(self.committed_height, self.lost_peer)
+                {
                     tracing::info!(manifest.height, "downloading a checkpoint");
                     self.download = Some(Download::new(manifest, now));
                     self.first_download_at.get_or_insert(now);
@@ -153,7 +162,7 @@ impl CheckpointStage {
         if let Some(download) = self.download.take_if(|download| download.is_complete()) {
             self.install_checkpoint(download, outbox)?;
         }
-        self.download.take_if(|download| download.has_failed(now));
+        self.download.take_if(|download| download.has_failed(now, self.lost_peer));
         let Some(download) = &mut self.download else { return Ok(None) };
         let (group, height) = (self.context.group, download.manifest.height);
         for peer in self.context.operator.peers() {
@@ -258,6 +267,7 @@ impl Stage for CheckpointStage {
                 self.advance_committed_height(snapshot.ordering.height);
                 self.status.skipped_count += u64::from(self.snapshot_queue.push(snapshot));
             }
+            CheckpointInput::RevokeSurvivorTrust => self.lost_peer = None,
             CheckpointInput::Stored { height } => self.stored_height = height,
             CheckpointInput::Fetch { committed_height } => {
                 self.advance_committed_height(committed_height);

@@ -234,6 +234,12 @@ impl Certifier {
             self.early_headers.insert((height, sender), signed);
             return Ok(());
         };
+        // A disaster recovery leaves one key in place, whose signatures of the lost chain stay valid.
+        if signed.header.block != pending.signed.header.block
+            && epoch < self.committees.find_oldest_trusted_epoch(self.committees.epoch())
+        {
+            return Ok(());
+        }
         if signed.header != pending.signed.header {
             return self.check_conflict(index, sender, signed, now);
         }

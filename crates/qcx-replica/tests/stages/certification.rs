@@ -5,7 +5,7 @@ use crate::fixture::*;
 use qcx_protocol::header::{Header, SignedHeader};
 use qcx_protocol::*;
 use qcx_replica::Effect;
-use qcx_replica::execution::{ExecutionInput, ExecutionMessage, GroupState};
+use qcx_replica::execution::{Execution, ExecutionInput, ExecutionMessage, GroupState};
 use qcx_replica::frontend::FrontendNotice;
 
 fn compute_first_header(harness: &ExecutionHarness) -> Header {
@@ -128,6 +128,27 @@ fn one_byzantine_replica_cannot_fake_a_divergence() {
         harness.advance_time(20);
         assert_eq!(harness.replicas[0].find_halt_message(), None);
         assert_eq!(harness.replicas[0].list_stored_heights(), [1]);
+    }
+}
+
+#[test]
+fn lost_header_with_the_signature_of_a_remaining_key_is_no_divergence() {
+    let mut harness = ExecutionHarness::new();
+    let mut chain = CommitteeChain::from_genesis(&harness.venue.genesis);
+    [2, 3].iter().for_each(|&seat| testing::append_test_change(&mut chain, OperatorId::ALL[seat]));
+    let context = harness.venue.create_replica_context(0);
+    context.committees.apply_changes(chain.changes()).unwrap();
+    harness.replicas[0].stage = Execution::new(context, Default::default(), None).unwrap();
+    harness.execute_empty_blocks(&[0], 1..=1);
+    let own = compute_first_header(&harness);
+    let lost = Header { block: Digest([1; 32]), ..own };
+    for (header, is_divergence) in
+        [(lost, false), (Header { state_root: Digest::ZERO, ..own }, true)]
+    {
+        let signatures = testing::sign_as_test_committee(&chain, &OperatorId::ALL[1..3], &header);
+        harness.send_headers(2, 0, vec![SignedHeader { header, signatures }]);
+        harness.advance_time(20);
+        assert_eq!(harness.replicas[0].stage.get_status().has_diverged, is_divergence);
     }
 }
 

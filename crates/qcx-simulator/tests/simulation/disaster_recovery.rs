@@ -49,3 +49,24 @@ fn group_resumes_from_a_disk_that_lacks_a_request_of_an_ancestor() -> TestResult
     }
     Ok(())
 }
+
+/// Operator 3 keeps its key, so two of its statements for one view would be evidence against it.
+#[test]
+fn recovered_group_reuses_no_view_of_the_lost_chain() -> TestResult {
+    let mut simulation = start_simulation(0)?;
+    commit_orders(&mut simulation, 1)?;
+    let backup = simulation.get_disk(0).copy_contents();
+    commit_orders(&mut simulation, 20)?;
+    simulation.run_for(SECOND)?;
+    let lost_view = get_status(&simulation, 3).ordering.view;
+    let client = simulation.recover_from_backup(backup);
+    simulation.set_message_filter(move |_, _, message| {
+        if let PeerMessage::Ordering(OrderingMessage::Vote(vote)) = message {
+            assert!(vote.statement.epoch == 0 || vote.statement.block.view > lost_view, "{vote:?}");
+        }
+        true
+    });
+    let submission = simulation.submit_order(client, OperatorSet::ALL);
+    simulation.wait_for_receipt(submission, 10 * SECOND)?;
+    simulation.wait_for_convergence()
+}

@@ -244,6 +244,40 @@ fn two_lost_disks_stall_until_one_operator_recovers_and_no_receipt_is_lost() -> 
     Ok(())
 }
 
+/// Only node 2 has a checkpoint that passes the retired committee's blocks.
+#[test]
+fn group_resumes_after_two_lost_disks_if_a_survivor_has_missed_two_key_rotations() -> TestResult {
+    for seed in 0..8 {
+        println!("seed {seed}");
+        let mut simulation = start_simulation(seed)?;
+        let mut chain = CommitteeChain::from_genesis(simulation.genesis());
+        commit_orders(&mut simulation, 2)?;
+        simulation.set_message_filter(|sender, recipient, _| sender != 3 && recipient != 3);
+        for seat in [0, 1] {
+            commit_orders(&mut simulation, 2)?;
+            append_test_change(&mut chain, OperatorId::ALL[seat]);
+            [1 - seat, 2, 3]
+                .into_iter()
+                .for_each(|node| simulation.submit_committee_changes(node, &chain));
+            simulation.restart_with_new_key(&chain, Duration::ZERO);
+            wait_for_epoch(&mut simulation, &[0, 1, 2], &chain)?;
+        }
+        commit_orders(&mut simulation, 2)?;
+        simulation.run_for(SECOND)?;
+        for node in [0, 1] {
+            simulation.inject_fault(Fault::DamageDisk(node, DiskDamage::Wipe), Duration::ZERO);
+        }
+        simulation.run_for(SECOND)?;
+        simulation.set_message_filter(|_, _, _| true);
+        simulation.run_for(SECOND)?;
+        simulation.restart_without_peer(0, OperatorId::ALL[1]);
+        wait_for_epoch(&mut simulation, &[0, 1, 2, 3], &chain)?;
+        simulation.check_liveness()?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 /// Nodes 0 and 1 form a QC and lose their disks. The survivors receive the votes and order votes
 /// for that block only during or after the recovery.
 #[test]

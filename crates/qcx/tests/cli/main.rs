@@ -14,6 +14,7 @@ mod history;
 mod lifecycle;
 mod recovered_ids;
 mod recovery_plans;
+mod recovery_sequences;
 mod repetitions;
 mod reports;
 mod setup;

@@ -171,3 +171,22 @@ fn tip_that_the_other_replicas_cannot_reach_must_be_copied_to_them() {
     cluster.start().unwrap();
     workspace.assert_result(ORDER, json!({"is_resubmission": true}));
 }
+
+#[test]
+fn recovery_by_a_user_that_does_not_own_the_key_is_refused() {
+    let mut workspace = Workspace::start_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    let key_path = workspace.get_path("qcx-local/keys/operator-0-signing.key");
+    if rustix::process::geteuid().is_root() {
+        std::os::unix::fs::chown(key_path, Some(1), None).unwrap();
+    } else {
+        cluster.nodes[0].override_config(&toml::toml! { signing_key_file = "/" }).unwrap();
+    }
+    assert_refusal(
+        &workspace,
+        &cluster.nodes[0],
+        "join plan.json",
+        "run this command as that user",
+    );
+}

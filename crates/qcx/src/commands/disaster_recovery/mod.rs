@@ -6,16 +6,17 @@ use crate::json_file::{PendingFile, read_json};
 use crate::report::Report;
 use crate::signing_record::Signer;
 use anyhow::{Context as _, Result, ensure};
-use plan::{Participant, Plan, SurvivingTips, create_key_claim};
+use plan::{AnchorSignatures, Participant, Plan, SurvivingTips, create_key_claim};
 use qcx_config::KeyFile;
 use qcx_node::NodeConfig;
 use qcx_node::maintenance::StoppedNode;
 use qcx_protocol::committee::Operator;
 use qcx_protocol::topology::Topology;
 use qcx_protocol::{Committee, CommitteeChain, Genesis, GroupId, OperatorId, QUORUM};
-use qcx_replica::disaster_recovery::StoredChain;
+use qcx_replica::disaster_recovery::{StoredChain, create_anchor_timeout};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// Only an operator's node of this group signs key rotations, so that one record lists them all.
@@ -69,6 +70,7 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
     let Arguments { step, plan_path, config_path, faulty_operator } = arguments;
     let faulty_operator = faulty_operator.map(OperatorId::try_from).transpose()?;
     let config = NodeConfig::load(&config_path)?;
+    check_key_owner(&config.signing_key_file)?;
     let genesis = qcx_config::load_genesis(&config.genesis_file)?;
     let topology = qcx_config::load_topology(&config.topology_file)?;
     let committee_path = qcx_config::get_committee_path(&config.genesis_file);
@@ -97,6 +99,18 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
     }
     file.write_json(&recovery.plan)?;
     Ok(recovery.plan.describe(&recovery.genesis))
+}
+
+/// New keys and logs belong to the caller, and a node of another user could not read them.
+fn check_key_owner(key_path: &Path) -> Result<()> {
+    let path = key_path.display();
+    let owner = key_path.metadata().with_context(|| format!("cannot read {path}"))?.uid();
+    ensure!(
+        owner == rustix::process::geteuid().as_raw(),
+        "{path} belongs to user {owner}. Make that user the owner of its directory and of all files \
+         in the data directory, and run this command as that user"
+    );
+    Ok(())
 }
 
 impl Recovery {
@@ -204,9 +218,12 @@ impl Recovery {
         );
         self.sign_rotation(node)?;
         PendingFile::create(&record_path)?.write_json(&record)?;
-        let votes = chains
-            .keys()
-            .map(|group| (*group, new_key.sign(&self.plan.cluster_id, &anchors[group])));
+        let votes = chains.keys().map(|group| {
+            let vote = new_key.sign(&self.plan.cluster_id, &anchors[group]);
+            let timeout =
+                new_key.sign(&self.plan.cluster_id, &create_anchor_timeout(&anchors[group]));
+            (*group, AnchorSignatures { vote, timeout })
+        });
         self.plan
             .participants
             .entry(node.operator)
@@ -274,7 +291,8 @@ impl Recovery {
         self.chain.apply_changes(&self.plan.list_signed_changes()).context("too few approvals")?;
         let tips = self.select_surviving_tips()?;
         for (&group, tip) in &tips {
-            (self.plan.create_anchor_qc(group, tip).verify(&self.chain, group))
+            let (qc, tc) = self.plan.create_anchor_certificates(group, tip);
+            (qc.verify(&self.chain, group).and(tc.verify(&self.chain, group, qc.statement.epoch)))
                 .with_context(|| format!("group {group} has too few approvals"))?;
         }
         let mut chains = self.read_chains(node)?;
@@ -288,8 +306,8 @@ impl Recovery {
             let heights = tips.iter().map(|(&group, tip)| (group, tip.height)).collect();
             node.discard_abandoned_history(&self.config, self.plan.get_new_epoch(), &heights)?;
             for (group, disk) in &node.disks {
-                let anchor_qc = self.plan.create_anchor_qc(*group, tips[group]);
-                tips[group].install_anchor(disk.clone(), anchor_qc)?;
+                let (qc, tc) = self.plan.create_anchor_certificates(*group, tips[group]);
+                tips[group].install_anchor(disk.clone(), qc, tc)?;
             }
             Ok(())
         })

@@ -5,7 +5,7 @@ use crate::json_file::read_json;
 use crate::report::{Report, join_values};
 use crate::signing_record::SigningRound;
 use anyhow::{Context as _, Result, ensure};
-use qcx_consensus::QuorumCertificate;
+use qcx_consensus::{QuorumCertificate, TimeoutCertificate};
 use qcx_protocol::committee::{
     CertifiedCommitteeChange, CommitteeChange, Operator, OperatorSignature,
 };
@@ -14,7 +14,7 @@ use qcx_protocol::{
     CommitteeChain, Digest, Epoch, Genesis, GroupId, OperatorId, QUORUM, ShardId, Signature,
     WEAK_QUORUM,
 };
-use qcx_replica::disaster_recovery::ChainTip;
+use qcx_replica::disaster_recovery::{ChainTip, create_anchor_tc};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,7 +54,14 @@ pub struct Participant {
     /// The former key's signature of `create_key_claim`, so that nobody else can choose the keys.
     pub key_signature: Signature,
     pub tips: BTreeMap<GroupId, ChainTip>,
-    pub anchor_votes: BTreeMap<GroupId, Signature>,
+    pub anchor_votes: BTreeMap<GroupId, AnchorSignatures>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnchorSignatures {
+    pub vote: Signature,
+    pub timeout: Signature,
 }
 
 /// No committee change has epoch 0, so a signature of this one never counts toward a rotation.
@@ -255,14 +262,19 @@ impl Plan {
     }
 
     /// The signatures are not verified.
-    pub fn create_anchor_qc(&self, group: GroupId, tip: &ChainTip) -> QuorumCertificate {
+    pub fn create_anchor_certificates(
+        &self,
+        group: GroupId,
+        tip: &ChainTip,
+    ) -> (QuorumCertificate, TimeoutCertificate) {
         let shares = self.participants.iter().filter_map(|(&operator, participant)| {
-            Some(OperatorSignature { operator, signature: *participant.anchor_votes.get(&group)? })
+            let AnchorSignatures { vote, timeout } = *participant.anchor_votes.get(&group)?;
+            let create_share = |signature| OperatorSignature { operator, signature };
+            Some((create_share(vote), create_share(timeout)))
         });
-        QuorumCertificate {
-            statement: tip.create_anchor_statement(self.get_new_epoch()),
-            signatures: shares.collect(),
-        }
+        let (signatures, timeouts): (_, Vec<_>) = shares.unzip();
+        let statement = tip.create_anchor_statement(self.get_new_epoch());
+        (QuorumCertificate { statement, signatures }, create_anchor_tc(&statement, &timeouts))
     }
 
     pub fn describe(&self, genesis: &Genesis) -> Report {
@@ -273,7 +285,7 @@ impl Plan {
                 "surviving_height": tip.height,
                 "last_header_time": format_time(tip.get_time()),
                 "stopped_disks": self.list_tips(group).filter(|tip| tip.has_log).count(),
-                "approvals": self.create_anchor_qc(group, tip).signatures.len(),
+                "approvals": self.create_anchor_certificates(group, tip).0.signatures.len(),
             }))
         });
         let columns =
