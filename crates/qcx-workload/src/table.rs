@@ -67,6 +67,7 @@ pub fn read_table<const N: usize>(
                     column: columns[index],
                     bytes,
                     continuation: continuation.unwrap_or_default(),
+                    has_surplus_fields: record.len() > header.names.len(),
                     separator: header.separator,
                     decimal_mark: &decimal_mark,
                 }
@@ -216,6 +217,7 @@ pub struct Field<'a> {
     pub bytes: &'a [u8],
     /// The next field, if an unquoted comma may have split it from this one.
     continuation: &'a [u8],
+    has_surplus_fields: bool,
     separator: u8,
     /// The decimal mark that earlier values of the file use.
     decimal_mark: &'a Cell<Option<u8>>,
@@ -289,9 +291,11 @@ impl<'a> Field<'a> {
     fn check_thousands_separator(self, text: &str, mark: Option<u8>) -> Result<(), String> {
         let Some((integer, fraction)) = text.split_once(['.', ',']) else {
             let next = self.continuation.trim_ascii_end().split(|&byte| byte == b'.').next();
-            if may_be_grouped(self.bytes, next.unwrap_or_default()) {
+            let next = next.unwrap_or_default();
+            let is_numeric = !next.is_empty() && next.iter().all(u8::is_ascii_digit);
+            if may_be_grouped(self.bytes, next) || self.has_surplus_fields && is_numeric {
                 return Err(self.describe_error(format_args!(
-                    "the comma after it may be a thousands separator; remove it, or write {text}.0"
+                    "the comma after it may be a decimal or thousands separator; write one number, such as {text}.0"
                 )));
             }
             return Ok(());

@@ -97,6 +97,12 @@ fn errors_name_the_file_line_value_and_cause() {
         ("amount", "amount,Amount", "deposits.csv", "more than once"),
         ("0.0001", "0.00000000000000001", "markets.csv, line 2", "18 decimal places"),
         ("BTC,USD", "=BTC,USD", "markets.csv, line 2: base \"=BTC\"", "letters and digits"),
+        (
+            "amount\n1,1,USD,1000000",
+            "amount,note\n1,1,USD,2,75,",
+            "deposits.csv, line 2",
+            "decimal",
+        ),
         ("gtc,", "gtc,\"", "orders.csv", "not closed"),
         (
             "amount\n1,1,USD,1000000\n2,1,BTC,5",

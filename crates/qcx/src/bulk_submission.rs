@@ -9,7 +9,7 @@ use crate::submission::Submission;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
-use qcx_client::{Execution, Wait};
+use qcx_client::{ClientError, Execution, ReadTimeout, Wait};
 use qcx_protocol::event::Action;
 use qcx_protocol::outcome::RejectReason;
 use qcx_protocol::{AccountId, ShardId};
@@ -48,42 +48,53 @@ pub fn execute_submissions(
             .concat()
             .await
     };
+    let skip_shard = |shard: &ShardId, kind, cause: &str| {
+        Vec::from_iter(shards[shard].values().flatten().map(|submission| {
+            let failure = Failure::new(kind, format!("not sent, because {cause}"));
+            describe_failure(session, submission, failure)
+        }))
+    };
     let first_results = join_all(shards.keys().map(async |shard| {
-        let is_deferred = is_registering_replacement(&submissions[0], *shard).await;
-        if is_deferred { None } else { Some(execute_shard(shard).await) }
+        match is_registering_replacement(&submissions[0], *shard).await {
+            Ok(true) => None,
+            Ok(false) => Some(execute_shard(shard).await),
+            Err(error) => Some(skip_shard(shard, FailureKind::Unavailable, &error.to_string())),
+        }
     }))
     .wait();
-    let is_superseded = first_results
-        .iter()
-        .flatten()
-        .flatten()
-        .any(|report| report.json["reason"] == json!(RejectReason::Superseded));
-    let results =
-        join_all(shards.iter().zip(first_results).map(async |((shard, accounts), reports)| {
-            match reports {
-                Some(reports) => reports,
-                None if is_superseded => {
-                    Vec::from_iter(accounts.values().flatten().map(|submission| {
-                        let cause = "not sent, because the proposal is superseded in another shard";
-                        describe_failure(
-                            session,
-                            submission,
-                            Failure::new(FailureKind::Rejected, cause),
-                        )
-                    }))
-                }
-                None => execute_shard(shard).await,
+    let blocker =
+        first_results.iter().flatten().flatten().find_map(|report| match report.failure? {
+            kind if report.json["reason"] == json!(RejectReason::Superseded) => {
+                Some((kind, "the proposal is superseded in another shard"))
             }
-        }));
+            kind @ (FailureKind::Unavailable | FailureKind::UnknownOutcome) => {
+                Some((kind, "the proposal may be superseded in a shard that did not answer"))
+            }
+            _ => None,
+        });
+    let results = join_all(shards.keys().zip(first_results).map(async |(shard, reports)| {
+        match (reports, blocker) {
+            (Some(reports), _) => reports,
+            (None, Some((kind, cause))) => skip_shard(shard, kind, cause),
+            (None, None) => execute_shard(shard).await,
+        }
+    }));
     Ok(summarize_results(results.wait().into_iter().flatten().collect()))
 }
 
 /// Whether `submission` is a `SetOwnerKey` and `shard` lacks its account. Only a shard that has the
 /// account can tell whether a later registration has superseded the event.
-async fn is_registering_replacement(submission: &Submission, shard: ShardId) -> bool {
-    matches!(submission.event.action, Action::SetOwnerKey { .. })
-        && (submission.account.get_controls(shard).await)
-            .is_ok_and(|controls| controls.value.owner_key.is_none())
+async fn is_registering_replacement(
+    submission: &Submission,
+    shard: ShardId,
+) -> Result<bool, ReadTimeout> {
+    if !matches!(submission.event.action, Action::SetOwnerKey { .. }) {
+        return Ok(false);
+    }
+    match submission.account.get_controls(shard).await {
+        Err(ClientError::ReadTimeout(cause)) => Err(cause),
+        result => Ok(result.is_ok_and(|controls| controls.value.owner_key.is_none())),
+    }
 }
 
 fn describe_failure(session: &Session, submission: &Submission, failure: Failure) -> Report {

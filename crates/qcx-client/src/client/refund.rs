@@ -18,6 +18,8 @@ impl Account {
             .ok_or(ClientError::InvalidTransferReceipt)?;
         let action = Action::ReturnTransfer(Box::new(proof));
         let account = self.start_timeout();
+        // The return needs no key, but only this scope can complete the refund.
+        account.check_withdraw_scope(receipt.update.shard).await?;
         let execution = account.without_chaining().submit_action(shard, action).await?;
         match *execution.outcome() {
             Outcome::Rejected(reason) => Err(ClientError::TransferRejected { shard, reason }),

@@ -74,18 +74,23 @@ impl Account {
     /// Fails if this key could not credit `transfer`: the destination must have the account, the
     /// key with the withdraw scope, and the asset.
     pub async fn check_destination(&self, transfer: &Transfer) -> Result<(), ClientError> {
-        let (key, shard) = (self.key.public_key(), transfer.destination);
-        let settings = self.get_settings(shard).await?.value;
-        let mut api_keys = settings.api_keys.iter();
-        if settings.owner_key != key && !api_keys.any(|api| api.key == key && api.scopes.withdraw) {
-            return Err(ClientError::MissingWithdrawScope(shard));
-        }
+        let shard = transfer.destination;
+        self.check_withdraw_scope(shard).await?;
         // Every shard lists the genesis assets.
         if transfer.asset.0 as usize >= self.client.genesis().assets.len() {
             let assets = self.client.get_markets(transfer.source).await?.value.assets;
             if let Some(listed) = assets.iter().find(|listed| listed.asset == transfer.asset) {
                 self.client.find_asset(shard, &listed.name).await?;
             }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn check_withdraw_scope(&self, shard: ShardId) -> Result<(), ClientError> {
+        let (key, settings) = (self.key.public_key(), self.get_settings(shard).await?.value);
+        let mut api_keys = settings.api_keys.iter();
+        if settings.owner_key != key && !api_keys.any(|api| api.key == key && api.scopes.withdraw) {
+            return Err(ClientError::MissingWithdrawScope(shard));
         }
         Ok(())
     }

@@ -32,7 +32,9 @@ pub fn run(context: &Context, Arguments { id, source, account }: Arguments) -> R
         .read_shard(source, || account.get_outcome(source, Authorizer::AccountManagement, id))?
         .with_context(|| format!("shard {source} has no transfer with ID {id}"))?;
     match account.refund_transfer(&debit.to_receipt()).wait() {
-        Err(error) if error.is_outcome_unknown() => {
+        Err(error)
+            if error.is_outcome_unknown() || matches!(error, ClientError::ReadTimeout(_)) =>
+        {
             let message = "the refund is not confirmed; repeat the command";
             Err(Failure::new(FailureKind::UnknownOutcome, message).into())
         }

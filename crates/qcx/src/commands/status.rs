@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::report::Report;
 use crate::session::Session;
 use crate::submission::describe_receipt;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use qcx_client::{Account, Execution};
 use qcx_protocol::event::Authorizer;
 use qcx_protocol::query::OrderStatus;
@@ -15,7 +15,7 @@ use serde_json::json;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  qcx status 17 BTC-USD --account 2")]
 pub struct Arguments {
-    /// ID of an order, or of another of the account's events
+    /// ID of an order, or of a cancellation or reduction
     #[arg(value_name = "ORDER_ID")]
     id: OrderNumber,
     /// The order's pair
@@ -28,15 +28,15 @@ pub fn run(context: &Context, arguments: Arguments) -> Result<Report> {
     let session = &Session::open(context)?;
     let (id, shard) = (arguments.id, session.resolve_market(&arguments.pair)?.shard);
     let account = arguments.account.open_account(session)?;
-    let (mut status, mut execution) =
-        fetch_status(session, &account, shard, Authorizer::Account, id)?;
-    // Withdrawals, transfers and key changes have their own IDs.
-    if execution.is_none()
-        && let found @ (_, Some(_)) =
-            fetch_status(session, &account, shard, Authorizer::AccountManagement, id)?
-    {
-        (status, execution) = found;
-    }
+    let (status, execution) = fetch_status(session, &account, shard, Authorizer::Account, id)?;
+    ensure!(
+        execution.is_some()
+            || fetch_status(session, &account, shard, Authorizer::AccountManagement, id)?
+                .1
+                .is_none(),
+        "ID {id} is ambiguous: no order has used it, but a withdrawal, transfer or key change has; \
+         repeat that command with --id {id} to get its outcome"
+    );
     let (state, text, order) = match status {
         OrderStatus::Open(order) => session.format_values(shard, |formatter| {
             let quantity = formatter.format_quantity(order.pair, order.open_quantity);

@@ -49,6 +49,17 @@ fn superseded_owner_key_does_not_register_the_account_in_other_shards() {
 }
 
 #[test]
+fn owner_key_registers_no_account_while_another_shard_is_unavailable() {
+    let mut workspace = crate::repetitions::start_separate_shards();
+    let command = format!("account set-owner-key {} -a 7", workspace.generate_key("stale.key"));
+    let replacement = approve_proposal(&workspace, &command, "owner.json", &CUSTODIANS);
+    crate::repetitions::kill_second_shard(&mut workspace);
+    workspace.run_expecting(&format!("{replacement} --timeout 2s"), 6);
+    let status = format!("account status -a 7 --shard 0 --key {}", CUSTODIANS[0]);
+    workspace.assert_result(&status, json!({"shards": [{"owner_key": null}]}));
+}
+
+#[test]
 fn proposal_time_does_not_depend_on_the_proposers_clock() {
     let mut workspace = Workspace::start_cluster();
     workspace.run_command("account unfreeze -a 7 --shard 0 --propose unfreeze.json");

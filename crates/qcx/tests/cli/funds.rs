@@ -44,6 +44,16 @@ fn debit_transfer(workspace: &Workspace) {
 }
 
 #[test]
+fn read_only_key_does_not_start_a_refund() {
+    let workspace = Workspace::start_funded_cluster();
+    debit_transfer(&workspace);
+    let key = workspace.generate_key("reader.key");
+    workspace.run_command(&format!("api-key add {key} --scopes read -a 2"));
+    workspace.assert_error("refund-transfer 5 --from 0 -a 2 --key reader.key", 1, "withdraw scope");
+    workspace.run_command("transfer 900 USD --from 0 --to 1 -a 2 --id 5");
+}
+
+#[test]
 fn a_transfer_to_a_shard_without_the_account_is_refunded_exactly_once() {
     let mut workspace = Workspace::start_funded_cluster();
     debit_transfer(&workspace);

@@ -11,7 +11,7 @@ fn assert_same_outcome(workspace: &Workspace, command: &str, change_venue: impl 
 }
 
 /// Account 1 has 2 BTC and 100 USD in shard 0. Each shard has its own nodes.
-fn start_separate_shards() -> Workspace {
+pub fn start_separate_shards() -> Workspace {
     let workspace =
         Workspace::start_custom_cluster(|spec| (spec.group_count, spec.cell_count) = (2, 2));
     workspace.run_command("deposit 2 BTC -a 1");
@@ -19,7 +19,7 @@ fn start_separate_shards() -> Workspace {
     workspace
 }
 
-fn kill_second_shard(workspace: &mut Workspace) {
+pub fn kill_second_shard(workspace: &mut Workspace) {
     let cluster = workspace.cluster.as_mut().unwrap();
     let group: GroupId = cluster.genesis.shard_groups[1];
     for node in cluster.nodes.iter_mut().filter(|node| node.info.groups.contains(&group)) {
@@ -73,7 +73,7 @@ fn id_of_another_bot_is_a_conflict() {
 fn status_finds_a_withdrawal() {
     let workspace = Workspace::start_funded_cluster();
     workspace.run_command("withdraw 1 BTC --to address -a 1 --id 5");
-    workspace.assert_result("status 5 BTC-USD -a 1", json!({"state": "closed"}));
+    workspace.assert_error("status 5 BTC-USD -a 1", 1, "but a withdrawal");
     workspace.assert_result("status 6 BTC-USD -a 1", json!({"state": "unused"}));
 }
 
