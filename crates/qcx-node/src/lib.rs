@@ -47,5 +47,5 @@ pub use error::NodeError;
 pub use heap::start_heap_reserve;
 pub use monitoring::status::{GroupStatus, NodeStatus, ThreadStatus};
 pub use node::{BoxedFrontend, Node, StageWrapper};
-pub use process::{run, run_with_wrapper};
+pub use process::{load_config, run, run_with_wrapper};
 pub use scheduling::Priority;

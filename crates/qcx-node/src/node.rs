@@ -6,6 +6,7 @@ use crate::committee_watcher::run_committee_watcher;
 use crate::data_directory::{lock_data_directory, open_replicas};
 use crate::identity::NodeIdentity;
 use crate::mailbox::{Inbox, WakeList};
+use crate::monitoring::disk_probe::run_disk_probe;
 use crate::monitoring::server::run_status_server;
 use crate::monitoring::status::{NodeStatus, collect_status};
 use crate::ordering_thread::run_ordering_thread;
@@ -130,6 +131,7 @@ impl Node {
             })?;
         }
         node.spawn_thread("committee".into(), Background, |shared| run_committee_watcher(shared))?;
+        node.spawn_thread("disk-probe".into(), Batch, |shared| run_disk_probe(shared))?;
         node.spawn_thread("status".into(), Background, |shared| {
             run_status_server(shared, status_listener.into())
         })?;

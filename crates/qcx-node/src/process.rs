@@ -4,6 +4,7 @@ use crate::{LogFormat, Node, NodeConfig, NodeError, StageWrapper};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::io::{self, IsTerminal};
+use std::path::Path;
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
@@ -12,6 +13,13 @@ use tracing_subscriber::EnvFilter;
 const MAX_HEAP_RESERVE_BYTES: u64 = 384 << 20;
 /// Further lines are dropped, so a blocked standard error never stalls a stage.
 const MAX_BUFFERED_LOG_LINES: usize = 8_192;
+
+/// Loads the configuration for `run`. From this call on, SIGHUP does not end the process. It needs
+/// no action either, because `run` installs its own handler before it reads the topology file.
+pub fn load_config(path: &Path) -> Result<NodeConfig, NodeError> {
+    signal_hook::flag::register(SIGHUP, std::sync::Arc::default())?;
+    Ok(NodeConfig::load(path)?)
+}
 
 /// Runs the node until SIGTERM or SIGINT. SIGHUP reloads the topology file. After an error, the
 /// caller must exit with a non-zero status.

@@ -27,6 +27,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 /// An index into `Shared::groups`.
 pub(crate) type GroupIndex = usize;
@@ -43,6 +44,8 @@ pub(crate) struct Shared {
     pub checkpoint_pool: Arc<Pool>,
     pub log: Arc<Mailbox<(GroupIndex, WalInput)>>,
     pub intake: Intake,
+    /// When a write to each of the file systems last completed.
+    pub disk_probed_at: Latest<Option<Instant>>,
     pub metrics: Metrics,
     pub client_metrics: ClientMetrics,
     /// In the order of `identity.groups`.
@@ -119,6 +122,7 @@ impl Shared {
             identity,
             clock,
             lifecycle: Arc::default(),
+            disk_probed_at: Latest::default(),
             metrics,
             groups: Vec::new(),
             channels: Vec::new(),

@@ -1,5 +1,6 @@
 //! The document that `/status` serves: the latest report of every stage, and resource use.
 
+use super::disk_probe::is_disk_responsive;
 use crate::peers::Lane;
 use crate::shared::{GroupHandle, Shared};
 use procfs::process::{Process, Stat};
@@ -52,7 +53,7 @@ impl NodeStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupStatus {
     pub group: GroupId,
-    /// The replica votes, answers clients, and is connected to enough peers for a quorum.
+    /// The replica votes, answers clients, and has a responsive disk and a quorum of connections.
     pub is_serving: bool,
     /// The replica serves and holds the whole history, so another operator may replace its disk.
     pub is_ready: bool,
@@ -78,7 +79,7 @@ impl<T: Clone> Latest<T> {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = value;
     }
 
-    fn load(&self) -> T {
+    pub fn load(&self) -> T {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
@@ -124,6 +125,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
         .collect();
     let (ordering, execution) = (handle.reports.ordering.load(), handle.reports.execution.load());
     let is_serving = ordering.is_voting
+        && is_disk_responsive(shared)
         && execution.is_ready
         && !execution.has_diverged
         && connected_peers.len() + 1 >= QUORUM;
@@ -136,7 +138,7 @@ fn collect_group_status(shared: &Shared, handle: &GroupHandle) -> GroupStatus {
     GroupStatus {
         group: handle.group,
         is_serving,
-        is_ready: is_serving && is_history_complete,
+        is_ready: is_serving && is_history_complete && !execution.is_final_state_missing,
         connected_peers,
         ordering,
         execution,

@@ -3,7 +3,7 @@
 use super::metrics::{MetricScope, Metrics};
 use super::status::{GroupStatus, NodeStatus};
 use prometheus::core::{AtomicF64, AtomicU64};
-use qcx_protocol::OperatorId;
+use qcx_protocol::{Committee, OperatorId};
 use qcx_replica::frontend::FrontendStatus;
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ fn add_samples(scope: &MetricScope, samples: &[Sample]) {
     }
 }
 
-pub(super) fn convert_status(status: &NodeStatus) -> Metrics {
+pub(super) fn convert_status(status: &NodeStatus, committee: &Committee) -> Metrics {
     let metrics = Metrics::default();
     add_process_metrics(&metrics, status);
     for group in &status.groups {
@@ -28,7 +28,7 @@ pub(super) fn convert_status(status: &NodeStatus) -> Metrics {
         add_samples(&scope, &list_commit_samples(group));
         add_samples(&scope, &list_storage_samples(group));
         for operator in OperatorId::ALL {
-            add_operator_metrics(&metrics, group, operator);
+            add_operator_metrics(&metrics, group, committee, operator);
         }
     }
     for (index, frontend) in status.frontends.iter().enumerate() {
@@ -111,12 +111,21 @@ fn list_storage_samples(GroupStatus { history, checkpoints, .. }: &GroupStatus) 
     ]
 }
 
-fn add_operator_metrics(metrics: &Metrics, group: &GroupStatus, operator: OperatorId) {
+fn add_operator_metrics(
+    metrics: &Metrics,
+    group: &GroupStatus,
+    committee: &Committee,
+    operator: OperatorId,
+) {
     let GroupStatus { ordering, execution, .. } = group;
     let labels = [("group", group.group.to_string()), ("operator", operator.to_string())];
     let (scope, status) = (metrics.create_scope(&labels), &ordering.operators[operator.index()]);
     let is_excluded = ordering.excluded == Some(operator);
-    let proofs = ordering.evidence.iter().filter(|evidence| evidence.operator == operator);
+    // Evidence against a former key of the seat does not verify.
+    let proofs = ordering
+        .evidence
+        .iter()
+        .filter(|evidence| evidence.operator == operator && evidence.verify(committee).is_ok());
     let invalid_count = execution.invalid_signature_counts[operator.index()]
         + execution.conflicting_header_counts[operator.index()];
     let samples = [
@@ -124,7 +133,7 @@ fn add_operator_metrics(metrics: &Metrics, group: &GroupStatus, operator: Operat
         ("operator_committed_height", "The height that it reports.", status.committed_height),
         ("operator_complaints", "Replicas that complain about it.", status.complaint_count.into()),
         ("operator_excluded", "1 if it is out of the leader rotation.", is_excluded.into()),
-        ("operator_equivocations", "Signed proofs of its equivocation.", proofs.count() as u64),
+        ("operator_equivocations", "Proofs against its current key.", proofs.count() as u64),
         ("operator_invalid_headers_total", "Its conflicting or forged headers.", invalid_count),
     ];
     add_samples(&scope, &samples);

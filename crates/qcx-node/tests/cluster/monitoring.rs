@@ -96,3 +96,15 @@ fn idle_connections_are_closed_to_make_room_for_a_request() {
     sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
 }
+
+#[test]
+fn idle_node_is_ready_only_while_writes_to_its_data_directory_complete() {
+    let cluster = TestCluster::start(|_| {});
+    let (directory, node) = (&cluster.configs[0].data_directory, cluster.get_node(0));
+    let renamed_directory = directory.with_extension("renamed");
+    fs::rename(directory, &renamed_directory).unwrap();
+    wait_until("the node is not ready", || !node.get_status().is_ready);
+    assert!(!node.has_failed());
+    fs::rename(&renamed_directory, directory).unwrap();
+    cluster.wait_until_ready();
+}

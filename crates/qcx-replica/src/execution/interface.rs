@@ -135,6 +135,9 @@ pub struct ExecutionStatus {
     pub is_ready: bool,
     /// Alarm: two other operators signed a header that differs from this replica's.
     pub has_diverged: bool,
+    /// Whether a dedicated group's replica has not stored the state from which its history starts.
+    #[serde(default)]
+    pub is_final_state_missing: bool,
     pub executed_height: Height,
     pub certified_height: Height,
     /// The group's state root at `executed_height`.

@@ -165,6 +165,10 @@ impl Execution {
         }
     }
 
+    pub(crate) fn set_final_state_missing(&mut self, is_missing: bool) {
+        self.status.is_final_state_missing = is_missing;
+    }
+
     fn is_serving(&self) -> bool {
         self.ready_height.is_some_and(|height| height <= self.state.height())
             && !self.is_halted
@@ -245,7 +249,7 @@ impl Execution {
                 self.exports.remove_connection(connection);
                 self.lookups.remove_connection(connection, outbox);
             }
-            ExecutionInput::Source(input) => self.serve_dedicated_group(input, now, outbox),
+            ExecutionInput::Source(input) => self.serve_dedicated_group(input, outbox),
             ExecutionInput::Dedicated(_) => unreachable!("DedicatedExecution handles these"),
             ExecutionInput::Install(snapshot) => self.install_snapshot(*snapshot)?,
             ExecutionInput::Stored(last_header) => {
@@ -262,11 +266,11 @@ impl Execution {
         Ok(())
     }
 
-    fn serve_dedicated_group(&mut self, input: SourceInput, now: Timestamp, outbox: &mut Outbox) {
+    fn serve_dedicated_group(&mut self, input: SourceInput, outbox: &mut Outbox) {
         match input {
             SourceInput::Call { connection, call, shard, request } => match request {
                 SourceRequest::FinalState { offset } => {
-                    self.exports.add_call((connection, shard), call, offset, now, outbox)
+                    self.exports.add_call((connection, shard), call, offset, outbox)
                 }
                 SourceRequest::Lookup(lookup) if self.state.is_shard_frozen(shard) => {
                     let (caller, origin) =
@@ -516,11 +520,7 @@ impl Execution {
 
     fn report_progress(&mut self, outbox: &mut Outbox) {
         let (height, certified_height) = (self.state.height(), self.certifier.certified_height());
-        let deadlines = [
-            self.state.get_next_deadline(),
-            self.reads.get_consensus_deadline(),
-            self.exports.get_consensus_deadline(&self.state),
-        ];
+        let deadlines = [self.state.get_next_deadline(), self.reads.get_consensus_deadline()];
         let deadline = deadlines.into_iter().flatten().min();
         let progress = (height, certified_height, deadline);
         if self.reported_progress.replace(progress) != Some(progress) {
@@ -570,6 +570,7 @@ impl Stage for Execution {
         let deadlines = [
             self.reads.get_poll_deadline(now),
             self.executing_blocks.front().map(|_| now + PROGRESS_POLL_INTERVAL),
+            self.exports.request_header(group, &self.state, now, outbox),
             self.broadcast_signatures(now, outbox),
             self.certify_batches(now, outbox),
             self.retransmission.answer_requests(&self.certifier, now, outbox),

@@ -33,8 +33,10 @@ const EVENTS_PER_SIGNATURE: usize = 20;
 /// A sender can choose `expires_at` so that its hash is always low. Its admitted rate is then
 /// still bounded by this multiple of the threshold.
 const MAX_THRESHOLD_EXCESS: f64 = 2.0;
-/// Cancellations per second and sender that are admitted while the disk is nearly full.
-const DISK_FULL_CANCELLATION_RATE: f64 = 1_000.0;
+/// The cancellations of one account that are admitted while the disk is nearly full.
+const DISK_FULL_LIMIT: RateLimit = RateLimit { per_second: 1_000, burst: 10_000 };
+/// Cancellations take precedence while they exceed the account's orders by no more than this.
+const CANCELLATION_CREDIT: RateLimit = RateLimit { per_second: 1_000, burst: 200_000 };
 /// In work units, for one account in all shards: a few percent of a core.
 const REJECTED_SCAN_LIMIT: RateLimit = RateLimit { per_second: 500_000, burst: 1_000_000 };
 
@@ -290,7 +292,9 @@ impl Admission {
             matches!(sender, Sender::Account(_)) && request.class() == RequestClass::Cancellation;
         let class = if is_cancellation { &mut usage.cancellations } else { &mut usage.orders };
         let offered_rate = class.offered.record_events(cost, now);
-        if state.is_disk_full && !(is_cancellation && offered_rate <= DISK_FULL_CANCELLATION_RATE) {
+        if state.is_disk_full
+            && !(is_cancellation && usage.disk_full_bucket.has_tokens(1, DISK_FULL_LIMIT, now))
+        {
             return Err(RefusalCause::DiskFull);
         }
         let limit = sender.get_limit(&self.config);
@@ -319,7 +323,9 @@ impl Admission {
             now,
         );
         let allowance = compute_cancellation_allowance(throughput);
-        let threshold = if is_cancellation {
+        let credit = &mut usage.cancellation_credit;
+        let has_precedence = is_cancellation && credit.has_tokens(1, CANCELLATION_CREDIT, now);
+        let threshold = if has_precedence {
             thresholds.cancellations.min(delay_threshold.max(allowance))
         } else {
             thresholds.orders.min(delay_threshold)
@@ -332,8 +338,16 @@ impl Admission {
         }
 
         usage.bucket.consume_tokens(cost, limit, now);
+        if state.is_disk_full {
+            usage.disk_full_bucket.consume_tokens(cost, DISK_FULL_LIMIT, now);
+        }
+        if has_precedence {
+            credit.consume_tokens(cost, CANCELLATION_CREDIT, now);
+        } else if !is_cancellation {
+            credit.refund_tokens(cost);
+        }
         *state.get_unreported_count_mut(sender) += request.event_count() as u64;
-        let is_order = !is_cancellation || score > allowance;
+        let is_order = !has_precedence || score > allowance;
         Ok(Rank { is_order, score_bits: score.to_bits() })
     }
 

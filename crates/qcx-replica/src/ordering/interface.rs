@@ -20,6 +20,8 @@ pub enum OrderingInput {
     ActiveGroupCount(usize),
     /// From execution: the consensus time at which the shard left its source group.
     MoveTime(Timestamp),
+    /// From execution: seal a segment, so that even an idle group commits a block.
+    RequestSegment,
     /// From a frontend: the log clock of another group of this node, minus the local clock.
     NodeClockOffset(std::time::Duration),
     /// From verification: fetched requests, each with whether its signature is valid.

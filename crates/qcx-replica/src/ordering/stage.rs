@@ -120,7 +120,7 @@ impl Ordering {
         for peer in self.env.operator.peers() {
             self.health[peer].set_over_quota(self.fetcher.is_over_quota(peer));
         }
-        if self.store.needs_wal_record() {
+        if self.store.needs_wal_record() || self.health.has_unwritten_evidence() {
             self.consensus.write_state(borrow_dependencies!(self));
         }
     }
@@ -366,9 +366,13 @@ impl Ordering {
     }
 
     fn commit_blocks(&mut self) {
-        let Self { env, chain, store, logs, consensus, sync, recovery, .. } = self;
+        let path = self.consensus.find_commit_path(self.sync.commit_target());
+        if self.chain.is_awaiting_final_state(&self.env) {
+            self.consensus.write_blocks(borrow_dependencies!(self), &path);
+        }
+        let Self { env, chain, store, logs, consensus, recovery, .. } = self;
         let previous_root = consensus.tree().root();
-        let mut path = consensus.find_commit_path(sync.commit_target()).into_iter();
+        let mut path = path.into_iter();
         loop {
             if chain.try_deliver_block(env, consensus.tree().root_cut()) {
                 recovery.update_readiness(env, chain, consensus);
@@ -514,6 +518,9 @@ impl Stage for Ordering {
             OrderingInput::IntakeWatermark(watermark) => env.intake_watermark = watermark,
             OrderingInput::MoveTime(time) => self.logs.advance_clock(time, env.now),
             OrderingInput::NodeClockOffset(offset) => self.logs.advance_clock(now + offset, now),
+            OrderingInput::RequestSegment => {
+                self.logs.request_watermark(now + self.logs.clock_offset())
+            }
             OrderingInput::ActiveGroupCount(group_count) => {
                 env.pacing.set_active_group_count(group_count)
             }

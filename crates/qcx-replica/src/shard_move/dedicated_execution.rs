@@ -31,6 +31,7 @@ pub struct DedicatedExecution {
     checkpoint_fetch_at: Option<Timestamp>,
     /// Shows which outcomes and updates are in the source group's history.
     source_extent: Option<HistoryExtent>,
+    is_final_state_stored: bool,
     link: SourceLink,
     has_started: bool,
 }
@@ -50,6 +51,7 @@ impl DedicatedExecution {
             early_inputs: Vec::new(),
             checkpoint_fetch_at: None,
             source_extent: None,
+            is_final_state_stored: false,
             link: SourceLink::new(context.clone(), shard),
             has_started: false,
             context,
@@ -114,6 +116,7 @@ impl DedicatedExecution {
                     let state = GroupState::from_final_state(&self.context.genesis, engine);
                     self.start_execution(state, now, outbox);
                 }
+                self.is_final_state_stored = unstored_bytes.is_none();
                 // Execution does not wait for the write, because the source group keeps the state.
                 if let Some(bytes) = unstored_bytes {
                     let disk = self.disk.clone();
@@ -128,7 +131,7 @@ impl DedicatedExecution {
                 tracing::error!(%shard, %error, "cannot load the final state; fetching it again");
                 self.link.retry_download(now);
             }
-            DedicatedInput::Stored(Ok(())) => {}
+            DedicatedInput::Stored(Ok(())) => self.is_final_state_stored = true,
             DedicatedInput::Stored(Err(error)) => {
                 outbox.push(Effect::Halt(format!(
                     "cannot store the final state of shard {shard}: {error}"
@@ -230,7 +233,10 @@ impl Stage for DedicatedExecution {
             self.load_state(None, outbox);
         }
         let first_index = outbox.len();
-        let deadline = self.execution.as_mut().and_then(|execution| execution.poll(now, outbox));
+        let deadline = self.execution.as_mut().and_then(|execution| {
+            execution.set_final_state_missing(!self.is_final_state_stored);
+            execution.poll(now, outbox)
+        });
         self.redirect_lookups(first_index, outbox);
         if self.checkpoint_fetch_at.is_some_and(|time| time <= now) {
             self.checkpoint_fetch_at = Some(now + CHECKPOINT_FETCH_INTERVAL);

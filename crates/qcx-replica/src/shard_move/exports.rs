@@ -2,17 +2,19 @@
 
 use super::{FinalState, SourceInput};
 use crate::execution::{ExecutionInput, GroupState};
+use crate::ordering::OrderingInput;
 use crate::{ConnectionId, Effect, Job, Outbox, ReplicaInput};
 use bytes::Bytes;
 use qcx_engine::ShardSnapshot;
 use qcx_protocol::header::SignedHeader;
 use qcx_protocol::merkle::MerkleProof;
 use qcx_protocol::message::{CallId, NodeMessage};
-use qcx_protocol::{Height, ShardId, Timestamp, codec};
+use qcx_protocol::{GroupId, Height, ShardId, Timestamp, codec};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const CHUNK_SIZE: usize = 4 << 20;
+const SEGMENT_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 enum Phase {
@@ -27,7 +29,7 @@ enum Phase {
 #[derive(Default)]
 struct Export {
     phase: Phase,
-    called_at: Timestamp,
+    next_request_at: Timestamp,
     /// With its offset.
     unanswered_call: Option<(CallId, u64)>,
 }
@@ -41,11 +43,9 @@ impl Exports {
         key: (ConnectionId, ShardId),
         call: CallId,
         offset: u64,
-        now: Timestamp,
         outbox: &mut Outbox,
     ) {
-        let export = self.0.entry(key).or_default();
-        (export.called_at, export.unanswered_call) = (now, Some((call, offset)));
+        self.0.entry(key).or_default().unanswered_call = Some((call, offset));
         self.answer_call(key, outbox);
     }
 
@@ -53,15 +53,27 @@ impl Exports {
         self.0.retain(|&(other, _), _| other != connection);
     }
 
-    /// Makes an idle group commit the block whose header an export waits for. The replica seals a
-    /// segment only for a deadline above its watermark, which can be above the state's time.
-    pub fn get_consensus_deadline(&self, state: &GroupState) -> Option<Timestamp> {
-        (self.0.iter())
-            .filter(|&(&(_, shard), export)| {
-                matches!(export.phase, Phase::Waiting) && state.is_shard_frozen(shard)
-            })
-            .map(|(_, export)| export.called_at.max(state.time() + Duration::from_nanos(1)))
-            .min()
+    /// Makes an idle `group` commit the block whose header an export waits for. Returns when to call
+    /// again, because a replica that does not vote yet seals no segment.
+    pub fn request_header(
+        &mut self,
+        group: GroupId,
+        state: &GroupState,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Option<Timestamp> {
+        let waiting = self.0.iter_mut().filter(|((_, shard), export)| {
+            matches!(export.phase, Phase::Waiting) && state.is_shard_frozen(*shard)
+        });
+        let deadlines = waiting.map(|(_, export)| {
+            if export.next_request_at <= now {
+                export.next_request_at = now + SEGMENT_REQUEST_INTERVAL;
+                let input = ReplicaInput::Ordering(OrderingInput::RequestSegment);
+                outbox.push(Effect::Deliver(group, input));
+            }
+            export.next_request_at
+        });
+        deadlines.min()
     }
 
     /// Call when `state` has a new header, which `add_certificate` will receive.

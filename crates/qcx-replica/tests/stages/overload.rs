@@ -41,6 +41,8 @@ struct LoadModel {
     harness: FrontendHarness,
     backlog: u64,
     max_backlog: u64,
+    /// Sent every millisecond, so that the frontend knows the throughput.
+    batch_notice: Option<FrontendNotice>,
 }
 
 impl LoadModel {
@@ -49,6 +51,7 @@ impl LoadModel {
             harness: FrontendHarness::new(FrontendConfig::default()),
             backlog: 0,
             max_backlog: 0,
+            batch_notice: None,
         }
     }
 
@@ -63,6 +66,9 @@ impl LoadModel {
             self.harness.now = self.harness.now + Duration::from_millis(1);
             self.backlog = self.backlog.saturating_sub(CAPACITY_PER_MILLISECOND);
             self.harness.set_backlog(0, self.backlog);
+            if let Some(notice) = self.batch_notice.clone() {
+                self.harness.send_notice(0, notice);
+            }
             for flow in flows.iter_mut() {
                 let event_count = flow.events_per_request;
                 while flow.offered_count + event_count
@@ -123,6 +129,25 @@ fn flood_of_cancellations_does_not_starve_orders() {
     flows.push(Flow::new(0, create_place(), 5_000));
     LoadModel::new().run_flows(&mut flows, 1_000);
     assert!(flows[0].admitted_count < flows[0].offered_count);
+    assert_eq!(flows[4].admitted_count, 5_000);
+}
+
+#[test]
+fn flood_of_cancellations_within_the_allowance_loses_its_precedence() {
+    let mut model = LoadModel::new();
+    let venue = &model.harness.venue;
+    let mut state = GroupState::new(&venue.genesis, GROUP);
+    let mut batch = execute_block(venue, &mut state, &create_block(1, Vec::new()));
+    (batch.event_count, batch.header.time) =
+        (CAPACITY_PER_MILLISECOND, qcx_protocol::Timestamp::MAX);
+    let context = venue.create_replica_context(0);
+    let signature =
+        OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };
+    model.batch_notice = Some(FrontendNotice::Batch(batch.into(), signature));
+    let mut flows =
+        Vec::from_iter((1..5).map(|account| Flow::new(account, create_cancel(), 450_000)));
+    flows.push(Flow::new(0, create_place(), 5_000));
+    (0..3).for_each(|_| model.run_flows(&mut flows, 1_000));
     assert_eq!(flows[4].admitted_count, 5_000);
 }
 
@@ -278,4 +303,13 @@ fn check_saturated_frontend(config: FrontendConfig) {
     );
     let status = harness.frontend.get_status();
     assert_eq!((status.admitted_request_count, status.overloaded_request_count), (100, 403));
+}
+
+#[test]
+fn full_disk_admits_cancellations_at_their_limit_despite_refused_retries() {
+    let mut model = LoadModel::new();
+    model.harness.send_notice(0, FrontendNotice::DiskFull(true));
+    let mut flows = [Flow::new(1, create_cancel(), 20_000)];
+    (0..2).for_each(|_| model.run_flows(&mut flows, 1_000));
+    assert!(flows[0].admitted_count.abs_diff(1_000) <= flows[0].events_per_request);
 }

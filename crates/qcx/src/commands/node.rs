@@ -1,7 +1,6 @@
 use crate::context::Context;
 use crate::report::Report;
 use anyhow::Result;
-use qcx_node::NodeConfig;
 use std::path::PathBuf;
 
 /// Run one operator's node until SIGTERM or SIGINT
@@ -15,6 +14,6 @@ pub struct Arguments {
 }
 
 pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
-    qcx_node::run(NodeConfig::load(&arguments.config_path)?)?;
+    qcx_node::run(qcx_node::load_config(&arguments.config_path)?)?;
     Ok(Report::default())
 }

@@ -10,7 +10,7 @@ use qcx_protocol::signature::Statement;
 use qcx_protocol::{OperatorId, codec};
 use serde_json::json;
 
-fn propose_change(workspace: &Workspace, name: &str, seat: usize) {
+pub fn propose_change(workspace: &Workspace, name: &str, seat: usize) {
     workspace.run_command(&format!("operator --name {name} --node localhost:1 -o {name}"));
     workspace.run_command(&format!(
         "committee propose {name}.json --seat {seat} --operator {name}/operator.toml"

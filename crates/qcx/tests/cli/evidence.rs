@@ -73,3 +73,24 @@ fn equivocation_is_exported_and_verified_offline() {
         workspace.assert_error(VERIFY_COMMAND, 5, expected_text);
     }
 }
+
+#[test]
+fn evidence_survives_a_restart_and_does_not_count_against_a_successor() {
+    let count_proofs = |workspace: &Workspace| -> u64 {
+        let counts = workspace.cluster.as_ref().unwrap().nodes[..3].iter().map(|node| {
+            let text =
+                qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/metrics")
+                    .unwrap();
+            let lines = text.lines().filter(|line| line.starts_with("qcx_operator_equivocations"));
+            lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()).sum::<u64>()
+        });
+        counts.sum()
+    };
+    let mut workspace = Workspace::start_funded_cluster();
+    export_evidence(&mut workspace);
+    workspace.cluster.as_mut().unwrap().start().unwrap();
+    assert!(count_proofs(&workspace) > 0);
+    rotate_keys(&mut workspace, "successor", 3);
+    assert_eq!(count_proofs(&workspace), 0);
+    assert_ne!(workspace.run_command("evidence export later.json")["proofs"], json!([]));
+}

@@ -27,7 +27,7 @@ fn only_an_executed_withdrawal_is_payable_and_it_has_one_id() {
 }
 
 /// Debits 900 USD of account 2 for shard 1 under ID 5, without a check of the destination.
-fn debit_transfer(workspace: &Workspace) {
+pub fn debit_transfer(workspace: &Workspace) {
     let cluster = workspace.cluster.as_ref().unwrap();
     let client = Client::new(&cluster.genesis, &cluster.topology, Default::default()).unwrap();
     let key = KeyFile::load(&workspace.get_path("qcx-local/keys/account-2.key")).unwrap();

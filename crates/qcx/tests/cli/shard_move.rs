@@ -1,24 +1,56 @@
 //! Shard 0 moves to its dedicated group, on nodes 4 to 7.
 
+use crate::committee::propose_change;
 use crate::compatibility::unpack_fixture;
 use crate::disaster_recovery::{recover_venue, run_on_nodes};
+use crate::funds::debit_transfer;
 use crate::harness::*;
 use crate::reports::{export_rows, format_current_time};
 use qcx_cluster::{Cluster, Node, reserve_ports};
-use qcx_protocol::GroupId;
+use qcx_node::{GroupStatus, NodeStatus};
+use qcx_protocol::{GroupId, ShardId};
 use serde_json::{Value, json};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 const DEDICATED_GROUP: GroupId = GroupId(10_000);
 const SELL_ORDER: &str = "order sell 1 BTC-USD -p 100 -a 1 --id 7";
 const BUY_ORDER: &str = "order buy 0.01 BTC-USD -p 100 -a 2";
 
 pub fn start_dedicated_nodes(workspace: &Workspace, cluster: &mut Cluster) {
+    start_group_nodes(workspace, cluster, DEDICATED_GROUP);
+}
+
+fn start_group_nodes(workspace: &Workspace, cluster: &mut Cluster, group: GroupId) {
     for source_index in 0..4 {
-        cluster.add_node(source_index, DEDICATED_GROUP).unwrap();
+        cluster.add_node(source_index, group).unwrap();
     }
     run_on_nodes(workspace, &cluster.nodes[4..], "init --new-dedicated-group");
     cluster.nodes[4..].iter_mut().try_for_each(Node::start).unwrap();
+}
+
+#[track_caller]
+fn wait_for_status(node: &Node, condition: impl Fn(&GroupStatus) -> bool) -> GroupStatus {
+    let started_at = Instant::now();
+    loop {
+        let text = qcx_cluster::fetch_endpoint(&node.info.status_address.to_string(), "/status");
+        match text.map(|text| serde_json::from_str::<NodeStatus>(&text).unwrap().groups.remove(0)) {
+            Ok(status) if condition(&status) => return status,
+            status => assert!(started_at.elapsed() < TIMEOUT, "{}: {status:?}", node.name()),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[track_caller]
+fn wait_until_voting(nodes: &[Node]) {
+    for node in nodes {
+        wait_for_status(node, |status| status.ordering.is_voting);
+    }
+}
+
+fn replace_disk(node: &mut Node) {
+    node.kill().and_then(|()| node.wipe()).and_then(|()| node.start()).unwrap();
 }
 
 fn get_receipt_group(workspace: &Workspace, command: &str) -> Value {
@@ -206,4 +238,132 @@ fn disaster_recovery_never_leaves_a_shard_in_two_groups() {
     cluster.start().unwrap();
     workspace.assert_result(SELL_ORDER, json!({"is_resubmission": true}));
     assert_eq!(get_receipt_group(&workspace, BUY_ORDER), DEDICATED_GROUP.0);
+}
+
+#[test]
+fn dedicated_group_survives_new_disks_and_a_restart_before_the_move() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    wait_until_voting(&cluster.nodes);
+    for index in 4..8 {
+        replace_disk(&mut cluster.nodes[index]);
+        wait_until_voting(&cluster.nodes);
+    }
+    cluster.nodes[4..].iter_mut().try_for_each(Node::stop).unwrap();
+    cluster.nodes[4..].iter_mut().try_for_each(Node::start).unwrap();
+    wait_until_voting(&cluster.nodes);
+    workspace.run_command("admin move-shard 0");
+    assert_eq!(get_receipt_group(&workspace, SELL_ORDER), DEDICATED_GROUP.0);
+}
+
+#[test]
+fn successors_of_all_seats_join_the_dedicated_group_before_the_move() {
+    let mut workspace = Workspace::start_funded_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    wait_until_voting(&cluster.nodes);
+    let mut keys = [0, 1, 2, 3].map(|seat| format!("qcx-local/keys/operator-{seat}-signing.key"));
+    for seat in 0..4 {
+        let name = format!("successor-{seat}");
+        propose_change(&workspace, &name, seat);
+        for key in &keys[..3] {
+            workspace.run_command(&format!("committee sign {name}.json --key {key}"));
+        }
+        for index in [(seat + 1) % 4, 4 + (seat + 1) % 4] {
+            let (node, epoch) = (&cluster.nodes[index], seat + 1);
+            let address = node.info.status_address;
+            workspace.run_command(&format!("committee submit {name}.json --node {address}"));
+            wait_for_status(node, |status| status.ordering.epoch as usize == epoch);
+        }
+        keys[seat] = format!("{name}/signing.key");
+        let [signing_key, tls_key] =
+            ["signing", "tls"].map(|kind| format!("../../../{name}/{kind}.key"));
+        let overrides = toml::toml! {
+            signing_key_file = signing_key
+            tls_key_file = tls_key
+        };
+        for index in [seat, 4 + seat] {
+            cluster.nodes[index].override_config(&overrides).unwrap();
+            replace_disk(&mut cluster.nodes[index]);
+        }
+        cluster.nodes[seat].wait_until_ready(TIMEOUT).unwrap();
+        wait_until_voting(&cluster.nodes);
+    }
+    workspace.run_command("admin move-shard 0");
+    assert_eq!(get_receipt_group(&workspace, SELL_ORDER), DEDICATED_GROUP.0);
+    cluster.start().unwrap();
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes[4..], "audit");
+}
+
+#[test]
+fn dedicated_node_is_ready_only_with_the_final_state_of_its_idle_source_group() {
+    let mut workspace = Workspace::start_custom_cluster(|spec| spec.checkpoint_interval = 100);
+    workspace.run_command("deposit 100000 usd --pair btc-usd -a 2");
+    let mut cluster = workspace.cluster.take().unwrap();
+    start_dedicated_nodes(&workspace, &mut cluster);
+    workspace.run_command("admin move-shard 0");
+    for node in &cluster.nodes[4..] {
+        wait_for_status(node, |status| {
+            workspace.run_command(BUY_ORDER);
+            status.is_ready && status.checkpoints.height > 0
+        });
+    }
+    cluster.nodes[0].stop().unwrap();
+    replace_disk(&mut cluster.nodes[4]);
+    let status = wait_for_status(
+        &cluster.nodes[4],
+        |GroupStatus { is_serving, history, execution, .. }| {
+            *is_serving
+                && history.missing_batch_count == 0
+                && history.stored_height >= execution.executed_height
+        },
+    );
+    assert!(status.execution.is_final_state_missing && !status.is_ready);
+    cluster.start().unwrap();
+    for node in &mut cluster.nodes[4..] {
+        workspace.run_command("deposit 1 SOL -a 2");
+        replace_disk(node);
+        node.wait_until_ready(TIMEOUT).unwrap();
+    }
+}
+
+#[test]
+fn transfer_from_before_the_move_of_either_shard_is_refunded_exactly_once() {
+    for moved_shard in 0..2 {
+        let mut workspace = Workspace::start_funded_cluster();
+        debit_transfer(&workspace);
+        let mut cluster = workspace.cluster.take().unwrap();
+        start_group_nodes(&workspace, &mut cluster, ShardId(moved_shard).to_dedicated_group());
+        workspace.run_command(&format!("admin move-shard {moved_shard}"));
+        for status in ["applied", "already_credited"] {
+            workspace.assert_result("refund-transfer 5 --from 0 -a 2", json!({"status": status}));
+        }
+        workspace.assert_error(
+            "transfer 900 USD --from 0 --to 1 -a 2 --id 5",
+            3,
+            "has been returned",
+        );
+        workspace.assert_result(
+            "balance -a 2",
+            json!({"balances": [{"shard": 0, "available": "100000"}]}),
+        );
+    }
+}
+
+#[test]
+fn sequence_numbers_and_feed_indexes_of_another_shard_continue_after_its_move() {
+    let mut workspace = Workspace::start_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    workspace.run_command("deposit 2 SOL -a 1");
+    start_group_nodes(&workspace, &mut cluster, ShardId(1).to_dedicated_group());
+    let order = "order sell 1 SOL-USD -p 100 -a 1";
+    let first_sequence = workspace.run_command(order)["sequence"].as_u64().unwrap();
+    workspace.assert_result("admin move-shard 1", json!({"sequence": first_sequence + 1}));
+    workspace.assert_result(order, json!({"sequence": first_sequence + 2}));
+    let feed = workspace.start_stream("watch account -a 1 --shard 1 --from 3");
+    for index in [3, 4] {
+        feed.assert_next(json!({"feed_index": index, "records": [{"action": "place"}]}));
+    }
 }

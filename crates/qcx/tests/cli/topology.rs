@@ -1,8 +1,10 @@
-//! A running gateway follows the topology file.
+//! Gateways and nodes follow the topology file.
 
 use crate::harness::*;
 use qcx_cluster::reserve_ports;
 use serde_json::{Value, json};
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 fn wait_for_health(workspace: &Workspace, address: &str, expected: &str) {
@@ -39,4 +41,24 @@ fn gateway_follows_a_changed_topology() {
     wait_for_health(&workspace, &address, "degraded");
     qcx_config::save_topology(&path, &topology).unwrap();
     wait_for_health(&workspace, &address, "healthy");
+}
+
+#[test]
+fn node_survives_a_reload_signal_while_it_reads_its_configuration() {
+    let mut workspace = Workspace::start_cluster();
+    let node = &mut workspace.cluster.as_mut().unwrap().nodes[0];
+    node.stop().unwrap();
+    let (config, fifo_path) =
+        (std::fs::read(node.config_path()).unwrap(), node.directory.join("fifo.toml"));
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    let mut command = workspace.create_command("node --config");
+    let process = ChildGuard(command.arg(&fifo_path).stderr(Stdio::null()).spawn().unwrap());
+    // This returns once the node has opened the FIFO.
+    let mut fifo = std::fs::File::create(&fifo_path).unwrap();
+    let kill_command = format!("kill -HUP {}", process.0.id());
+    assert!(Command::new("sh").args(["-c", &kill_command]).status().unwrap().success());
+    fifo.write_all(&config).unwrap();
+    drop(fifo);
+    workspace.cluster.as_mut().unwrap().nodes[1].stop().unwrap();
+    workspace.run_command("deposit 1 BTC -a 1");
 }

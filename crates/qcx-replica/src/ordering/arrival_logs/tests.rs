@@ -1,5 +1,7 @@
 use super::*;
 use crate::ordering::fixture::*;
+use crate::ordering::{Heartbeat, Ordering, OrderingInput};
+use crate::{Effect, PeerMessage, Stage};
 
 #[test]
 fn log_clock_follows_two_current_keys_and_never_goes_back() {
@@ -60,4 +62,36 @@ fn log_clock_rises_to_the_horizon_of_a_committed_block() {
     let (Components { env, mut logs, .. }, _) = Components::start();
     assert!(!logs.commit_cut(&env, &[LogTip::EMPTY; OPERATOR_COUNT], START_TIME + SECOND, false));
     assert!(logs.clock_offset() >= SECOND);
+}
+
+#[test]
+fn requested_segment_is_sealed_when_the_log_clock_is_ahead() {
+    let (context, records) = (create_context(OperatorId::ALL[0]), vec![(0, create_first_record())]);
+    let mut stage =
+        Ordering::new(context, Default::default(), Default::default(), records, [0; 32]);
+    let mut now = START_TIME;
+    let mut send_input = |input| {
+        let mut outbox = Vec::new();
+        now = now + Duration::from_millis(5);
+        stage.handle(input, now, &mut outbox);
+        stage.handle(OrderingInput::IntakeWatermark(now), now, &mut outbox);
+        stage.poll(now, &mut outbox);
+        Vec::from_iter(outbox.into_iter().filter_map(|effect| match effect {
+            Effect::Broadcast(_, PeerMessage::Ordering(message))
+            | Effect::SendToPeer(.., PeerMessage::Ordering(message)) => Some(message),
+            _ => None,
+        }))
+    };
+    let messages = send_input(OrderingInput::MoveTime(START_TIME + 3600 * SECOND));
+    let OrderingMessage::Heartbeat(own_heartbeat) = &messages[0] else { panic!("{messages:?}") };
+    send_input(OrderingInput::LocalChain(Vec::new()));
+    for peer in PEERS {
+        let heartbeat =
+            Heartbeat { recipient_nonce: Some(own_heartbeat.nonce), ..create_heartbeat() };
+        send_input(OrderingInput::Peer(peer, OrderingMessage::Heartbeat(heartbeat.into())));
+    }
+    for _ in 0..2 {
+        let messages = send_input(OrderingInput::RequestSegment);
+        assert!(messages.iter().any(|message| matches!(message, OrderingMessage::Segment(_))));
+    }
 }

@@ -3,6 +3,7 @@
 //! Both sources yield certified blocks, which pass through the same commit rule as live ones.
 
 mod early_replies;
+mod retired_certificates;
 mod server;
 mod sources;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use crate::history::HistoryInput;
 use early_replies::EarlyReplies;
 use qcx_consensus::{BlockId, BlockTree, View};
 use qcx_protocol::{Height, OPERATOR_COUNT, OperatorId, Timestamp};
+use retired_certificates::RetiredCertificates;
 use sources::{ChainFetch, Sources};
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,6 +91,7 @@ pub(super) struct ChainSync {
     has_replayed_history: bool,
     is_downloading_checkpoint: bool,
     sources: Sources,
+    retired_certificates: RetiredCertificates,
     fetch: Option<ChainFetch>,
     /// Whether a second peer was asked for the current fetch.
     is_hedged: bool,
@@ -126,6 +129,7 @@ impl ChainSync {
 
     pub fn reset_seat(&mut self, seat: OperatorId) {
         self.sources.reset_seat(seat);
+        self.retired_certificates.reset_seat(seat);
         self.early_replies[seat.index()] = EarlyReplies::default();
     }
 
@@ -289,6 +293,9 @@ impl ChainSync {
             return Ok(None);
         };
         let blocks = select_new_blocks(reply, chain, consensus.tree());
+        if chain.is_awaiting_final_state(env) {
+            self.retired_certificates.record_reply(sender, blocks);
+        }
         let mut parent = blocks.first().map(|certified| certified.block.parent);
         for certified in blocks {
             let id = certified.block.compute_id();
@@ -299,7 +306,16 @@ impl ChainSync {
                     "chain reply is not a sequence of certified blocks",
                 ));
             }
-            consensus.process_qc(env, health, &certified.certificate)?;
+            let qc = &certified.certificate;
+            match consensus.process_qc(env, health, qc) {
+                Err(PeerError::RetiredEpoch(_))
+                    if self.retired_certificates.is_confirmed(&qc.statement) =>
+                {
+                    qc.verify(env.committees(), env.group)?;
+                    consensus.record_verified_qc(env, health, qc.clone());
+                }
+                result => result?,
+            }
         }
         let origin = RangeOrigin::Peer { fetch, request };
         Ok(self.insert_range(chain, consensus, first_height, blocks, origin))

@@ -94,6 +94,12 @@ impl CommittedChain {
         Some(CertifiedBlock { block: block.clone(), certificate: certificate.clone(), requests })
     }
 
+    /// Whether this is a dedicated group's replica that has executed nothing. Before the move, no
+    /// replica of the group has history or a checkpoint.
+    pub fn is_awaiting_final_state(&self, env: &Environment) -> bool {
+        self.executed_height == 0 && env.group.get_dedicated_shard().is_some()
+    }
+
     /// The height of the block tree's root.
     pub fn get_root_height(&self) -> Height {
         self.height + Height::from(self.has_incomplete_block())

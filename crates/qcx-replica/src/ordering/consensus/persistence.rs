@@ -27,6 +27,17 @@ impl Consensus {
         self.write_record(dependencies, header, self.tree.root());
     }
 
+    /// Writes the blocks of `path`, which starts after the root, unless the log holds them all.
+    pub fn write_blocks(&mut self, dependencies: &mut Dependencies, path: &[BlockId]) {
+        let is_unwritten = |id: &&BlockId| {
+            self.tree.get_block(**id).is_some_and(|stored| stored.wal_sequence.is_none())
+        };
+        if let Some(&last_block) = path.iter().rfind(is_unwritten) {
+            let header = self.safety.begin_record(self.pacemaker.view());
+            self.write_record(dependencies, header, last_block);
+        }
+    }
+
     /// Writes `header`, the unwritten requests and the unwritten blocks up to `last_block`.
     pub(super) fn write_record(
         &mut self,
@@ -35,7 +46,7 @@ impl Consensus {
         last_block: BlockId,
     ) {
         let mut record = WalRecord::new(None, self.pacemaker.certificates().clone());
-        record.evidence = health.evidence().to_vec();
+        record.evidence = health.copy_evidence_for_record();
         record.requests = store.take_unwritten_requests(header.sequence());
         for id in self.tree.find_path(last_block).unwrap_or_default() {
             if let Some(block) = self.tree.assign_wal_sequence(id, header.sequence()) {

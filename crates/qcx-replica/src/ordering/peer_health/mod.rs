@@ -20,6 +20,7 @@ pub(super) struct PeerHealth {
     peers: [Peer; OPERATOR_COUNT],
     reputation: Reputation,
     evidence: Vec<Evidence>,
+    has_unwritten_evidence: bool,
     faulty_peers: Vec<OperatorId>,
 }
 
@@ -44,6 +45,16 @@ impl PeerHealth {
 
     pub fn evidence(&self) -> &[Evidence] {
         &self.evidence
+    }
+
+    pub fn has_unwritten_evidence(&self) -> bool {
+        self.has_unwritten_evidence
+    }
+
+    /// Returns all evidence, which the caller must write to the write-ahead log.
+    pub fn copy_evidence_for_record(&mut self) -> Vec<Evidence> {
+        self.has_unwritten_evidence = false;
+        self.evidence.clone()
     }
 
     pub fn restore_evidence(&mut self, evidence: Vec<Evidence>) {
@@ -103,6 +114,7 @@ impl PeerHealth {
                         || known.verify(committee).is_err()
                 }) {
                     self.evidence.push(evidence);
+                    self.has_unwritten_evidence = true;
                 }
             }
         }
