@@ -69,6 +69,10 @@ impl<'a> Router<'a> {
                 let command = FrontendCommand::Send(connection, codec::encode(&message));
                 self.send_to_frontend(connection, command);
             }
+            Effect::DeliverAfterWrite(connection, group, input) => {
+                let command = FrontendCommand::DeliverAfterWrite(connection, group, input);
+                self.send_to_frontend(connection, command);
+            }
             Effect::SendToClients(..) | Effect::MarkAccountClient(_) => {
                 unreachable!("a frontend thread carries these out itself")
             }

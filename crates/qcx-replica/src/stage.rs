@@ -98,6 +98,9 @@ impl std::fmt::Debug for Job {
 pub enum Effect {
     /// Delivers an input to a stage of this node's replica of the group.
     Deliver(GroupId, ReplicaInput),
+    /// Like `Deliver`, once the connection's socket has accepted all earlier messages. The input is
+    /// dropped if the connection closes first.
+    DeliverAfterWrite(ConnectionId, GroupId, Box<ReplicaInput>),
     /// Runs the job on any thread, and delivers its result to this node's replica of the group.
     /// Jobs finish in any order.
     Spawn(GroupId, Job),

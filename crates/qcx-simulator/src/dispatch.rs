@@ -194,6 +194,9 @@ impl Simulation {
     fn dispatch_effect(&mut self, index: NodeIndex, lane: Lane, effect: Effect) {
         match effect {
             Effect::Deliver(_, input) => self.enqueue_input(index, Input::Replica(input)),
+            Effect::DeliverAfterWrite(.., input) => {
+                self.enqueue_input(index, Input::Replica(*input))
+            }
             Effect::Spawn(_, job) => self.enqueue_input(index, Input::Job(job)),
             Effect::NotifyFrontends(group, notice) => {
                 self.enqueue_frontend_input(index, FrontendInput::Notice(group, notice))

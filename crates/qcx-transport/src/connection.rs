@@ -47,6 +47,7 @@ pub struct Connection {
     outbound: SendQueue,
     /// An upper bound of the encrypted frames that `tls` holds.
     encrypted_size: usize,
+    sent_bytes: usize,
     /// False only if `tls` has nothing to write. It saves an idle connection a cache miss.
     may_have_records: bool,
     is_readable: bool,
@@ -97,6 +98,7 @@ impl Connection {
             inbound: FrameBuffer::default(),
             outbound: SendQueue::default(),
             encrypted_size: 0,
+            sent_bytes: 0,
             may_have_records: true,
             is_readable: false,
             is_writable: false,
@@ -138,6 +140,11 @@ impl Connection {
     /// The size of the queued frames that are not yet encrypted.
     pub fn unsent_bytes(&self) -> usize {
         self.outbound.byte_count()
+    }
+
+    /// The size of all frames that have been encrypted.
+    pub fn sent_bytes(&self) -> usize {
+        self.sent_bytes
     }
 
     /// The memory that this connection alone holds for writing. It excludes shared frames.
@@ -309,6 +316,7 @@ impl Connection {
                     |bytes: &[u8]| self.tls.writer().write(&bytes[..bytes.len().min(max_bytes)]);
                 self.encrypted_size = self.outbound.write_bytes(encrypt)?;
                 max_bytes -= self.encrypted_size;
+                self.sent_bytes += self.encrypted_size;
             }
             match self.tls.write_tls(&mut RecordWriter(&self.socket)) {
                 Ok(0) => return Err(TransportError::Closed),

@@ -29,6 +29,7 @@ pub(crate) enum FrontendCommand {
     Notice(GroupId, FrontendNotice),
     /// An encoded `NodeMessage`.
     Send(ConnectionId, Vec<u8>),
+    DeliverAfterWrite(ConnectionId, GroupId, Box<ReplicaInput>),
     Close(ConnectionId),
 }
 
@@ -152,6 +153,9 @@ impl<'a> FrontendThread<'a> {
             FrontendCommand::Notice(group, notice) => FrontendInput::Notice(group, notice),
             FrontendCommand::Send(id, payload) => {
                 return self.clients.queue_output(id.serial, |client| client.queue_frame(&payload));
+            }
+            FrontendCommand::DeliverAfterWrite(id, group, input) => {
+                return self.clients.deliver_after_write(id.serial, group, input);
             }
             FrontendCommand::Close(id) => return self.clients.close_client(id.serial),
         };

@@ -2,14 +2,16 @@
 //! connections, not the number of open ones.
 
 use super::addresses::AddressPermit;
+use crate::peers::Lane;
+use crate::router::Router;
 use crate::shared::Shared;
 use foldhash::HashMap;
 use mio::event::Event;
 use mio::{Registry, Token};
 use qcx_protocol::codec;
 use qcx_protocol::message::{ClientMessage, NodeMessage};
-use qcx_protocol::{Timestamp, UnhashedRequest};
-use qcx_replica::ConnectionId;
+use qcx_protocol::{GroupId, Timestamp, UnhashedRequest};
+use qcx_replica::{ConnectionId, ReplicaInput};
 use qcx_transport::{Connection, SharedFrame, TransportError};
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,6 +53,8 @@ struct Client {
     close_deadline: Option<Timestamp>,
     is_write_closed: bool,
     has_filled_socket: bool,
+    /// Inputs to deliver when `Connection::sent_bytes` reaches their offsets.
+    write_markers: VecDeque<(usize, GroupId, Box<ReplicaInput>)>,
 }
 
 pub(super) struct ClientTable<'a> {
@@ -123,6 +127,7 @@ impl<'a> ClientTable<'a> {
             close_deadline: None,
             is_write_closed: false,
             has_filled_socket: false,
+            write_markers: VecDeque::new(),
         };
         self.clients.insert(serial, client);
         self.read_queue.push_back(serial);
@@ -290,6 +295,14 @@ impl<'a> ClientTable<'a> {
         }
     }
 
+    pub fn deliver_after_write(&mut self, serial: u64, group: GroupId, input: Box<ReplicaInput>) {
+        if let Some(Client { connection, write_markers, .. }) = self.clients.get_mut(&serial) {
+            let offset = connection.sent_bytes() + connection.unsent_bytes();
+            write_markers.push_back((offset, group, input));
+            self.queue_output(serial, |_| Ok(()));
+        }
+    }
+
     /// Encodes `message` once, and queues it for each connection that has not ended.
     pub fn queue_shared_message(&mut self, connections: &[ConnectionId], message: &NodeMessage) {
         let frame = SharedFrame::encode(message).expect("the stage limits the size of a message");
@@ -334,6 +347,12 @@ impl<'a> ClientTable<'a> {
         let Some(client) = self.clients.get_mut(&serial) else { return };
         mark_dequeued(client);
         let result = client.track_growth(&mut self.buffered_bytes, Client::flush);
+        let sent_bytes = client.connection.sent_bytes();
+        while let Some((_, group, input)) =
+            client.write_markers.pop_front_if(|(offset, ..)| *offset <= sent_bytes)
+        {
+            Router::new(self.shared, Lane::Consensus).deliver_input(group, *input, None);
+        }
         if client.connection.can_flush() {
             enqueue_once(&mut self.bulk_queue, &mut client.is_in_bulk_queue, serial);
         }

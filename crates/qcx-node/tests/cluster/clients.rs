@@ -5,7 +5,7 @@ use crate::raw_connection::RawConnection;
 use qcx_client::Wait;
 use qcx_protocol::event::{Action, Event, Side};
 use qcx_protocol::market_data::BookChangeKind;
-use qcx_protocol::message::{ClientMessage, MAX_CLIENT_FRAME_BYTES, NodeMessage};
+use qcx_protocol::message::{ClientMessage, Lookup, MAX_CLIENT_FRAME_BYTES, NodeMessage};
 use qcx_protocol::outcome::Leaf;
 use qcx_protocol::request::Request;
 use qcx_protocol::*;
@@ -206,4 +206,33 @@ fn requests_without_an_account_are_spread_over_iterations() {
         _ => None,
     });
     assert_eq!(std::collections::BTreeSet::from_iter(times).len(), 20);
+}
+
+#[test]
+fn lookups_of_a_client_that_does_not_read_fill_no_buffer() {
+    const CALL_COUNT: u64 = 2000;
+    let cluster = TestCluster::start(|config| config.network.max_client_unsent_bytes = 8 << 20);
+    let mut trader = Trader::register(&cluster, "A0-USD");
+    for pending in Vec::from_iter((0..500).flat_map(|_| trader.submit_trade())) {
+        pending.wait().unwrap();
+    }
+    wait_until("node 0 has executed the trades", || {
+        cluster.sum_metric(0, "qcx_executed_events") >= 1004.0
+    });
+    let mut client = connect_client(&cluster);
+    let send_lookup = |client: &mut RawConnection, call| {
+        let lookup = Lookup::MarketFeed { shard: trader.pair.shard, first_index: 1 };
+        client.send_frames(&codec::encode(&ClientMessage::Lookup { call, lookup }), 1).unwrap();
+    };
+    (0..CALL_COUNT).for_each(|call| send_lookup(&mut client, call));
+    wait_until("every lookup has ended", || {
+        let history = cluster.get_node(0).get_status().groups.remove(0).history;
+        history.lookup_count >= CALL_COUNT && history.queued_lookup_count == 0
+    });
+    assert_eq!(cluster.sum_metric(0, "qcx_client_slow_disconnects_total"), 0.0);
+    (0..CALL_COUNT).for_each(|_| drop(client.receive_message()));
+    for call in 0..50 {
+        send_lookup(&mut client, call);
+        assert!(matches!(client.receive_message(), NodeMessage::LookupReply { .. }));
+    }
 }

@@ -124,3 +124,17 @@ fn one_address_cannot_evict_the_handshakes_of_another() {
     oldest.set_nonblocking(true).unwrap();
     assert_eq!(oldest.read(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
 }
+
+#[test]
+#[should_panic(expected = "the message reached its stage")]
+fn known_issue_unrequested_large_message_is_freed_on_the_bulk_thread() {
+    let mut cluster = TestCluster::create();
+    cluster.configs[1].network.peer_timeout_ms = 3_600_000;
+    cluster.start_node(1);
+    let mut peer = connect_peer(&cluster, 0, (3, cluster.genesis.compute_cluster_id(), &[0], 1));
+    let message = ExecutionMessage::Attestations(vec![Digest::ZERO; 2_200_000]);
+    peer.connection.queue_message(&(0u16, PeerMessage::Execution(message))).unwrap();
+    peer.connection.queue_frame(&[0x7f; 9]).unwrap();
+    peer.wait_until_closed();
+    assert_eq!(cluster.sum_metric(1, "qcx_peer_dropped"), 1.0, "the message reached its stage");
+}

@@ -40,6 +40,8 @@ pub enum ExecutionInput {
     },
     /// From a frontend: a connection that sent reads or lookups has closed.
     Disconnected(ConnectionId),
+    /// From this stage, through a frontend.
+    Written(crate::Acknowledgement),
     /// From checkpoints. Ignored unless it is above the executed height.
     Install(Box<ExecutionSnapshot>),
     /// From history, at start: the newest header that it stores. Blocks up to that height are

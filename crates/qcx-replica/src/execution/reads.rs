@@ -6,8 +6,9 @@
 //! Connections share the work by weighted fair queueing: a satisfied read gets a virtual finish
 //! time from its connection's backlog and its own size, and the earliest one is answered next.
 
-use super::{ExecutionConfig, GroupState};
-use crate::{ConnectionId, Effect, Outbox, ReplicaContext};
+use super::{ExecutionConfig, ExecutionInput, GroupState};
+use crate::reply_window::ReplyWindows;
+use crate::{Acknowledgement, ConnectionId, Effect, Outbox, ReplicaContext, ReplicaInput};
 use foldhash::HashMap;
 use qcx_protocol::message::{CallId, NodeMessage, RefusalCause};
 use qcx_protocol::query::{AccountQuery, MAX_QUERY_ROWS, Query, Read, ReadAnswer};
@@ -96,11 +97,14 @@ struct UnsignedAnswer {
 
 #[derive(Default)]
 pub struct ReadQueue {
-    /// Each read is also in exactly one of the next three sets.
+    /// Each read is also in exactly one of the next four sets.
     waiting: BTreeMap<ReadSerial, WaitingRead>,
     awaiting_height: BTreeSet<(Height, ReadSerial)>,
     awaiting_time: BTreeSet<(Timestamp, ReadSerial)>,
     satisfied: BTreeSet<(ShardId, VirtualTime, ReadSerial)>,
+    /// Satisfied reads whose turn came while their connection's window was full.
+    awaiting_window: BTreeSet<(ConnectionId, ReadSerial)>,
+    windows: ReplyWindows,
     shard_counts: HashMap<ShardId, usize>,
     has_answerable_reads: bool,
     next_serial: ReadSerial,
@@ -178,8 +182,26 @@ impl ReadQueue {
         }
     }
 
-    /// Drops the waiting reads of a closed connection.
+    pub fn open_window(&mut self, acknowledgement: &Acknowledgement) {
+        self.windows.apply_acknowledgement(acknowledgement);
+        self.resume_next_read(acknowledgement.connection);
+    }
+
+    /// Each answer resumes one more read, so the cost of an acknowledgement is constant.
+    fn resume_next_read(&mut self, connection: ConnectionId) {
+        let range = (connection, 0)..=(connection, ReadSerial::MAX);
+        if let Some((_, serial)) = self.awaiting_window.extract_if(range, |_| true).next() {
+            let waiting = &self.waiting[&serial];
+            self.satisfied.insert((waiting.read.shard, waiting.finish_time, serial));
+        }
+    }
+
+    /// Drops the waiting reads and the unsigned answers of a closed connection.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.windows.remove_connection(connection);
+        self.unsigned.retain(|unsigned| unsigned.caller.connection != connection);
+        self.unsigned_byte_count =
+            self.unsigned.iter().map(|unsigned| unsigned.encoding.len()).sum();
         while let Some(serial) = self.find_newest_read(connection) {
             self.remove_read(serial);
         }
@@ -189,7 +211,10 @@ impl ReadQueue {
         let waiting = self.waiting.remove(&serial).expect("serial belongs to a waiting read");
         self.awaiting_height.remove(&(waiting.read.min_height, serial));
         self.awaiting_time.remove(&(waiting.read.min_time, serial));
-        self.satisfied.remove(&(waiting.read.shard, waiting.finish_time, serial));
+        self.awaiting_window.remove(&(waiting.caller.connection, serial));
+        if self.satisfied.remove(&(waiting.read.shard, waiting.finish_time, serial)) {
+            self.resume_next_read(waiting.caller.connection);
+        }
         *self.shard_counts.entry(waiting.read.shard).or_default() -= 1;
         self.update_connection(waiting.caller.connection, |reads| {
             reads.serials.remove(&serial);
@@ -240,6 +265,12 @@ impl ReadQueue {
         self.schedule_satisfied_reads(state);
         self.has_answerable_reads = false;
         while let Some(serial) = self.find_next_read(state) {
+            let WaitingRead { caller, read, finish_time, .. } = &self.waiting[&serial];
+            if self.windows.is_full(caller.connection) {
+                self.satisfied.remove(&(read.shard, *finish_time, serial));
+                self.awaiting_window.insert((caller.connection, serial));
+                continue;
+            }
             let is_background = self.waiting[&serial].finish_time >= BACKGROUND_OFFSET;
             if is_background && committed_height > height + MAX_BACKGROUND_HEIGHT_LAG {
                 break;
@@ -279,6 +310,9 @@ impl ReadQueue {
                 context.signing_key.sign_bytes(ReadAnswer::DOMAIN, cluster_id, &encoding);
             let reply = NodeMessage::ReadReply { call: caller.call, answer, signature };
             outbox.push(Effect::SendToClient(caller.connection, reply));
+            let create_input = |written| ReplicaInput::Execution(ExecutionInput::Written(written));
+            let (connection, byte_count) = (caller.connection, encoding.len());
+            self.windows.record_reply(connection, byte_count, context.group, create_input, outbox);
         }
         answer_count
     }

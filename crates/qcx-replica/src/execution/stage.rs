@@ -244,6 +244,7 @@ impl Execution {
                     outbox,
                 );
             }
+            ExecutionInput::Written(acknowledgement) => self.reads.open_window(&acknowledgement),
             ExecutionInput::Disconnected(connection) => {
                 self.reads.remove_connection(connection);
                 self.exports.remove_connection(connection);

@@ -46,6 +46,8 @@ pub enum LookupInput {
     Lookup { connection: ConnectionId, call: CallId, lookup: Lookup, executed_height: Height },
     /// From a frontend, through execution: a connection that sent lookups has closed.
     Disconnected(ConnectionId),
+    /// From this stage, through a frontend.
+    Written(crate::Acknowledgement),
     /// From this stage's job.
     Searched(super::SearchedLookups),
     /// From history, while a lookup waits for a batch: it has appended another one.

@@ -6,7 +6,8 @@
 use super::LookupInput;
 use super::lookup::{Progress, Search};
 use super::store::{AppendProgress, StoredHistory};
-use crate::{ConnectionId, Effect, Job, Outbox, ReplicaInput};
+use crate::reply_window::ReplyWindows;
+use crate::{Acknowledgement, ConnectionId, Effect, Job, Outbox, ReplicaInput};
 use qcx_protocol::message::{CallId, Lookup, NodeMessage, RefusalCause};
 use qcx_protocol::{GroupId, Height, Timestamp};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -64,15 +65,20 @@ struct ConnectionQueue {
 }
 
 impl ConnectionQueue {
-    /// Returns when the first lookup can start, unless it waits for a job.
-    fn get_due_time(&self) -> Option<Timestamp> {
-        let can_start = !self.waiting.is_empty() && self.running_cost < MAX_COST_PER_CONNECTION;
+    /// Returns when the first lookup can start or must time out, unless it waits for a job.
+    fn get_due_time(&self, windows: &ReplyWindows) -> Option<Timestamp> {
+        let first = self.waiting.front()?;
+        if windows.is_full(first.connection) {
+            return Some(first.expires_at);
+        }
+        let can_start = self.running_cost < MAX_COST_PER_CONNECTION;
         can_start.then_some(self.retry_at.unwrap_or(Timestamp::ZERO))
     }
 }
 
-#[derive(Default)]
 pub struct LookupQueue {
+    group: GroupId,
+    windows: ReplyWindows,
     /// Each has a call.
     queues: BTreeMap<ConnectionId, ConnectionQueue>,
     /// The connections that have waiting lookups, in the order of their turns.
@@ -85,6 +91,24 @@ pub struct LookupQueue {
 }
 
 impl LookupQueue {
+    pub fn new(group: GroupId) -> Self {
+        let (windows, queues, schedule, uncertified) = Default::default();
+        Self {
+            group,
+            windows,
+            queues,
+            schedule,
+            uncertified,
+            lookup_count: 0,
+            job_count: 0,
+            suspended_bytes: 0,
+        }
+    }
+
+    pub fn open_window(&mut self, acknowledgement: &Acknowledgement) {
+        self.windows.apply_acknowledgement(acknowledgement);
+    }
+
     pub fn lookup_count(&self) -> usize {
         self.lookup_count
     }
@@ -138,6 +162,7 @@ impl LookupQueue {
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.windows.remove_connection(connection);
         let Some(queue) = self.queues.remove(&connection) else { return };
         self.lookup_count -= queue.total_weight;
         self.schedule.retain(|&other| other != connection);
@@ -166,7 +191,6 @@ impl LookupQueue {
     /// Returns when to call it again, besides after the end of a job.
     pub fn start_jobs(
         &mut self,
-        group: GroupId,
         history: &Arc<StoredHistory>,
         now: Timestamp,
         outbox: &mut Outbox,
@@ -174,7 +198,11 @@ impl LookupQueue {
         while self.job_count < MAX_LOOKUP_JOB_COUNT {
             let lookups = self.take_job_lookups(now, outbox);
             if lookups.is_empty() {
-                return self.queues.values().filter_map(ConnectionQueue::get_due_time).min();
+                return self
+                    .queues
+                    .values()
+                    .filter_map(|queue| queue.get_due_time(&self.windows))
+                    .min();
             }
             let history = history.clone();
             let job = Job::new_blocking(move || {
@@ -187,7 +215,7 @@ impl LookupQueue {
                 });
                 ReplicaInput::Lookup(LookupInput::Searched(SearchedLookups(results.collect())))
             });
-            outbox.push(Effect::Spawn(group, job));
+            outbox.push(Effect::Spawn(self.group, job));
             self.job_count += 1;
         }
         None
@@ -198,7 +226,7 @@ impl LookupQueue {
         let (mut lookups, mut cost, mut skipped_count) = (Vec::new(), 0, 0);
         while skipped_count < self.schedule.len() {
             let queue = self.queues.get_mut(&self.schedule[0]).expect("it is scheduled");
-            if queue.get_due_time().is_none_or(|time| time > now) {
+            if queue.get_due_time(&self.windows).is_none_or(|time| time > now) {
                 self.schedule.rotate_left(1);
                 skipped_count += 1;
                 continue;
@@ -259,6 +287,9 @@ impl LookupQueue {
             _ => NodeMessage::CallRefused { call, cause: RefusalCause::Unavailable },
         };
         outbox.push(Effect::SendToClient(connection, reply));
+        let create_input = |written| ReplicaInput::Lookup(LookupInput::Written(written));
+        let byte_count = lookup.search.reply_bytes();
+        self.windows.record_reply(connection, byte_count, self.group, create_input, outbox);
         let queue = self.queues.get_mut(&connection).expect("it has a call");
         queue.calls.remove(&call);
         queue.total_weight -= weight;
@@ -285,7 +316,7 @@ mod tests {
             number: OrderNumber(1),
         };
         let (mut queue, outbox, mut now) =
-            (LookupQueue::default(), &mut Vec::new(), Timestamp::ZERO);
+            (LookupQueue::new(GroupId(0)), &mut Vec::new(), Timestamp::ZERO);
         queue.push_lookup(
             (ConnectionId { frontend_index: 0, serial: 0 }, 0),
             &lookup,

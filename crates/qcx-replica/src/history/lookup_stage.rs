@@ -20,7 +20,7 @@ pub struct LookupStage {
 
 impl LookupStage {
     pub(super) fn new(group: GroupId, history: Arc<StoredHistory>) -> Self {
-        let (queue, reporter) = Default::default();
+        let (queue, reporter) = (LookupQueue::new(group), StatusReporter::default());
         Self { group, history, queue, received_count: 0, reporter }
     }
 }
@@ -37,13 +37,14 @@ impl Stage for LookupStage {
             }
             LookupInput::Disconnected(connection) => self.queue.remove_connection(connection),
             LookupInput::Searched(results) => self.queue.finish_job(results, now, outbox),
+            LookupInput::Written(acknowledgement) => self.queue.open_window(&acknowledgement),
             LookupInput::Appended => {}
         }
     }
 
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
         let expires_at = self.queue.schedule_certified(&mut self.history.progress.lock(), now);
-        let due_at = self.queue.start_jobs(self.group, &self.history, now, outbox);
+        let due_at = self.queue.start_jobs(&self.history, now, outbox);
         let counts = (self.received_count, self.queue.lookup_count() as u64);
         let report_at =
             self.reporter.report_status(counts, now, |(received_count, queued_count)| {

@@ -104,6 +104,7 @@ impl DedicatedExecution {
                     self.load_state(Some(bytes), outbox);
                 }
             }
+            DedicatedInput::Written(acknowledgement) => self.link.open_window(&acknowledgement),
             DedicatedInput::Disconnected => self.link.handle_disconnection(now, outbox),
             DedicatedInput::Loaded(Ok(loaded)) => {
                 let LoadedState { engine, unstored_bytes } = *loaded;

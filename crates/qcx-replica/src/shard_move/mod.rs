@@ -35,6 +35,8 @@ pub enum DedicatedInput {
     /// From the driver's connection to the source node. It starts with a `Welcome`.
     Message(Box<NodeMessage>),
     Disconnected,
+    /// From the link to the source node, through a frontend.
+    Written(crate::Acknowledgement),
     /// From this stage's job.
     Loaded(Result<Box<LoadedState>, FinalStateError>),
     /// From this stage's job.

@@ -1,6 +1,9 @@
 //! A dedicated replica's session with its operator's replica of the source group.
 
-use crate::{ConnectionId, Effect, Outbox, ReplicaContext};
+use super::DedicatedInput;
+use crate::execution::ExecutionInput;
+use crate::reply_window::ReplyWindows;
+use crate::{Acknowledgement, ConnectionId, Effect, Outbox, ReplicaContext, ReplicaInput};
 use qcx_protocol::message::{
     CallId, ClientMessage, LoginStatement, Lookup, NodeMessage, RefusalCause,
 };
@@ -34,8 +37,9 @@ pub struct SourceLink {
     queued_lookups: BTreeMap<ConnectionId, VecDeque<(CallId, Lookup)>>,
     queued_count: usize,
     last_served: Option<ConnectionId>,
-    /// The client's connection and call, for each call to the source node.
-    sent_lookups: BTreeMap<CallId, (ConnectionId, CallId)>,
+    /// The client's connection and call, for each call to the source node. `None` once it has closed.
+    sent_lookups: BTreeMap<CallId, Option<(ConnectionId, CallId)>>,
+    windows: ReplyWindows,
     last_call: CallId,
 }
 
@@ -58,6 +62,7 @@ impl SourceLink {
             queued_count: 0,
             last_served: None,
             sent_lookups: BTreeMap::new(),
+            windows: ReplyWindows::default(),
             last_call: DOWNLOAD_CALL,
         }
     }
@@ -89,6 +94,14 @@ impl SourceLink {
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.queued_count -= self.queued_lookups.remove(&connection).map_or(0, |queue| queue.len());
+        self.windows.remove_connection(connection);
+        for caller in self.sent_lookups.values_mut() {
+            caller.take_if(|(other, _)| *other == connection);
+        }
+    }
+
+    pub fn open_window(&mut self, acknowledgement: &Acknowledgement) {
+        self.windows.apply_acknowledgement(acknowledgement);
     }
 
     /// Returns the encoded `FinalState` when its download is complete.
@@ -125,14 +138,24 @@ impl SourceLink {
                 } else {
                     RefusalCause::Unavailable
                 };
-                refuse_call(self.sent_lookups.remove(&call)?, cause, outbox);
+                refuse_call(self.sent_lookups.remove(&call)??, cause, outbox);
             }
             NodeMessage::LookupReply { call, batches } => {
-                let (connection, call) = self.sent_lookups.remove(&call)?;
+                let (connection, call) = self.sent_lookups.remove(&call)??;
+                let leaves = batches.iter().flat_map(|batch| &batch.leaves);
+                let byte_count = leaves
+                    .map(|leaf| leaf.bytes.len() + size_of_val(&leaf.proof.siblings[..]))
+                    .sum();
                 outbox.push(Effect::SendToClient(
                     connection,
                     NodeMessage::LookupReply { call, batches },
                 ));
+                let create_input = |written| {
+                    let input = ExecutionInput::Dedicated(DedicatedInput::Written(written));
+                    ReplicaInput::Execution(input)
+                };
+                let group = self.context.group;
+                self.windows.record_reply(connection, byte_count, group, create_input, outbox);
             }
             _ => {}
         }
@@ -145,7 +168,7 @@ impl SourceLink {
         if self.download.is_some() {
             self.start_download(now);
         }
-        for caller in std::mem::take(&mut self.sent_lookups).into_values() {
+        for caller in std::mem::take(&mut self.sent_lookups).into_values().flatten() {
             refuse_call(caller, RefusalCause::Unavailable, outbox);
         }
     }
@@ -157,7 +180,7 @@ impl SourceLink {
         {
             if self.is_connected {
                 self.last_call += 1;
-                self.sent_lookups.insert(self.last_call, caller);
+                self.sent_lookups.insert(self.last_call, Some(caller));
                 self.send_call(self.last_call, SourceRequest::Lookup(lookup), outbox);
             } else {
                 refuse_call(caller, RefusalCause::Unavailable, outbox);
@@ -174,8 +197,9 @@ impl SourceLink {
 
     fn pop_lookup(&mut self) -> Option<((ConnectionId, CallId), Lookup)> {
         let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
-        let next = self.queued_lookups.range((start, Bound::Unbounded)).next();
-        let connection = *next.or(self.queued_lookups.first_key_value())?.0;
+        let mut queues =
+            self.queued_lookups.range((start, Bound::Unbounded)).chain(&self.queued_lookups);
+        let connection = *queues.find(|&(&connection, _)| !self.windows.is_full(connection))?.0;
         let queue = self.queued_lookups.get_mut(&connection)?;
         let (call, lookup) = queue.pop_front()?;
         if queue.is_empty() {

@@ -397,3 +397,21 @@ fn execution_keeps_up_when_several_blocks_arrive_for_each_poll() {
         assert!(lag <= 20, "{lag} blocks are queued at height {height}");
     }
 }
+
+#[test]
+fn reads_wait_while_their_connection_has_unwritten_replies() {
+    let mut harness = ExecutionHarness::new();
+    (0..30_000).for_each(|_| send_read(&mut harness, 1, 0, Timestamp::ZERO));
+    assert_eq!(take_replies(&mut harness).last(), Some(&Err(RefusalCause::Overloaded)));
+    send_read(&mut harness, 2, 0, Timestamp::ZERO);
+    assert_eq!(take_replies(&mut harness), [Ok(0)]);
+    for effect in std::mem::take(&mut harness.replicas[0].effects) {
+        if let Effect::DeliverAfterWrite(.., input) = effect
+            && let ReplicaInput::Execution(input) = *input
+        {
+            harness.handle_input(0, input);
+        }
+    }
+    harness.advance_time(1);
+    assert_eq!(take_replies(&mut harness), [Ok(0); MAX_READS_PER_CONNECTION]);
+}

@@ -603,3 +603,29 @@ fn certified_history_refuses_a_batch_of_another_chain() {
     certificate.signatures = sign_by_quorum(&certificate.header);
     assert!(read_certified_batches(&batches).unwrap_err().to_string().contains("does not extend"));
 }
+
+#[test]
+fn lookups_are_answered_only_as_fast_as_their_replies_are_written() {
+    let mut history = open_history(&MemoryDisk::new());
+    append_batches(&mut history, &BATCHES);
+    let lookup = Lookup::MarketFeed { shard: SHARD, first_index: 1 };
+    (0..200).for_each(|_| send_lookup(&mut history, 0, lookup.clone()));
+    let mut total_count = 0;
+    while total_count < 200 {
+        let mut reply_count = 0;
+        for effect in history.advance_time(20 * TICK) {
+            match effect {
+                Effect::SendToClient(_, NodeMessage::LookupReply { .. }) => reply_count += 1,
+                Effect::DeliverAfterWrite(.., input) => {
+                    let ReplicaInput::Lookup(input) = *input else {
+                        panic!("expected ReplicaInput::Lookup")
+                    };
+                    history.send_input(input);
+                }
+                _ => {}
+            }
+        }
+        assert!((1..100).contains(&reply_count), "{reply_count}");
+        total_count += reply_count;
+    }
+}

@@ -9,7 +9,7 @@ use qcx_protocol::outcome::{AccountUpdate, Leaf, Outcome, Record};
 use qcx_protocol::*;
 use qcx_replica::execution::CertifiedBatch;
 use qcx_replica::history::*;
-use qcx_replica::{ConnectionId, Effect};
+use qcx_replica::{ConnectionId, Effect, ReplicaInput};
 use qcx_storage::{Disk, HistoryStore, MemoryDisk};
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,7 +54,15 @@ fn check_outcome(history: &mut Driver<HistoryStages>, batch: &CertifiedBatch, in
     };
     let connection = ConnectionId { frontend_index: 0, serial: 0 };
     history.send_input(LookupInput::Lookup { connection, call: 0, lookup, executed_height: 1 });
-    history.advance_time(SECOND).into_iter().any(|effect| {
+    let mut effects = history.advance_time(SECOND);
+    for effect in effects.extract_if(.., |effect| matches!(effect, Effect::DeliverAfterWrite(..))) {
+        if let Effect::DeliverAfterWrite(.., input) = effect
+            && let ReplicaInput::Lookup(input) = *input
+        {
+            history.send_input(input);
+        }
+    }
+    effects.into_iter().any(|effect| {
         let Effect::SendToClient(_, NodeMessage::LookupReply { batches, .. }) = effect else {
             return false;
         };
