@@ -21,6 +21,9 @@ A batch executes as a prefix. The remainder returns to the front of its queue an
 event of the same batch may target a provisional number. A repetition is a call of its own, with its own position and
 deadline; the shard's tag check replaces the gateway's merging of calls, so a conflict always names an executed request.
 
+The first version also kept REST requests in one queue, and sent one batch of claims at a time. Under a mixed load, answers then took
+about four times as long as the SDK's. REST requests have no order, so they now use several queues, and claims are pipelined.
+
 ## Refusals
 
 `not_executed` and `overloaded` have causes that do not apply to another gateway. For a request with an ID they are now sent only

@@ -14,6 +14,8 @@ A gateway that cannot reach a shard cannot know which IDs that shard has execute
 | The account's lowest shard | Rejected: it changes with a new registration, so two gateways can disagree. |
 | The shard of the account's first registration | Chosen. It never changes, and costs an account with one shard nothing. |
 
+The first version compared exact times. `qcx onboard` registers in all shards at once, so the home shard was random. The lowest shard within 1 s of the first registration now wins.
+
 Outside that home shard, a request is sent only after a claim with its ID has executed there. A tag in the home shard says so by a trailing space
 in its metadata, which lets a new gateway start without the other shards. A separate marker event would have added an update to every account, and a
 further JSON element would have made release 0.2.0 cache the tag as foreign. For the same reason a claim has the form of an import.

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { FREE_PORTS, SELLER, Venue, assertIncludes, waitUntil } from "./harness.js";
 
 /** By shard. */
@@ -21,7 +22,9 @@ async function startVenue(context) {
     fs.rmSync(venue.directory, { recursive: true, maxRetries: 3 });
   });
   venue.runCommand("cluster up --cells 2");
-  for (const asset of ["SOL", "BTC"]) venue.runCommand(`deposit 1000 ${asset} -a ${SELLER}`);
+  venue.runCommand(`deposit 1000 SOL -a ${SELLER}`);
+  await sleep(1500);
+  venue.runCommand(`deposit 1000 BTC -a ${SELLER}`);
   venue.runCommand(`gateway init -a ${SELLER} ${FREE_PORTS}`);
   await venue.startGateway();
   return venue;
@@ -70,6 +73,17 @@ test("a new gateway refuses a stalled shard's IDs, and serves the home shard", a
   await stallShard(venue, 1, async () =>
     assertIncludes(await placeAsk(await addGateway(), "home", 0), { httpStatus: 503 }),
   );
+});
+
+test("a cancellation without an ID executes while the home shard stalls", async (context) => {
+  const venue = await startVenue(context);
+  await placeAsk(venue, "ask", 0);
+  await stallShard(venue, 1, async () => {
+    const blocked = placeAsk(venue, "blocked", 0);
+    const cancellation = venue.sendRequest(SELLER, "DELETE", "orders/client:ask");
+    assertIncludes(await Promise.race([blocked, cancellation]), { order: { status: "cancelled" } });
+    await blocked;
+  });
 });
 
 test("a key without the trade scope withdraws outside the home shard", async (context) => {

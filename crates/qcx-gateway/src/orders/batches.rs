@@ -5,10 +5,9 @@
 //! return to the front of the queue, and are built again from the current feed. An event therefore
 //! never passes an earlier one, and never targets a number that its order did not get.
 
-use super::command::Source;
 use super::dispatch::Dispatcher;
 use super::entry::OrderEntry;
-use super::queue::{Batch, Call, SentCall, ShardQueue};
+use super::queue::{Batch, Call, QueueKey, SentCall, ShardQueue};
 use super::state::{Draft, describe_timeout, describe_unknown_outcome};
 use super::synchronization::ReadTarget;
 use crate::error::{ApiError, ApiResult, ErrorCode};
@@ -71,9 +70,9 @@ impl Dispatcher<'_> {
         self.state.drafts.clear();
         self.state.draft_ids.clear();
         let deadline = calls.iter().map(|sent| sent.call.deadline).min()?;
-        let (account, source) = (self.state.account, calls[0].call.source.clone());
+        let (account, key) = (self.state.account, calls[0].call.get_queue_key());
         let results = self.entry.create_sender(account, deadline).submit_events(shard, events);
-        tokio::spawn(self.entry.clone().record_results(account, source, id, results));
+        tokio::spawn(self.entry.clone().record_results(account, key, id, results));
         Some(Batch { id, calls, results: None })
     }
 
@@ -92,16 +91,16 @@ impl Dispatcher<'_> {
                 continue;
             }
             let authorizer = events.last().map(|event| event.action.authorizer());
+            let target = call.request.command.get_target_client_order_id();
+            let has_draft_target = target.is_some_and(|id| self.state.draft_ids.contains_key(&id));
             let mut action = match self.poll_action(shard, &mut call) {
                 Poll::Ready(Ok(action))
                     if authorizer.is_none_or(|authorizer| authorizer == action.authorizer()) =>
                 {
                     action
                 }
-                // After a draft, the error may be that of a target which never executes.
-                Poll::Ready(Err(error))
-                    if events.is_empty() || call.request.command.get_target().is_none() =>
-                {
+                // An error that concerns a draft is not final, because that may never execute.
+                Poll::Ready(Err(error)) if !has_draft_target => {
                     self.refuse_call(call, error);
                     continue;
                 }
@@ -128,7 +127,12 @@ impl Dispatcher<'_> {
         use ErrorCode::{Expired, NotExecuted, Unavailable, UnknownOrder};
         let (account, entry) = (self.state.account, self.entry);
         let feed = entry.get_feed(account, shard);
-        if call.deadline <= Instant::now() + MIN_EVENT_LIFETIME.min(entry.timeout / 4) {
+        let mut min_lifetime = MIN_EVENT_LIFETIME.min(entry.timeout / 4);
+        // Such a call is then still sent after the calls before it have waited for their claims.
+        if call.request.client_order_id.is_none() {
+            min_lifetime /= 4;
+        }
+        if call.deadline <= Instant::now() + min_lifetime {
             return Poll::Ready(Err(describe_timeout()));
         }
         call.principal.check_not_revoked()?;
@@ -175,14 +179,14 @@ impl OrderEntry {
     async fn record_results(
         self: Arc<Self>,
         account: AccountId,
-        source: Source,
+        key: QueueKey,
         id: OrderId,
         events: Vec<PendingEvent>,
     ) {
         let results = collect_feed_indexes(events).await;
         self.activate_feed(account, id.shard);
         self.dispatch_calls(account, |dispatcher| {
-            let client = dispatcher.state.queues.clients.get_mut(&source);
+            let client = dispatcher.state.queues.clients.get_mut(&key);
             let batch = client.and_then(|client| client.shards.get_mut(&id.shard)?.batch.as_mut());
             if let Some(batch) = batch.filter(|batch| batch.id == id) {
                 batch.results = Some((Instant::now(), results));

@@ -33,7 +33,7 @@ struct Claim {
 #[derive(Default)]
 pub struct ClaimQueue {
     waiting: VecDeque<Claim>,
-    is_sending: bool,
+    in_flight_count: usize,
 }
 
 impl State {
@@ -86,9 +86,9 @@ impl Dispatcher<'_> {
     }
 
     pub fn send_claims(&mut self) {
-        let Some(home) = self.state.home.filter(|_| !self.state.claims.is_sending) else { return };
+        let Some(home) = self.state.home else { return };
         let (account, mut claims, mut events) = (self.state.account, Vec::new(), Vec::new());
-        while claims.len() < MAX_CLAIMS_IN_FLIGHT
+        while self.state.claims.in_flight_count + claims.len() < MAX_CLAIMS_IN_FLIGHT
             && let Some(claim) = self.state.claims.waiting.pop_front()
         {
             match self.create_claim_event(home.shard, &claim) {
@@ -104,7 +104,7 @@ impl Dispatcher<'_> {
         let Some(deadline) = claims.iter().map(|claim| claim.deadline).max() else { return };
         let sender = self.entry.create_sender(account, deadline);
         let events = events.into_iter().map(|event| sender.submit_event(home.shard, event));
-        self.state.claims.is_sending = true;
+        self.state.claims.in_flight_count += claims.len();
         let entry = self.entry.clone();
         tokio::spawn(entry.settle_claims(account, home.shard, claims, events.collect()));
     }
@@ -148,7 +148,7 @@ impl OrderEntry {
             read = self.synchronize_shard(account, shard).await.map(drop);
         }
         self.dispatch_calls(account, |dispatcher| {
-            dispatcher.state.claims.is_sending = false;
+            dispatcher.state.claims.in_flight_count -= claims.len();
             for (mut claim, result) in claims.into_iter().zip(results).rev() {
                 let failure = result.err().and_then(|error| match &read {
                     Ok(()) => describe_denial(account, shard, &error),

@@ -5,10 +5,15 @@ use super::entry::OrderEntry;
 use super::keys::Key;
 use super::state::State;
 use crate::error::{ApiResult, ErrorCode, StoreError};
-use crate::values::{ReceiptId, Time, iter_shards};
+use crate::values::{ReceiptId, iter_shards};
 use futures_util::future::try_join_all;
-use qcx_protocol::{AccountId, ShardId};
+use qcx_protocol::{AccountId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Registrations within this time of the first count as simultaneous, and the lowest shard among
+/// them is the home shard. `qcx onboard` would otherwise give each account a random one.
+const REGISTRATION_WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HomeShard {
@@ -31,7 +36,17 @@ impl OrderEntry {
         if self.lock_state(account).home.is_some() {
             return Ok(());
         }
-        let has_feed = !self.read_all_feeds(account).await?.is_empty();
+        let shards = self.read_all_feeds(account).await?;
+        let has_feed = !shards.is_empty();
+        if let Some(&shard) = shards.first().filter(|&&shard| shard != ShardId(0)) {
+            // A lower shard can still register the account within the window.
+            let end_time = self.read_registration_time(account, shard).await? + REGISTRATION_WINDOW;
+            while let time = self.get_account(account).get_summary(shard).await?.time
+                && time <= end_time
+            {
+                tokio::time::sleep(end_time - time).await;
+            }
+        }
         let has_claims = self.read_record::<()>(account, Key::HasClaimedId(account))?.is_some();
         // These reads follow all updates of the first ones, so they miss no earlier update.
         let shards = self.read_all_feeds(account).await?;
@@ -80,16 +95,26 @@ impl OrderEntry {
         }
         let mut registrations = Vec::new();
         for &shard in shards {
-            let id = ReceiptId { shard, feed_index: 1 };
-            let update = self.lock_state(account).load_update(id);
-            let time = match update {
-                Err(StoreError::Pruned(_)) => Time(
-                    self.receipts.fetch_receipt(self, account, id).await?.certificate.header.time,
-                ),
-                update => update?.time,
-            };
-            registrations.push((time, shard));
+            registrations.push((shard, self.read_registration_time(account, shard).await?));
         }
-        Ok(registrations.into_iter().min().map(|(_, shard)| shard))
+        let end_time = registrations.iter().map(|&(_, time)| time + REGISTRATION_WINDOW).min();
+        let mut simultaneous =
+            registrations.into_iter().filter(|&(_, time)| Some(time) <= end_time);
+        Ok(simultaneous.next().map(|(shard, _)| shard))
+    }
+
+    async fn read_registration_time(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+    ) -> ApiResult<Timestamp> {
+        let id = ReceiptId { shard, feed_index: 1 };
+        let update = self.lock_state(account).load_update(id);
+        Ok(match update {
+            Err(StoreError::Pruned(_)) => {
+                self.receipts.fetch_receipt(self, account, id).await?.certificate.header.time
+            }
+            update => update?.time.0,
+        })
     }
 }

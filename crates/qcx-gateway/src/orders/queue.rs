@@ -2,12 +2,12 @@
 
 use super::command::{Request, Source};
 use super::report::Completion;
-use crate::clients::Principal;
+use crate::clients::{Principal, Protocol};
 use crate::error::{ApiError, ApiResult};
 use crate::values::OrderId;
 use qcx_client::ClientError;
 use qcx_protocol::ShardId;
-use qcx_protocol::event::Event;
+use qcx_protocol::event::{Authorizer, Event};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 /// A repetition that arrives this soon after a late refusal is refused too. The two may have crossed
 /// on the network, and the client then takes the refusal for the repetition's answer.
 pub const LATE_DENIAL_PERIOD: Duration = Duration::from_secs(2);
+
+const REST_ORDER_QUEUE_COUNT: u64 = 4;
 
 pub type Reply = Box<dyn FnOnce(ApiResult<Completion>) + Send>;
 
@@ -39,7 +41,24 @@ pub struct Call {
 /// Equal for a client's repetitions of a request.
 type RequestKey = (Source, Option<Arc<str>>, u64);
 
+/// The index tells apart the queues of a REST client.
+pub type QueueKey = (Source, u64);
+
 impl Call {
+    /// Concurrent REST requests have no order. Those without an ID therefore need not wait for the
+    /// claims of the others, and orders need not wait for withdrawals.
+    pub fn get_queue_key(&self) -> QueueKey {
+        let Request { client_order_id, command } = &self.request;
+        let index = match (self.source.protocol, client_order_id, command.get_authorizer()) {
+            (Protocol::Rest, Some(_), Authorizer::Account) => {
+                2 + self.serial % REST_ORDER_QUEUE_COUNT
+            }
+            (Protocol::Rest, Some(_), _) => 1,
+            _ => 0,
+        };
+        (self.source.clone(), index)
+    }
+
     pub fn compute_key(&self) -> RequestKey {
         let Request { client_order_id, command } = &self.request;
         (self.source.clone(), client_order_id.clone(), command.compute_fingerprint())
@@ -75,7 +94,7 @@ pub struct ShardQueue {
     pub waiting: VecDeque<Call>,
 }
 
-/// The calls of one client and protocol.
+/// The calls with one `QueueKey`.
 #[derive(Default)]
 pub struct ClientQueue {
     /// The first call whose shard is not known yet, and all later ones.
@@ -86,7 +105,7 @@ pub struct ClientQueue {
 #[derive(Default)]
 pub struct Queues {
     /// Holds no empty queue.
-    pub clients: foldhash::HashMap<Source, ClientQueue>,
+    pub clients: foldhash::HashMap<QueueKey, ClientQueue>,
     pub refused: Vec<RefusedCall>,
     pub last_serial: u64,
     /// The serial and `late_reply` of each call that has timed out. A repetition removes the entry,

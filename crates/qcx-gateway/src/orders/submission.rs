@@ -34,7 +34,7 @@ pub struct RequestOptions {
 }
 
 impl OrderEntry {
-    /// Calls `reply` exactly once. A client's requests over one protocol execute in call order
+    /// Calls `reply` exactly once. A client's WebSocket or FIX requests execute in call order
     /// within a shard.
     pub fn submit_request(
         self: &Arc<Self>,
@@ -131,7 +131,7 @@ impl Dispatcher<'_> {
         }
         match self.check_admission(&call, admission) {
             Ok(()) => {
-                let queue = self.state.queues.clients.entry(call.source.clone()).or_default();
+                let queue = self.state.queues.clients.entry(call.get_queue_key()).or_default();
                 queue.unrouted.push_back(call);
             }
             Err(error) => self.refuse_call(call, error),
