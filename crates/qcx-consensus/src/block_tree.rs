@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Bounds what a lagging replica buffers beyond a gap. Catch-up fetches evicted blocks again.
-const MAX_ORPHAN_COUNT: usize = 128;
+const MAX_ORPHAN_COUNT: usize = 512;
 
 #[derive(Debug)]
 pub struct StoredBlock {

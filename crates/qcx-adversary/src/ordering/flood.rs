@@ -42,7 +42,10 @@ impl Attack for MessageFlood {
         let OrderingMessage::Vote(vote) = message else { return };
         let key = RequestKey { digest: Digest::ZERO, expires_at: Timestamp::MAX };
         let mut messages = vec![
-            OrderingMessage::FetchChain { first_height: 1 + context.status.committed_height / 2 },
+            OrderingMessage::FetchChain {
+                first_height: 1 + context.status.committed_height / 2,
+                omits_requests: false,
+            },
             OrderingMessage::FetchRequests(vec![key; FETCHED_KEY_COUNT]),
         ];
         for index in 0..FUTURE_VOTE_COUNT {

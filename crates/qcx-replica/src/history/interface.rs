@@ -24,6 +24,7 @@ pub enum HistoryInput {
     ReadChain {
         requester: OperatorId,
         first_height: Height,
+        omits_requests: bool,
     },
     /// From execution, for a peer. The answer is `ExecutionMessage::Headers` with consecutive
     /// certificates from `first_height`, up to `last_height` at most.

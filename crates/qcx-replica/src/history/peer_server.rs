@@ -15,6 +15,7 @@ pub struct PeerServer {
     group: GroupId,
     chain_requests: RequestQueues<()>,
     read_aheads: [ReadAhead; OPERATOR_COUNT],
+    omits_requests: [bool; OPERATOR_COUNT],
     pub batch_requests: RequestQueues<Range<Height>>,
     pub header_requests: RequestQueues<Range<Height>>,
     pub certificate_requests: RequestQueues<Range<Height>>,
@@ -26,13 +27,20 @@ impl PeerServer {
             group,
             chain_requests: RequestQueues::new(config.chain_bytes_per_second),
             read_aheads: Default::default(),
+            omits_requests: Default::default(),
             batch_requests: RequestQueues::new(config.backfill_bytes_per_second),
             header_requests: RequestQueues::new(config.backfill_bytes_per_second),
             certificate_requests: RequestQueues::new(config.chain_bytes_per_second),
         }
     }
 
-    pub fn push_chain_request(&mut self, peer: OperatorId, first_height: Height) {
+    pub fn push_chain_request(
+        &mut self,
+        peer: OperatorId,
+        first_height: Height,
+        omits_requests: bool,
+    ) {
+        self.omits_requests[peer.index()] = omits_requests;
         self.read_aheads[peer.index()].record_request(first_height);
         self.chain_requests.push_request(peer, ());
     }
@@ -64,7 +72,9 @@ impl PeerServer {
             }
             let heights = first_height..first_height + blocks.len() as Height;
             read_ahead.record_reply(heights, byte_count >= MAX_READ_BYTES);
-            let message = PeerMessage::Ordering(OrderingMessage::Chain { first_height, blocks });
+            let omits_requests = self.omits_requests[peer.index()];
+            let reply = OrderingMessage::create_chain_reply(first_height, blocks, omits_requests);
+            let message = PeerMessage::Ordering(reply);
             outbox.push(Effect::SendToPeer(self.group, peer, message));
             byte_count
         });

@@ -28,6 +28,8 @@ pub enum OrderingMessage {
     Requests(Vec<SignedRequest>),
     FetchChain {
         first_height: Height,
+        /// The sender expects to hold the blocks' requests.
+        omits_requests: bool,
     },
     /// Consecutive certified blocks from `first_height`. Empty if the sender does not hold them.
     Chain {
@@ -67,6 +69,19 @@ pub enum OrderingMessage {
     ConflictingProposal(OperatorId, Signed<ProposalStatement>),
     /// Asks for a watermark of at least this time, for which a read at the sender waits.
     FetchWatermark(Timestamp),
+}
+
+impl OrderingMessage {
+    pub(crate) fn create_chain_reply(
+        first_height: Height,
+        mut blocks: Vec<Arc<CertifiedBlock>>,
+        omits_requests: bool,
+    ) -> Self {
+        if omits_requests {
+            blocks.iter_mut().for_each(|certified| Arc::make_mut(certified).requests.clear());
+        }
+        Self::Chain { first_height, blocks }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

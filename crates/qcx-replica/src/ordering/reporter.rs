@@ -1,6 +1,7 @@
 //! Tells the frontends how loaded the replica is, and the node what to show in its status.
 
 use super::arrival_logs::ArrivalLogs;
+use super::chain_sync::ChainSync;
 use super::committed_chain::CommittedChain;
 use super::consensus::Consensus;
 use super::environment::Environment;
@@ -41,13 +42,15 @@ fn count_backlog_events(chain: &CommittedChain, store: &RequestStore) -> u64 {
         + compute_history_backlog(chain.count_unstored_events())
 }
 
-/// Whether the replica logs new requests.
+/// Whether the replica pools new requests. It also does while it catches up from its peers, so
+/// that it fetches only the blocks that it missed. One link may be too slow for all the later ones.
 pub(super) fn is_accepting(
     chain: &CommittedChain,
     store: &RequestStore,
     consensus: &Consensus,
+    sync: &ChainSync,
 ) -> bool {
-    consensus.is_voting()
+    (consensus.is_voting() || (sync.has_replayed_history() && consensus.get_view_lag() > 0))
         && consensus.get_view_lag() <= MAX_ADMISSION_VIEW_LAG
         && !store.is_full()
         && !store.is_restoring()
@@ -104,10 +107,10 @@ impl Reporter {
         chain: &CommittedChain,
         store: &RequestStore,
         logs: &ArrivalLogs,
-        consensus: &Consensus,
+        is_accepting: bool,
     ) {
         let load = OrderingLoad {
-            is_accepting: is_accepting(chain, store, consensus),
+            is_accepting,
             backlog_event_count: count_backlog_events(chain, store),
             limit_halving_count: self.update_limit_halving_count(chain.height(), env.now),
             clock_offset: logs.clock_offset(),

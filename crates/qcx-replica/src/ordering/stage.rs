@@ -101,7 +101,7 @@ impl Ordering {
     }
 
     fn is_accepting(&self) -> bool {
-        is_accepting(&self.chain, &self.store, &self.consensus)
+        is_accepting(&self.chain, &self.store, &self.consensus, &self.sync)
     }
 
     /// Passes on what components have queued for those that they cannot call.
@@ -138,7 +138,7 @@ impl Ordering {
         let event_counts = requests.iter().map(|admitted| admitted.request.event_count());
         self.fetcher.credit_admission(event_counts.sum());
         self.route_events();
-        let Self { env, health, chain, store, logs, .. } = self;
+        let Self { env, health, chain, store, logs, consensus, .. } = self;
         let keys = requests.iter().map(|admitted| RequestKey::from(&admitted.request));
         chain.sequencer().prefetch_keys(keys.clone());
         store.prefetch_keys(keys);
@@ -146,7 +146,10 @@ impl Ordering {
         for (index, AdmittedRequest { request, received_at, is_verified }) in (0..).zip(requests) {
             let key = RequestKey::from(&request);
             if let Some(entry) = store.insert_admitted(env, health, chain, request, is_verified) {
-                logs.append_entry(entry, received_at + Duration::from_nanos(index));
+                // A replica logs its whole pool when it begins to vote.
+                if consensus.is_voting() {
+                    logs.append_entry(entry, received_at + Duration::from_nanos(index));
+                }
             } else if chain.sequencer().is_settled(&key) {
                 dropped.push((key.digest, received_at));
             }
@@ -156,7 +159,9 @@ impl Ordering {
 
     fn log_request(&mut self, request: SignedRequest, received_at: Timestamp, is_verified: bool) {
         let Self { env, health, chain, store, logs, .. } = self;
-        if let Some(entry) = store.insert_loggable(env, health, chain, request, is_verified) {
+        if let Some(entry) = store.insert_loggable(env, health, chain, request, is_verified)
+            && self.consensus.is_voting()
+        {
             logs.append_entry(entry, received_at);
         }
     }
@@ -231,8 +236,8 @@ impl Ordering {
             Message::ConflictingProposal(author, proposal) => {
                 consensus.compare_proposals(env, health, author, proposal)?;
             }
-            Message::FetchChain { first_height } => {
-                serve_chain(env, health, chain, consensus, sender, first_height)
+            Message::FetchChain { first_height, omits_requests } => {
+                serve_chain(env, health, chain, consensus, sender, first_height, omits_requests)
             }
             Message::Chain { first_height, blocks } => {
                 self.route_chain_reply(&ChainReply { sender, first_height, blocks })?
@@ -586,9 +591,10 @@ impl Stage for Ordering {
             }
             self.env.halt_if_retired();
         }
+        let is_accepting = self.is_accepting();
         let Self { env, health, chain, store, logs, consensus, fetcher, reporter, .. } = self;
         health.poll_probes(env);
-        reporter.poll_load(env, chain, store, logs, consensus);
+        reporter.poll_load(env, chain, store, logs, is_accepting);
         reporter.poll_status(env, health, chain, store, consensus, fetcher);
         env.flush_effects(outbox);
         Some(env.next_poll_at())

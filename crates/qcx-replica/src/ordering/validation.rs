@@ -79,7 +79,9 @@ impl OrderingMessage {
             Self::Requests(requests) => {
                 require(requests.len() <= MAX_FETCH_KEYS, "reply exceeds MAX_FETCH_KEYS")
             }
-            Self::FetchChain { first_height } => require(*first_height > 0, "first_height is 0"),
+            Self::FetchChain { first_height, .. } => {
+                require(*first_height > 0, "first_height is 0")
+            }
             Self::Chain { blocks, .. } => blocks.iter().try_for_each(|certified| {
                 validate_block(&certified.block)?;
                 validate_qc(&certified.certificate)

@@ -267,8 +267,11 @@ fn stored_blocks_survive_a_power_loss_at_every_sync() {
         }
         disk.lose_power(sync_count);
         let mut history = open_history(&disk);
-        history
-            .send_input(HistoryInput::ReadChain { requester: OperatorId::ALL[0], first_height: 1 });
+        history.send_input(HistoryInput::ReadChain {
+            requester: OperatorId::ALL[0],
+            first_height: 1,
+            omits_requests: false,
+        });
         let blocks = history.advance_time(SECOND).into_iter().find_map(|effect| match effect {
             Effect::Deliver(_, ReplicaInput::Ordering(OrderingInput::LocalChain(blocks))) => {
                 Some(blocks)
@@ -394,7 +397,11 @@ fn truncated_segment_of_a_retired_committee_is_repaired_in_seconds() {
     let mut history = open_history_with_context(&disk, create_context_after_two_seat_changes());
     history.advance_time(SECOND);
     send_lookup(&mut history, 0, create_outcome_lookup(2));
-    history.send_input(HistoryInput::ReadChain { requester: OperatorId::ALL[1], first_height: 1 });
+    history.send_input(HistoryInput::ReadChain {
+        requester: OperatorId::ALL[1],
+        first_height: 1,
+        omits_requests: false,
+    });
     run_backfill(&mut history, Some);
     assert_intact(&disk);
 }
@@ -485,7 +492,11 @@ fn replayed_blocks_have_their_verdicts_and_a_peer_receives_their_certificates() 
     append_batches(&mut open_history(&disk), &chain.batches);
     let mut history = open_history(&disk);
     for &requester in &OperatorId::ALL[..2] {
-        history.send_input(HistoryInput::ReadChain { requester, first_height: 2 });
+        history.send_input(HistoryInput::ReadChain {
+            requester,
+            first_height: 2,
+            omits_requests: false,
+        });
     }
     let (mut verdicts, mut certificates) = (Vec::new(), Vec::new());
     for effect in history.advance_time(SECOND) {

@@ -148,7 +148,7 @@ fn padded_chain_replies_are_ignored() -> TestResult {
     script.set_filter(|sender, recipient, _| sender != 0 && recipient != 0);
     commit_orders(&mut script.simulation, 20)?;
     script.messages.take();
-    script.send_message(1, OrderingMessage::FetchChain { first_height: 1 });
+    script.send_message(1, OrderingMessage::FetchChain { first_height: 1, omits_requests: false });
     script.simulation.run_for(SECOND / 5)?;
     let chain = script.messages.take().into_iter().find_map(|(_, _, message)| match message {
         OrderingMessage::Chain { first_height: 1, blocks } => Some(blocks),
@@ -164,7 +164,7 @@ fn padded_chain_replies_are_ignored() -> TestResult {
     for _ in 0..700 {
         script.simulation.run_for(SECOND / 1000)?;
         for message in script.messages.take() {
-            if let (0, BYZANTINE, OrderingMessage::FetchChain { first_height }) = message {
+            if let (0, BYZANTINE, OrderingMessage::FetchChain { first_height, .. }) = message {
                 let blocks = chain.iter().take(first_height as usize).cloned().collect();
                 script.send_message(0, OrderingMessage::Chain { first_height, blocks });
                 reply_count += 1;
@@ -350,7 +350,10 @@ fn committed_watermark_of_a_retired_key_does_not_count() -> TestResult {
     script.simulation.submit_committee_changes(0, &chain);
     commit_orders(&mut script.simulation, 2)?;
 
-    let fetch = PeerMessage::Ordering(OrderingMessage::FetchChain { first_height: 1 });
+    let fetch = PeerMessage::Ordering(OrderingMessage::FetchChain {
+        first_height: 1,
+        omits_requests: false,
+    });
     script.simulation.send_peer_message(1, &[OperatorId::ALL[0]], &fetch);
     script.simulation.run_for(SECOND / 5)?;
     let blocks =

@@ -56,3 +56,23 @@ fn paused_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
 fn replica_without_clients_catches_up_while_the_quorum_needs_it() -> TestResult {
     check_fault_during_lag(Some(Fault::DisconnectClients(LAGGING_NODE)))
 }
+
+/// The logs fill under half of a link, but whole blocks with their requests exceed the rest.
+#[test]
+fn restarted_replica_catches_up_over_links_that_cannot_carry_the_chain() -> TestResult {
+    let network = NetworkConditions {
+        bytes_per_second: Some(BYTES_PER_SECOND),
+        ..NetworkConditions::with_delay(Duration::from_millis(20))
+    };
+    let mut config =
+        SimulationConfig { network, checkpoint_interval: 1 << 30, ..SimulationConfig::new(0) };
+    config.replica.history = Default::default();
+    let mut simulation = Simulation::start(config, None)?;
+    simulation.inject_fault(Fault::Kill(LAGGING_NODE), 2 * SECOND);
+    for index in 0..8000 {
+        simulation.submit_order(index % 2, OperatorSet::ALL);
+        simulation.run_for(SECOND / 1000)?;
+    }
+    assert!(get_status(&simulation, LAGGING_NODE).ordering.is_voting);
+    simulation.finish().map(drop)
+}

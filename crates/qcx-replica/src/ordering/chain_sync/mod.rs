@@ -95,6 +95,8 @@ pub(super) struct ChainSync {
     fetch: Option<ChainFetch>,
     /// Whether a second peer was asked for the current fetch.
     is_hedged: bool,
+    /// Whether the pool held the latest requests that a peer's reply committed.
+    has_pooled_requests: bool,
     /// A peer does not send these again, so they are kept across a change of source.
     early_replies: [EarlyReplies; OPERATOR_COUNT],
     /// The height after the last reply that connected to the chain.
@@ -172,7 +174,11 @@ impl ChainSync {
         }
         self.request_checkpoint_if_useful(env, health, chain.height(), consensus.get_view_lag());
         let sender = self.sources.select_source(env, health)?;
-        self.fetch = Some(self.sources.request_chain(env, health, sender, first_height));
+        // A voter's gap starts with an outage, in which it may have missed requests too.
+        let omits_requests =
+            self.has_pooled_requests && !consensus.is_voting() && !chain.has_incomplete_block();
+        self.fetch =
+            Some(self.sources.request_chain(env, health, sender, first_height, omits_requests));
         self.is_hedged = false;
         env.schedule_poll(env.now + timeout);
         let blocks = self.early_replies[sender.index()].take_reply(first_height)?;
@@ -183,7 +189,11 @@ impl ChainSync {
     fn read_history(&mut self, env: &mut Environment, first_height: Height) {
         if self.fetch.is_none() {
             self.fetch = Some(ChainFetch { source: env.operator, first_height, sent_at: env.now });
-            let input = HistoryInput::ReadChain { requester: env.operator, first_height };
+            let input = HistoryInput::ReadChain {
+                requester: env.operator,
+                first_height,
+                omits_requests: false,
+            };
             env.deliver_input(ReplicaInput::History(input));
         }
     }
@@ -227,7 +237,7 @@ impl ChainSync {
         let backup = self.sources.list_idle_peers(env, health).find(|&peer| peer != source);
         if let Some(backup) = backup {
             self.is_hedged = true;
-            self.sources.request_chain(env, health, backup, first_height);
+            self.sources.request_chain(env, health, backup, first_height, false);
         }
     }
 
@@ -371,7 +381,7 @@ impl ChainSync {
                 }
                 let cost = (now - request.sent_at + MIN_REPLY_COST) / delivered_count.max(1) as u32;
                 self.sources.record_cost(request.source, cost);
-                self.fetch = None;
+                (self.fetch, self.has_pooled_requests) = (None, chain.was_latest_block_pooled());
                 false
             }
         }

@@ -36,6 +36,7 @@ pub(in crate::ordering) fn serve_chain(
     consensus: &Consensus,
     requester: OperatorId,
     first_height: Height,
+    omits_requests: bool,
 ) {
     if !health[requester].has_service_budget(env.now) {
         return;
@@ -49,10 +50,14 @@ pub(in crate::ordering) fn serve_chain(
             byte_count += estimate_size(certified);
             has_room
         });
-        let blocks = within_limit.collect();
-        env.send_message(requester, OrderingMessage::Chain { first_height, blocks });
+        let reply = OrderingMessage::create_chain_reply(
+            first_height,
+            within_limit.collect(),
+            omits_requests,
+        );
+        env.send_message(requester, reply);
     } else {
-        let input = HistoryInput::ReadChain { requester, first_height };
+        let input = HistoryInput::ReadChain { requester, first_height, omits_requests };
         env.deliver_input(ReplicaInput::History(input));
     }
     health[requester].charge_service(byte_count, env.now);

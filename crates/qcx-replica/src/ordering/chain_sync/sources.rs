@@ -40,8 +40,9 @@ impl Sources {
         health: &mut PeerHealth,
         source: OperatorId,
         first_height: Height,
+        omits_requests: bool,
     ) -> ChainFetch {
-        env.send_message(source, OrderingMessage::FetchChain { first_height });
+        env.send_message(source, OrderingMessage::FetchChain { first_height, omits_requests });
         for lane in Lane::ALL {
             health[source].probes.record_fetch(lane, env.now + HISTORY_READ_TIME);
         }

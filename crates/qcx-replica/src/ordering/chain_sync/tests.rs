@@ -20,7 +20,8 @@ fn gap_is_fetched_from_another_peer_after_an_empty_reply() {
     let certified = Arc::new(CertifiedBlock { block, certificate, requests: Vec::new() });
     for (sender, blocks) in [(PEERS[0], Vec::new()), (PEERS[1], vec![certified])] {
         sync.poll(env, health, chain, &consensus);
-        let [(recipient, OrderingMessage::FetchChain { first_height })] = take_messages(env)[..]
+        let [(recipient, OrderingMessage::FetchChain { first_height, omits_requests: false })] =
+            take_messages(env)[..]
         else {
             panic!()
         };

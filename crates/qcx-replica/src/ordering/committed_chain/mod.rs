@@ -55,6 +55,7 @@ pub(super) struct CommittedChain {
     /// The latest blocks up to `height`, including all that are not stored or not certified.
     recent: VecDeque<RecentBlock>,
     delivered_event_count: u64,
+    was_latest_block_pooled: bool,
     checkpoint_schedule: CheckpointSchedule,
 }
 
@@ -100,6 +101,11 @@ impl CommittedChain {
         self.executed_height == 0 && env.group.get_dedicated_shard().is_some()
     }
 
+    /// Whether the pool held all requests of the latest block that sequenced any.
+    pub fn was_latest_block_pooled(&self) -> bool {
+        self.was_latest_block_pooled
+    }
+
     /// The height of the block tree's root.
     pub fn get_root_height(&self) -> Height {
         self.height + Height::from(self.has_incomplete_block())
@@ -137,7 +143,11 @@ impl CommittedChain {
             min_wal_sequence: stored.wal_sequence.unwrap_or(u64::MAX),
         };
         let mut attached_requests = stored.attached_requests.into_iter();
-        for (index, (pooled, key)) in take_requests(&keys).into_iter().zip(keys).enumerate() {
+        let pooled_requests = take_requests(&keys);
+        if !keys.is_empty() {
+            self.was_latest_block_pooled = pooled_requests.iter().all(Option::is_some);
+        }
+        for (index, (pooled, key)) in pooled_requests.into_iter().zip(keys).enumerate() {
             let attached =
                 attached_requests.next().filter(|request| RequestKey::from(request) == key);
             let pooled = pooled.map(|(request, wal_sequence)| {
