@@ -30,6 +30,16 @@ BUGS = {
         "self.write_record(dependencies, header, candidate.id);"
         "self.send_durable_statements(dependencies, synced);",
     ),
+    "voter-needs-expired-request": (
+        VOTING,
+        "key.expires_at < env.now + logs.clock_offset()",
+        "false",
+    ),
+    "client-signs-without-a-session": (
+        "qcx-client/src/core/sessions.rs",
+        "can_send.then(|| self.estimate_time(now, shard))?",
+        "self.estimate_time(now, shard)",
+    ),
     "next-record-counts-as-synced": (
         SAFETY_RULES,
         "record.sequence <= synced.get()",
@@ -181,6 +191,8 @@ RANDOM_SCENARIOS = f"{SIMULATION} seeds::random_scenarios_keep"
 
 # The test that runs before SUITES for each bug. The default is RANDOM_SCENARIOS.
 FIRST_TESTS = {
+    "voter-needs-expired-request": f"{COMPONENTS} vote_needs_no_request",
+    "client-signs-without-a-session": "--workspace --test scripted client_without_a_session",
     "next-record-counts-as-synced": f"{COMPONENTS} safety_rules",
     "empty-disk-votes-at-once": f"{SIMULATION} empty_disk_does_not_vote",
     "skipped-views-not-durable": f"{SIMULATION} no_vote_in_the_skipped_views",

@@ -14,4 +14,12 @@ A view ends once its QC cannot form. One limit of 500 ms replaces those of 400 a
 
 ## Runs
 
-Both model checks pass, and so do 3,000 plain seeds from 30000000, none with a recovery of over 1 s.
+Both model checks pass, and no seed below fails. Only 34003625 needs over 1 s to recover: 1,077 ms.
+
+| kind | seeds | also with [the change to catch-up](storage-replica-never-catches-up.md) |
+| --- | --- | --- |
+| plain | 3,000 from 30000000 | 5,000 from 34000000 |
+| `--twins` | 1,000 from 31000000 | 2,000 from 35000000 |
+| `--move-shard` | 600 from 32000000 | 1,000 from 36000000 |
+| `--adversary all` | 12 from 33000000 | 24 from 37000000 |
+| `--adversary withhold-proposal` | 500 from 71300000 | |

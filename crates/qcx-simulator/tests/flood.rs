@@ -77,5 +77,8 @@ fn flood_keeps_memory_flat_while_orders_commit() -> Result<(), Violation> {
     // Three replicas that kept only the votes would add 5 MB per phase.
     let mean_growth = heap_sizes[6].saturating_sub(heap_sizes[1]) / 5;
     assert!(mean_growth < 1_000_000, "heap sizes {heap_sizes:?}");
+    // The mean tolerates tables that double once. A leak shows in every phase.
+    let min_growth = heap_sizes.windows(2).map(|sizes| sizes[1].saturating_sub(sizes[0])).min();
+    assert!(min_growth.unwrap() < 200_000, "heap sizes {heap_sizes:?}");
     simulation.finish().map(drop)
 }

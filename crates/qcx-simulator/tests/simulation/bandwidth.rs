@@ -1,6 +1,9 @@
 //! Links on which a reply takes longer than the timeout of its fetch.
 
 use crate::*;
+use qcx_replica::PeerMessage;
+use qcx_replica::ordering::OrderingMessage::{Chain, CompactProposal, Hedged, Proposal};
+use std::sync::{Arc, Mutex};
 
 const LAGGING_NODE: NodeIndex = 3;
 /// The load below fills about half of each link between nodes.
@@ -17,8 +20,8 @@ fn run_load(simulation: &mut Simulation, duration: Duration) -> Result<Vec<Submi
     Ok(submissions)
 }
 
-/// Cuts one node off from its peers for 1 s, and kills another when it reconnects.
-fn check_fault_during_lag(extra_fault: Option<Fault>) -> TestResult {
+/// Cuts one node off from its peers for `lag`, and kills another when it reconnects.
+fn check_fault_during_lag(lag: Duration, extra_fault: Option<Fault>) -> TestResult {
     let network = NetworkConditions {
         bytes_per_second: Some(BYTES_PER_SECOND),
         ..NetworkConditions::with_delay(Duration::from_micros(1500))
@@ -29,9 +32,9 @@ fn check_fault_during_lag(extra_fault: Option<Fault>) -> TestResult {
     run_load(&mut simulation, SECOND * 2 / 5)?;
     let links = list_links_between(&[LAGGING_NODE], &[0, 1, 2]);
     for fault in extra_fault.into_iter().chain([Fault::Partition(links, LinkFailure::Disconnect)]) {
-        simulation.inject_fault(fault, SECOND);
+        simulation.inject_fault(fault, lag);
     }
-    let mut submissions = run_load(&mut simulation, SECOND)?;
+    let mut submissions = run_load(&mut simulation, lag)?;
     simulation.inject_fault(Fault::Kill(2), 1000 * SECOND);
     submissions.extend(run_load(&mut simulation, 2 * SECOND)?);
     simulation.wait_for_clients()?;
@@ -44,22 +47,33 @@ fn check_fault_during_lag(extra_fault: Option<Fault>) -> TestResult {
 
 #[test]
 fn partitioned_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
-    check_fault_during_lag(None)
+    check_fault_during_lag(SECOND, None)
 }
 
 #[test]
 fn paused_replica_catches_up_while_the_quorum_needs_it() -> TestResult {
-    check_fault_during_lag(Some(Fault::Pause { node: LAGGING_NODE, is_clock_frozen: false }))
+    check_fault_during_lag(
+        SECOND,
+        Some(Fault::Pause { node: LAGGING_NODE, is_clock_frozen: false }),
+    )
 }
 
 #[test]
 fn replica_without_clients_catches_up_while_the_quorum_needs_it() -> TestResult {
-    check_fault_during_lag(Some(Fault::DisconnectClients(LAGGING_NODE)))
+    check_fault_during_lag(SECOND, Some(Fault::DisconnectClients(LAGGING_NODE)))
+}
+
+/// The missed blocks take over 2 s to cross a link; see journal/bugs/k16-liveness-during-catch-up.md.
+#[test]
+#[should_panic(expected = "an order of")]
+fn known_issue_orders_wait_for_a_long_catch_up_that_the_quorum_needs() {
+    check_fault_during_lag(6 * SECOND, None).unwrap();
 }
 
 /// The logs fill under half of a link, but whole blocks with their requests exceed the rest.
-#[test]
-fn restarted_replica_catches_up_over_links_that_cannot_carry_the_chain() -> TestResult {
+fn restart_under_load(
+    filter: impl FnMut(NodeIndex, NodeIndex, &PeerMessage) -> bool + Send + 'static,
+) -> Result<Simulation, Violation> {
     let network = NetworkConditions {
         bytes_per_second: Some(BYTES_PER_SECOND),
         ..NetworkConditions::with_delay(Duration::from_millis(20))
@@ -69,10 +83,40 @@ fn restarted_replica_catches_up_over_links_that_cannot_carry_the_chain() -> Test
     config.replica.history = Default::default();
     let mut simulation = Simulation::start(config, None)?;
     simulation.inject_fault(Fault::Kill(LAGGING_NODE), 2 * SECOND);
+    simulation.set_message_filter(filter);
     for index in 0..8000 {
         simulation.submit_order(index % 2, OperatorSet::ALL);
         simulation.run_for(SECOND / 1000)?;
     }
+    Ok(simulation)
+}
+
+#[test]
+fn restarted_replica_catches_up_over_links_that_cannot_carry_the_chain() -> TestResult {
+    let simulation = restart_under_load(|_, _, _| true)?;
     assert!(get_status(&simulation, LAGGING_NODE).ordering.is_voting);
     simulation.finish().map(drop)
+}
+
+#[test]
+fn replica_that_loses_proposals_fetches_blocks_without_its_pooled_requests() -> TestResult {
+    // The end of the highest reply with requests.
+    let full_height = Arc::new(Mutex::new(0));
+    let observed_height = full_height.clone();
+    let simulation = restart_under_load(move |_, recipient, message| match (recipient, message) {
+        (LAGGING_NODE, PeerMessage::Ordering(Proposal(_) | CompactProposal(_) | Hedged(..))) => {
+            false
+        }
+        (LAGGING_NODE, PeerMessage::Ordering(Chain { first_height, blocks })) => {
+            if blocks.iter().any(|certified| !certified.requests.is_empty()) {
+                let mut height = observed_height.lock().unwrap();
+                *height = (first_height + blocks.len() as u64).max(*height);
+            }
+            true
+        }
+        _ => true,
+    })?;
+    let height = get_status(&simulation, LAGGING_NODE).ordering.committed_height;
+    assert!(height > *full_height.lock().unwrap(), "height {height}, {full_height:?}");
+    Ok(())
 }

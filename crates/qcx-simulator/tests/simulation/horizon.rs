@@ -74,6 +74,8 @@ fn node_in_a_forgery_deficit_relays_valid_requests() -> TestResult {
 #[test]
 fn read_cancels_a_forgery_deficit_while_a_watermark_is_withheld() -> TestResult {
     let mut simulation = start_with_forgery_deficit()?;
+    // Sequences the forgeries, which would otherwise cancel the deficit themselves.
+    simulation.run_for(SECOND / 2)?;
     simulation.set_message_filter(|sender, _, message| match message {
         PeerMessage::Ordering(Proposal(_) | CompactProposal(_)) => matches!(sender, 1 | 2),
         PeerMessage::Ordering(Segment(_)) => sender != 3,

@@ -150,17 +150,10 @@ fn seeds_that_found_bugs_pass() {
 #[test]
 fn seeds_whose_venue_operations_found_bugs_pass() {
     check_seeds(
-        [303, 1099, 1961, 2391, 2669, 5010217, 5061277, 7117776, 9798454, 94024027],
+        [
+            303, 1099, 1961, 2391, 2669, 5010217, 5061277, 7117776, 8106527, 8109899, 9798454,
+            94024027,
+        ],
         run_seed,
     );
-}
-
-#[test]
-fn voter_that_is_one_commit_behind_needs_no_expired_request() {
-    check_seeds([8109899], run_seed);
-}
-
-#[test]
-fn denial_does_not_wait_for_an_expiry_from_stale_clock_samples() {
-    check_seeds([8106527], run_seed);
 }

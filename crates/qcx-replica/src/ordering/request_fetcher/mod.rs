@@ -199,9 +199,10 @@ impl RequestFetcher {
         let own_log = logs.own_log();
         let is_committing = (own_log.get_successor_time(own_log.base_tip()))
             .is_none_or(|sealed_at| env.now - sealed_at < timeout / 2);
+        // The peers may learn of a deadline only with the next heartbeat.
+        let overdue_at = self.awaited_deadline.map(|(_, time)| time + heartbeats::INTERVAL);
         let is_stalled = self.awaited_request.is_some_and(|(_, time)| env.now - time > timeout)
-            // The peers may learn of a deadline only with the next heartbeat.
-|| (has_deficit && self.awaited_deadline.is_some_and(|(_, time)| env.now - time > timeout + heartbeats::INTERVAL));
+            || (has_deficit && overdue_at.is_some_and(|time| env.now - time > timeout));
         self.is_quota_suspended = !env.config.has_defence(Defence::RelayQuota)
             || (is_stalled && (is_committing || self.is_quota_suspended));
         if self.is_quota_suspended {

@@ -1,0 +1,16 @@
+# Orders miss 2 s while the quorum needs a replica that restarts or lags
+
+**Found** by fault runs at peak load. **It is not fixed**, and no fix exists for every state size and lag.
+
+A receipt needs three replicas that have executed the order, and so hold the state before it. If only two do, the order waits until a third has read that state from its disk or from a link. That time grows with the state, and 2 s does not.
+
+| case | measurement |
+| --- | --- |
+| All four lose power at peak | The third node [serves after 1.4, 1.9 and 2.3 s](../../docs/storage.md#restart-time), before any order is sent. |
+| One fails while another lags | The catch-up takes [0.5 to 1 times the lag](../../docs/scaling.md#power-loss-at-one-operator). |
+| A shard moves | The new group must first receive and load the [final state](../shard-move.md). |
+
+[Earlier attempts](../restart-time.md) cut the restart from 16.5 s, and found that more frequent checkpoints still missed the bound.
+Slowing the group to its slowest replica would prevent the lag, but would let one faulty operator slow every order.
+
+**Test.** `known_issue_orders_wait_for_a_long_catch_up_that_the_quorum_needs`. The simulator charges no time for computation, and the links' rate alone exceeds the bound after a lag of 6 s. A lag of 1 s meets it.
