@@ -16,3 +16,13 @@ the lost QCs would have become valid again. The anchor therefore stays two views
 The certificate is an ordinary one: three keys of the new epoch each report the anchor as their highest QC, before they have signed anything else.
 No replica with those keys enters an earlier view, because the certificate is in the same log record as the anchor, or reaches a rejoining replica with its
 peers' answers. So the first block extends the anchor, as before.
+
+## Cost
+
+The skipped views count as failed ones. If the first leader is absent, the group waits for the longest view timeout, normally 500 ms.
+
+## Checks
+
+These ran with this change, [the survivor's checkpoint](procedures-recover-stalls-after-two-key-rotations.md) and [the lost header](review-lost-header-halts-node.md), and none failed:
+the two default model checks, 300 simulator seeds each of the plain, `--twins` and `--move-shard` scenarios, 12 seeds with every adversary, and 28 seeds of
+`random_procedures_conserve_assets_and_surviving_outcomes`, which make 84 recoveries on real processes.
