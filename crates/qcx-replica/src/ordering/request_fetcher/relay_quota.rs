@@ -198,6 +198,16 @@ mod tests {
         }
     }
 
+    /// Each account can make an honest operator log 128 invalid signatures.
+    #[test]
+    #[should_panic(expected = "the honest peer draws a complaint")]
+    fn known_issue_clients_cannot_put_an_honest_peer_over_its_quota() {
+        let (mut quota, author, account_count) = (RelayQuota::default(), OperatorId::ALL[1], 2);
+        quota.credit_time(Duration::from_secs(60));
+        (0..128 * account_count).for_each(|_| quota.charge_invalid_signature(author));
+        assert!(!quota.has_deficit(author), "the honest peer draws a complaint");
+    }
+
     #[test]
     fn over_quota_leader_supplies_one_burst_per_view() {
         let (key, action) = (SecretKey::from_seed(&[1; 32]), Action::CancelAll { pair: PairId(0) });
