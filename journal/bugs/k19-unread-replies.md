@@ -9,6 +9,13 @@ A lookup behind a full window still times out after 5 s, so it does not keep its
 
 This is the window of `62981b7`. We left out that commit's shares by address, with which `waiting-reads` missed its target, and its handover of frames without a copy, which is speed work.
 
+We ran that case on a machine with a load average of 150, the fix in the optimized test profile. Memory fell. The waits show no clear gain, and all miss the target of 250 ms.
+
+| build | other shard's longest wait, ms | MiB |
+| --- | --- | --- |
+| 0.2.0 | 640, 820 | 2,165, 2,505 |
+| with the windows | 348, 878, 453 | 1,792, 1,588, 1,826 |
+
 **Cost.** A connection that does not read still holds the window and the replies that were in progress: four of 1 MiB for local lookups, and up to 32 for forwarded ones.
 
 **Tests.** `lookups_of_a_client_that_does_not_read_fill_no_buffer`, `lookups_are_answered_only_as_fast_as_their_replies_are_written` and `reads_wait_while_their_connection_has_unwritten_replies`.

@@ -132,8 +132,7 @@ fn flood_of_cancellations_does_not_starve_orders() {
     assert_eq!(flows[4].admitted_count, 5_000);
 }
 
-#[test]
-fn flood_of_cancellations_within_the_allowance_loses_its_precedence() {
+fn create_model_with_throughput() -> LoadModel {
     let mut model = LoadModel::new();
     let venue = &model.harness.venue;
     let mut state = GroupState::new(&venue.genesis, GROUP);
@@ -144,6 +143,12 @@ fn flood_of_cancellations_within_the_allowance_loses_its_precedence() {
     let signature =
         OperatorSignature { operator: context.operator, signature: context.sign(&batch.header) };
     model.batch_notice = Some(FrontendNotice::Batch(batch.into(), signature));
+    model
+}
+
+#[test]
+fn flood_of_cancellations_within_the_allowance_loses_its_precedence() {
+    let mut model = create_model_with_throughput();
     let mut flows =
         Vec::from_iter((1..5).map(|account| Flow::new(account, create_cancel(), 450_000)));
     flows.push(Flow::new(0, create_place(), 5_000));
@@ -312,4 +317,26 @@ fn full_disk_admits_cancellations_at_their_limit_despite_refused_retries() {
     let mut flows = [Flow::new(1, create_cancel(), 20_000)];
     (0..2).for_each(|_| model.run_flows(&mut flows, 1_000));
     assert!(flows[0].admitted_count.abs_diff(1_000) <= flows[0].events_per_request);
+}
+
+#[test]
+#[should_panic(expected = "orders were displaced")]
+fn known_issue_burst_of_cancellations_from_many_accounts_displaces_no_order() {
+    let mut flows =
+        Vec::from_iter((1..=20).map(|account| Flow::new(account, create_cancel(), 300_000)));
+    flows.push(Flow::new(0, create_place(), 5_000));
+    let mut model = create_model_with_throughput();
+    model.run_flows(&mut [], 1_000);
+    model.run_flows(&mut flows, 1_000);
+    assert_eq!(flows[20].admitted_count, 5_000, "orders were displaced");
+}
+
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn known_issue_full_disk_admits_a_cancellation_beside_an_order() {
+    let mut harness = FrontendHarness::new(FrontendConfig::default());
+    let connection = harness.connect_registered_account(1);
+    harness.send_notice(0, FrontendNotice::DiskFull(true));
+    let request = harness.sign_actions(0, 1, vec![create_place(), create_cancel()]);
+    assert_eq!(harness.submit_requests(connection, &[request]), [Ok(())]);
 }
