@@ -1,5 +1,6 @@
 /** A FIX client without a session layer, for input that QuickFIX would not send. */
 
+import assert from "node:assert/strict";
 import { once } from "node:events";
 import net from "node:net";
 import { SELLER, assertIncludes, encodeFixMessage, waitUntil } from "./harness.js";
@@ -13,37 +14,43 @@ export function parseFields(text) {
   );
 }
 
-/** Each message that any client has received, without its header, and prefixed with the token. */
-const receivedBodies = new Set();
+/** By token, the messages that clients have accepted, without their headers. */
+const acceptedBodies = new Map();
 
 export class FixClient {
   nextSequence = 1;
   lastReceivedSequence = 0;
   #partialMessage = "";
   #answers = [];
+  #earlierBodies;
 
   constructor(venue, account = SELLER) {
     this.account = account;
     this.token = venue.getToken(account);
+    if (!acceptedBodies.has(this.token)) acceptedBodies.set(this.token, []);
+    this.#earlierBodies = [...acceptedBodies.get(this.token)];
     this.socket = net.connect(venue.addresses.fix_address.split(":")[1], "127.0.0.1");
     this.socket.on("data", (data) => this.#receiveText(`${data}`.replaceAll("\x01", "|")));
     this.socket.on("error", (error) => (this.#partialMessage += error));
   }
 
-  /** Drops TestRequests, and copies of known messages that have PossResend(97) and a new number. */
+  /** Drops TestRequests, and one PossResend(97) copy of each earlier connection's messages. */
   #receiveText(text) {
-    this.#partialMessage = (this.#partialMessage + text).replace(
-      /.*?\|10=\d{3}\|/gsy,
-      (message) => {
-        const fields = parseFields(message);
-        const body = this.token + message.replace(/\|(9|10|34|52|97)=[^|]*/g, "");
-        const isKnownCopy = fields[97] === "Y" && !fields[43] && receivedBodies.has(body);
-        if (fields[35] !== "1" && !isKnownCopy) this.#answers.push(fields);
-        receivedBodies.add(body);
-        this.lastReceivedSequence = Number(fields[34]);
-        return "";
-      },
-    );
+    const messages = (this.#partialMessage + text).split(/\|10=\d{3}\|/);
+    this.#partialMessage = messages.pop();
+    for (const message of messages) {
+      const [fields, body] = [parseFields(message), message.replace(/\|(9|34|52|97)=[^|]*/g, "")];
+      const copyIndex = fields[97] && !fields[43] ? this.#earlierBodies.indexOf(body) : -1;
+      if (copyIndex >= 0) this.#earlierBodies.splice(copyIndex, 1);
+      else if (fields[35] !== "1") {
+        this.#answers.push(fields);
+        acceptedBodies.get(this.token).push(body);
+      }
+      if (fields[43]) continue;
+      if (this.lastReceivedSequence && fields[35] !== "A")
+        assert.equal(Number(fields[34]), this.lastReceivedSequence + 1, message);
+      this.lastReceivedSequence = Number(fields[34]);
+    }
   }
 
   /** Adds the next MsgSeqNum, unless `fields` starts with one. */

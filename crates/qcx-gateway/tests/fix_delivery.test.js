@@ -62,6 +62,19 @@ test("a daily reset loses no fill", async (context) => {
   }
 });
 
+test("a reset repeats no report that the client has confirmed", async (context) => {
+  const venue = await Venue.start(context);
+  const first = await new Initiator(context, venue, SELLER).waitForLogon();
+  await first.assertExchange(`35=D|${ASK}`, "150=0");
+  await waitUntil(() => first.lines.some((line) => line.includes("\x0135=1\x01")));
+  // QuickFIX answers the TestRequest before it prints the first status.
+  for (let count = 0; count < 2; count++)
+    await first.assertExchange(`35=H|11=a|${TARGET}`, "150=I");
+  await first.sendSignal("SIGKILL");
+  const second = await new Initiator(context, venue, SELLER, undefined, "Y").waitForLogon();
+  await second.assertExchange(`35=H|11=a|${TARGET}`, "150=I");
+});
+
 test("a session that the gateway has lost continues only with a reset", async (context) => {
   const venue = await Venue.start(context);
   const first = new FixClient(venue);
