@@ -85,6 +85,9 @@ struct Group {
     verified_height: Height,
     /// Of a dedicated group: the operators that have announced its shard's move.
     announcers: OperatorSet,
+    /// After two announcements, signing waits for a third until this time. Nodes without the
+    /// shard's state refuse requests, and a receipt needs three that have it.
+    usable_at: Timestamp,
 }
 
 pub(super) struct Sessions {
@@ -225,20 +228,28 @@ impl Sessions {
     }
 
     /// Returns whether this announcement has routed `shard` to its dedicated group.
-    pub fn record_move_announcement(&mut self, node: NodeIndex, shard: ShardId) -> bool {
+    pub fn record_move_announcement(
+        &mut self,
+        now: Timestamp,
+        node: NodeIndex,
+        shard: ShardId,
+    ) -> bool {
         let group = shard.to_dedicated_group();
-        if !self.hosts_group(node, group)
-            || !self.has_received_welcome(node)
-            || self.get_group(shard) == group
-        {
+        if !self.hosts_group(node, group) || !self.has_received_welcome(node) {
             return false;
         }
-        let announcers = &mut self.groups[group].announcers;
-        announcers.insert(self.nodes[node].operator);
-        if announcers.len() >= WEAK_QUORUM {
+        let was_routed = self.get_group(shard) == group;
+        let state = &mut self.groups[group];
+        state.announcers.insert(self.nodes[node].operator);
+        let is_new_route = !was_routed && state.announcers.len() >= WEAK_QUORUM;
+        if is_new_route {
             self.shard_groups[usize::from(shard.0)] = group;
+            state.usable_at = now + THIRD_SESSION_TIMEOUT;
         }
-        announcers.len() >= WEAK_QUORUM
+        if state.announcers.len() >= QUORUM {
+            state.usable_at = Timestamp::ZERO;
+        }
+        is_new_route
     }
 
     pub fn observe_height(&mut self, group: GroupId, height: Height) {
@@ -607,6 +618,7 @@ impl Sessions {
         let can_send = (1..)
             .zip(sessions)
             .any(|(session_count, session)| session_count == QUORUM || now >= session.usable_at);
+        let can_send = can_send && now >= self.groups[self.get_group(shard)].usable_at;
         can_send.then(|| self.estimate_time(now, shard))?
     }
 

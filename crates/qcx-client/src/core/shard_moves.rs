@@ -14,7 +14,7 @@ impl ClientCore {
     }
 
     pub(super) fn on_shard_moved(&mut self, node: NodeIndex, shard: ShardId) {
-        if !self.context.sessions.record_move_announcement(node, shard) {
+        if !self.context.sessions.record_move_announcement(self.context.now, node, shard) {
             return;
         }
         // The deduplication state has moved too, so no event executes twice.

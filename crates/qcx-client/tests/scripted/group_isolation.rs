@@ -98,3 +98,22 @@ fn two_announcements_route_a_shard_to_its_dedicated_group() {
         assert_eq!(core.list_shard_groups(), [expected]);
     }
 }
+
+#[test]
+fn orders_wait_briefly_for_a_third_announcement() {
+    for (announcer_count, delay_ms, expected) in [(2, 300, false), (2, 400, true), (3, 0, true)] {
+        let mut topology = create_two_group_topology(SHARD.to_dedicated_group());
+        topology.nodes.rotate_left(OPERATOR_COUNT);
+        let mut core =
+            ClientCore::new(&create_test_genesis(1, 1), &topology, Default::default()).unwrap();
+        connect_nodes(&mut core, topology.nodes.len());
+        for node in 0..announcer_count {
+            core.on_message(NOW, node, NodeMessage::ShardMoved { shard: SHARD });
+        }
+        let origin =
+            Origin { shard: SHARD, account: TRADER, key: core.add_key(derive_account_key(TRADER)) };
+        core.submit_event(origin, create_buy(1), Default::default()).unwrap();
+        let messages = exchange_messages(&mut core, NOW + Duration::from_millis(delay_ms));
+        assert_eq!(matches!(messages[..], [.., ClientMessage::Submit(_)]), expected, "{delay_ms}");
+    }
+}
