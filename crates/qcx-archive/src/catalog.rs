@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 const MARKER_INFIX: &str = ".archived-";
 /// Exists once the markers include the files that were archived before this disk was created.
@@ -31,6 +32,13 @@ pub struct Catalog {
     listings: Mutex<Vec<Listing>>,
     /// `None` until `verify_files` has checked the markers that existed at the start.
     lost_segments: Mutex<Option<Vec<Range<u64>>>>,
+    /// Whether `import_files` found an empty directory, which may be a mount point.
+    was_archive_empty: AtomicBool,
+}
+
+/// If not, the next start imports the archive's files.
+pub fn is_archive_imported(local: &dyn Disk) -> bool {
+    local.open_reader(IMPORTED_MARKER).is_ok()
 }
 
 pub fn is_marker(name: &str) -> bool {
@@ -59,6 +67,16 @@ pub fn list_archived_heights(local: &dyn Disk) -> io::Result<RangeSet<u64>> {
     let listings = listings.filter(|listing| listing.kind == ListingKind::Segments);
     heights.extend(listings.map(|listing| listing.heights));
     Ok(heights)
+}
+
+/// Returns the files that the markers and listings of `local` name.
+pub fn list_marked_files(local: &dyn Disk) -> io::Result<FileSizes> {
+    let names = local.list_files()?;
+    let mut sizes = parse_markers(&names);
+    for listing in names.iter().filter_map(|name| Listing::parse(name)) {
+        sizes.extend(listing.read_entries(local)?);
+    }
+    Ok(sizes)
 }
 
 pub fn parse_names(sizes: &FileSizes) -> Vec<FileName> {
@@ -104,7 +122,13 @@ impl Catalog {
         let listings = Vec::from_iter(names.iter().filter_map(|name| Listing::parse(name)));
         let sizes = parse_markers(&names);
         let lost_segments = (sizes.is_empty() && listings.is_empty()).then(Vec::new).into();
-        Ok(Self { local, sizes: sizes.into(), listings: listings.into(), lost_segments })
+        Ok(Self {
+            local,
+            sizes: sizes.into(),
+            listings: listings.into(),
+            lost_segments,
+            was_archive_empty: false.into(),
+        })
     }
 
     pub fn get_listings(&self) -> Vec<Listing> {
@@ -167,10 +191,14 @@ impl Catalog {
 
     /// Writes the markers of a new disk. Does nothing once it has succeeded.
     pub fn import_files(&self, archive: &ObjectDirectory) -> io::Result<()> {
-        if self.local.open_reader(IMPORTED_MARKER).is_ok() {
+        if is_archive_imported(&*self.local) {
             return Ok(());
         }
         let files = list_archived_files(archive)?;
+        if files.is_empty() && archive.is_local_directory() {
+            self.was_archive_empty.store(true, Ordering::Relaxed);
+            return Ok(());
+        }
         self.get_listings().iter().try_for_each(|listing| self.open_listing(listing).map(drop))?;
         let listed_files = self.write_listings(&files)?;
         self.sizes.lock().extend(listed_files);
@@ -185,7 +213,7 @@ impl Catalog {
     /// Removes the files that `archive` lacks, as after a move to another machine. The next start lists
     /// the archive again, in case they were only temporarily missing.
     pub fn verify_files(&self, archive: &ObjectDirectory) -> io::Result<()> {
-        let actual = list_archived_files(archive)?;
+        let actual = archive.list_files()?;
         let is_lost = |(name, size): &(String, u64)| actual.get(name) != Some(size);
         let local_names = self.local.list_files()?;
         let markers = parse_markers(&local_names);
@@ -215,6 +243,22 @@ impl Catalog {
         wrong_listings.iter().try_for_each(|listing| self.local.remove_file(&listing.to_string()))
     }
 
+    /// An empty mount point must not receive the only copy of `name`. A volume that was mounted after
+    /// the start may hold an abandoned chain, which must not be mixed with the current one.
+    pub fn check_upload_target(&self, archive: &ObjectDirectory, name: &str) -> io::Result<()> {
+        if let Some(last_name) = self.get_last_name() {
+            return archive.check_file_exists(&last_name);
+        }
+        if self.was_archive_empty.load(Ordering::Relaxed)
+            && list_archived_files(archive)?.keys().any(|other| other != name)
+        {
+            return Err(io::Error::other(
+                "the archive was empty at the start and now has files; restart the node to import them",
+            ));
+        }
+        Ok(())
+    }
+
     pub fn take_lost_segments(&self) -> Option<Vec<Range<u64>>> {
         self.lost_segments.lock().as_mut().map(std::mem::take)
     }
@@ -241,7 +285,7 @@ impl Catalog {
         self.sizes.lock().keys().cloned().collect()
     }
 
-    pub fn get_last_name(&self) -> Option<String> {
+    fn get_last_name(&self) -> Option<String> {
         self.sizes.lock().keys().next_back().cloned()
     }
 
@@ -259,5 +303,25 @@ impl Catalog {
     pub fn remove_file(&self, name: &str) -> io::Result<()> {
         let size = self.sizes.lock().remove(name);
         size.map_or(Ok(()), |size| self.local.remove_file(&format!("{name}{MARKER_INFIX}{size}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StorageLocation;
+
+    #[test]
+    fn volume_that_is_mounted_after_the_start_receives_no_upload() {
+        let directory = tempfile::tempdir().unwrap();
+        let location = StorageLocation::Directory(directory.path().into());
+        let archive = ObjectDirectory::open(&location, "group").unwrap();
+        let catalog = Catalog::read_markers(Arc::new(MemoryDisk::new())).unwrap();
+        let [old_name, new_name] =
+            [1..9, 1..5].map(|heights| FileName::SealedSegment { heights }.to_string());
+        catalog.import_files(&archive).unwrap();
+        catalog.check_upload_target(&archive, &new_name).unwrap();
+        archive.upload_file(&old_name, &bytes::Bytes::from("records"), |_| Ok(())).unwrap();
+        catalog.check_upload_target(&archive, &new_name).unwrap_err();
     }
 }

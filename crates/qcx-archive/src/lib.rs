@@ -12,5 +12,5 @@ mod read_cache;
 
 pub use archived_disk::{ArchiveConfig, ArchivedDisk};
 pub use backup::{Backup, CopySummary, Recoveries, create_backup};
-pub use catalog::{move_abandoned_files, replace_markers};
+pub use catalog::{is_archive_imported, move_abandoned_files, replace_markers};
 pub use object_directory::{ObjectDirectory, StorageLocation};

@@ -58,10 +58,7 @@ impl Mover {
                 self.damaged_names.insert(name);
                 continue;
             }
-            // An empty mount point must not receive the only copy of a file.
-            self.catalog
-                .get_last_name()
-                .map_or(Ok(()), |name| self.archive.check_file_exists(&name))?;
+            self.catalog.check_upload_target(&self.archive, &name)?;
             self.archive.upload_file(&name, &*reader, |part_size| {
                 self.archive.wait_until(next_part_at)?;
                 let seconds = part_size as f64 / self.config.upload_bytes_per_second.get() as f64;

@@ -170,6 +170,10 @@ impl ObjectDirectory {
         }
     }
 
+    pub(crate) fn is_local_directory(&self) -> bool {
+        self.local_directory.is_some()
+    }
+
     pub(crate) fn check_file_exists(&self, name: &str) -> io::Result<()> {
         self.run_request(self.open_store()?.head(&self.get_path(name))).map(drop)
     }

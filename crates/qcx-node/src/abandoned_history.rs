@@ -121,7 +121,7 @@ pub(crate) fn check_segments_agree(disk: &dyn Disk) -> io::Result<()> {
             if matches!(blocks, [Some(first), Some(second)] if first != second) {
                 return Err(io::Error::other(format!(
                     "the backup has two chains at height {height}, from before and after a disaster \
-                     recovery; use another backup, or --below-height with a height that both share"
+                     recovery; use another backup, or --group and --below-height with a height that both share"
                 )));
             }
         }
@@ -155,6 +155,36 @@ fn rename_abandoned_file(disk: &dyn Disk, name: &str, epoch: u64) -> io::Result<
     }
 }
 
+fn discard_abandoned_objects(
+    archive: &ObjectDirectory,
+    epoch: u64,
+    end_height: u64,
+) -> io::Result<()> {
+    let files = ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?;
+    if read_last_epoch(Arc::new(files))? < epoch {
+        qcx_archive::move_abandoned_files(archive, epoch, end_height)?;
+    }
+    Ok(())
+}
+
+/// An archive that `disk` has not imported may have been unmounted during `recoveries`. An
+/// unreachable one is not imported, and does not prevent a start.
+pub(crate) fn prepare_archive_import(
+    disk: &dyn Disk,
+    archive: &ObjectDirectory,
+    recoveries: &Recoveries,
+) -> io::Result<()> {
+    if recoveries.is_empty()
+        || qcx_archive::is_archive_imported(disk)
+        || archive.list_files().is_err()
+    {
+        return Ok(());
+    }
+    recoveries
+        .iter()
+        .try_for_each(|(&epoch, &end_height)| discard_abandoned_objects(archive, epoch, end_height))
+}
+
 /// Renames the abandoned files of the local `disk` and of `archive`. It deletes none, because they
 /// are the record of the lost receipts.
 pub(crate) fn discard_abandoned_files(
@@ -172,10 +202,7 @@ pub(crate) fn discard_abandoned_files(
             }
         }
         if let Some(archive) = archive {
-            let files = ArchivedDisk::open_read_only(Arc::new(MemoryDisk::new()), archive.clone())?;
-            if read_last_epoch(Arc::new(files))? < epoch {
-                qcx_archive::move_abandoned_files(archive, epoch, end_height)?;
-            }
+            discard_abandoned_objects(archive, epoch, end_height)?;
             qcx_archive::replace_markers(disk.clone(), archive)?;
         }
         disk.open_writer(&format_marker_name(epoch))?;

@@ -1,6 +1,8 @@
 //! The data directory: a lock, an owner file, and one subdirectory per group.
 
-use crate::abandoned_history::{check_log_is_current, discard_abandoned_files, load_recoveries};
+use crate::abandoned_history::{
+    check_log_is_current, discard_abandoned_files, load_recoveries, prepare_archive_import,
+};
 use crate::identity::NodeIdentity;
 use crate::monitoring::metrics::Metrics;
 use crate::shared_log::{create_shared_log, split_shared_log};
@@ -250,6 +252,7 @@ fn open_replica(
     discard_abandoned_files(&disk, objects.as_ref(), &recoveries)?;
     let lost_peer = take_lost_peer(&directory, &*disk)?;
     if let Some((archive, objects)) = config.archive.as_ref().zip(objects) {
+        prepare_archive_import(&*disk, &objects, &recoveries)?;
         let report_failure = move || failure_count.inc();
         disk = Arc::new(ArchivedDisk::start(disk, objects, archive.clone(), report_failure)?);
     }

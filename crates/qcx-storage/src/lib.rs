@@ -7,6 +7,7 @@ pub mod committee;
 pub mod disk;
 pub mod final_state;
 mod frame;
+pub mod gap_markers;
 pub mod history;
 pub mod index;
 pub mod listing;

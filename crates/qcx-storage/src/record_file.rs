@@ -118,7 +118,7 @@ impl RecordReader {
         Self::new(disk.open_reader(name)?.into(), numbers)
     }
 
-    pub(crate) fn new(file: Arc<dyn FileReader>, numbers: Range<u64>) -> io::Result<Self> {
+    pub fn new(file: Arc<dyn FileReader>, numbers: Range<u64>) -> io::Result<Self> {
         let file_size = file.get_size()?;
         Ok(Self {
             file,

@@ -24,7 +24,7 @@ pub fn truncate_history(
 }
 
 /// Writes one sealed segment for each range of intact records below `end_height`.
-fn copy_prefix(disk: &dyn Disk, segment: &RecordReader, end_height: u64) -> io::Result<()> {
+pub fn copy_prefix(disk: &dyn Disk, segment: &RecordReader, end_height: u64) -> io::Result<()> {
     let mut remaining = segment.numbers().start..segment.numbers().end.min(end_height);
     while !remaining.is_empty() {
         disk.remove_file(TEMPORARY_NAME)?;

@@ -188,3 +188,19 @@ fn failed_fsync_of_the_shared_log_fails_every_partition() {
     disk.clear_faults();
     assert!(matches!(partitions[1].sync_records(), Err(LogError::Poisoned)));
 }
+
+#[test]
+#[should_panic(expected = "a synced record is dropped without an error")]
+fn known_issue_damage_after_the_loss_of_the_end_marker_is_taken_for_a_torn_write() {
+    let disk = MemoryDisk::new();
+    let (mut log, _) = open_log(&disk).unwrap();
+    write_records(&mut log, &[create_record(1, 1000)]).unwrap();
+    let mut contents = disk.read_file(WAL_FILE_NAME).unwrap();
+    contents[PAGE_SIZE..].fill(0);
+    contents[500] ^= 1;
+    let result = WriteAheadLog::parse_records(&contents);
+    assert!(
+        !result.is_ok_and(|records| records.is_empty()),
+        "a synced record is dropped without an error"
+    );
+}

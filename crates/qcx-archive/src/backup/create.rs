@@ -3,13 +3,15 @@
 use super::manifest::*;
 use super::{CopySummary, Recoveries, create_data_error};
 use crate::ObjectDirectory;
-use crate::catalog::list_archived_heights;
+use crate::catalog::{list_archived_heights, list_marked_files};
 use bytes::Bytes;
 use qcx_storage::disk::{Disk, FileReader};
-use qcx_storage::is_data_loss;
+use qcx_storage::gap_markers::list_marked_gaps;
 use qcx_storage::names::FileName;
+use qcx_storage::truncation::copy_prefix;
 use qcx_storage::verification::verify_file;
 use qcx_storage::wal::SAVED_WAL_FILE_NAME;
+use qcx_storage::{MemoryDisk, RecordReader, is_data_loss};
 use rangemap::RangeSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -35,6 +37,7 @@ pub fn create_backup(
             files: BTreeMap::new(),
         },
         intact_heights: RangeSet::new(),
+        missing_heights: RangeSet::new(),
         summary: CopySummary::default(),
     };
     writer.add_replica_files(disk)?;
@@ -47,7 +50,10 @@ pub fn create_backup(
         Some(&generation) => {
             writer.extend_previous(Manifest::read(location, generation)?, recoveries)?
         }
-        None => writer.check_end_height(writer.find_legacy_end_height()?, 0, recoveries)?,
+        None => {
+            writer.check_end_height(writer.find_legacy_end_height()?, 0, recoveries)?;
+            writer.add_legacy_files(disk, recoveries)?;
+        }
     }
     writer.manifest.write(location, generations.last().map_or(1, |last| last + 1))?;
     writer.remove_superseded(&generations, recoveries)?;
@@ -77,6 +83,8 @@ struct BackupWriter<'a> {
     manifest: Manifest,
     /// Of the local segments.
     intact_heights: RangeSet<u64>,
+    /// Neither local nor archived.
+    missing_heights: RangeSet<u64>,
     summary: CopySummary,
 }
 
@@ -122,15 +130,26 @@ impl BackupWriter<'_> {
         let hash = compute_hash(&*file)?;
         let verification = verify_file(name, file.clone())?;
         self.manifest.end_height = self.manifest.end_height.max(verification.end_height);
-        self.intact_heights.extend(verification.intact_heights);
         match name {
             _ if verification.is_intact => {}
             // Another segment may hold the repair.
-            FileName::SealedSegment { .. } => {}
+            FileName::SealedSegment { heights } => {
+                return self.add_intact_records(&RecordReader::new(file, heights.clone())?);
+            }
             _ if name.is_derived() => return Ok(()),
             _ => return Err(describe_incomplete_source(format!("the node's {name} is damaged"))),
         }
+        self.intact_heights.extend(verification.intact_heights);
         if file.size == 0 { Ok(()) } else { self.add_file(name.to_string(), hash, &*file) }
+    }
+
+    /// Adds one segment for each range of intact records, so that no backup holds a damaged file.
+    fn add_intact_records(&mut self, segment: &RecordReader) -> io::Result<()> {
+        let copies = MemoryDisk::new();
+        copy_prefix(&copies, segment, u64::MAX)?;
+        FileName::list_files(&copies)?
+            .iter()
+            .try_for_each(|name| self.add_replica_file(&copies, name))
     }
 
     fn add_file(&mut self, name: String, hash: String, file: &dyn FileReader) -> io::Result<()> {
@@ -155,9 +174,21 @@ impl BackupWriter<'_> {
         }
     }
 
-    fn check_completeness(&self, disk: &dyn Disk) -> io::Result<()> {
+    /// Accepts only a gap that no peer can fill and that no replay needs.
+    fn check_completeness(&mut self, disk: &dyn Disk) -> io::Result<()> {
         let mut heights = list_archived_heights(disk)?;
         heights.extend(self.intact_heights.clone());
+        self.missing_heights = heights.gaps(&(1..self.manifest.end_height)).collect();
+        self.summary.missing_batch_count =
+            self.missing_heights.iter().map(|gap| gap.end - gap.start).sum();
+        let replay_height =
+            self.manifest.files.keys().rev().find_map(|name| match FileName::parse(name) {
+                Some(FileName::Checkpoint { height, .. }) => Some(height),
+                _ => None,
+            });
+        heights.extend(
+            list_marked_gaps(disk)?.into_iter().filter(|gap| Some(gap.end) <= replay_height),
+        );
         heights.gaps(&(1..self.manifest.end_height)).next().map_or(Ok(()), |gap| {
             let cause = format!("the node's batch at height {} is missing or corrupt", gap.start);
             Err(describe_incomplete_source(cause))
@@ -175,6 +206,36 @@ impl BackupWriter<'_> {
                 _ => 0,
             }))
         })
+    }
+
+    /// Copies the intact files of a backup without a manifest that the node has archived or lost since.
+    /// Its other files may be of a chain that a recovery without a record has abandoned.
+    fn add_legacy_files(&mut self, disk: &dyn Disk, recoveries: &Recoveries) -> io::Result<()> {
+        let limit = find_abandoned_height(recoveries, 0);
+        let archived_sizes = list_marked_files(disk)?;
+        for (name, size) in self.objects.clone() {
+            if let Some(file) = FileName::parse(&name)
+                && !self.manifest.files.contains_key(&name)
+                && limit.is_none_or(|limit| file.is_below(limit))
+                && (archived_sizes.get(&name) == Some(&size)
+                    || self.holds_missing_batch(&file, &name)?)
+            {
+                let object = Arc::new(self.location.open_reader(&name, size));
+                let hash = compute_hash(&*object)?;
+                if verify_file(&file, object.clone())?.is_intact {
+                    self.add_file(name, hash, &*object)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn holds_missing_batch(&self, file: &FileName, object_name: &str) -> io::Result<bool> {
+        let size = self.objects.get(object_name).filter(|_| !self.missing_heights.is_empty());
+        let Some(&size) = size else { return Ok(false) };
+        let verification =
+            verify_file(file, Arc::new(self.location.open_reader(object_name, size)))?;
+        Ok(verification.intact_heights.intersection(&self.missing_heights).next().is_some())
     }
 
     /// Requires every batch of the previous backup that no recovery has abandoned.
@@ -210,7 +271,10 @@ impl BackupWriter<'_> {
                 Some(FileName::SealedSegment { heights }) => {
                     self.intact_heights.gaps(&heights).next().is_some()
                 }
-                Some(file) => file.is_permanent(),
+                Some(file) => {
+                    file.is_permanent()
+                        || self.holds_missing_batch(&file, &format_object_name(&name, &hash))?
+                }
             };
             if is_needed
                 && !self.manifest.files.contains_key(&name)

@@ -24,6 +24,8 @@ pub type Recoveries = BTreeMap<u64, u64>;
 pub struct CopySummary {
     pub file_count: u64,
     pub byte_count: u64,
+    /// In a backup, the batches that neither the node nor a peer has.
+    pub missing_batch_count: u64,
 }
 
 impl CopySummary {

@@ -13,6 +13,7 @@ use qcx_storage::wal::SAVED_WAL_FILE_NAME;
 use rangemap::RangeSet;
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 /// The newest complete backup of a location.
 pub struct Backup {
@@ -69,9 +70,18 @@ impl Backup {
         for (name, hash) in self.list_files() {
             let object_name = hash.map_or(name.clone(), |hash| format_object_name(name, hash));
             let size = self.objects.get(&object_name).copied().unwrap_or(0);
-            if restore.is_selected(name) && archived_sizes.get(name) != Some(&size) {
-                restore.copy_file(name, &self.location.open_reader(&object_name, size), hash)?;
+            if !restore.is_selected(name) {
+                continue;
             }
+            let object = Arc::new(self.location.open_reader(&object_name, size));
+            if let Some((archive, &archived_size)) = archive.zip(archived_sizes.get(name))
+                && let Some(file) = FileName::parse(name)
+                && (size == archived_size || !verify_file(&file, object.clone())?.is_intact)
+                && verify_file(&file, Arc::new(archive.open_reader(name, archived_size)))?.is_intact
+            {
+                continue;
+            }
+            restore.copy_file(name, &*object, hash)?;
         }
         let archived_heights = archive
             .map(|archive| restore.add_archived_files(archive, &archived_sizes))
@@ -81,7 +91,7 @@ impl Backup {
         {
             return Err(create_data_error(format!(
                 "the batch at height {0} is missing or corrupt in the backup and the archive; use \
-                 another backup, or restore the earlier batches with --below-height {0}",
+                 another backup, or restore the earlier batches with --group and --below-height {0}",
                 height
             )));
         }
@@ -201,7 +211,11 @@ impl Restore<'_> {
         for file in &files {
             let FileName::SealedSegment { heights } = file else { continue };
             let needed = heights.start.max(replay_height)..heights.end.min(end_height);
-            if !needed.is_empty() && self.intact_heights.gaps(&needed).next().is_some() {
+            // A local file of this name is intact, or else the archived one is damaged too.
+            if !needed.is_empty()
+                && !local_files.contains(file)
+                && self.intact_heights.gaps(&needed).next().is_some()
+            {
                 self.copy_file(&file.to_string(), &open_file(file.to_string()), None)?;
             }
         }

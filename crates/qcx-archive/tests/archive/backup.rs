@@ -236,3 +236,124 @@ fn damaged_segment_does_not_replace_the_archived_one() {
     wait_until(|| count_local_segments(&source) < 4);
     assert!(std::fs::read(find_object(&directory, FIRST_SEGMENT)).unwrap() == expected);
 }
+
+fn corrupt_object(directory: &TempDir, prefix: &str, offset: usize) {
+    let path = find_object(directory, prefix);
+    let mut contents = std::fs::read(&path).unwrap();
+    contents[offset] ^= 1;
+    std::fs::write(path, contents).unwrap();
+}
+
+fn restore_with_archive(
+    location: &ObjectDirectory,
+    archive_directory: &TempDir,
+    disk: &MemoryDisk,
+) -> io::Result<CopySummary> {
+    let (backup, archive) =
+        (Backup::open(location.clone())?.unwrap(), open_objects(archive_directory));
+    backup.restore_files(disk, Some(&archive), &Recoveries::new(), None)
+}
+
+#[test]
+fn segment_with_an_archived_repair_does_not_replace_the_intact_object() {
+    let (source, _directory, location) = create_saved_replica(1..26);
+    source.corrupt_byte(FIRST_SEGMENT, 100);
+    source.open_writer("00000000000001-00000000000002.history.archived-118784").unwrap();
+    save_replica(&source, &location).unwrap();
+    assert_restored(&location, None, 1..26);
+    let new_directory = TempDir::new().unwrap();
+    save_replica(&source, &open_objects(&new_directory)).unwrap();
+    assert_restored(&open_objects(&new_directory), None, 2..26);
+}
+
+#[test]
+fn first_backup_after_an_upgrade_keeps_the_archived_segments() {
+    let (source, archive_directory) = (create_replica(1..46), TempDir::new().unwrap());
+    let directory = store_by_name(&source);
+    let _disk = start_disk(&source, &archive_directory, 0);
+    wait_until(|| count_local_segments(&source) == 2);
+    for _ in 0..2 {
+        save_replica(&source, &open_objects(&directory)).unwrap();
+        assert_restored(&open_objects(&directory), None, 1..46);
+    }
+}
+
+#[test]
+fn restore_replaces_damaged_archived_segments() {
+    let (source, directory, location) = create_saved_replica(1..26);
+    let (archive_directory, disk) = (store_by_name(&source), MemoryDisk::new());
+    for prefix in [FIRST_SEGMENT, "00000000000011-"] {
+        corrupt_object(&archive_directory, prefix, 600_000);
+    }
+    restore_with_archive(&location, &archive_directory, &disk).unwrap();
+    assert_history(&disk, 1..26);
+    corrupt_object(&directory, "00000000000011-", 800_000);
+    assert_error(
+        restore_with_archive(&location, &archive_directory, &MemoryDisk::new()),
+        "height 18",
+    );
+}
+
+#[test]
+fn missing_object_does_not_hide_the_archived_segment() {
+    let (source, directory, location) = create_saved_replica(1..26);
+    std::fs::remove_file(find_object(&directory, FIRST_SEGMENT)).unwrap();
+    let disk = MemoryDisk::new();
+    restore_with_archive(&location, &store_by_name(&source), &disk).unwrap();
+    assert_history(&disk, 11..26);
+}
+
+#[test]
+fn archive_that_is_mounted_late_is_imported_by_the_next_start() {
+    let (local, mount_point) = (Arc::new(MemoryDisk::new()), TempDir::new().unwrap());
+    replace_markers(local.clone(), &open_objects(&mount_point)).unwrap();
+    drop(start_disk(&local, &mount_point, 0));
+    let volume = store_by_name(&create_replica(1..21));
+    std::fs::rename(volume.path().join("group"), mount_point.path().join("group")).unwrap();
+    assert_readable(&mut start_archive(&local, &mount_point, 0), 1..21);
+}
+
+#[test]
+fn backup_accepts_only_an_old_gap_that_no_peer_can_fill() {
+    let (_, _directory, location) = create_saved_replica(1..6);
+    let source = create_replica(1..26);
+    source.remove_file(FIRST_SEGMENT).unwrap();
+    let mut markers = qcx_storage::gap_markers::GapMarkers::open(&*source).unwrap();
+    let gaps = [1..11, 11..21];
+    markers.update_markers(&*source, &gaps, false).unwrap();
+    assert_error(save_replica(&source, &location), "height 1 is missing");
+    markers.update_markers(&*source, &gaps, true).unwrap();
+    assert_eq!(save_replica(&source, &location).unwrap().missing_batch_count, 10);
+    let disk = Arc::new(MemoryDisk::new());
+    restore_backup(&location, &disk, None).unwrap();
+    let history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
+    assert_eq!(Vec::from_iter(history.stored_heights()), [1..6, 11..26]);
+
+    source.remove_file("00000000000011-00000000000021.history").unwrap();
+    assert_error(save_replica(&source, &location), "height 11 is missing");
+    markers.update_markers(&*source, &[], true).unwrap();
+    markers.update_markers(&*source, &gaps, true).unwrap();
+    assert_error(save_replica(&source, &location), "height 1 is missing");
+}
+
+#[test]
+#[should_panic(expected = "a damaged batch counts as stored")]
+fn known_issue_damaged_archived_batch_counts_as_stored_until_it_is_read() {
+    let directory = store_by_name(&create_replica(1..21));
+    corrupt_object(&directory, FIRST_SEGMENT, 100);
+    let local = Arc::new(MemoryDisk::new());
+    replace_markers(local.clone(), &open_objects(&directory)).unwrap();
+    let disk = start_disk(&local, &directory, 0);
+    wait_until(|| disk.take_lost_segments().is_some());
+    let history = HistoryStore::open(disk, SEGMENT_BYTES).unwrap();
+    assert!(!history.contains_height(1), "a damaged batch counts as stored");
+}
+
+#[test]
+#[should_panic(expected = "a damaged batch counts as stored")]
+fn known_issue_damaged_local_batch_counts_as_stored_until_the_scrub() {
+    let local = create_replica(1..21);
+    local.corrupt_byte(FIRST_SEGMENT, 100);
+    let history = HistoryStore::open(local, SEGMENT_BYTES).unwrap();
+    assert!(!history.contains_height(1), "a damaged batch counts as stored");
+}

@@ -225,6 +225,9 @@ fn index_searches_a_listed_run() {
     let listing = Listing { kind: ListingKind::IndexRuns, heights: 1..4 };
     listing.write_entries(&*local, &Vec::from_iter(files)).unwrap();
     local.open_writer("archive.imported").unwrap();
+    let disk = start_disk(&local, &directory, 0);
+    wait_until(|| disk.take_lost_segments().is_some());
+    drop(disk);
     let index = HistoryIndex::open(start_disk(&local, &directory, 0), 1, 0).unwrap();
     assert_eq!((index.indexed_heights().first(), index.run_count()), (Some(&(1..4)), 0));
     wait_until(|| {

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use qcx_protocol::header::Header;
 use qcx_protocol::{Epoch, Height, OperatorId, SignedRequest, Timestamp};
 use qcx_storage::Disk;
+use qcx_storage::gap_markers::GapMarkers;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub struct HistoryStage {
     /// The highest header from execution or a checkpoint.
     latest_header: Option<Header>,
     backfill: Backfill,
+    gap_markers: GapMarkers,
     local_chain_requests: Vec<Height>,
     replay_reader: ReplayReader,
     peer_server: PeerServer,
@@ -71,6 +73,7 @@ impl HistoryStage {
             backfill: Backfill::new(context.operator, config.backfill_bytes_per_second),
             peer_server: PeerServer::new(context.group, &config),
             index_maintenance: IndexMaintenance::new(config.min_free_bytes),
+            gap_markers: GapMarkers::open(&*disk)?,
             context,
             disk,
             min_free_bytes: config.min_free_bytes,
@@ -370,12 +373,17 @@ impl HistoryStage {
         }
     }
 
-    fn request_backfill(&mut self, now: Timestamp, outbox: &mut Outbox) -> Option<Timestamp> {
+    fn request_backfill(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Timestamp>> {
         let heights = 1..self.certified_height + 1;
         let mut gaps: Vec<_> = self.store.records.stored_heights().gaps(&heights).collect();
         self.status.missing_batch_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        self.gap_markers.update_markers(&*self.disk, &gaps, self.backfill.is_exhausted())?;
         if gaps.is_empty() || self.status.is_disk_full {
-            return None;
+            return Ok(None);
         }
         // The newest gap comes first, because it may be what holds back `stored_height`.
         gaps.reverse();
@@ -390,7 +398,7 @@ impl HistoryStage {
                 PeerMessage::History(message),
             ));
         }
-        Some(self.backfill.get_deadline())
+        Ok(Some(self.backfill.get_deadline()))
     }
 
     /// Returns whether it has notified the lookup stage.
@@ -430,7 +438,7 @@ impl HistoryStage {
             self.check_space(now, outbox)?,
             self.run_scrub(now)?,
             self.index_maintenance.run_step(&mut self.store, now)?,
-            self.request_backfill(now, outbox),
+            self.request_backfill(now, outbox)?,
             self.report_status(now, outbox),
         ];
         Ok(deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now)))

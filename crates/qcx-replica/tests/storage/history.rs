@@ -436,7 +436,8 @@ fn backfill_completes_if_every_response_takes_longer_than_the_timeout() {
 #[test]
 fn backfill_ends_with_a_gap_only_if_every_peer_lacks_it() {
     for (answering_peer_count, expected) in [(2, false), (3, true)] {
-        let mut history = open_history(&MemoryDisk::new());
+        let disk = MemoryDisk::new();
+        let mut history = open_history(&disk);
         history.send_input(create_installation(HEIGHT));
         let mut has_ended = false;
         for _ in 0..300 {
@@ -456,6 +457,8 @@ fn backfill_ends_with_a_gap_only_if_every_peer_lacks_it() {
             }
         }
         assert_eq!(has_ended, expected);
+        let marked_gaps = qcx_storage::gap_markers::list_marked_gaps(&disk).unwrap();
+        assert_eq!(marked_gaps, Vec::from_iter(expected.then_some(1..HEIGHT + 1)));
     }
 }
 #[test]

@@ -1,5 +1,5 @@
 use crate::context::Context;
-use crate::report::Report;
+use crate::report::{Report, print_notice};
 use anyhow::Result;
 use qcx_archive::{CopySummary, StorageLocation};
 use qcx_node::NodeConfig;
@@ -28,7 +28,7 @@ pub struct BackupTarget {
 }
 
 pub fn describe_summaries(summaries: Vec<(GroupId, CopySummary)>) -> Report {
-    let rows = summaries.into_iter().map(|(group, CopySummary { file_count, byte_count })| {
+    let rows = summaries.into_iter().map(|(group, CopySummary { file_count, byte_count, .. })| {
         json!({"group": group, "copied_files": file_count, "copied_bytes": byte_count})
     });
     Report::from_rows("groups", &["group", "copied_files", "copied_bytes"], rows.collect())
@@ -36,5 +36,13 @@ pub fn describe_summaries(summaries: Vec<(GroupId, CopySummary)>) -> Report {
 
 pub fn run(_: &Context, Arguments { target }: Arguments) -> Result<Report> {
     let config = NodeConfig::load(&target.config_path)?;
-    Ok(describe_summaries(qcx_node::maintenance::create_backup(&config, &target.location)?))
+    let summaries = qcx_node::maintenance::create_backup(&config, &target.location)?;
+    for (group, summary) in summaries.iter().filter(|(_, summary)| summary.missing_batch_count > 0)
+    {
+        print_notice(format_args!(
+            "warning: no node has {} old batches of group {group}; keep all earlier backups and archives",
+            summary.missing_batch_count
+        ));
+    }
+    Ok(describe_summaries(summaries))
 }

@@ -207,3 +207,65 @@ fn backup_of_a_killed_node_changes_no_file_of_the_node() {
     workspace.run_command(&format_command(&cluster, "backup backups"));
     assert_eq!(list_files(), expected);
 }
+
+/// Restores all nodes below `lost_height`, and recovers the venue.
+fn abandon_chain(workspace: &Workspace, cluster: &mut Cluster, lost_height: u64) {
+    cluster.nodes.iter_mut().for_each(|node| node.wipe().unwrap());
+    let command = format!("restore backups --group 0 --below-height {lost_height}");
+    run_on_nodes(workspace, &cluster.nodes, &command);
+    recover_venue(workspace, &cluster.nodes);
+}
+
+#[test]
+fn archive_that_is_mounted_after_a_recovery_adds_no_abandoned_batch() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
+    cluster.stop().unwrap();
+    cluster.start().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    archive_first_segments(&workspace, &mut cluster);
+    cluster.stop().unwrap();
+    let [mount_point, volume] = ["archive", "volume"].map(|name| workspace.get_path(name));
+    std::fs::rename(&mount_point, &volume).unwrap();
+    std::fs::create_dir(&mount_point).unwrap();
+    abandon_chain(&workspace, &mut cluster, lost_height);
+    std::fs::rename(volume, mount_point).unwrap();
+    cluster.start().unwrap();
+    place_orders(&workspace, 101..104, false);
+    place_orders(&workspace, 1..3, false);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "audit");
+}
+
+#[test]
+#[should_panic(expected = "the restored history has an abandoned batch")]
+fn known_issue_recovery_without_a_record_does_not_truncate_a_backup() {
+    let (workspace, mut cluster) = start_cluster();
+    let lost_height = workspace.run_command(&format!("{ORDER} 1"))["height"].as_u64().unwrap();
+    cluster.stop().unwrap();
+    cluster.start().unwrap();
+    place_orders(&workspace, 2..4, false);
+    cluster.stop().unwrap();
+    run_on_nodes(&workspace, &cluster.nodes, "backup backups");
+    abandon_chain(&workspace, &mut cluster, lost_height);
+    std::fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
+    for nodes in cluster.nodes.chunks_mut(1) {
+        nodes[0].wipe().unwrap();
+        run_on_nodes(&workspace, nodes, "restore backups");
+        let height = run_on_nodes(&workspace, nodes, "audit")["groups"][0]["height"].as_u64();
+        assert!(height.unwrap() < lost_height, "the restored history has an abandoned batch");
+    }
+}
+
+#[test]
+#[should_panic(expected = "node 0 accepted the directory of operator 1")]
+fn known_issue_group_directory_without_an_owner_file_is_adopted() {
+    let (workspace, mut cluster) = start_cluster();
+    cluster.stop().unwrap();
+    let [own, other] = [0, 1].map(|index| cluster.nodes[index].data_directory().join("group-0"));
+    std::fs::remove_file(other.join("owner.toml")).unwrap();
+    std::fs::remove_dir_all(&own).unwrap();
+    std::fs::rename(other, own).unwrap();
+    let output = workspace.create_command(&format_command(&cluster, "backup backups")).output();
+    assert!(!output.unwrap().status.success(), "node 0 accepted the directory of operator 1");
+}
