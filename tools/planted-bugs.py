@@ -72,8 +72,8 @@ BUGS = {
     ),
     "transfer-credited-twice": (
         "qcx-engine/src/engine/custody.rs",
-        "reject_if(is_credited,",
-        "reject_if(false,",
+        "InvalidTransferProof)?; reject_if(self.is_credited(proof),",
+        "InvalidTransferProof)?; reject_if(false,",
     ),
     "trade-scope-withdraws": (
         "qcx-engine/src/engine/requests.rs",

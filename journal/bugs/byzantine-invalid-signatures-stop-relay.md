@@ -13,3 +13,4 @@ A shorter pause was not tried: the adversary tests require that a forger's log s
 A request that reaches a second honest node is not affected.
 
 **Tests.** `node_in_a_forgery_deficit_relays_valid_requests` and `log_with_forgeries_is_fetched_in_small_bursts_after_a_pause`.
+`known_issue_forgeries_of_other_accounts_pause_relaying` shows the pause.

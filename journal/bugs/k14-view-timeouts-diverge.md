@@ -14,6 +14,9 @@ A view ends once its QC cannot form. One limit of 500 ms replaces those of 400 a
 
 ## Runs
 
+Other changes have redrawn the failing seeds 13097320, 13086425 and 20019029. So they were also run on `814742e` with only the first ordering fixes applied. They fail without those and pass with them.
+Seed 71300015 under `withhold-proposal` still passes. These fixes change timing too, so the scripted tests are the better evidence.
+
 Both model checks pass, and no seed below fails. Only 34003625 needs over 1 s to recover: 1,077 ms.
 
 | kind | seeds | also with [the change to catch-up](storage-replica-never-catches-up.md) |

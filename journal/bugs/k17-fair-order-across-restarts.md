@@ -22,4 +22,5 @@
 - **A shard's move.** The source skips the requests behind the move, and their clients sign them again for the new group. To keep their order, the final state would have to carry them. That was not attempted.
 - **An operator that races a nearby trader** stays within the promise, because the honest timestamps overlap. Only sealed orders would prevent it, and they are a new feature.
 
-**Tests.** `fair_order::` in the simulator, which includes `known_issue_power_loss_of_all_nodes_reorders_the_latest_requests`, and `known_issue_operator_overtakes_a_nearby_trader`.
+**Tests.** `fair_order::` in the simulator, which includes `known_issue_power_loss_of_all_nodes_reorders_the_latest_requests` and
+`known_issue_shard_move_reorders_the_requests_in_flight`, and `known_issue_operator_overtakes_a_nearby_trader`.

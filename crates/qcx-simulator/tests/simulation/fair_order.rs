@@ -19,11 +19,7 @@ fn check_order(
     }
     commit_orders(&mut simulation, 3)?;
     simulation.set_message_filter(|_, _, _| false);
-    let mut submissions = Vec::new();
-    for client in (0..CLIENT_COUNT).rev() {
-        simulation.run_for(SECOND / 50)?;
-        submissions.push(simulation.submit_order(client, OperatorSet::ALL));
-    }
+    let submissions = submit_spaced_orders(&mut simulation)?;
     simulation.run_for(delay)?;
     simulation.inject_fault(Fault::LosePower(restarted_nodes.to_vec()), SECOND / 10);
     simulation.set_message_filter(|_, _, _| true);
@@ -33,6 +29,23 @@ fn check_order(
         let (stage, extra_delay) = (StageKind::Verification, SECOND / 4 * (seed % 2) as u32);
         simulation.inject_fault(Fault::SlowStage { node, stage, extra_delay }, SECOND / 2);
     }
+    assert_order(&mut simulation, submissions, seed)
+}
+
+fn submit_spaced_orders(simulation: &mut Simulation) -> Result<Vec<Submission>, Violation> {
+    let mut submissions = Vec::new();
+    for client in (0..CLIENT_COUNT).rev() {
+        simulation.run_for(SECOND / 50)?;
+        submissions.push(simulation.submit_order(client, OperatorSet::ALL));
+    }
+    Ok(submissions)
+}
+
+fn assert_order(
+    simulation: &mut Simulation,
+    submissions: Vec<Submission>,
+    seed: u64,
+) -> TestResult {
     let mut sequences = Vec::new();
     for submission in submissions {
         sequences.push(simulation.wait_for_receipt(submission, LIVENESS_LIMIT)?.sequence());
@@ -56,4 +69,25 @@ fn power_loss_of_all_nodes_keeps_the_order_of_a_stall() -> TestResult {
 #[should_panic(expected = "an order was overtaken")]
 fn known_issue_power_loss_of_all_nodes_reorders_the_latest_requests() {
     (0..10).for_each(|seed| check_order(seed, None, &[0, 1, 2, 3], SECOND / 500).unwrap());
+}
+
+/// The source group receives the orders in sequence, after the move. The clients then send them to
+/// the dedicated group all at once.
+#[test]
+#[should_panic(expected = "an order was overtaken")]
+fn known_issue_shard_move_reorders_the_requests_in_flight() {
+    let moved_shard = Some(qcx_protocol::ShardId(0));
+    let config = SimulationConfig {
+        client_count: CLIENT_COUNT,
+        shard_count: 2,
+        moved_shard,
+        ..SimulationConfig::new(0)
+    };
+    let mut simulation = Simulation::start(config, None).unwrap();
+    for node in 4..8 {
+        simulation.inject_fault(Fault::Pause { node, is_clock_frozen: false }, SECOND / 4);
+    }
+    simulation.start_shard_move();
+    let submissions = submit_spaced_orders(&mut simulation).unwrap();
+    assert_order(&mut simulation, submissions, 0).unwrap();
 }
