@@ -13,3 +13,6 @@ taken for a torn write. **Cost.** One more direct write of 4 KiB per fsync. In a
 median was 0.18 ms, beside 0.51 ms for a write with its fsync. The effect on order latency was not measured.
 
 **Test.** `qcx-storage`, `wal`: `damage_is_never_taken_for_the_end`.
+
+**Open.** `known_issue_damage_after_the_loss_of_the_end_marker_is_taken_for_a_torn_write` shows the remaining case. A torn write
+can leave the same bytes, so no reader can distinguish the two without the second fsync.
