@@ -22,7 +22,7 @@ Suppose two changes of one epoch were certified. Each has two honest signers. Ta
 These rounds differ: in round 0 an honest key signs once and two quorums share one, and a later round has one target. Both signers of the earlier change signed it before they
 joined the later round, so both reported it, and no honest key signed that round's target. This is a contradiction.
 
-At most one change therefore has two honest signers, and the three honest operators can always complete it, or any change if there is none.
+With one operator faulty or declared faulty, at most one change therefore has two honest signers, and the three honest operators can always complete it, or any change if there is none.
 A round's number may not exceed the Unix time, so a faulty operator cannot exhaust the numbers.
 
 ## Cost

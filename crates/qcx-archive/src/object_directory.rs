@@ -101,6 +101,8 @@ enum Store {
 pub struct ObjectDirectory {
     store: Store,
     prefix: Path,
+    /// The part of `prefix` that is the same in every location.
+    pub(crate) subdirectory: String,
     /// The directory that holds the objects, if they are on the local file system.
     local_directory: Option<PathBuf>,
     cancellation: CancellationToken,
@@ -136,7 +138,13 @@ impl ObjectDirectory {
             StorageLocation::S3 { .. } => None,
         };
         let prefix = Path::from(format!("{prefix}/{subdirectory}"));
-        Ok(Self { store, prefix, local_directory, cancellation: CancellationToken::new() })
+        Ok(Self {
+            store,
+            prefix,
+            subdirectory: subdirectory.to_owned(),
+            local_directory,
+            cancellation: CancellationToken::new(),
+        })
     }
 
     /// Blocking calls fail with `Interrupted` once `cancellation` is cancelled.
@@ -275,6 +283,7 @@ mod tests {
         let config =
             ThrottleConfig { wait_put_per_call: Duration::from_secs(60), ..Default::default() };
         let directory = ObjectDirectory {
+            subdirectory: String::new(),
             store: Store::Bucket(Arc::new(ThrottledStore::new(InMemory::new(), config))),
             prefix: Path::default(),
             local_directory: None,

@@ -80,7 +80,10 @@ fn format_marker_name(epoch: u64) -> String {
     format!("{epoch:014}.recovered")
 }
 
-fn list_pending_recoveries(disk: &dyn Disk, recoveries: &Recoveries) -> io::Result<Recoveries> {
+pub(crate) fn list_pending_recoveries(
+    disk: &dyn Disk,
+    recoveries: &Recoveries,
+) -> io::Result<Recoveries> {
     let (names, mut pending) = (disk.list_files()?, recoveries.clone());
     pending.retain(|&epoch, _| !names.contains(&format_marker_name(epoch)));
     Ok(pending)

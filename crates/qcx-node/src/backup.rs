@@ -13,6 +13,7 @@ use crate::shared_log::read_shared_log;
 use crate::{NodeConfig, NodeError};
 use qcx_archive::{Backup, CopySummary, StorageLocation};
 use qcx_protocol::{GroupId, Height, codec};
+use qcx_replica::disaster_recovery::clear_saved_voting_state;
 use qcx_replica::wal_writer::WalRecord;
 use qcx_storage::names::FileName;
 use qcx_storage::wal::{SAVED_WAL_FILE_NAME, WAL_FILE_NAME};
@@ -121,6 +122,9 @@ pub fn restore_backup(
                 .map_or(Ok(()), |archive| qcx_archive::replace_markers(disk.clone(), archive))?;
             let summary =
                 backups[&group].restore_files(&**disk, archive, &recoveries, end_height)?;
+            if backups[&group].is_foreign() {
+                clear_saved_voting_state(disk).map_err(io::Error::other)?;
+            }
             check_segments_agree(&**disk).map(|()| summary)
         };
         summaries.push((group, restore_group().map_err(describe_failure(group))?));

@@ -2,7 +2,9 @@
 
 pub use crate::backup::{create_backup, restore_backup};
 
-use crate::abandoned_history::{discard_abandoned_files, load_recoveries, save_recovery};
+use crate::abandoned_history::{
+    discard_abandoned_files, list_pending_recoveries, load_recoveries, save_recovery,
+};
 use crate::data_directory::{
     RECOVERY_FILE, RecoveryAuthorization, check_group_directory, check_restore_is_complete,
     join_group_directory, lock_data_directory, open_archive,
@@ -106,6 +108,16 @@ impl StoppedNode {
         }
         let NodeIdentity { operator, cluster_id, .. } = identity;
         Ok(Self { operator, disks, cluster_id, stores, _lock: lock })
+    }
+
+    /// Returns the recoveries of `recoveries.toml` that the hosted `group`'s directory has not applied.
+    pub fn list_pending_recoveries(
+        &self,
+        config: &NodeConfig,
+        group: GroupId,
+    ) -> Result<qcx_archive::Recoveries, NodeError> {
+        let recoveries = load_recoveries(config, self.cluster_id, group)?;
+        Ok(list_pending_recoveries(&*self.stores[&group].0, &recoveries)?)
     }
 
     /// Records the disaster recovery that begins `epoch`, and takes everything above

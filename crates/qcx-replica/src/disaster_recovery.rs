@@ -347,6 +347,18 @@ impl ChainTip {
     }
 }
 
+/// Ends a restored log with a record without a voting state. Another operator's log supplies blocks,
+/// but does not show what this operator has voted for. `disk` must have no live log.
+pub fn clear_saved_voting_state(disk: &Arc<dyn Disk>) -> Result<(), ReplicaError> {
+    let mut records = read_voting_log(&**disk, SAVED_WAL_FILE_NAME)?;
+    let Some(last) = records.last() else { return Ok(()) };
+    records.push(WalRecord::new(None, last.certificates.clone()));
+    let encodings = Vec::from_iter(records.iter().map(codec::encode));
+    let entries = Vec::from_iter((0..).zip(encodings.iter().map(Vec::as_slice)));
+    WriteAheadLog::reset(disk.clone())?.write_group(&entries)?;
+    Ok(disk.rename_file(WAL_FILE_NAME, SAVED_WAL_FILE_NAME)?)
+}
+
 /// Returns the actions whose outcome in `batch` is `Outcome::Applied`, with their shards.
 fn list_applied_actions(batch: &CertifiedBatch) -> impl Iterator<Item = (ShardId, Action)> {
     let updates = batch.leaves.iter().filter_map(|leaf| match codec::decode(leaf) {

@@ -83,7 +83,8 @@ impl SigningRound {
             ensure!(
                 reports.iter().filter(|signed| signed.contains(change)).count() < WEAK_QUORUM,
                 "two operators have signed {}, so it may be certified. Complete that change, or \
-                 abandon its recovery plan, before this one",
+                 abandon its recovery plan, before this one. If the other two have signed this one, \
+                 and the operators trust both, pass --faulty-operator with a signer of that change",
                 describe_change(change)
             );
         }

@@ -32,6 +32,7 @@ pub fn create_backup(
         objects: location.list_files()?,
         manifest: Manifest {
             format_version: FORMAT_VERSION,
+            subdirectory: location.subdirectory.clone(),
             epoch,
             end_height: 1,
             files: BTreeMap::new(),

@@ -14,6 +14,8 @@ pub const FORMAT_VERSION: u32 = 1;
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub format_version: u32,
+    /// Where in its location the backup was written, which names the replica.
+    pub subdirectory: String,
     /// The epoch that the chain had reached. A recovery of a later epoch may abandon a part of it.
     pub epoch: u64,
     /// The height after the last batch.

@@ -33,6 +33,13 @@ impl Backup {
         Ok((backup.manifest.is_some() || !backup.list_files().is_empty()).then_some(backup))
     }
 
+    /// Whether the manifest shows that another replica wrote the backup.
+    pub fn is_foreign(&self) -> bool {
+        self.manifest
+            .as_ref()
+            .is_some_and(|manifest| manifest.subdirectory != self.location.subdirectory)
+    }
+
     /// Returns each file's name and hash.
     fn list_files(&self) -> Vec<(&String, Option<&String>)> {
         match &self.manifest {

@@ -130,6 +130,19 @@ fn change_with_two_signatures_cannot_be_superseded() {
 }
 
 #[test]
+fn even_split_of_signatures_names_a_remedy() {
+    let workspace = sign_conflicting_changes();
+    workspace.run_command(&format_signer_command("sign", "first", 2));
+    workspace.run_command(&format_signer_command("sign", "second", 3));
+    for seat in 0..4 {
+        workspace.run_command(&format_signer_command("supersede", "first", seat));
+    }
+    workspace.assert_error(&format_signer_command("sign", "first", 1), 1, "pass --faulty-operator");
+    workspace.run_command(&format_signer_command("sign --faulty-operator 3", "first", 1));
+    workspace.run_command("committee submit first.json");
+}
+
+#[test]
 fn signing_record_of_an_earlier_release_still_counts() {
     let workspace = Workspace::start_cluster();
     ["first", "second"].iter().for_each(|name| propose_change(&workspace, name, 3));

@@ -190,3 +190,78 @@ fn recovery_by_a_user_that_does_not_own_the_key_is_refused() {
         "run this command as that user",
     );
 }
+
+#[test]
+fn copy_of_another_operators_backup_is_no_stopped_disk() {
+    let (workspace, mut cluster) = start_two_groups();
+    restore_groups(&workspace, &mut cluster.nodes[3..], &["older", "older"]);
+    let original =
+        run_step(&workspace, &cluster.nodes[3..], "join original.json")["groups"][0].take();
+    assert_eq!(original["stopped_disks"], 1);
+    let directory = workspace.get_path(&format!("older/{}", cluster.genesis.compute_cluster_id()));
+    fs::remove_dir_all(directory.join("operator-0")).unwrap();
+    fs::rename(directory.join("operator-3"), directory.join("operator-0")).unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[..1], &["older", "older"]);
+    assert_includes(
+        &run_step(&workspace, &cluster.nodes[..1], "join copy.json")["groups"][0],
+        json!({"stopped_disks": 0, "surviving_height": original["surviving_height"]}),
+    );
+}
+
+#[test]
+fn disk_that_an_earlier_recovery_abandoned_cannot_join() {
+    let (workspace, mut cluster) = start_two_groups();
+    workspace.run_command("deposit 50 USD --pair BTC-USD -a 1");
+    cluster.stop().unwrap();
+    let (data_directory, original) =
+        (cluster.nodes[3].data_directory(), workspace.get_path("original"));
+    fs::rename(&data_directory, &original).unwrap();
+    restore_groups(&workspace, &mut cluster.nodes[..3], &["older", "older"]);
+    recover_venue(&workspace, &cluster.nodes[..3]);
+    fs::rename(original, data_directory).unwrap();
+    assert_refusal(
+        &workspace,
+        &cluster.nodes[3],
+        "join second.json",
+        "before the recovery of epoch 3",
+    );
+}
+
+#[test]
+fn abandon_saves_its_signature_before_it_replaces_keys() {
+    let mut workspace = Workspace::start_cluster();
+    let mut cluster = workspace.cluster.take().unwrap();
+    cluster.stop().unwrap();
+    let nodes = &cluster.nodes[..3];
+    run_step(&workspace, nodes, "join plan.json");
+    run_step(&workspace, &nodes[..2], "abandon plan.json");
+    // An invalid signature ends the third signer's command between those two steps.
+    let mut plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    plan["change_signatures"]["0"] = plan["change_signatures"]["1"].clone();
+    workspace.write_file("plan.json", plan.to_string());
+    assert_refusal(&workspace, &nodes[2], "abandon plan.json", "operator 0 is invalid");
+    let plan: Value = workspace.read_file("plan.json").parse().unwrap();
+    assert!(plan["change_signatures"]["2"].is_array());
+}
+
+#[test]
+fn partly_applied_plan_does_not_outrank_an_intact_disk() {
+    let (workspace, mut cluster) = start_two_groups();
+    workspace.run_command("deposit 50 USD --pair BTC-USD -a 1");
+    back_up_stopped_nodes(&workspace, &mut cluster, "newer");
+    restore_groups(&workspace, &mut cluster.nodes, &["older", "older"]);
+    run_step(&workspace, &cluster.nodes, "join first.json");
+    run_step(&workspace, &cluster.nodes, "approve first.json");
+    run_step(&workspace, &cluster.nodes[..1], "apply first.json");
+    // These nodes share one directory, but only operator 0 would have this file.
+    fs::remove_file(workspace.get_path("qcx-local/recoveries.toml")).unwrap();
+    run_step(&workspace, &cluster.nodes[1..], "abandon first.json");
+    restore_groups(&workspace, &mut cluster.nodes[3..], &["newer", "newer"]);
+    run_step(&workspace, &cluster.nodes, "join second.json");
+    assert_refusal(&workspace, &cluster.nodes[3], "approve second.json", "without operator 0");
+
+    recover_venue(&workspace, &cluster.nodes[1..]);
+    cluster.nodes[0].wipe().unwrap();
+    cluster.start().unwrap();
+    workspace.run_command("transfer 150 USD --from 0 --to 1 -a 1");
+}

@@ -87,10 +87,7 @@ pub fn run(_: &Context, arguments: Arguments) -> Result<Report> {
         Step::Join => recovery.join_plan(&node)?,
         Step::Approve => recovery.approve_plan(&node)?,
         Step::Apply => recovery.apply_plan(&node)?,
-        Step::Abandon => {
-            let report = recovery.abandon_plan(&node)?;
-            return file.write_json(&recovery.plan).map(|()| report);
-        }
+        Step::Abandon => return recovery.abandon_plan(&node, file),
         Step::Supersede => {
             if let Some(mut signer) = recovery.open_signer(&node)? {
                 signer.join_round(&recovery.plan.list_changes(), &mut recovery.plan.round)?;
@@ -147,7 +144,16 @@ impl Recovery {
     fn read_chains(&self, node: &StoppedNode) -> Result<StoredChains> {
         let chains = node.disks.iter().map(|(&group, disk)| {
             let chain = StoredChain::read(&self.genesis, group, disk);
-            Ok((group, chain.with_context(|| format!("group {group}"))?))
+            let chain = chain.with_context(|| format!("group {group}"))?;
+            let (tip, pending) = (&chain.tip, node.list_pending_recoveries(&self.config, group)?);
+            for (&epoch, &end_height) in pending.range(..=u64::from(self.plan.previous_epoch)) {
+                ensure!(
+                    u64::from(tip.get_rank().0) >= epoch || (tip.height < end_height && !tip.has_log && tip.log_blocks.is_empty()),
+                    "the directory of group {group} holds the chain from before the recovery of epoch \
+                     {epoch}. Move it away, and restore a backup or join with an empty directory"
+                );
+            }
+            Ok((group, chain))
         });
         chains.collect()
     }
@@ -266,10 +272,12 @@ impl Recovery {
 
     /// A signature cannot be withdrawn, and an operator may have certified the rotation privately.
     /// So the next plan follows the rotation instead of competing with it.
-    fn abandon_plan(&mut self, node: &StoppedNode) -> Result<Report> {
+    fn abandon_plan(&mut self, node: &StoppedNode, file: PendingFile) -> Result<Report> {
         if self.plan.change_signatures.len() < QUORUM {
             self.sign_rotation(node)?;
         }
+        // The key that signed is destroyed below.
+        file.write_json(&self.plan)?;
         let signature_count = self.plan.change_signatures.len();
         let is_abandoned = signature_count >= QUORUM;
         let text = if is_abandoned {

@@ -192,8 +192,28 @@ impl Plan {
         };
         let groups = self.list_groups(genesis, topology);
         let tips: SurvivingTips = groups.into_iter().map(select_tip).collect::<Result<_>>()?;
+        tips.iter().try_for_each(|(&group, tip)| self.check_forks(group, tip))?;
         tips.iter().try_for_each(|(&group, tip)| self.check_catch_up(chain, group, tip))?;
         self.check_moves(genesis, &tips).map(|()| tips)
+    }
+
+    /// The anchor of a plan that only some operators applied outranks the chain that the others kept.
+    fn check_forks(&self, group: GroupId, tip: &ChainTip) -> Result<()> {
+        let (epoch, view) = tip.get_rank();
+        for (seat, participant) in &self.participants {
+            let Some(other) = participant.tips.get(&group) else { continue };
+            let (other_epoch, other_view) = other.get_rank();
+            ensure!(
+                other_epoch == epoch
+                    || (other_view < view && other.get_stored_height() < tip.height),
+                "operator {seat} holds height {} of group {group}, which an earlier plan abandoned. Keep \
+                 that disk. To continue from it, start a new plan without {}, which applied that plan. \
+                 Otherwise, move it away and join again",
+                other.height,
+                self.describe_holders(group, tip)
+            );
+        }
+        Ok(())
     }
 
     /// A replica refuses the blocks of a committee that is two seats old. It passes them only with
