@@ -57,6 +57,8 @@ pub enum Query {
         key: PublicKey,
         accounts: Vec<AccountId>,
     },
+    /// Whether each account is registered in the shard. It needs no key.
+    Registrations(Vec<AccountId>),
 }
 
 impl Query {
@@ -105,6 +107,7 @@ pub enum QueryResult {
     FeedIndexes(Vec<u64>),
     /// `None` for an account that is not registered in the shard.
     OwnerKeys(Vec<Option<PublicKey>>),
+    Registrations(Vec<bool>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1145,6 +1145,12 @@ class QueryOwnerKeys:
     accounts: tuple[AccountId, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class QueryRegistrations:
+    tag: ClassVar[str] = "registrations"
+    value: tuple[AccountId, ...]
+
+
 Query: TypeAlias = (
     QueryDepth
     | QueryAccount
@@ -1153,6 +1159,7 @@ Query: TypeAlias = (
     | QueryControls
     | QueryFeedIndexes
     | QueryOwnerKeys
+    | QueryRegistrations
 )
 
 
@@ -1290,6 +1297,12 @@ class QueryResultOwnerKeys:
     value: tuple[PublicKey | None, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class QueryResultRegistrations:
+    tag: ClassVar[str] = "registrations"
+    value: tuple[bool, ...]
+
+
 QueryResult: TypeAlias = (
     QueryResultDepth
     | QueryResultSummary
@@ -1302,6 +1315,7 @@ QueryResult: TypeAlias = (
     | QueryResultAccountControls
     | QueryResultFeedIndexes
     | QueryResultOwnerKeys
+    | QueryResultRegistrations
 )
 
 

@@ -287,6 +287,20 @@ impl Client {
         Ok(indexes)
     }
 
+    /// Reads whether each of `accounts` is registered. Each chunk of 256 is a separate read.
+    pub async fn get_registrations(
+        &self,
+        shard: ShardId,
+        accounts: &[AccountId],
+    ) -> Result<Vec<bool>, ClientError> {
+        let mut flags = Vec::with_capacity(accounts.len());
+        for chunk in accounts.chunks(FEED_READERS_PER_READ) {
+            let answer = self.read_state(shard, Query::Registrations(chunk.to_vec())).await?;
+            flags.extend(extract_result!(answer, Registrations)?.value);
+        }
+        Ok(flags)
+    }
+
     fn lock_directory(&self) -> MutexGuard<'_, Arc<MarketDirectory>> {
         self.shared.markets.lock().unwrap_or_else(PoisonError::into_inner)
     }

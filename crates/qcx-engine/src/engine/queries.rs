@@ -70,6 +70,10 @@ impl ShardEngine {
                 };
                 Ok(QueryResult::FeedIndexes(readers.iter().map(get_index).collect()))
             }
+            Query::Registrations(ref accounts) => {
+                let flags = accounts.iter().map(|&account| self.find_account(account).is_some());
+                Ok(QueryResult::Registrations(flags.collect()))
+            }
             Query::OwnerKeys { ref key, ref accounts } => {
                 let get_owner = |&id| self.accounts[self.find_account(id)?].owner_key;
                 (self.authorities().custodians.keys.contains(key))

@@ -44,6 +44,9 @@ impl ReferenceShard {
                 QueryResult::OwnerKeys(accounts.iter().map(get_owner).collect())
             }
             Query::FeedIndexes(ref readers) => QueryResult::FeedIndexes(vec![0; readers.len()]),
+            Query::Registrations(ref accounts) => QueryResult::Registrations(
+                accounts.iter().map(|&id| self.is_registered(id)).collect(),
+            ),
             Query::Controls => {
                 let pairs = self.markets.iter().filter_map(|market| {
                     Some(PairControls {
